@@ -1,0 +1,1 @@
+//! Schema rules, the fold and digests. This crate knows no key and no network.
