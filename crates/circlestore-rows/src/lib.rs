@@ -1,1 +1,3 @@
 //! Schema rules, the fold and digests. This crate knows no key and no network.
+
+pub mod schema;

@@ -1,0 +1,103 @@
+//! Broken schema rules, and how they are shown.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// The kinds of broken rule.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum SchemaRule {
+    /// A key of a table with an audience column leaves that column out.
+    KeySpansAudiences,
+    /// A store row would reference a circle's row.
+    StoreReferencesCircle,
+    /// A circle's row could reference another circle's.
+    ReferenceAcrossCircles,
+    /// A row that an outsider cannot see could make her delete fail.
+    HiddenVeto,
+    /// Two devices could evaluate a rule differently.
+    NonDeterministicRule,
+    /// A table has no primary key.
+    MissingPrimaryKey,
+    /// The text is not SQL, or asks for something that cannot hold across devices.
+    UnsupportedSchema,
+}
+
+/// Where in a schema file a rule is broken.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Place {
+    /// The line, from 1.
+    pub line: usize,
+    /// The character in that line, from 1.
+    pub column: usize,
+    /// The line's text; of a very long line, the part around the place.
+    pub excerpt: String,
+    /// How many characters of `excerpt` come before the place.
+    pub caret: usize,
+    /// The table concerned.
+    pub table_name: Option<String>,
+    /// The column concerned.
+    pub column_name: Option<String>,
+}
+
+/// One broken rule.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, thiserror::Error)]
+pub struct SchemaError {
+    /// Which rule.
+    #[serde(rename = "error")]
+    pub rule: SchemaRule,
+    /// What is wrong.
+    pub message: String,
+    /// Where.
+    pub place: Place,
+    /// Why devices could not agree on it.
+    pub why: String,
+    /// What to change.
+    pub fix: String,
+}
+
+impl SchemaError {
+    /// The error's name, the same in Rust, JSON and the SDKs.
+    pub fn name(&self) -> &'static str {
+        match self.rule {
+            SchemaRule::KeySpansAudiences => "KeySpansAudiences",
+            SchemaRule::StoreReferencesCircle => "StoreReferencesCircle",
+            SchemaRule::ReferenceAcrossCircles => "ReferenceAcrossCircles",
+            SchemaRule::HiddenVeto => "HiddenVeto",
+            SchemaRule::NonDeterministicRule => "NonDeterministicRule",
+            SchemaRule::MissingPrimaryKey => "MissingPrimaryKey",
+            SchemaRule::UnsupportedSchema => "UnsupportedSchema",
+        }
+    }
+}
+
+impl fmt::Display for SchemaError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Place { line, column, excerpt, caret, .. } = &self.place;
+        let gutter = " ".repeat(line.to_string().len());
+        writeln!(f, "{}: {}", self.name(), self.message)?;
+        writeln!(f, "{gutter}--> line {line}, column {column}")?;
+        writeln!(f, "{line} | {excerpt}")?;
+        writeln!(f, "{gutter} | {}^", " ".repeat(*caret))?;
+        writeln!(f, "{gutter} = why: {}", self.why)?;
+        write!(f, "{gutter} = fix: {}", self.fix)
+    }
+}
+
+/// Every rule that a schema or a migration breaks, in the order of the text. Never empty.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, thiserror::Error)]
+pub struct SchemaErrors(pub Vec<SchemaError>);
+
+impl SchemaErrors {
+    /// The name of the first error.
+    pub fn name(&self) -> &'static str {
+        self.0.first().map_or("UnsupportedSchema", SchemaError::name)
+    }
+}
+
+impl fmt::Display for SchemaErrors {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let errors: Vec<_> = self.0.iter().map(SchemaError::to_string).collect();
+        f.write_str(&errors.join("\n\n"))
+    }
+}

@@ -1,0 +1,198 @@
+//! What the fold needs to know about a checked schema.
+
+use circlestore_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+/// A table's number on the wire: its index in [`Schema::tables`](super::Schema::tables). Never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u16);
+
+/// A column's number on the wire: its index in [`Table::columns`], and SQLite's `cid`.
+pub type ColumnId = usize;
+
+/// One of the app's tables. On a device it is always `WITHOUT ROWID`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// Its number on the wire.
+    pub id: TableId,
+    /// Its name, unquoted.
+    pub name: String,
+    /// The migration that created it, or [`Position::START`].
+    pub since: Position,
+    /// Every column in declared order, generated ones included.
+    pub columns: Vec<Column>,
+    /// Never empty, and never holds a NULL.
+    pub primary_key: Vec<KeyColumn>,
+    /// The column that says who may read a row. Without one, every row is the store's.
+    pub audience: Option<AudienceColumn>,
+    /// Every UNIQUE constraint and unique index, apart from the primary key.
+    pub uniques: Vec<Unique>,
+    /// References to the app's tables, in declared order. The audience column's own is not among them.
+    pub references: Vec<Reference>,
+    /// The references whose parent is this table, sorted.
+    pub referenced_by: Vec<ReferenceId>,
+    /// Whether it is `STRICT`.
+    pub strict: bool,
+}
+
+impl Table {
+    /// The column with this name, in any ASCII case.
+    pub fn column_named(&self, name: &str) -> Option<ColumnId> {
+        self.columns.iter().position(|column| column.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Whether the column is part of the primary key.
+    pub fn is_key(&self, column: ColumnId) -> bool {
+        self.primary_key.iter().any(|key| key.column == column)
+    }
+
+    /// Whether some of its rows can be the store's.
+    pub fn holds_store_rows(&self) -> bool {
+        self.audience.is_none_or(|audience| audience.allows_store)
+    }
+
+    /// The name of the twin in which a circle is built while it loads. Only a table with an audience
+    /// column has one.
+    pub fn aside_name(&self) -> String {
+        format!("circlestore_aside_{}", self.id.0)
+    }
+}
+
+/// One column of a table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name, unquoted.
+    pub name: String,
+    /// The migration that added it, or its table's.
+    pub since: Position,
+    /// How SQLite converts what is stored in it.
+    pub affinity: Affinity,
+    /// How its text compares, unless a key says otherwise.
+    pub collation: Collation,
+    /// Whether it refuses NULL, as every key column does.
+    pub not_null: bool,
+    /// Its default, as an SQL expression. It is a constant if the column is younger than its table.
+    pub default: Option<String>,
+    /// Whether SQLite computes it. Such a column is never sent, and is in no primary key or reference.
+    pub generated: bool,
+    /// Whether it is in the primary key or is referenced, and so may not be updated.
+    pub immutable: bool,
+    /// Whether the success of an update to it can depend on anything but the new value: it is read by a
+    /// CHECK, a unique key, a generated column, a reference, or an index whose expression can fail.
+    pub constrained: bool,
+}
+
+/// SQLite's type affinities.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Affinity {
+    /// Stores what it is given.
+    Blob,
+    /// Turns numbers into text.
+    Text,
+    /// Turns text that reads as a number into one, and whole reals into integers.
+    Numeric,
+    /// Stores as `Numeric` does.
+    Integer,
+    /// Turns numbers, and text that reads as one, into reals.
+    Real,
+}
+
+/// The collations that every SQLite has.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Collation {
+    /// Byte by byte.
+    #[default]
+    Binary,
+    /// Ignoring ASCII case.
+    NoCase,
+    /// Ignoring trailing spaces.
+    RTrim,
+}
+
+impl Collation {
+    /// Its name after `COLLATE`.
+    pub fn sql(self) -> &'static str {
+        match self {
+            Self::Binary => "BINARY",
+            Self::NoCase => "NOCASE",
+            Self::RTrim => "RTRIM",
+        }
+    }
+}
+
+/// A column of a key, and how the key compares it, which may differ from the column's own collation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyColumn {
+    /// The column.
+    pub column: ColumnId,
+    /// How the key compares it.
+    pub collation: Collation,
+}
+
+/// The column that holds a row's audience, as text. It is part of every key of its table.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AudienceColumn {
+    /// The column.
+    pub column: ColumnId,
+    /// Whether it references `circlestore_audiences`, not `circlestore_circles`, and so may hold `'store'`.
+    pub allows_store: bool,
+}
+
+/// A UNIQUE constraint or a unique index.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unique {
+    /// Its terms that are plain columns. A row with a NULL in any of them claims nothing.
+    pub columns: Vec<KeyColumn>,
+    /// Whether `columns` is all there is to it: it has no expression and no WHERE.
+    pub plain: bool,
+    /// Every stored column on which it depends, through expressions and generated columns too.
+    pub inputs: Vec<ColumnId>,
+}
+
+/// Names one reference: `tables[child].references[index]`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReferenceId {
+    /// The table that declares it.
+    pub child: TableId,
+    /// Its index in that table's `references`.
+    pub index: usize,
+}
+
+/// A foreign key. A row with a NULL in any of its columns references nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reference {
+    /// The child's columns, pairwise with `parent_columns`. Each pair stores values alike.
+    pub columns: Vec<ColumnId>,
+    /// The referenced table.
+    pub parent: TableId,
+    /// The parent's primary key or one of its plain uniques, in that key's order. Children are matched
+    /// under these collations, and an index on the child serves that.
+    pub parent_columns: Vec<KeyColumn>,
+    /// What a parent's delete does to its children.
+    pub on_delete: OnDelete,
+    /// Where the parent of a row is.
+    pub kind: ReferenceKind,
+}
+
+/// What a parent's delete does to its children.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnDelete {
+    /// RESTRICT or NO ACTION: the delete loses if a child remains.
+    Restrict,
+    /// The children are deleted.
+    Cascade,
+    /// All the reference's columns are nulled. None of them is immutable.
+    SetNull,
+}
+
+/// The audience in which a row's parent is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferenceKind {
+    /// The row's own: neither table has an audience column, or the reference pairs the two.
+    SameAudience,
+    /// The store: only the child has an audience column.
+    Crossing,
+    /// The one that this column of the child names. Any but the row's own or the store is
+    /// `ReferenceOutsideAudience`.
+    ByValue(ColumnId),
+}
