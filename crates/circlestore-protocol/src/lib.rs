@@ -1,5 +1,57 @@
 //! Entries, roster rules, sealing and wire messages. This crate knows no SQL.
+//!
+//! It has no socket, clock or randomness of its own, and relays and devices run the same rules from it:
+//!
+//! - An [`Entry`] is a write or a roster change, signed once. Only a [`VerifiedEntry`] can be decided or opened.
+//! - [`Rosters`] decides who may do what at a position, and [`Chain`] what a writer may claim to have seen.
+//! - A [`Composer`] seals and signs entries with the keys in a [`Keyring`].
+//! - [`message`] is what a device and a relay say to each other.
+//!
+//! ```
+//! use circlestore_protocol::*;
+//!
+//! let rng = &mut rand::rng();
+//! let founder = Identity::generate(rng);
+//! let mut rosters = Rosters::new(founder.keys().store());
+//! let mut keyring = Keyring::default();
+//!
+//! let found = Intent::Found { name: "Ada".into(), schema: "CREATE TABLE t (id TEXT PRIMARY KEY)".into() };
+//! let composer = Composer { identity: &founder, rosters: &rosters, keyring: &keyring };
+//! let submission = composer.change(Stamp::first(WriteId([1; 8])), &found, rng)?;
+//!
+//! // What a relay does to admit it, and every device again when it arrives.
+//! let entry = rosters.verify(submission.entry)?;
+//! rosters.apply(&entry, Position(1))?;
+//!
+//! keyring.accept(&founder, &rosters, &submission.wraps[0]);
+//! assert!(keyring.get(Audience::Store, Epoch(0)).is_some());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod chain;
+mod change;
+mod code;
+pub mod codec;
+mod compose;
+mod denial;
+mod entry;
 mod id;
+mod identity;
+mod key;
+mod keyring;
+pub mod limits;
+pub mod message;
+mod roster;
 
+pub use chain::{Chain, Head};
+pub use change::{Change, Invitee, Opening, Role, RosterChange};
+pub use code::{BadCode, Code};
+pub use compose::{Composer, Intent, Plain, Unready};
+pub use denial::{Denial, Rejection};
+pub use entry::{Body, Entry, Part, Slot, Stamp, Submission, VerifiedEntry, Write};
 pub use id::*;
+pub use identity::{Identity, PublicKeys, Signature};
+pub use key::{AudienceKey, Purpose, Sealed, Wrap};
+pub use keyring::Keyring;
+pub use rand_core::{self, CryptoRng};
+pub use roster::*;

@@ -1,0 +1,172 @@
+//! The entries that change a roster. Relays read them, so they hold only opaque ids, and names are sealed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Audience, CircleId, DeviceId, Epoch, Hash, Head, Position, PublicKeys, Sealed, Signature, StoreId,
+    UserId, WriteId,
+    codec::{digest, prefix},
+};
+
+/// What a user may do in an audience.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// Reads and writes.
+    Member,
+    /// Also adds and removes the members of a circle.
+    Manager,
+    /// In the store: also enrols and revokes users, and sees and removes the members of any circle.
+    Admin,
+}
+
+impl Role {
+    /// The role's public name.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Member => "member",
+            Self::Manager => "manager",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+/// A change to one audience's roster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterChange {
+    /// Whose roster.
+    pub audience: Audience,
+    /// That roster's chain, as far as the author had seen it.
+    pub seen: Head,
+    /// What changes.
+    pub change: Change,
+}
+
+/// Whom a code will enrol.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Invitee {
+    /// Another device of the code's maker.
+    OwnDevice,
+    /// A new user, whose id will be that of the invite.
+    NewUser {
+        /// Whether they will be an admin.
+        admin: bool,
+        /// The store's open epoch, which seals the name.
+        epoch: Epoch,
+        /// Their name.
+        name: Sealed,
+    },
+}
+
+/// The start of an epoch after the first.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The epoch after the newest.
+    pub epoch: Epoch,
+    /// The commitment to its key.
+    pub commitment: Hash,
+    /// The back chain: the latest earlier key that the author holds, sealed with the new one.
+    pub back: Option<(Epoch, Sealed)>,
+    /// The digest of the devices that the key was wrapped for. Readers see no wraps but their own, and check this.
+    pub recipients: Hash,
+    /// A reset: epochs whose keys nobody honest holds. Their parts lose as `Malformed` on every reader.
+    pub void: Vec<Epoch>,
+}
+
+/// The ways in which a roster changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// The first entry of a store. Its author is the first admin, and it opens epoch 0.
+    Found {
+        /// The author's keys, from which the store's id derives.
+        keys: PublicKeys,
+        /// The commitment to the first key.
+        commitment: Hash,
+        /// The author's name.
+        name: Sealed,
+        /// The schema's DDL.
+        schema: Sealed,
+    },
+    /// Makes a one-time code, which receives wraps like a device until it ends.
+    Invite {
+        /// The keys that the code stands for.
+        keys: PublicKeys,
+        /// When relays stop honouring it, in Unix milliseconds.
+        expires: u64,
+        /// Whom it will enrol.
+        invitee: Invitee,
+    },
+    /// Uses a code. Its author is the new device.
+    Join {
+        /// The code's id.
+        invite: DeviceId,
+        /// The author's keys.
+        keys: PublicKeys,
+        /// The code's signature over [`Change::join_proof`].
+        proof: Signature,
+    },
+    /// Ends users, devices and unused codes, in all their audiences at once.
+    Revoke {
+        /// Users, with all their devices.
+        users: Vec<UserId>,
+        /// Single devices, or codes.
+        devices: Vec<DeviceId>,
+    },
+    /// The first entry of a circle. Its author is the first manager, and it opens epoch 0.
+    Create {
+        /// The commitment to the first key.
+        commitment: Hash,
+        /// The circle's name.
+        name: Sealed,
+    },
+    /// Adds users to a circle, or makes members managers.
+    Add {
+        /// Whom.
+        users: Vec<UserId>,
+        /// Whether they will be managers.
+        manager: bool,
+        /// How far the author had seen the rosters when the user asked for this.
+        decided_at: Position,
+    },
+    /// Removes users from a circle. To leave is to remove oneself.
+    Remove {
+        /// Whom.
+        users: Vec<UserId>,
+        /// How far the author had seen the rosters when the user asked for this.
+        decided_at: Position,
+    },
+    /// Opens the next epoch.
+    Open(Opening),
+    /// Says that the author lacks a key, or was given a wrong one.
+    AskKey(Epoch),
+    /// Wraps an epoch's key again, for devices that asked.
+    Rewrap(Epoch, Vec<DeviceId>),
+}
+
+impl Change {
+    /// What a code signs to hand its place to a device.
+    pub fn join_proof(store: StoreId, device: &PublicKeys) -> Hash {
+        digest("join", &(store, device))
+    }
+
+    /// The keys of the author, in the two changes by which an author enters the roster.
+    pub fn enrolling_keys(&self) -> Option<PublicKeys> {
+        match self {
+            Self::Found { keys, .. } | Self::Join { keys, .. } => Some(*keys),
+            _ => None,
+        }
+    }
+}
+
+impl CircleId {
+    /// The id of the circle that this entry of this device creates.
+    pub fn created_by(author: DeviceId, id: WriteId) -> Self {
+        Self(prefix(digest("circle id", &(author, id))))
+    }
+}
+
+impl UserId {
+    /// The id of the user whom this code enrols, or who founds the store with this device.
+    pub fn enrolled_by(holder: DeviceId) -> Self {
+        Self(holder.0)
+    }
+}

@@ -1,0 +1,68 @@
+//! The text that one person hands another to enrol a device.
+
+use std::{fmt, str::FromStr};
+
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    StoreId,
+    codec::{decode, digest, encode, prefix},
+};
+
+const PREFIX: &str = "cs1_";
+
+/// The text is not a code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this is not a Circlestore code, or part of it is missing; copy the whole code, which starts with {PREFIX}"
+)]
+pub struct BadCode;
+
+/// A one-time code. It is a secret until it is used.
+///
+/// ```
+/// # use circlestore_protocol::*;
+/// let code = Code { store: StoreId([1; 16]), seed: [2; 32], relays: vec!["wss://relay.example".into()] };
+/// let text = code.to_string();
+/// assert!(text.parse() == Ok(code));
+/// assert!(text[..text.len() - 1].parse::<Code>() == Err(BadCode));
+/// ```
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Code {
+    /// The store, so that no relay can put another in its place.
+    pub store: StoreId,
+    /// The seed of the invite's [`crate::Identity`].
+    pub seed: [u8; 32],
+    /// Where the maker reaches the store.
+    pub relays: Vec<String>,
+}
+
+impl Code {
+    fn checksum(&self) -> [u8; 4] {
+        prefix(digest("code", self))
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}{}", BASE64URL_NOPAD.encode(&encode(&(self, self.checksum()))))
+    }
+}
+
+impl fmt::Debug for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Code").field("store", &self.store).finish_non_exhaustive()
+    }
+}
+
+impl FromStr for Code {
+    type Err = BadCode;
+
+    fn from_str(text: &str) -> Result<Self, BadCode> {
+        let text = text.trim().strip_prefix(PREFIX).ok_or(BadCode)?;
+        let bytes = BASE64URL_NOPAD.decode(text.as_bytes()).map_err(|_| BadCode)?;
+        let (code, checksum): (Self, [u8; 4]) = decode(&bytes).map_err(|_| BadCode)?;
+        if checksum == code.checksum() { Ok(code) } else { Err(BadCode) }
+    }
+}

@@ -1,0 +1,40 @@
+//! The one binary encoding: postcard, with nothing left over.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The bytes are not a value of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Undecodable {
+    /// They end early, or hold an impossible tag or number.
+    #[error("the bytes do not decode: {0}")]
+    Broken(#[from] postcard::Error),
+    /// They go on after the value's end.
+    #[error("{0} bytes follow the end of the value")]
+    Trailing(usize),
+}
+
+/// Encodes a value.
+///
+/// # Panics
+/// If the value holds a sequence of unknown length, which no type of this project does.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every sequence has a known length")
+}
+
+/// Decodes bytes that may come from anyone.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(Undecodable::Trailing(rest.len())),
+    }
+}
+
+/// Hashes a value's encoding. The `domain` keeps one use of a hash from passing as another.
+pub fn digest(domain: &str, value: &impl Serialize) -> crate::Hash {
+    crate::Hash(*blake3::hash(&encode(&("circlestore 1", domain, value))).as_bytes())
+}
+
+/// The first bytes of a hash.
+pub(crate) fn prefix<const N: usize>(hash: crate::Hash) -> [u8; N] {
+    std::array::from_fn(|index| hash.0[index])
+}

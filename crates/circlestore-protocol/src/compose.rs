@@ -1,0 +1,188 @@
+//! Sealing late: an intent becomes an entry only when it is sent, against the rosters and keys of that moment.
+
+use rand_core::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Audience, AudienceKey, Body, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Head, Identity,
+    Invitee, Keyring, Opening, Part, Position, PublicKeys, Purpose, Rejection, RequiredWrap, RosterChange,
+    Rosters, Signature, Slot, Stamp, Submission, UserId, Wrap, Write,
+};
+
+/// A roster change as its author means it, with no key or epoch in it. The fields are those of [`Change`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Intent {
+    Found { name: String, schema: String },
+    Invite { keys: PublicKeys, expires: u64, name: String, admin: bool },
+    Link { keys: PublicKeys, expires: u64 },
+    Join { invite: DeviceId, proof: Signature },
+    Revoke { users: Vec<UserId>, devices: Vec<DeviceId> },
+    Create { name: String },
+    Add { circle: CircleId, users: Vec<UserId>, manager: bool, decided_at: Position },
+    Remove { circle: CircleId, users: Vec<UserId>, decided_at: Position },
+    Open { audience: Audience, void: Vec<Epoch> },
+    AskKey { audience: Audience, epoch: Epoch },
+    Rewrap { audience: Audience, epoch: Epoch, devices: Vec<DeviceId> },
+}
+
+/// A part before it is sealed.
+#[derive(Debug, Clone)]
+pub struct Plain {
+    /// As in [`Part`].
+    pub audience: Audience,
+    /// As in [`Part`].
+    pub guard: Option<Position>,
+    /// As in [`Part`].
+    pub seen: Head,
+    /// What to seal.
+    pub body: Vec<u8>,
+}
+
+/// Why an entry cannot be built now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Unready {
+    /// The audience's newest epoch is closed, or this device lacks its key. An [`Intent::Open`] cures both.
+    #[error("the audience {0} needs a new epoch first")]
+    NeedsEpoch(Audience),
+    /// The rosters would deny it.
+    #[error(transparent)]
+    Denied(#[from] Denial),
+}
+
+/// Builds one device's entries.
+#[derive(Debug, Clone, Copy)]
+pub struct Composer<'a> {
+    /// The author.
+    pub identity: &'a Identity,
+    /// The rosters, as current as the author has them.
+    pub rosters: &'a Rosters,
+    /// The author's keys. A minted key is not added: it counts once the author's own wrap comes back from the log.
+    pub keyring: &'a Keyring,
+}
+
+impl Composer<'_> {
+    /// Seals and signs a write. `parts` are in the order of their audiences.
+    pub fn write(
+        &self,
+        stamp: Stamp,
+        withdrawn: bool,
+        parts: &[Plain],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, Unready> {
+        let author = self.identity.id();
+        if parts.iter().any(|part| self.rosters.access(author, part.audience, Rosters::NOW).is_none()) {
+            return Err(Denial::from(Rejection::AccessLost).into());
+        }
+        let mut slots = Vec::with_capacity(parts.len());
+        for &Plain { audience, guard, seen, ref body } in parts {
+            let (epoch, key) = self.open_key(audience)?;
+            let sealed = key.seal(Purpose::Part(author, stamp.id), body, rng);
+            slots.push(Slot::Shown(Part { audience, epoch, guard, seen, sealed }));
+        }
+        let in_store = parts.first().is_some_and(|part| part.audience == Audience::Store);
+        Ok(self.sign(stamp, Body::Write(Write { withdrawn, in_store, slots }), Vec::new()))
+    }
+
+    /// Builds, decides and signs a roster change, with its wraps.
+    pub fn change(
+        &self,
+        stamp: Stamp,
+        intent: &Intent,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, Unready> {
+        let author = self.identity.id();
+        let minted = AudienceKey::generate(rng);
+        let (audience, change) = self.word(stamp, intent, &minted, rng)?;
+        let seen = self.rosters.chain(audience).map(Chain::head).unwrap_or_default();
+        let roster = RosterChange { audience, seen, change };
+        self.rosters.decide(author, &roster, Rosters::NOW)?;
+
+        let mints = matches!(intent, Intent::Found { .. } | Intent::Create { .. } | Intent::Open { .. });
+        let mut wraps = Vec::new();
+        for RequiredWrap { audience, epoch, recipient, keys } in self.rosters.required_wraps(author, &roster)
+        {
+            wraps.push(match if mints { Some(&minted) } else { self.keyring.get(audience, epoch) } {
+                Some(key) => key.wrap(audience, epoch, &keys, rng),
+                None if matches!(intent, Intent::Add { .. }) => return Err(Unready::NeedsEpoch(audience)),
+                // One circle's bad key must not keep a new device out of the rest. It will ask for that key.
+                None => Wrap { audience, epoch, recipient, bytes: Default::default() },
+            });
+        }
+        Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
+    }
+
+    fn word(
+        &self,
+        stamp: Stamp,
+        intent: &Intent,
+        minted: &AudienceKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(Audience, Change), Unready> {
+        let store = Audience::Store;
+        Ok(match intent.clone() {
+            Intent::Found { name, schema } => {
+                let name = minted.seal(Purpose::Name, name.as_bytes(), rng);
+                let schema = minted.seal(Purpose::Schema, schema.as_bytes(), rng);
+                let commitment = minted.commitment(store, Epoch(0));
+                (store, Change::Found { keys: self.identity.keys(), commitment, name, schema })
+            }
+            Intent::Invite { keys, expires, name, admin } => {
+                let (epoch, key) = self.open_key(store)?;
+                let name = key.seal(Purpose::Name, name.as_bytes(), rng);
+                (store, Change::Invite { keys, expires, invitee: Invitee::NewUser { admin, epoch, name } })
+            }
+            Intent::Link { keys, expires } => {
+                (store, Change::Invite { keys, expires, invitee: Invitee::OwnDevice })
+            }
+            Intent::Join { invite, proof } => {
+                (store, Change::Join { invite, keys: self.identity.keys(), proof })
+            }
+            Intent::Revoke { users, devices } => (store, Change::Revoke { users, devices }),
+            Intent::Create { name } => {
+                let circle = CircleId::created_by(self.identity.id(), stamp.id).into();
+                let name = minted.seal(Purpose::Name, name.as_bytes(), rng);
+                (circle, Change::Create { commitment: minted.commitment(circle, Epoch(0)), name })
+            }
+            Intent::Add { circle, users, manager, decided_at } => {
+                (circle.into(), Change::Add { users, manager, decided_at })
+            }
+            Intent::Remove { circle, users, decided_at } => {
+                (circle.into(), Change::Remove { users, decided_at })
+            }
+            Intent::Open { audience, void } => {
+                (audience, Change::Open(self.opening(audience, void, minted, rng)))
+            }
+            Intent::AskKey { audience, epoch } => (audience, Change::AskKey(epoch)),
+            Intent::Rewrap { audience, epoch, devices } => (audience, Change::Rewrap(epoch, devices)),
+        })
+    }
+
+    fn opening(
+        &self,
+        audience: Audience,
+        void: Vec<Epoch>,
+        key: &AudienceKey,
+        rng: &mut impl CryptoRng,
+    ) -> Opening {
+        let epoch = self.rosters.epochs(audience).map(|epochs| epochs.next()).unwrap_or_default();
+        let latest = self.keyring.latest(audience);
+        Opening {
+            epoch,
+            commitment: key.commitment(audience, epoch),
+            back: latest.map(|(earlier, held)| (earlier, key.seal(Purpose::BackChain, held.as_bytes(), rng))),
+            recipients: self.rosters.recipients_digest(audience, Rosters::NOW),
+            void,
+        }
+    }
+
+    fn open_key(&self, audience: Audience) -> Result<(Epoch, &AudienceKey), Unready> {
+        let epoch = self.rosters.open_epoch(audience, Rosters::NOW);
+        let key = epoch.and_then(|epoch| Some((epoch, self.keyring.get(audience, epoch)?)));
+        key.ok_or(Unready::NeedsEpoch(audience))
+    }
+
+    fn sign(&self, stamp: Stamp, body: Body, wraps: Vec<Wrap>) -> Submission {
+        Submission { entry: Entry::sign(self.rosters.id(), self.identity, stamp, body), wraps }
+    }
+}

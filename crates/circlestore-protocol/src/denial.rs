@@ -1,0 +1,71 @@
+//! Why the rules keep an entry out of the log.
+
+use serde::{Deserialize, Serialize};
+
+/// A reason that rebuilding the entry cannot cure. The outbox shows it by name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The author was removed or revoked.
+    #[error("this device has lost access to the audience; ask a manager or an admin to let you in again")]
+    AccessLost,
+    /// The author's role does not allow it.
+    #[error("your role does not allow this; ask a manager of the circle or an admin")]
+    NotPermitted,
+    /// The user or device is not in the store.
+    #[error("no such user or device is in the store; a new user must join before being added to a circle")]
+    UnknownUser,
+    /// The user was removed after the add was decided on.
+    #[error("someone removed the user before this add arrived; add them again if you still mean to")]
+    Superseded,
+    /// The store would have no admin.
+    #[error("this would leave the store with no admin; invite another admin first")]
+    LastAdmin,
+    /// The code was used, cancelled or has expired, or its maker was revoked.
+    #[error("the code was used, cancelled or has expired; ask for a new one")]
+    InviteEnded,
+}
+
+impl Rejection {
+    /// The error's public name.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::AccessLost => "AccessLost",
+            Self::NotPermitted => "NotPermitted",
+            Self::UnknownUser => "UnknownUser",
+            Self::Superseded => "Superseded",
+            Self::LastAdmin => "LastAdmin",
+            Self::InviteEnded => "InviteEnded",
+        }
+    }
+}
+
+/// Why an entry may not stand at a position. A reader that finds one in the log has caught the relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    /// The author has no right to it.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// It was built for an epoch or a set of devices that has since changed.
+    #[error("the entry was built for an epoch or a set of devices that has changed")]
+    Stale,
+    /// A guarded circle has had a write since.
+    #[error("a guarded circle has had a write since the entry was checked")]
+    GuardFailed,
+    /// Its author saw another history than this one.
+    #[error("the entry's author saw a different history")]
+    Forked,
+    /// It does not follow its device's previous entry.
+    #[error("the entry does not follow its device's previous entry")]
+    OutOfOrder,
+    /// Its signer is not in the roster, or its signature is wrong.
+    #[error("the entry is not signed by the device that it names")]
+    BadSignature,
+    /// No honest device builds an entry of this shape.
+    #[error("the entry has an impossible shape")]
+    Invalid,
+}
+
+/// Passes if `condition` holds.
+pub(crate) fn require(condition: bool, otherwise: impl Into<Denial>) -> Result<(), Denial> {
+    if condition { Ok(()) } else { Err(otherwise.into()) }
+}

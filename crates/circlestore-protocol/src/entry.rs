@@ -1,0 +1,244 @@
+//! What the log holds, and how one signature serves readers who each see different parts.
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Audience, AudienceKey, Denial, DeviceId, Epoch, Hash, Head, Identity, Position, PublicKeys, Purpose,
+    RosterChange, Sealed, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require, limits,
+};
+
+/// Where an entry stands among those of its device.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The entry's id. Sealing it again, or withdrawing it, keeps the id.
+    pub id: WriteId,
+    /// 1 for a device's first entry, and so on. A reader sees only some, and checks that the numbers rise.
+    pub number: u64,
+    /// The id of the entry before. Two copies of one device can share numbers, but never this.
+    pub previous: WriteId,
+}
+
+impl Stamp {
+    /// The stamp of a device's first entry.
+    pub fn first(id: WriteId) -> Self {
+        Self::default().followed_by(id)
+    }
+
+    /// The stamp of the entry after this one.
+    pub fn followed_by(self, id: WriteId) -> Self {
+        Self { id, number: self.number.saturating_add(1), previous: self.id }
+    }
+}
+
+/// One audience's share of a write: a clear header for the relay, and a sealed body.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Who may read it.
+    pub audience: Audience,
+    /// Which key sealed it.
+    pub epoch: Epoch,
+    /// If set, the audience must have had no write after this position.
+    pub guard: Option<Position>,
+    /// The audience's chain of writes, as far as the writer had seen it.
+    pub seen: Head,
+    /// The body.
+    pub sealed: Sealed,
+}
+
+/// A part, or only its salted hash, which does not tell its audience.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slot {
+    /// For a reader of the part's audience.
+    Shown(Part),
+    /// For everyone else.
+    Hidden(Hash),
+}
+
+impl Slot {
+    fn hash(&self) -> Hash {
+        match self {
+            Self::Shown(part) => digest("part", part),
+            Self::Hidden(hash) => *hash,
+        }
+    }
+
+    fn shown(&self) -> Option<&Part> {
+        match self {
+            Self::Shown(part) => Some(part),
+            Self::Hidden(_) => None,
+        }
+    }
+}
+
+/// One transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Its writer found that it no longer holds: it is saved, and loses for everyone.
+    pub withdrawn: bool,
+    /// Whether the first slot is the store's, so that a relay cannot pass it off as some circle's.
+    pub in_store: bool,
+    /// One slot for each audience, in the audiences' order.
+    pub slots: Vec<Slot>,
+}
+
+impl Write {
+    /// The parts that this copy shows.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.slots.iter().filter_map(Slot::shown)
+    }
+
+    /// The part for an audience, if this copy shows one.
+    pub fn part(&self, audience: Audience) -> Option<&Part> {
+        self.parts().find(|part| part.audience == audience)
+    }
+
+    /// Whether it has several parts, shown or not.
+    pub fn is_spanning(&self) -> bool {
+        self.slots.len() > 1
+    }
+
+    /// Whether it hides no part. A relay admits only such writes.
+    pub fn is_whole(&self) -> bool {
+        self.parts().count() == self.slots.len()
+    }
+
+    fn check_shape(&self) -> Result<(), Denial> {
+        let in_place = |(index, slot): (usize, &Slot)| {
+            slot.shown()
+                .is_none_or(|part| (part.audience == Audience::Store) == (index == 0 && self.in_store))
+        };
+        let holds = (1..=limits::PARTS).contains(&self.slots.len())
+            && self.slots.iter().enumerate().all(in_place)
+            && self.parts().is_sorted_by(|a, b| a.audience < b.audience);
+        require(holds, Denial::Invalid)
+    }
+}
+
+/// What an entry says.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Changes to rows, or to the schema.
+    Write(Write),
+    /// A change to one audience's members or keys.
+    Roster(Box<RosterChange>),
+}
+
+/// A signed entry, as yet unchecked.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The device that made it.
+    pub author: DeviceId,
+    /// Its place among that device's entries.
+    pub stamp: Stamp,
+    /// What it says.
+    pub body: Body,
+    /// The author's signature over the store's id and all of the above, each part taken by its hash.
+    pub signature: Signature,
+}
+
+impl Entry {
+    /// Signs a body.
+    pub fn sign(store: StoreId, identity: &Identity, stamp: Stamp, body: Body) -> Self {
+        let mut entry = Self { author: identity.id(), stamp, body, signature: Signature::default() };
+        entry.signature = identity.sign(entry.signed_digest(store));
+        entry
+    }
+
+    /// Checks the shape and the signature. [`crate::Rosters`] says which keys to use, and checks again that they were.
+    pub fn verify(self, store: StoreId, signer: PublicKeys) -> Result<VerifiedEntry, Denial> {
+        self.write().map_or(Ok(()), Write::check_shape)?;
+        require(signer.signed(self.signed_digest(store), self.signature), Denial::BadSignature)?;
+        Ok(self.trust(store, signer))
+    }
+
+    /// Skips the signature, for an entry from storage or a peer that the caller trusts to have verified it.
+    pub fn trust(self, store: StoreId, signer: PublicKeys) -> VerifiedEntry {
+        VerifiedEntry { digest: self.signed_digest(store), entry: self, signer }
+    }
+
+    /// The write, if it is one.
+    pub fn write(&self) -> Option<&Write> {
+        match &self.body {
+            Body::Write(write) => Some(write),
+            Body::Roster(_) => None,
+        }
+    }
+
+    /// The roster change, if it is one.
+    pub fn roster(&self) -> Option<&RosterChange> {
+        match &self.body {
+            Body::Write(_) => None,
+            Body::Roster(change) => Some(change),
+        }
+    }
+
+    /// The copy for a reader of only some audiences. The signature still verifies.
+    pub fn showing(&self, reads: impl Fn(Audience) -> bool) -> Self {
+        let Body::Write(write) = &self.body else { return self.clone() };
+        let show = |slot: &Slot| match slot.shown() {
+            Some(part) if reads(part.audience) => slot.clone(),
+            _ => Slot::Hidden(slot.hash()),
+        };
+        Self { body: Body::Write(Write { slots: write.slots.iter().map(show).collect(), ..*write }), ..*self }
+    }
+
+    fn signed_digest(&self, store: StoreId) -> Hash {
+        let header = (store, self.author, self.stamp);
+        match &self.body {
+            Body::Write(write) => {
+                let parts: Vec<_> = write.slots.iter().map(Slot::hash).collect();
+                digest("write", &(header, write.withdrawn, write.in_store, parts))
+            }
+            Body::Roster(change) => digest("roster change", &(header, change)),
+        }
+    }
+}
+
+/// An entry whose signature has been checked.
+#[derive(Debug, Clone)]
+pub struct VerifiedEntry {
+    entry: Entry,
+    signer: PublicKeys,
+    digest: Hash,
+}
+
+impl VerifiedEntry {
+    /// The keys that signed it.
+    pub fn signer(&self) -> &PublicKeys {
+        &self.signer
+    }
+
+    /// What was signed. It is the same in every reader's copy.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Opens one of its parts. With the key that the roster commits to, `None` means that the author sealed garbage.
+    pub fn open(&self, part: &Part, key: &AudienceKey) -> Option<Vec<u8>> {
+        key.open(Purpose::Part(self.author, self.stamp.id), &part.sealed)
+    }
+
+    /// The entry itself.
+    pub fn into_entry(self) -> Entry {
+        self.entry
+    }
+}
+
+impl Deref for VerifiedEntry {
+    type Target = Entry;
+
+    fn deref(&self) -> &Entry {
+        &self.entry
+    }
+}
+
+/// An entry on its way to the log, with the wraps that must be saved with it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// The entry, with no part hidden.
+    pub entry: Entry,
+    /// Exactly the wraps that [`crate::Rosters::required_wraps`] lists, in its order.
+    pub wraps: Vec<Wrap>,
+}

@@ -1,0 +1,160 @@
+//! An epoch's key: what it seals, and how it is wrapped for a device.
+
+use bytes::Bytes;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, aead::Aead};
+use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
+use rand_core::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{
+    Audience, DeviceId, Epoch, Hash, Identity, PublicKeys, WriteId,
+    codec::{digest, encode},
+    identity::Kem,
+};
+
+type WrapAead = hpke::aead::ChaCha20Poly1305;
+type WrapKdf = hpke::kdf::HkdfSha256;
+
+/// What is being sealed. Each purpose has its own subkey, so sealed bytes open nowhere but in their own place.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub enum Purpose {
+    /// The body of a part of this write.
+    Part(DeviceId, WriteId),
+    /// The name of a user or a circle.
+    Name,
+    /// The store's first schema.
+    Schema,
+    /// An earlier epoch's key.
+    BackChain,
+}
+
+/// Bytes sealed with ChaCha20-Poly1305.
+///
+/// The nonce is random, never counted, since a device restored from a backup would count the same again.
+/// It is also the salt of a part's hash.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The nonce.
+    pub nonce: [u8; 12],
+    /// The ciphertext and its tag.
+    pub bytes: Bytes,
+}
+
+/// One epoch's key, sealed with HPKE for one device.
+///
+/// A wrap travels beside its entry, unsigned: the commitment in the roster says whether the key is right. So a
+/// device downloads only its own wraps, and a relay can delete those of a used invite.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wrap {
+    /// Whose key it is.
+    pub audience: Audience,
+    /// Which of its keys.
+    pub epoch: Epoch,
+    /// The device or invite that can open it.
+    pub recipient: DeviceId,
+    /// The encapsulated key, then the ciphertext. Empty if the sender could not make one.
+    pub bytes: Bytes,
+}
+
+impl Wrap {
+    /// The length of [`Self::bytes`] when it holds a key.
+    pub const BYTES: usize = 80;
+
+    /// The key inside, which the caller must still check against the epoch's commitment.
+    pub fn open(&self, identity: &Identity) -> Option<AudienceKey> {
+        let (encapsulated, ciphertext) = self.bytes.split_at_checked(32)?;
+        let encapsulated = Deserializable::from_bytes(encapsulated).ok()?;
+        let info = wrap_info(self.audience, self.epoch);
+        let key = hpke::single_shot_open::<WrapAead, WrapKdf, Kem>(
+            &OpModeR::Base,
+            &identity.wrapping,
+            &encapsulated,
+            &info,
+            ciphertext,
+            &[],
+        );
+        AudienceKey::from_slice(&Zeroizing::new(key.ok()?))
+    }
+}
+
+fn wrap_info(audience: Audience, epoch: Epoch) -> Vec<u8> {
+    encode(&("circlestore 1 wrap", audience, epoch))
+}
+
+/// The secret key of one epoch of one audience.
+#[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
+pub struct AudienceKey([u8; 32]);
+
+impl AudienceKey {
+    /// Mints a key.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        let mut key = Self([0; 32]);
+        rng.fill_bytes(&mut key.0);
+        key
+    }
+
+    /// The key with these bytes, if there are 32.
+    pub fn from_slice(bytes: &[u8]) -> Option<Self> {
+        bytes.try_into().ok().map(Self)
+    }
+
+    /// The secret itself.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    /// What the roster says of the key, so that all readers open a part with the same one.
+    pub fn commitment(&self, audience: Audience, epoch: Epoch) -> Hash {
+        digest("key commitment", &(audience, epoch, self.0))
+    }
+
+    /// Seals `plain`.
+    pub fn seal(&self, purpose: Purpose, plain: &[u8], rng: &mut impl CryptoRng) -> Sealed {
+        let mut nonce = [0; 12];
+        rng.fill_bytes(&mut nonce);
+        let bytes =
+            self.cipher(purpose).encrypt(&nonce.into(), plain).expect("the cipher takes up to 256 GiB");
+        Sealed { nonce, bytes: bytes.into() }
+    }
+
+    /// Opens what this key sealed for this purpose.
+    pub fn open(&self, purpose: Purpose, sealed: &Sealed) -> Option<Vec<u8>> {
+        self.cipher(purpose).decrypt(&sealed.nonce.into(), &*sealed.bytes).ok()
+    }
+
+    /// Wraps the key for one device. A device that enrolled an unusable key gets an empty wrap, and stops nobody.
+    pub fn wrap(
+        &self,
+        audience: Audience,
+        epoch: Epoch,
+        recipient: &PublicKeys,
+        rng: &mut impl CryptoRng,
+    ) -> Wrap {
+        let sealed = Deserializable::from_bytes(&recipient.wrapping).and_then(|public| {
+            let info = wrap_info(audience, epoch);
+            hpke::single_shot_seal_with_rng::<WrapAead, WrapKdf, Kem>(
+                &OpModeS::Base,
+                &public,
+                &info,
+                &self.0,
+                &[],
+                rng,
+            )
+        });
+        let bytes =
+            sealed.map(|(encapsulated, ciphertext)| [&encapsulated.to_bytes()[..], &ciphertext].concat());
+        Wrap { audience, epoch, recipient: recipient.id(), bytes: bytes.unwrap_or_default().into() }
+    }
+
+    fn cipher(&self, purpose: Purpose) -> ChaCha20Poly1305 {
+        let subkey = Zeroizing::new(*blake3::keyed_hash(&self.0, &encode(&purpose)).as_bytes());
+        ChaCha20Poly1305::new((&*subkey).into())
+    }
+}
+
+impl std::fmt::Debug for AudienceKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("AudienceKey(..)")
+    }
+}

@@ -1,0 +1,67 @@
+//! The epoch keys that one device holds.
+
+use std::collections::BTreeMap;
+
+use crate::{Audience, AudienceKey, Epoch, Identity, Purpose, Rosters, Sealed, Wrap};
+
+/// Keys that have passed their commitments.
+#[derive(Debug, Clone, Default)]
+pub struct Keyring(BTreeMap<(Audience, Epoch), AudienceKey>);
+
+impl Keyring {
+    /// The key of an epoch.
+    pub fn get(&self, audience: Audience, epoch: Epoch) -> Option<&AudienceKey> {
+        self.0.get(&(audience, epoch))
+    }
+
+    /// The latest key held for an audience.
+    pub fn latest(&self, audience: Audience) -> Option<(Epoch, &AudienceKey)> {
+        let mut held = self.0.range((audience, Epoch(0))..=(audience, Epoch(u32::MAX)));
+        held.next_back().map(|((_, epoch), key)| (*epoch, key))
+    }
+
+    /// Every key held.
+    pub fn iter(&self) -> impl Iterator<Item = (Audience, Epoch, &AudienceKey)> {
+        self.0.iter().map(|((audience, epoch), key)| (*audience, *epoch, key))
+    }
+
+    /// Takes back a key that [`Self::accept`] checked earlier.
+    pub fn restore(&mut self, audience: Audience, epoch: Epoch, key: AudienceKey) {
+        self.0.insert((audience, epoch), key);
+    }
+
+    /// Drops all of an audience's keys.
+    pub fn forget(&mut self, audience: Audience) {
+        self.0.retain(|(held, _), _| *held != audience);
+    }
+
+    /// Opens a wrap and follows the back chain from it. Returns the epochs gained: none, if the wrap is bad.
+    pub fn accept(&mut self, identity: &Identity, rosters: &Rosters, wrap: &Wrap) -> Vec<Epoch> {
+        let audience = wrap.audience;
+        let mut gained = Vec::new();
+        let mut next = wrap.open(identity).map(|key| (wrap.epoch, key));
+        while let Some((epoch, key)) = next.take() {
+            let Some(record) = rosters.epochs(audience).and_then(|epochs| epochs.get(epoch)) else { break };
+            if self.get(audience, epoch).is_some() || key.commitment(audience, epoch) != record.commitment {
+                break;
+            }
+            next = record.back.as_ref().and_then(|(earlier, sealed)| {
+                Some((*earlier, AudienceKey::from_slice(&key.open(Purpose::BackChain, sealed)?)?))
+            });
+            self.restore(audience, epoch, key);
+            gained.push(epoch);
+        }
+        gained
+    }
+
+    /// Opens a name or a schema.
+    pub fn text(
+        &self,
+        audience: Audience,
+        epoch: Epoch,
+        purpose: Purpose,
+        sealed: &Sealed,
+    ) -> Option<String> {
+        String::from_utf8(self.get(audience, epoch)?.open(purpose, sealed)?).ok()
+    }
+}

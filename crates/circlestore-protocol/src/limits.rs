@@ -1,0 +1,22 @@
+//! The bounds that devices and relays agree on.
+
+/// The most bytes of changes in one write, over all its parts.
+pub const WRITE_BYTES: usize = 2 << 20;
+
+/// The most bytes in one encoded entry: a full write, with room for its parts' headers and tags.
+pub const ENTRY_BYTES: usize = WRITE_BYTES + (64 << 10);
+
+/// The most bytes in one message. Opening an epoch for 30,000 devices takes 2.7 MB of wraps.
+pub const MESSAGE_BYTES: usize = 8 << 20;
+
+/// The most audiences that one write may touch.
+pub const PARTS: usize = 256;
+
+/// The most bytes in the name of a user or a circle.
+pub const NAME_BYTES: usize = 256;
+
+/// The most entries that a device may have sent without an answer.
+pub const IN_FLIGHT_ENTRIES: usize = 512;
+
+/// A device sends no further entry while this many bytes are unanswered.
+pub const IN_FLIGHT_BYTES: usize = 1 << 20;

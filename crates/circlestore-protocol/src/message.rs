@@ -1,0 +1,234 @@
+//! What a device and a relay say to each other: one [`crate::codec`] value in each binary WebSocket message.
+//!
+//! ```text
+//! relay   Challenge
+//! device  Hello                      or Enrol, answered by Saved or Refused, which ends the connection
+//! relay   Rosters*  Own*  Welcome    the keys are current: the device may now Submit
+//! relay   (Rosters*  Private?  Block)*   from the device's data cursor to the head, then live
+//! ```
+//!
+//! A device has two cursors. Its **roster** cursor jumps to the head at `Welcome`, so that it can seal and send
+//! before it has caught up. Its **data** cursor follows in blocks. Roster changes are never in a block, and always
+//! arrive before the block that covers their position.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CircleId, Denial, Entry, Hash, Position, PublicKeys, Signature, Stamp, StoreId, Submission, Wrap,
+    WriteId, codec::digest,
+};
+
+/// The version of these messages.
+pub const VERSION: u32 = 1;
+
+/// A position, with the start of the relay's hash of the whole log up to it.
+///
+/// A device only hands it back, so that a relay restored from an old backup can tell that its log is not the one
+/// that the device followed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The position.
+    pub position: Position,
+    /// All zeros at [`Position::START`].
+    pub link: [u8; 8],
+}
+
+/// An entry at its position, showing the parts that its recipient may read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placed {
+    /// Where it is in the log.
+    pub position: Position,
+    /// The entry.
+    pub entry: Entry,
+}
+
+/// A relay's word that one of the device's own entries is durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The stamp of the variant that is in the log.
+    pub stamp: Stamp,
+    /// Where it is.
+    pub position: Position,
+}
+
+/// A device, or an unused code, says who it is and how far it has read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The store.
+    pub store: StoreId,
+    /// Keys that the store's roster holds.
+    pub keys: PublicKeys,
+    /// Their signature over [`Hello::proof`].
+    pub signature: Signature,
+    /// It has every roster change and wrap that it may have, up to here.
+    pub roster: Mark,
+    /// It has every write that it may read, up to here.
+    pub data: Mark,
+    /// The least time between live blocks, in milliseconds. 0 asks for each as soon as there is one.
+    pub cadence_ms: u32,
+}
+
+impl Hello {
+    /// What a device signs to answer a challenge.
+    pub fn proof(store: StoreId, challenge: &[u8; 16]) -> Hash {
+        digest("hello", &(store, challenge))
+    }
+}
+
+/// From a device to a relay.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToRelay {
+    /// Starts a session. A code's session ends after `Welcome`.
+    Hello(Box<Hello>),
+    /// Instead of `Hello`: a `Found` or a `Join`, whose author is in no roster yet.
+    Enrol {
+        /// The store.
+        store: StoreId,
+        /// The operator's secret for creating stores, where the relay asks for one.
+        token: Option<String>,
+        /// The entry.
+        submission: Submission,
+    },
+    /// Asks for one of the device's own entries to be saved. Each is answered by `Saved` or `Refused`.
+    Submit {
+        /// Changes whenever the device starts its pipeline again, so that it can ignore earlier refusals.
+        attempt: u32,
+        /// The entry.
+        submission: Submission,
+    },
+    /// Asks for the next page of the writes of a circle that the device is in. Answered by `History`.
+    Fetch {
+        /// The circle.
+        circle: CircleId,
+        /// The device has its writes up to here.
+        after: Position,
+    },
+    /// Asks to be the one device that opens the store's closed epoch. Answered by `Turn`.
+    AskTurn,
+    /// Asks where the log ends. Answered by `Pong`.
+    Ping(u64),
+}
+
+/// The store's writes in a stretch of the log. While live, the same bytes go to every device.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// The stretch starts after this position: the end of the session's previous block.
+    pub after: Position,
+    /// It ends here. With no entries and no progress, the block is a heartbeat.
+    pub through: Mark,
+    /// Each write with a store part, in order, showing only that part.
+    pub entries: Vec<Placed>,
+}
+
+/// A page of one circle's writes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The circle.
+    pub circle: CircleId,
+    /// As asked.
+    pub after: Position,
+    /// The page is complete up to here. The last page ends exactly where the session's latest block did, so the
+    /// circle is then level with the device's other audiences.
+    pub through: Position,
+    /// The writes, in order, showing only this circle's part.
+    pub entries: Vec<Placed>,
+}
+
+/// Why a relay did not save an entry. It keeps no trace of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The rules deny it. The device takes this as a hint only, and decides from its own roster.
+    Denied(Denial),
+    /// Not now: another device has a turn, or the relay is overloaded.
+    Busy {
+        /// When to try again, in milliseconds.
+        retry_ms: u32,
+    },
+    /// The operator does not let this device create stores.
+    MayNotCreate,
+}
+
+/// Why a relay ends a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Farewell {
+    /// It holds no such store.
+    UnknownStore,
+    /// The keys are not in the roster, or did not sign the challenge.
+    UnknownDevice,
+    /// The code was used, cancelled or has expired.
+    InviteEnded,
+    /// The device was revoked, and has been sent everything up to its revocation.
+    Revoked,
+    /// The device has read further than this log goes, or read another log.
+    RolledBack,
+    /// A message did not decode, came out of turn or broke a limit.
+    BadMessage,
+    /// It is shutting down, full, or out of touch with the log: try another.
+    Unavailable,
+}
+
+/// From a relay to a device.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToDevice {
+    /// The first message of every version.
+    Challenge {
+        /// The relay's [`VERSION`].
+        version: u32,
+        /// Random bytes to sign.
+        nonce: [u8; 16],
+    },
+    /// Roster changes that the device may see, and wraps addressed to it.
+    ///
+    /// Each roster's changes come in order, a circle's never before an earlier one of the store's, and a wrap
+    /// never before the change that it came with. A circle that has just become visible comes from its start.
+    /// The device skips what it has.
+    Rosters {
+        /// The changes.
+        entries: Vec<Placed>,
+        /// The wraps.
+        wraps: Vec<Wrap>,
+    },
+    /// The device's own entries between its data cursor and the head of `Welcome`, in order.
+    Own(Vec<Receipt>),
+    /// `Rosters` and `Own` are complete.
+    Welcome {
+        /// At or after everything saved before `Hello`. For a revoked device, its revocation.
+        head: Mark,
+        /// The longest that the relay will stay silent, in milliseconds.
+        heartbeat_ms: u32,
+    },
+    /// Belongs to the next block: its writes that have a part in one of the device's circles, in order, showing
+    /// those parts and the store's. Each replaces the block's copy at the same position, if there is one.
+    Private(Vec<Placed>),
+    /// Moves the data cursor, and the roster cursor if it passes it.
+    Block(Block),
+    /// The entry is durable, now or from an earlier try. Blocks through its position follow.
+    Saved(Receipt),
+    /// The entry is not in the log, and nor is anything that names it as previous. Blocks through `at` follow.
+    Refused {
+        /// From the `Submit`.
+        attempt: u32,
+        /// The entry's id.
+        id: WriteId,
+        /// Why.
+        refusal: Refusal,
+        /// The end of the log that it was judged against.
+        at: Position,
+    },
+    /// Answers `Fetch`.
+    History(History),
+    /// Answers `AskTurn`.
+    Turn {
+        /// 0 if the turn is this device's. Otherwise when to ask again, in milliseconds.
+        retry_ms: u32,
+    },
+    /// Answers `Ping`. Blocks through `head` follow.
+    Pong {
+        /// From the `Ping`.
+        token: u64,
+        /// At or after everything saved before the `Ping`.
+        head: Position,
+    },
+    /// The last message.
+    Bye(Farewell),
+}

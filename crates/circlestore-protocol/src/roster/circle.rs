@@ -1,0 +1,171 @@
+//! One circle's roster: its members, and when each came and went.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Record, Span, StoreRoster};
+use crate::{Change, Denial, DeviceId, Position, Rejection, Role, Sealed, UserId, denial::require};
+
+/// One user's history in a circle.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Membership {
+    /// Each stay, as the circle's own changes tell it.
+    stays: Vec<Span>,
+    manager: bool,
+    /// The latest removal by each device, even of a user who was not in: it supersedes adds that had not seen it.
+    removals: BTreeMap<DeviceId, Position>,
+}
+
+/// Everyone who is or was in a circle.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CircleRoster {
+    pub(super) record: Record,
+    name: Option<Sealed>,
+    members: BTreeMap<UserId, Membership>,
+}
+
+impl CircleRoster {
+    /// The circle's name, sealed with its epoch 0.
+    pub fn name(&self) -> Option<&Sealed> {
+        self.name.as_ref()
+    }
+
+    /// A user's stays, in order. Being revoked from the store ends the last without showing here.
+    pub fn stays(&self, user: UserId) -> &[Span] {
+        self.members.get(&user).map_or(&[], |membership| &membership.stays)
+    }
+
+    /// The members at a position.
+    pub fn members<'a>(
+        &'a self,
+        store: &'a StoreRoster,
+        position: Position,
+    ) -> impl Iterator<Item = UserId> + 'a {
+        self.members.keys().copied().filter(move |user| self.has_member(store, *user, position))
+    }
+
+    /// Whether a user lost their place after `position`, whether or not they have been added again.
+    pub fn left_since(&self, user: UserId, position: Position) -> bool {
+        self.stays(user).iter().any(|stay| stay.until.is_some_and(|until| until > position))
+    }
+
+    pub(super) fn stay_at(&self, user: UserId, position: Position) -> Option<Span> {
+        self.stays(user).iter().rev().copied().find(|stay| stay.holds(position))
+    }
+
+    fn has_member(&self, store: &StoreRoster, user: UserId, position: Position) -> bool {
+        self.stay_at(user, position).is_some() && store.has_user(user, position)
+    }
+
+    pub(super) fn role(&self, store: &StoreRoster, user: UserId, position: Position) -> Option<Role> {
+        self.has_member(store, user, position).then(|| {
+            let manages = self.members[&user].manager || self.heir(store, position) == Some(user);
+            if manages { Role::Manager } else { Role::Member }
+        })
+    }
+
+    /// The longest-standing member, if the circle has no manager left.
+    fn heir(&self, store: &StoreRoster, position: Position) -> Option<UserId> {
+        if self.members(store, position).any(|user| self.members[&user].manager) {
+            return None;
+        }
+        self.members(store, position).min_by_key(|user| self.stay_at(*user, position).map(|stay| stay.from))
+    }
+
+    /// Whether the store revoked a device that held this circle's key, after `opened` and up to `position`.
+    pub(super) fn lost_a_device(&self, store: &StoreRoster, opened: Position, position: Position) -> bool {
+        let lost_one = |user: &UserId| {
+            let (Some(stay), Some(user)) = (self.stay_at(*user, position), store.user(*user)) else {
+                return false;
+            };
+            user.losses.iter().any(|loss| opened.max(stay.from) < *loss && *loss <= position)
+        };
+        store.last_loss > opened && self.members.keys().any(lost_one)
+    }
+
+    pub(super) fn decide(
+        &self,
+        store: &StoreRoster,
+        author: DeviceId,
+        change: &Change,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let actor = store.acting_user(author, position)?;
+        // A change that its author decided on before being removed stays dead if the author comes back, so one that
+        // was shown as rejected cannot turn up later from an old connection.
+        let role_since = |decided_at| {
+            let role = self.role(store, actor, position).filter(|_| !self.left_since(actor, decided_at));
+            role.ok_or(if self.stays(actor).is_empty() {
+                Rejection::NotPermitted
+            } else {
+                Rejection::AccessLost
+            })
+        };
+        match change {
+            Change::Add { users, decided_at, .. } => {
+                require(role_since(*decided_at)? == Role::Manager, Rejection::NotPermitted)?;
+                require(users.iter().all(|user| store.has_user(*user, position)), Rejection::UnknownUser)?;
+                let unseen = |(remover, at): (&DeviceId, &Position)| *remover != author && at > decided_at;
+                let mut removals =
+                    users.iter().filter_map(|user| self.members.get(user)).flat_map(|it| &it.removals);
+                require(!removals.any(unseen), Rejection::Superseded)
+            }
+            Change::Remove { users, decided_at } => {
+                if !store.is_admin(actor) {
+                    let may = role_since(*decided_at)? == Role::Manager || users[..] == [actor];
+                    require(may, Rejection::NotPermitted)?;
+                }
+                let has_joined =
+                    |user: &UserId| store.user(*user).is_some_and(|user| user.span.from < position);
+                require(users.iter().all(has_joined), Rejection::UnknownUser)
+            }
+            _ => Err(Denial::Invalid),
+        }
+    }
+
+    /// Applies a decided change, and returns the users that it admits.
+    pub(super) fn enact(
+        &mut self,
+        store: &StoreRoster,
+        author: DeviceId,
+        change: &Change,
+        position: Position,
+    ) -> Vec<UserId> {
+        if let Some(heir) = self.heir(store, position) {
+            self.admit(heir, true, position);
+        }
+        let (admitted, manager) = match change {
+            Change::Create { name, .. } => {
+                self.name = Some(name.clone());
+                (store.acting_user(author, position).into_iter().collect(), true)
+            }
+            Change::Add { users, manager, .. } => (users.clone(), *manager),
+            Change::Remove { users, .. } => {
+                users.iter().for_each(|user| self.remove(*user, author, position));
+                return Vec::new();
+            }
+            _ => return Vec::new(),
+        };
+        admitted.iter().for_each(|user| self.admit(*user, manager, position));
+        admitted
+    }
+
+    fn admit(&mut self, user: UserId, manager: bool, position: Position) {
+        let membership = self.members.entry(user).or_default();
+        membership.manager |= manager;
+        if membership.stays.last().is_none_or(|stay| stay.until.is_some()) {
+            membership.stays.push(Span::starting(position));
+        }
+    }
+
+    fn remove(&mut self, user: UserId, remover: DeviceId, position: Position) {
+        let membership = self.members.entry(user).or_default();
+        membership.manager = false;
+        membership.removals.insert(remover, position);
+        if let Some(stay) = membership.stays.last_mut().filter(|stay| stay.until.is_none()) {
+            stay.until = Some(position);
+            self.record.epochs.close(position);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! An audience's epochs, and the changes that open, ask for and repair their keys.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Rosters, Span};
+use crate::{
+    Audience, Change, Denial, DeviceId, Epoch, Hash, Opening, Position, Rejection, Role, Sealed,
+    denial::require,
+};
+
+/// A key and its tag.
+const SEALED_KEY_BYTES: usize = 48;
+
+/// What the roster says of one epoch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// From its opening until its own roster closed it. A revocation can close a circle's epoch sooner.
+    pub span: Span,
+    /// The commitment to its key.
+    pub commitment: Hash,
+    /// An earlier key, sealed with this one.
+    pub back: Option<(Epoch, Sealed)>,
+    /// Whether a reset gave it up.
+    pub void: bool,
+}
+
+/// All the epochs of one audience.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epochs {
+    records: Vec<EpochRecord>,
+    asks: BTreeSet<(Epoch, DeviceId)>,
+}
+
+impl Epochs {
+    /// One epoch.
+    pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.records.get(epoch.0 as usize)
+    }
+
+    /// The newest epoch, open or closed.
+    pub fn newest(&self) -> Option<Epoch> {
+        self.newest_at(Rosters::NOW).map(|(epoch, _)| epoch)
+    }
+
+    /// The epoch that an opening would start.
+    pub fn next(&self) -> Epoch {
+        Epoch(self.records.len() as u32)
+    }
+
+    /// The keys that devices have asked for, and nobody has wrapped again since.
+    pub fn asks(&self) -> &BTreeSet<(Epoch, DeviceId)> {
+        &self.asks
+    }
+
+    pub(super) fn newest_at(&self, position: Position) -> Option<(Epoch, &EpochRecord)> {
+        let index = self.records.partition_point(|record| record.span.from <= position).checked_sub(1)?;
+        Some((Epoch(index as u32), &self.records[index]))
+    }
+
+    pub(super) fn close(&mut self, position: Position) {
+        if let Some(newest) = self.records.last_mut() {
+            newest.span.until.get_or_insert(position);
+        }
+    }
+
+    pub(super) fn enact(&mut self, author: DeviceId, change: &Change, position: Position) {
+        match change {
+            Change::Found { commitment, .. } | Change::Create { commitment, .. } => {
+                self.open(*commitment, None, position);
+            }
+            Change::Open(opening) => {
+                for epoch in &opening.void {
+                    self.records[epoch.0 as usize].void = true;
+                    self.asks.retain(|(asked, _)| asked != epoch);
+                }
+                self.open(opening.commitment, opening.back.clone(), position);
+            }
+            Change::AskKey(epoch) => {
+                self.asks.insert((*epoch, author));
+            }
+            Change::Rewrap(epoch, devices) => {
+                for device in devices {
+                    self.asks.remove(&(*epoch, *device));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn open(&mut self, commitment: Hash, back: Option<(Epoch, Sealed)>, position: Position) {
+        self.close(position);
+        self.records.push(EpochRecord { span: Span::starting(position), commitment, back, void: false });
+    }
+}
+
+impl Rosters {
+    /// Only a member touches an audience's keys: nobody outside it, or leaving it, ever mints one.
+    pub(super) fn decide_keys(
+        &self,
+        author: DeviceId,
+        audience: Audience,
+        change: &Change,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let user = self.store.acting_user(author, position)?;
+        let role = self.role(user, audience, position).ok_or(Rejection::AccessLost)?;
+        let epochs = self.epochs(audience).ok_or(Rejection::AccessLost)?;
+        match change {
+            Change::Open(opening) => {
+                require(opening.void.is_empty() || role > Role::Member, Rejection::NotPermitted)?;
+                require(looks_only_backwards(opening), Denial::Invalid)?;
+                require(opening.epoch == epochs.next(), Denial::Stale)?;
+                require(opening.recipients == self.recipients_digest(audience, position), Denial::Stale)
+            }
+            Change::AskKey(epoch) => require(epochs.get(*epoch).is_some(), Denial::Invalid),
+            Change::Rewrap(epoch, devices) => {
+                let is_owed = |device: &DeviceId| {
+                    epochs.asks.contains(&(*epoch, *device))
+                        && self.access(*device, audience, position).is_some()
+                };
+                require(!devices.is_empty() && devices.iter().all(is_owed), Denial::Stale)
+            }
+            _ => Err(Denial::Invalid),
+        }
+    }
+}
+
+fn looks_only_backwards(Opening { epoch, back, void, .. }: &Opening) -> bool {
+    back.as_ref().is_none_or(|(earlier, sealed)| earlier < epoch && sealed.bytes.len() == SEALED_KEY_BYTES)
+        && void.iter().all(|void| void < epoch)
+}

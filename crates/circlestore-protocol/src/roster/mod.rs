@@ -1,0 +1,231 @@
+//! Who is in which audience, and the one function that decides a change to that.
+//!
+//! Rosters keep their history, so every question takes a position. A device can therefore read the rosters ahead of
+//! the writes, and replay a circle from its start without rewinding the store. Nothing that the store's roster does
+//! is copied into the circles: that a revocation removes a member, closes an epoch or promotes a manager is worked
+//! out when someone asks. Revoking 2,000 users touches no circle.
+
+mod circle;
+mod epochs;
+mod store;
+mod visibility;
+mod wraps;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    circle::CircleRoster,
+    epochs::{EpochRecord, Epochs},
+    store::{Holder, HolderKind, StoreRoster, User},
+    visibility::VisibleRoster,
+    wraps::RequiredWrap,
+};
+use crate::{
+    Audience, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Part, Position, PublicKeys, Rejection,
+    Role, RosterChange, StoreId, UserId, VerifiedEntry, denial::require,
+};
+
+/// The positions at which something held: from one entry, until another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The entry that began it.
+    pub from: Position,
+    /// The entry that ended it.
+    pub until: Option<Position>,
+}
+
+impl Span {
+    fn starting(from: Position) -> Self {
+        Self { from, until: None }
+    }
+
+    /// Whether it held once the entry at `position` had been applied.
+    pub fn holds(self, position: Position) -> bool {
+        self.from <= position && self.until.is_none_or(|until| position < until)
+    }
+
+    /// The positions that both cover.
+    fn within(self, other: Self) -> Self {
+        Self { from: self.from.max(other.from), until: self.until.into_iter().chain(other.until).min() }
+    }
+}
+
+/// What the store's roster and a circle's have in common.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Record {
+    chain: Chain,
+    epochs: Epochs,
+    /// The number of each device's latest change, so that no relay can play one twice.
+    numbers: BTreeMap<DeviceId, u64>,
+}
+
+/// The store's roster and those of some circles: all of them on a relay, the visible ones on a device.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rosters {
+    id: StoreId,
+    store: StoreRoster,
+    circles: BTreeMap<CircleId, CircleRoster>,
+    /// The circles that each user has ever been in.
+    circles_of: BTreeMap<UserId, BTreeSet<CircleId>>,
+}
+
+impl Rosters {
+    /// A position after every entry, for questions about the latest known state.
+    pub const NOW: Position = Position(u64::MAX);
+
+    /// The rosters before a store's first entry.
+    pub fn new(id: StoreId) -> Self {
+        Self { id, store: StoreRoster::default(), circles: BTreeMap::new(), circles_of: BTreeMap::new() }
+    }
+
+    /// The store's id.
+    pub fn id(&self) -> StoreId {
+        self.id
+    }
+
+    /// The store's roster.
+    pub fn store(&self) -> &StoreRoster {
+        &self.store
+    }
+
+    /// A circle's roster.
+    pub fn circle(&self, circle: CircleId) -> Option<&CircleRoster> {
+        self.circles.get(&circle)
+    }
+
+    /// Every known circle.
+    pub fn circles(&self) -> impl Iterator<Item = (CircleId, &CircleRoster)> {
+        self.circles.iter().map(|(id, roster)| (*id, roster))
+    }
+
+    /// An audience's epochs.
+    pub fn epochs(&self, audience: Audience) -> Option<&Epochs> {
+        self.record(audience).map(|record| &record.epochs)
+    }
+
+    /// The chain of an audience's roster changes.
+    pub fn chain(&self, audience: Audience) -> Option<&Chain> {
+        self.record(audience).map(|record| &record.chain)
+    }
+
+    /// The keys that must have signed an entry.
+    pub fn signer(&self, entry: &Entry) -> Result<PublicKeys, Denial> {
+        let enrolling = entry.roster().and_then(|roster| roster.change.enrolling_keys());
+        enrolling.or_else(|| Some(self.store.holder(entry.author)?.keys)).ok_or(Denial::BadSignature)
+    }
+
+    /// Checks an entry's signature.
+    pub fn verify(&self, entry: Entry) -> Result<VerifiedEntry, Denial> {
+        let signer = self.signer(&entry)?;
+        entry.verify(self.id, signer)
+    }
+
+    /// The epoch that may seal a part at `position`, unless the newest is closed.
+    pub fn open_epoch(&self, audience: Audience, position: Position) -> Option<Epoch> {
+        let (epoch, record) = self.epochs(audience)?.newest_at(position)?;
+        let lost_a_device =
+            |circle| self.circles[&circle].lost_a_device(&self.store, record.span.from, position);
+        (record.span.holds(position) && !audience.circle().is_some_and(lost_a_device)).then_some(epoch)
+    }
+
+    /// Whether a write's author may put this part at `position`: it is a member, and the epoch is open.
+    pub fn check_part(&self, entry: &VerifiedEntry, part: &Part, position: Position) -> Result<(), Denial> {
+        require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
+        self.store.acting_user(entry.author, position)?;
+        require(self.access(entry.author, part.audience, position).is_some(), Rejection::AccessLost)?;
+        require(self.open_epoch(part.audience, position) == Some(part.epoch), Denial::Stale)
+    }
+
+    /// Whether `author` may make a change at `position`, which is after all of that roster's changes.
+    pub fn decide(&self, author: DeviceId, roster: &RosterChange, position: Position) -> Result<(), Denial> {
+        let RosterChange { audience, change, .. } = roster;
+        match (audience.circle(), change) {
+            (_, Change::Open(_) | Change::AskKey(_) | Change::Rewrap(..)) => {
+                self.decide_keys(author, *audience, change, position)
+            }
+            (None, _) => self.store.decide(self.id, author, change),
+            (Some(circle), Change::Create { name, .. }) => {
+                self.store.acting_user(author, position)?;
+                require(!self.circles.contains_key(&circle) && store::is_name(name), Denial::Invalid)
+            }
+            (Some(circle), _) => self.circle(circle).ok_or(Rejection::AccessLost)?.decide(
+                &self.store,
+                author,
+                change,
+                position,
+            ),
+        }
+    }
+
+    /// Everything that [`Self::apply`] checks, changing nothing.
+    pub fn check_change(&self, entry: &VerifiedEntry, position: Position) -> Result<(), Denial> {
+        let roster = entry.roster().ok_or(Denial::Invalid)?;
+        require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
+        if let Change::Create { .. } = roster.change {
+            require(
+                roster.audience == CircleId::created_by(entry.author, entry.stamp.id).into(),
+                Denial::Invalid,
+            )?;
+        }
+        let first = Record::default();
+        let record = self.record(roster.audience).unwrap_or(&first);
+        let is_later = record.numbers.get(&entry.author).is_none_or(|last| *last < entry.stamp.number);
+        require(is_later && record.chain.last() < position, Denial::OutOfOrder)?;
+        self.decide(entry.author, roster, position)?;
+        record.chain.check_seen(roster.seen)
+    }
+
+    /// Decides a roster change and, if it may stand at `position`, applies it.
+    pub fn apply(&mut self, entry: &VerifiedEntry, position: Position) -> Result<(), Denial> {
+        self.check_change(entry, position)?;
+        let roster = entry.roster().ok_or(Denial::Invalid)?;
+        let record = self.enact(entry.author, roster, position);
+        record.chain.extend(entry, position);
+        record.numbers.insert(entry.author, entry.stamp.number);
+        Ok(())
+    }
+
+    /// The rosters as they will be if a change that is about to be sent is admitted, for building the next one.
+    pub fn assuming(&self, author: DeviceId, roster: &RosterChange) -> Result<Self, Denial> {
+        self.decide(author, roster, Self::NOW)?;
+        let mut assumed = self.clone();
+        assumed.enact(author, roster, Self::NOW);
+        Ok(assumed)
+    }
+
+    /// A user's role in an audience, after its latest change.
+    pub fn role(&self, user: UserId, audience: Audience, position: Position) -> Option<Role> {
+        match audience {
+            Audience::Store => self.store.user(user).filter(|user| user.span.holds(position)).map(User::role),
+            Audience::Circle(circle) => self.circle(circle)?.role(&self.store, user, position),
+        }
+    }
+
+    fn enact(&mut self, author: DeviceId, roster: &RosterChange, position: Position) -> &mut Record {
+        let change = &roster.change;
+        let record = match roster.audience {
+            Audience::Store => {
+                self.store.enact(author, change, position);
+                &mut self.store.record
+            }
+            Audience::Circle(id) => {
+                let circle = self.circles.entry(id).or_default();
+                for user in circle.enact(&self.store, author, change, position) {
+                    self.circles_of.entry(user).or_default().insert(id);
+                }
+                &mut circle.record
+            }
+        };
+        record.epochs.enact(author, change, position);
+        record
+    }
+
+    fn record(&self, audience: Audience) -> Option<&Record> {
+        match audience {
+            Audience::Store => Some(&self.store.record),
+            Audience::Circle(circle) => self.circle(circle).map(|circle| &circle.record),
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The store's roster: users, their devices, and unused codes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Record, Span};
+use crate::{
+    Change, Denial, DeviceId, Epoch, Invitee, Position, PublicKeys, Rejection, Role, Sealed, StoreId, UserId,
+    denial::require, limits,
+};
+
+/// A person in the store, now or once.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    /// From joining until being revoked, or losing the last device.
+    pub span: Span,
+    /// Whether they are an admin.
+    pub admin: bool,
+    /// Their name, and the store's epoch that sealed it.
+    pub name: (Epoch, Sealed),
+    /// Their devices, and the codes that they made for further devices.
+    pub holders: Vec<DeviceId>,
+    /// When each holder of their circles' keys was revoked, in order.
+    pub(super) losses: Vec<Position>,
+}
+
+impl User {
+    /// Their role in the store.
+    pub fn role(&self) -> Role {
+        if self.admin { Role::Admin } else { Role::Member }
+    }
+}
+
+/// What holds keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderKind {
+    /// An enrolled device.
+    Device,
+    /// A code. It signs no entry.
+    Invite {
+        /// The device that made it, and with which it dies.
+        maker: DeviceId,
+        /// When relays stop honouring it, in Unix milliseconds.
+        expires: u64,
+        /// Whom it will enrol.
+        invitee: Box<Invitee>,
+    },
+}
+
+/// A device or a code: something that receives wraps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its keys.
+    pub keys: PublicKeys,
+    /// Whose it is, or will be.
+    pub user: UserId,
+    /// Until it was revoked or, for a code, used.
+    pub span: Span,
+    /// Which of the two it is.
+    pub kind: HolderKind,
+}
+
+impl Holder {
+    /// Whether it is a device, and not a code.
+    pub fn is_device(&self) -> bool {
+        self.kind == HolderKind::Device
+    }
+
+    /// Whether it is a code whose time has run out. Only relays act on this, as no reader shares their clock.
+    pub fn has_expired(&self, unix_ms: u64) -> bool {
+        matches!(self.kind, HolderKind::Invite { expires, .. } if expires <= unix_ms)
+    }
+}
+
+/// Everyone who is or was in the store.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRoster {
+    pub(super) record: Record,
+    users: BTreeMap<UserId, User>,
+    holders: BTreeMap<DeviceId, Holder>,
+    unused: BTreeSet<DeviceId>,
+    pub(super) last_loss: Position,
+}
+
+impl StoreRoster {
+    /// A user who has joined.
+    pub fn user(&self, user: UserId) -> Option<&User> {
+        self.users.get(&user)
+    }
+
+    /// Every user who has ever joined.
+    pub fn users(&self) -> impl Iterator<Item = (UserId, &User)> {
+        self.users.iter().map(|(id, user)| (*id, user))
+    }
+
+    /// A device or a code.
+    pub fn holder(&self, holder: DeviceId) -> Option<&Holder> {
+        self.holders.get(&holder)
+    }
+
+    /// Every device and code that there has ever been, in the order of their ids.
+    pub fn holders(&self) -> impl Iterator<Item = (DeviceId, &Holder)> {
+        self.holders.iter().map(|(id, holder)| (*id, holder))
+    }
+
+    /// The codes that have not ended.
+    pub fn unused_invites(&self) -> impl Iterator<Item = (DeviceId, &Holder)> {
+        self.unused.iter().map(|id| (*id, &self.holders[id]))
+    }
+
+    /// The user for whom a device acts at `position`, unless it has been revoked.
+    pub fn acting_user(&self, device: DeviceId, position: Position) -> Result<UserId, Rejection> {
+        let holder = self.holder(device).filter(|holder| holder.is_device() && holder.span.holds(position));
+        holder.map(|holder| holder.user).ok_or(Rejection::AccessLost)
+    }
+
+    /// Whether a user is, or was, an admin.
+    pub fn is_admin(&self, user: UserId) -> bool {
+        self.user(user).is_some_and(|user| user.admin)
+    }
+
+    pub(super) fn has_user(&self, user: UserId, position: Position) -> bool {
+        self.user(user).is_some_and(|user| user.span.holds(position))
+    }
+
+    pub(super) fn decide(&self, store: StoreId, author: DeviceId, change: &Change) -> Result<(), Denial> {
+        let acting_user = || self.acting_user(author, super::Rosters::NOW);
+        let is_new = |keys: &PublicKeys| !self.holders.contains_key(&keys.id());
+        match change {
+            Change::Found { keys, name, .. } => {
+                let is_founder = keys.store() == store && keys.id() == author;
+                require(self.holders.is_empty() && is_founder && is_name(name), Denial::Invalid)
+            }
+            Change::Invite { keys, invitee, .. } => {
+                let user = acting_user()?;
+                require(is_new(keys), Denial::Invalid)?;
+                let Invitee::NewUser { epoch, name, .. } = invitee else { return Ok(()) };
+                require(self.is_admin(user), Rejection::NotPermitted)?;
+                require(is_name(name), Denial::Invalid)?;
+                require(
+                    self.record.epochs.get(*epoch).is_some_and(|it| it.span.until.is_none()),
+                    Denial::Stale,
+                )
+            }
+            Change::Join { invite, keys, proof } => {
+                require(self.unused.contains(invite), Rejection::InviteEnded)?;
+                require(keys.id() == author && is_new(keys), Denial::Invalid)?;
+                require(
+                    self.holders[invite].keys.signed(Change::join_proof(store, keys), *proof),
+                    Denial::BadSignature,
+                )
+            }
+            Change::Revoke { users, devices } => self.decide_revocation(acting_user()?, users, devices),
+            _ => Err(Denial::Invalid),
+        }
+    }
+
+    fn decide_revocation(
+        &self,
+        author: UserId,
+        users: &[UserId],
+        devices: &[DeviceId],
+    ) -> Result<(), Denial> {
+        let named = users.iter().map(|user| DeviceId(user.0)).chain(devices.iter().copied());
+        for holder in named {
+            let holder = self.holder(holder).ok_or(Rejection::UnknownUser)?;
+            require(holder.user == author || self.is_admin(author), Rejection::NotPermitted)?;
+        }
+        let ending = self.ended_by(users, devices);
+        let stays = |id: &DeviceId| self.is_live_device(*id) && !ending.contains(id);
+        require(
+            self.users.values().any(|user| user.admin && user.holders.iter().any(stays)),
+            Rejection::LastAdmin,
+        )
+    }
+
+    /// The live holders that a revocation ends: those it names, the named users', and the codes that any of them made.
+    fn ended_by(&self, users: &[UserId], devices: &[DeviceId]) -> BTreeSet<DeviceId> {
+        let mut ending: BTreeSet<_> = devices.iter().copied().collect();
+        for user in users {
+            ending.insert(DeviceId(user.0));
+            ending.extend(self.user(*user).into_iter().flat_map(|user| &user.holders));
+        }
+        for (id, invite) in self.unused_invites() {
+            if matches!(invite.kind, HolderKind::Invite { maker, .. } if ending.contains(&maker)) {
+                ending.insert(id);
+            }
+        }
+        ending.retain(|id| self.holder(*id).is_some_and(|holder| holder.span.until.is_none()));
+        ending
+    }
+
+    fn is_live_device(&self, id: DeviceId) -> bool {
+        self.acting_user(id, super::Rosters::NOW).is_ok()
+    }
+
+    pub(super) fn enact(&mut self, author: DeviceId, change: &Change, position: Position) {
+        match change {
+            Change::Found { keys, name, .. } => {
+                let user = UserId::enrolled_by(author);
+                self.enrol_user(user, true, (Epoch(0), name.clone()), position);
+                self.enrol_holder(*keys, user, HolderKind::Device, position);
+            }
+            Change::Invite { keys, expires, invitee } => {
+                let user = match invitee {
+                    Invitee::OwnDevice => self.holders[&author].user,
+                    Invitee::NewUser { .. } => UserId::enrolled_by(keys.id()),
+                };
+                let kind =
+                    HolderKind::Invite { maker: author, expires: *expires, invitee: invitee.clone().into() };
+                self.enrol_holder(*keys, user, kind, position);
+                self.unused.insert(keys.id());
+            }
+            Change::Join { invite, keys, .. } => {
+                let Holder { user, kind, .. } = self.end_holder(*invite, position).clone();
+                if let HolderKind::Invite { invitee, .. } = kind
+                    && let Invitee::NewUser { admin, epoch, name } = *invitee
+                {
+                    self.enrol_user(user, admin, (epoch, name), position);
+                }
+                self.enrol_holder(*keys, user, HolderKind::Device, position);
+            }
+            Change::Revoke { users, devices } => {
+                for holder in self.ended_by(users, devices) {
+                    self.revoke(holder, position);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn enrol_user(&mut self, id: UserId, admin: bool, name: (Epoch, Sealed), position: Position) {
+        let user =
+            User { span: Span::starting(position), admin, name, holders: Vec::new(), losses: Vec::new() };
+        self.users.insert(id, user);
+    }
+
+    fn enrol_holder(&mut self, keys: PublicKeys, user: UserId, kind: HolderKind, position: Position) {
+        self.holders.insert(keys.id(), Holder { keys, user, span: Span::starting(position), kind });
+        if let Some(user) = self.users.get_mut(&user) {
+            user.holders.push(keys.id());
+        }
+    }
+
+    fn end_holder(&mut self, id: DeviceId, position: Position) -> &Holder {
+        self.unused.remove(&id);
+        let holder = self.holders.get_mut(&id).expect("the decision found the holder");
+        holder.span.until = Some(position);
+        holder
+    }
+
+    fn revoke(&mut self, holder: DeviceId, position: Position) {
+        let user = self.end_holder(holder, position).user;
+        self.record.epochs.close(position);
+        self.last_loss = position;
+        let has_a_device =
+            self.user(user).is_some_and(|it| it.holders.iter().any(|id| self.is_live_device(*id)));
+        if let Some(user) = self.users.get_mut(&user) {
+            user.losses.push(position);
+            if !has_a_device {
+                user.span.until.get_or_insert(position);
+            }
+        }
+    }
+}
+
+/// Rosters keep names for ever, so their size is a rule.
+pub(super) fn is_name(name: &Sealed) -> bool {
+    name.bytes.len() <= limits::NAME_BYTES + 16
+}

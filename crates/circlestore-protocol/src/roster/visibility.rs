@@ -1,0 +1,73 @@
+//! What each device is sent.
+
+use super::{Rosters, Span};
+use crate::{Audience, CircleId, DeviceId, Position, UserId};
+
+/// The stretch of a circle's roster that a device lacks and may have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct VisibleRoster {
+    /// The circle.
+    pub circle: CircleId,
+    /// The changes after this position,
+    pub after: Position,
+    /// up to and including this one.
+    pub through: Position,
+}
+
+impl Rosters {
+    /// The unbroken span around `position` in which a device or code belongs to an audience, if it does then.
+    ///
+    /// A device is sent a circle's parts in this span with its blocks, and fetches the earlier ones.
+    pub fn access(&self, holder: DeviceId, audience: Audience, position: Position) -> Option<Span> {
+        let holder = self.store.holder(holder).filter(|holder| holder.span.holds(position))?;
+        match audience {
+            Audience::Store => Some(holder.span),
+            Audience::Circle(circle) => {
+                Some(self.circle(circle)?.stay_at(holder.user, position)?.within(holder.span))
+            }
+        }
+    }
+
+    /// The circles that a user is in at a position.
+    pub fn circles_of(&self, user: UserId, position: Position) -> impl Iterator<Item = CircleId> {
+        let is_in = move |circle: &CircleId| self.circles[circle].stay_at(user, position).is_some();
+        self.ever_in(user).filter(move |_| self.store.has_user(user, position)).filter(is_in)
+    }
+
+    /// Whether a user is sent the change at `position` of a circle's roster: admins are, and members, from their
+    /// own add to their own removal.
+    pub fn sees_roster(&self, user: UserId, circle: CircleId, position: Position) -> bool {
+        let covers = |stay: &Span| stay.holds(position) || stay.until == Some(position);
+        self.store.is_admin(user)
+            || self.circle(circle).is_some_and(|circle| circle.stays(user).iter().any(covers))
+    }
+
+    /// The circles' roster changes that bring a device or code from `cursor` to `head`, beside all of the store's.
+    pub fn visible_rosters(&self, holder: DeviceId, cursor: Position, head: Position) -> Vec<VisibleRoster> {
+        let Some(holder) = self.store.holder(holder) else { return Vec::new() };
+        let head = holder.span.until.map_or(head, |until| until.min(head));
+        let has_news =
+            |visible: &VisibleRoster| self.circles[&visible.circle].record.chain.last() > visible.after;
+        if self.store.is_admin(holder.user) {
+            let all =
+                self.circles.keys().map(|&circle| VisibleRoster { circle, after: cursor, through: head });
+            return all.filter(has_news).collect();
+        }
+        let stretch = |circle: CircleId| {
+            let roster = &self.circles[&circle];
+            let latest = roster.stays(holder.user).iter().rfind(|stay| stay.from <= head)?;
+            let through = latest.until.map_or(head, |until| until.min(head));
+            let after = roster.stay_at(holder.user, cursor).map_or(Position::START, |_| cursor);
+            (through > cursor && through >= holder.span.from).then_some(VisibleRoster {
+                circle,
+                after,
+                through,
+            })
+        };
+        self.ever_in(holder.user).filter_map(stretch).filter(has_news).collect()
+    }
+
+    fn ever_in(&self, user: UserId) -> impl Iterator<Item = CircleId> {
+        self.circles_of.get(&user).into_iter().flatten().copied()
+    }
+}

@@ -1,0 +1,106 @@
+//! Every member device has its audience's newest key: the wraps that each change must bring to keep it so.
+
+use super::Rosters;
+use crate::{
+    Audience, Change, Denial, DeviceId, Epoch, Hash, Invitee, Position, PublicKeys, RosterChange, UserId,
+    Wrap, codec::digest, denial::require,
+};
+
+/// A wrap that a change must come with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RequiredWrap {
+    /// Whose key.
+    pub audience: Audience,
+    /// Which of them.
+    pub epoch: Epoch,
+    /// For whom.
+    pub recipient: DeviceId,
+    /// The recipient's keys.
+    pub keys: PublicKeys,
+}
+
+impl Rosters {
+    /// The devices and codes that belong to an audience at a position, in the order of their ids.
+    pub fn recipients(&self, audience: Audience, position: Position) -> Vec<DeviceId> {
+        match audience {
+            Audience::Store => self
+                .store
+                .holders()
+                .filter(|(_, holder)| holder.span.holds(position))
+                .map(|(id, _)| id)
+                .collect(),
+            Audience::Circle(circle) => {
+                let members =
+                    self.circle(circle).into_iter().flat_map(|it| it.members(&self.store, position));
+                self.holders_of(members, position)
+            }
+        }
+    }
+
+    /// What an opening says of the devices that it wrapped its key for.
+    pub fn recipients_digest(&self, audience: Audience, position: Position) -> Hash {
+        digest("recipients", &self.recipients(audience, position))
+    }
+
+    /// The wraps that a change, which [`Self::decide`] allows, must come with now.
+    pub fn required_wraps(&self, author: DeviceId, roster: &RosterChange) -> Vec<RequiredWrap> {
+        let audience = roster.audience;
+        let user_of = |holder| self.store.holder(holder).map(|holder| holder.user);
+        let one_key = |epoch: Option<Epoch>, recipients: &[DeviceId]| {
+            let wrap = |&recipient| {
+                Some(RequiredWrap {
+                    audience,
+                    epoch: epoch?,
+                    recipient,
+                    keys: self.store.holder(recipient)?.keys,
+                })
+            };
+            recipients.iter().filter_map(wrap).collect()
+        };
+        match &roster.change {
+            Change::Found { keys, .. } => {
+                vec![RequiredWrap { audience, epoch: Epoch(0), recipient: author, keys: *keys }]
+            }
+            Change::Invite { keys, invitee: Invitee::OwnDevice, .. } => self.all_keys(user_of(author), *keys),
+            Change::Invite { keys, .. } => self.all_keys(None, *keys),
+            Change::Join { invite, keys, .. } => self.all_keys(user_of(*invite), *keys),
+            Change::Create { .. } => one_key(Some(Epoch(0)), &self.holders_of(user_of(author), Self::NOW)),
+            Change::Add { users, .. } => {
+                one_key(self.newest(audience), &self.holders_of(users.iter().copied(), Self::NOW))
+            }
+            Change::Open(opening) => one_key(Some(opening.epoch), &self.recipients(audience, Self::NOW)),
+            Change::Rewrap(epoch, devices) => one_key(Some(*epoch), devices),
+            Change::Revoke { .. } | Change::Remove { .. } | Change::AskKey(_) => Vec::new(),
+        }
+    }
+
+    /// Whether a change comes with exactly the wraps that it must. Only a relay sees them all, and so can tell.
+    pub fn check_wraps(&self, author: DeviceId, roster: &RosterChange, wraps: &[Wrap]) -> Result<(), Denial> {
+        require(wraps.iter().all(|wrap| wrap.bytes.len() <= Wrap::BYTES), Denial::Invalid)?;
+        let required =
+            self.required_wraps(author, roster).into_iter().map(|it| (it.audience, it.epoch, it.recipient));
+        require(required.eq(wraps.iter().map(|it| (it.audience, it.epoch, it.recipient))), Denial::Stale)
+    }
+
+    /// The newest key of the store and of each of a user's circles, for one new holder.
+    fn all_keys(&self, user: Option<UserId>, keys: PublicKeys) -> Vec<RequiredWrap> {
+        let circles =
+            user.into_iter().flat_map(|user| self.circles_of(user, Self::NOW)).map(Audience::Circle);
+        let recipient = keys.id();
+        let wrap = |audience| Some(RequiredWrap { audience, epoch: self.newest(audience)?, recipient, keys });
+        [Audience::Store].into_iter().chain(circles).filter_map(wrap).collect()
+    }
+
+    fn newest(&self, audience: Audience) -> Option<Epoch> {
+        self.epochs(audience)?.newest()
+    }
+
+    fn holders_of(&self, users: impl IntoIterator<Item = UserId>, position: Position) -> Vec<DeviceId> {
+        let all = users.into_iter().filter_map(|user| self.store.user(user)).flat_map(|user| &user.holders);
+        let mut live: Vec<_> =
+            all.copied().filter(|id| self.access(*id, Audience::Store, position).is_some()).collect();
+        live.sort_unstable();
+        live.dedup();
+        live
+    }
+}
