@@ -1,3 +1,29 @@
 //! Schema rules, the fold and digests. This crate knows no key and no network.
+//!
+//! [`Rows`] keeps one device's tables in SQLite: the confirmed state, which is a pure function of the log,
+//! with the device's own undecided writes on top. It has no thread, clock or randomness of its own.
+//!
+//! - [`schema`] refuses any schema in which a reader could not check the rows it can read.
+//! - `app` runs the app's SQL in a sandbox, and turns its effect into a [`Draft`] of [`Part`]s.
+//! - `fold` decides a [`Write`], giving [`Verdicts`].
+//! - `state` is what both keep in SQLite.
 
+mod app;
+mod error;
+mod fold;
+mod key;
+mod part;
+mod rows;
 pub mod schema;
+mod state;
+mod value;
+mod verdict;
+
+pub use app::{Dependencies, Draft, Entropy, Refusal, ResultSet};
+pub use error::{Error, Result};
+pub use fold::Write;
+pub use part::{BadPart, Change, Part};
+pub use rows::Rows;
+pub use state::edit::Undo;
+pub use value::Value;
+pub use verdict::{Failure, Loss, Verdicts};

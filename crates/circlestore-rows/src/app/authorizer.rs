@@ -1,0 +1,100 @@
+//! What an app's SQL may do. Anything not listed here is refused.
+
+use rusqlite::hooks::AuthAction;
+
+/// Whose statement the connection is compiling or running.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Caller {
+    #[default]
+    Library,
+    AppQuery,
+    AppWrite,
+}
+
+/// Why an app's statement is not allowed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// It writes, and was run as a query.
+    #[error("a query cannot write; run this statement in a transaction")]
+    WriteInQuery,
+    /// It writes to a table that is not the app's.
+    #[error(
+        "{0} is not one of the app's tables; change the schema by a migration, and membership by its own calls"
+    )]
+    SystemTable(String),
+    /// It reads a private table.
+    #[error("{0} is private to the library; query the app's tables or the system tables")]
+    PrivateTable(String),
+    /// It runs a PRAGMA that does more than describe the schema.
+    #[error("PRAGMA {0} is not allowed; only those that describe the schema are")]
+    Pragma(String),
+    /// It begins or ends a transaction, or names one of the library's savepoints.
+    #[error(
+        "the library begins and ends transactions; leave out BEGIN and COMMIT, or use a SAVEPOINT of your own"
+    )]
+    Transaction,
+    /// It calls a function that reaches outside the database.
+    #[error("{0}() is not allowed; leave it out")]
+    Function(String),
+    /// It is DDL, ATTACH, VACUUM or the like.
+    #[error(
+        "only SELECT, INSERT, UPDATE, DELETE and savepoints are allowed; change the schema by a migration"
+    )]
+    Statement,
+}
+
+const DESCRIBING_PRAGMAS: [&str; 7] = [
+    "table_info",
+    "table_xinfo",
+    "table_list",
+    "index_list",
+    "index_info",
+    "index_xinfo",
+    "foreign_key_list",
+];
+/// The last three show what is in other tables' pages and indexes.
+const PRIVATE_PREFIXES: [&str; 5] =
+    ["circlestore__", "circlestore_aside_", "sqlite_stat", "sqlite_dbpage", "dbstat"];
+const UNSAFE_FUNCTIONS: [&str; 2] = ["load_extension", "fts3_tokenizer"];
+
+pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Refusal> {
+    let refuse_if =
+        |refused: bool, refusal: &dyn Fn() -> Refusal| if refused { Err(refusal()) } else { Ok(()) };
+    match action {
+        _ if caller == Caller::Library => Ok(()),
+        AuthAction::Select | AuthAction::Recursive => Ok(()),
+        AuthAction::Read { table_name: table, .. } => {
+            refuse_if(has_prefix(table, &PRIVATE_PREFIXES), &|| Refusal::PrivateTable(table.into()))
+        }
+        AuthAction::Function { function_name: name } => {
+            refuse_if(is_one_of(name, &UNSAFE_FUNCTIONS), &|| Refusal::Function(name.into()))
+        }
+        AuthAction::Pragma { pragma_name: name, .. } => {
+            refuse_if(!is_one_of(name, &DESCRIBING_PRAGMAS), &|| Refusal::Pragma(name.into()))
+        }
+        AuthAction::Insert { table_name: table }
+        | AuthAction::Update { table_name: table, .. }
+        | AuthAction::Delete { table_name: table } => {
+            refuse_if(has_prefix(table, &["circlestore_", "sqlite_"]), &|| {
+                Refusal::SystemTable(table.into())
+            })?;
+            refuse_if(caller == Caller::AppQuery, &|| Refusal::WriteInQuery)
+        }
+        AuthAction::Savepoint { savepoint_name: name, .. } => {
+            refuse_if(has_prefix(name, &["circlestore"]), &|| Refusal::Transaction)?;
+            refuse_if(caller == Caller::AppQuery, &|| Refusal::WriteInQuery)
+        }
+        AuthAction::Transaction { .. } => Err(Refusal::Transaction),
+        _ => Err(Refusal::Statement),
+    }
+}
+
+fn has_prefix(name: &str, prefixes: &[&str]) -> bool {
+    prefixes
+        .iter()
+        .any(|prefix| name.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix)))
+}
+
+fn is_one_of(name: &str, names: &[&str]) -> bool {
+    names.iter().any(|other| other.eq_ignore_ascii_case(name))
+}

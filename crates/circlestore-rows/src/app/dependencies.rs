@@ -1,0 +1,54 @@
+//! Which of a device's undecided writes a new one builds on.
+//!
+//! If the write that inserted a row loses, a later edit of that row must lose too, and not land on the
+//! winner's row of the same key.
+
+use std::collections::HashMap;
+
+use circlestore_protocol::WriteId;
+use serde::{Deserialize, Serialize};
+
+use super::Draft;
+use crate::{key::Key, schema::Table, value::Row};
+
+/// A short hash of a row's table and primary key, which includes its audience.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct Fingerprint([u8; 8]);
+
+impl Fingerprint {
+    pub(super) fn of(table: &Table, row: &Row) -> Self {
+        let hash = blake3::hash(Key::primary(table, row).as_bytes());
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// The shown rows that this device's undecided writes inserted.
+#[derive(Debug, Clone, Default)]
+pub struct Dependencies(HashMap<Fingerprint, WriteId>);
+
+impl Dependencies {
+    /// Call this in outbox order, for the undecided writes that are applied. One that does not hold at the
+    /// moment must be left out: the row that the app sees under its key is somebody else's.
+    pub fn note(&mut self, id: WriteId, draft: &Draft) {
+        self.0.extend(draft.inserted.iter().map(|&row| (row, id)));
+    }
+
+    /// Takes back [`note`](Self::note), for a write that has been decided.
+    pub fn forget(&mut self, id: WriteId, draft: &Draft) {
+        for row in &draft.inserted {
+            if self.0.get(row) == Some(&id) {
+                self.0.remove(row);
+            }
+        }
+    }
+
+    /// Sets each part's `after`. A store part uses only store rows, so it gives no circle's secret away.
+    pub fn fill(&self, draft: &mut Draft) {
+        for (audience, part) in &mut draft.parts {
+            let used = draft.used.iter().filter(|(user, _)| user == audience);
+            part.after = used.filter_map(|(_, row)| self.0.get(row).copied()).collect();
+            part.after.sort();
+            part.after.dedup();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A write as its own device keeps it: its parts, and what only the writer knows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::Audience;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::dependencies::Fingerprint;
+use crate::{
+    Change, Error, Loss, Part, Result, Rows, Value,
+    key::Key,
+    part::LATEST,
+    schema::{ReferenceId, Table},
+    state::{conflicts, edit::Edit, tables::Tables},
+    value::Row,
+};
+
+/// One local transaction, as net row changes. It has no parts if it changed nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft {
+    /// One for each audience that it touches.
+    pub parts: BTreeMap<Audience, Part>,
+    /// The inserted values that `uuid7()` made in this transaction, which no other write can claim.
+    pub(super) minted: BTreeSet<[u8; 16]>,
+    pub(super) inserted: Vec<Fingerprint>,
+    /// The existing rows that each part edits or references.
+    pub(super) used: BTreeSet<(Audience, Fingerprint)>,
+}
+
+impl Draft {
+    /// `tables` are as they were before the edits.
+    pub(super) fn new(tables: Tables<'_>, edits: Vec<Edit>, minted: &BTreeSet<[u8; 16]>) -> Result<Self> {
+        let mut draft = Self::default();
+        let mut born = BTreeSet::new();
+        for edit in &edits {
+            if let (None, Some(row)) = (&edit.old, &edit.new) {
+                let keys = tables.catalog.referenced_keys(edit.table).iter();
+                born.extend(keys.map(|key| Key::of(edit.table, &key.columns, row)));
+                draft
+                    .minted
+                    .extend(row.iter().filter_map(Value::as_uuid).filter(|uuid| minted.contains(uuid)));
+            }
+        }
+        edits.into_iter().try_for_each(|edit| draft.add(tables, edit, &born))?;
+        Ok(draft)
+    }
+
+    fn add(&mut self, tables: Tables<'_>, edit: Edit, born: &BTreeSet<Key>) -> Result<()> {
+        let table = &tables.catalog.schema[edit.table];
+        let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { return Ok(()) };
+        let audience = table.audience_of(row).ok_or_else(|| not_an_audience(table, row))?;
+        let fingerprint = Fingerprint::of(table, row);
+        if edit.old.is_some() {
+            self.used.insert((audience, fingerprint));
+        } else {
+            self.inserted.push(fingerprint);
+        }
+        let parents = existing_parents(tables, &edit, audience, born)?;
+        self.used.extend(parents.into_iter().map(|parent| (audience, parent)));
+        self.parts.entry(audience).or_default().changes.extend(change(table, edit));
+        Ok(())
+    }
+}
+
+/// The rows from before this write to which the edit sets a reference. The fold would quietly null a
+/// reference to a row that is gone, but on the writing device that is a mistake, as it is in SQLite.
+fn existing_parents(
+    tables: Tables<'_>,
+    edit: &Edit,
+    audience: Audience,
+    born: &BTreeSet<Key>,
+) -> Result<Vec<Fingerprint>> {
+    let (schema, mut parents) = (&tables.catalog.schema, Vec::new());
+    let (table, Some(row)) = (&schema[edit.table], &edit.new) else { return Ok(parents) };
+    for (index, reference) in table.references.iter().enumerate() {
+        let kept =
+            edit.old.as_ref().is_some_and(|old| reference.columns.iter().all(|&id| old[id] == row[id]));
+        let Some(values) = reference.values(row).filter(|_| !kept) else { continue };
+        let (id, parent) = (ReferenceId { child: table.id, index }, &schema[reference.parent]);
+        if reference.parent_audience(row, audience).is_none() {
+            let (table, audience, parent) = (table.name.clone(), audience.to_string(), parent.name.clone());
+            return Err(Error::ReferenceOutsideAudience { table, audience, parent });
+        }
+        if !born.contains(&Key::referenced(reference, &values)) {
+            let missing = || format!("{}, which does not exist", tables.catalog.describe_reference(id));
+            let found = tables.parent(id, &values)?.ok_or_else(|| Loss::ParentMissing.because(missing()))?;
+            parents.push(Fingerprint::of(parent, &found));
+        }
+    }
+    Ok(parents)
+}
+
+fn change(table: &Table, edit: Edit) -> Option<Change> {
+    let key = |row: &Row| table.sent_key().map(|id| row[id].clone()).collect();
+    Some(match (edit.old, edit.new) {
+        (None, None) => return None,
+        (None, Some(mut row)) => {
+            let values = table.sent_columns(LATEST).map(|id| std::mem::take(&mut row[id])).collect();
+            Change::Insert { table: table.id, values }
+        }
+        (Some(old), Some(new)) => {
+            let values = new.into_iter().enumerate().filter(|(id, value)| old[*id] != *value).collect();
+            Change::Update { table: table.id, key: key(&old), values }
+        }
+        (Some(old), None) => Change::Delete { table: table.id, key: key(&old) },
+    })
+}
+
+fn not_an_audience(table: &Table, row: &Row) -> Error {
+    let value = table.audience.map(|audience| row[audience.column].to_json()).unwrap_or_default();
+    Error::NotAMember { table: table.name.clone(), value: value.to_string() }
+}
+
+impl Rows {
+    /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
+    pub fn describe(&self, draft: &Draft) -> String {
+        let changes = draft.parts.iter().flat_map(|(audience, part)| {
+            part.changes.iter().map(move |change| {
+                let (table, content) = conflicts::content(&self.catalog.schema, LATEST, change);
+                let (audience, table) = (audience.to_string(), table.map(|table| &table.name));
+                json!({ "audience": audience, "table": table, "change": change.kind(), "content": content })
+            })
+        });
+        serde_json::Value::Array(changes.collect()).to_string()
+    }
+}

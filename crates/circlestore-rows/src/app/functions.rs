@@ -1,0 +1,61 @@
+//! The SQL functions that schemas and apps may call.
+
+use std::{cell::Cell, sync::Arc};
+
+use rusqlite::{Connection, functions::FunctionFlags};
+use uuid::{Builder, Uuid};
+
+use super::{Sandbox, authorizer::Caller};
+
+/// Randomness and the time, supplied by the caller so that a simulation can replay them.
+pub trait Entropy: Send + Sync {
+    /// Fills the buffer with bytes that no other device will draw.
+    fn fill(&self, bytes: &mut [u8]);
+    /// Milliseconds since 1970. It only orders keys, and may be wrong or go backwards.
+    fn unix_ms(&self) -> u64;
+}
+
+pub(super) fn register(
+    connection: &Connection,
+    sandbox: &Sandbox,
+    entropy: Arc<dyn Entropy>,
+) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+
+    // Every trigger is guarded by this: triggers run once, on the writer, and never in the fold.
+    let shared = sandbox.clone();
+    connection.create_scalar_function("circlestore_in_app", 0, flags, move |_| {
+        Ok(shared.state().caller == Caller::AppWrite)
+    })?;
+
+    let source = entropy.clone();
+    connection
+        .create_scalar_function("circlestore_random_key", 0, flags, move |_| Ok(random_key(&*source)))?;
+
+    let (shared, last_tick) = (sandbox.clone(), Cell::new(0));
+    connection.create_scalar_function("uuid7", 0, flags, move |_| {
+        let uuid = uuid7(&*entropy, &last_tick);
+        if let Some(recording) = &mut shared.state().recording {
+            recording.minted.insert(uuid.into_bytes());
+        }
+        Ok(uuid.to_string())
+    })
+}
+
+/// Positive, and below 2^53 so that JavaScript reads it exactly.
+fn random_key(entropy: &dyn Entropy) -> i64 {
+    let mut bytes = [0; 8];
+    entropy.fill(&mut bytes);
+    (u64::from_le_bytes(bytes) >> 11).max(1).cast_signed()
+}
+
+/// The 12 bits after the milliseconds count up, so that one connection's keys sort in the order it made them.
+/// 62 bits are random.
+fn uuid7(entropy: &dyn Entropy, last_tick: &Cell<u64>) -> Uuid {
+    let tick = (entropy.unix_ms() << 12).max(last_tick.get().saturating_add(1));
+    last_tick.set(tick);
+    let mut rest = [0; 10];
+    rest[..2].copy_from_slice(&(tick as u16 & 0xfff).to_be_bytes());
+    entropy.fill(&mut rest[2..]);
+    Builder::from_unix_timestamp_millis(tick >> 12, &rest).into_uuid()
+}

@@ -1,0 +1,17 @@
+//! The app's side: its SQL, run in a sandbox, and the write that its changes add up to.
+
+mod authorizer;
+mod capture;
+mod dependencies;
+mod draft;
+mod functions;
+mod guard;
+mod sandbox;
+mod sql;
+
+pub use authorizer::Refusal;
+pub use dependencies::Dependencies;
+pub use draft::Draft;
+pub use functions::Entropy;
+pub(crate) use sandbox::Sandbox;
+pub use sql::ResultSet;

@@ -1,0 +1,72 @@
+//! The state that SQLite's callbacks share with the library.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rusqlite::{
+    Connection,
+    hooks::{Action, AuthContext, Authorization, PreUpdateCase},
+};
+
+use super::{
+    authorizer::{Caller, Refusal, authorize},
+    capture::Recording,
+    functions::{self, Entropy},
+};
+
+/// SQLite calls back on the caller's thread, so the lock is never contended, and is never held across a call.
+#[derive(Clone, Default)]
+pub(crate) struct Sandbox(Arc<Mutex<State>>);
+
+#[derive(Default)]
+pub(super) struct State {
+    pub(super) caller: Caller,
+    /// Why the authorizer last said no. SQLite's own message is only "not authorized".
+    pub(super) refusal: Option<Refusal>,
+    pub(super) recording: Option<Recording>,
+}
+
+/// While this lives, statements are the app's.
+pub(super) struct Entered<'s>(&'s Sandbox);
+
+impl Drop for Entered<'_> {
+    fn drop(&mut self) {
+        self.0.state().caller = Caller::Library;
+    }
+}
+
+impl Sandbox {
+    pub(crate) fn install(connection: &mut Connection, entropy: Arc<dyn Entropy>) -> rusqlite::Result<Self> {
+        let sandbox = Self::default();
+        let (for_authorizer, for_hook) = (sandbox.clone(), sandbox.clone());
+        connection.authorizer(Some(move |context: AuthContext<'_>| for_authorizer.authorize(&context)))?;
+        connection.preupdate_hook(Some(move |_: Action, _: &str, table: &str, case: &PreUpdateCase| {
+            if let State { caller: Caller::AppWrite, recording: Some(recording), .. } = &mut *for_hook.state()
+            {
+                recording.note(table, case);
+            }
+        }))?;
+        functions::register(connection, &sandbox, entropy)?;
+        Ok(sandbox)
+    }
+
+    pub(crate) fn stop_recording(&self) {
+        self.state().recording = None;
+    }
+
+    pub(super) fn enter(&self, caller: Caller) -> Entered<'_> {
+        let mut state = self.state();
+        (state.caller, state.refusal) = (caller, None);
+        Entered(self)
+    }
+
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn authorize(&self, context: &AuthContext<'_>) -> Authorization {
+        let mut state = self.state();
+        let Err(refusal) = authorize(state.caller, context.action) else { return Authorization::Allow };
+        state.refusal = Some(refusal);
+        Authorization::Deny
+    }
+}

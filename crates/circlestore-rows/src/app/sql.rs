@@ -1,0 +1,110 @@
+//! Running the app's statements.
+
+use rusqlite::{Batch, Statement, fallible_iterator::FallibleIterator, params_from_iter};
+
+use super::authorizer::{Caller, Refusal};
+use crate::{Error, Result, Rows, Value, state::tables::read_row};
+
+/// What some SQL returned.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ResultSet {
+    /// The column names of the last statement that has any.
+    pub columns: Vec<String>,
+    /// That statement's rows.
+    pub rows: Vec<Vec<Value>>,
+    /// How many rows all the statements inserted, updated or deleted, not counting their triggers' work.
+    pub changes: u64,
+}
+
+impl Rows {
+    /// Runs statements that only read, on one snapshot. It needs no transaction, and takes no write lock.
+    /// Each statement takes as many of `params`, in order, as it has placeholders.
+    pub fn query(&self, sql: &str, params: &[Value]) -> Result<ResultSet> {
+        let may_be_several = sql.trim_end().trim_end_matches(';').contains(';');
+        if self.in_transaction() || !may_be_several {
+            return self.run_app_sql(Caller::AppQuery, sql, params);
+        }
+        self.run("BEGIN")?;
+        let result = self.run_app_sql(Caller::AppQuery, sql, params);
+        if self.in_transaction() {
+            self.run("ROLLBACK")?;
+        }
+        result
+    }
+
+    /// Whether every statement compiles and only reads, so that [`query`](Self::query) can run them.
+    pub fn is_read_only(&self, sql: &str) -> bool {
+        self.each_statement(Caller::AppQuery, sql, |_| Ok(())).is_ok()
+    }
+
+    /// Runs statements as part of the write that [`start_capture`](Self::start_capture) began.
+    ///
+    /// After an error the write can go on, as in SQLite, unless [`in_transaction`](Self::in_transaction) has
+    /// become false.
+    pub fn execute(&mut self, sql: &str, params: &[Value]) -> Result<ResultSet> {
+        if !self.is_capturing() {
+            return Err(Error::RolledBack);
+        }
+        self.run_app_sql(Caller::AppWrite, sql, params)
+    }
+
+    fn run_app_sql(&self, caller: Caller, sql: &str, params: &[Value]) -> Result<ResultSet> {
+        let wrong_parameters = || Error::WrongParameters { given: params.len() };
+        let (mut result, mut unused) = (ResultSet::default(), params);
+        self.each_statement(caller, sql, |statement| {
+            let own = unused.split_off(..statement.parameter_count()).ok_or_else(wrong_parameters)?;
+            let rows = statement.query_and_then(params_from_iter(own), read_row)?.collect::<Result<_>>()?;
+            if statement.column_count() > 0 {
+                result.columns = statement.column_names().map(str::to_owned).collect();
+                result.rows = rows;
+            }
+            if !statement.readonly() {
+                result.changes += self.connection.changes();
+            }
+            Ok(())
+        })?;
+        if unused.is_empty() { Ok(result) } else { Err(wrong_parameters()) }
+    }
+
+    fn each_statement(
+        &self,
+        caller: Caller,
+        sql: &str,
+        mut visit: impl FnMut(&mut Statement<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let _entered = self.sandbox.enter(caller);
+        let mut visit = |statement: &mut Statement<'_>| {
+            // VACUUM is the one statement that never asks the authorizer.
+            if caller == Caller::AppQuery && !statement.readonly() {
+                return Err(Refusal::WriteInQuery.into());
+            }
+            visit(statement)
+        };
+        // The authorizer runs only when a statement is compiled, so one that was compiled for another caller
+        // must not be found in the cache.
+        let marked = [if caller == Caller::AppQuery { "/*query*/" } else { "/*write*/" }, sql].concat();
+        let result = match self.connection.prepare_cached(&marked) {
+            Ok(mut only) => visit(&mut only),
+            Err(_) => {
+                self.sandbox.state().refusal = None;
+                let mut batch = Batch::new(&self.connection, sql).iterator();
+                batch.try_for_each(|statement| visit(&mut statement?))
+            }
+        };
+        result.map_err(|error| self.blame(error))
+    }
+
+    /// Tells the app's mistakes from the database's failures.
+    fn blame(&self, error: Error) -> Error {
+        let Error::Storage(error) = error else { return error };
+        if let Some(refusal) = self.sandbox.state().refusal.take() {
+            refusal.into()
+        } else if let Some(loss) = Error::broken_rule(&error) {
+            loss.because(error.to_string())
+        } else if Error::is_the_statements_fault(&error) {
+            Error::InvalidSql(error)
+        } else {
+            Error::Storage(error)
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What can go wrong, by name.
+
+use rusqlite::ErrorCode;
+
+use crate::{Failure, Loss, schema::SchemaErrors};
+
+/// This crate's result.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A refused statement or write, or a failure of the database. After an `Err` from the fold, roll back.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The app's statement or write breaks a rule of the schema. The fold reports these as verdicts.
+    #[error(transparent)]
+    Rule(#[from] Failure),
+    /// The write changes a primary key or a referenced column.
+    #[error(
+        "{table}.{column} is part of a key or is referenced, so it cannot change; \
+         insert a row under a new key and delete the old one"
+    )]
+    KeyIsImmutable {
+        /// The table.
+        table: String,
+        /// The column.
+        column: String,
+    },
+    /// A row references a row of another circle.
+    #[error(
+        "a row of {table} in {audience} references a row of {parent} in another audience; \
+         reference only the row's own audience or the store"
+    )]
+    ReferenceOutsideAudience {
+        /// The referencing table.
+        table: String,
+        /// The referencing row's audience.
+        audience: String,
+        /// The referenced table.
+        parent: String,
+    },
+    /// An audience column holds something that is not an audience of its table.
+    #[error("{value} is not an audience for rows of {table}; use an id from circlestore_circles")]
+    NotAMember {
+        /// The table.
+        table: String,
+        /// What the column holds, as JSON.
+        value: String,
+    },
+    /// Text that is not UTF-8 was written or selected.
+    #[error("a text value is not valid UTF-8; keep such bytes as a BLOB")]
+    InvalidText,
+    /// SQLite could not compile or run the app's statement.
+    #[error("{0}; correct the SQL")]
+    InvalidSql(#[source] rusqlite::Error),
+    /// The statements take another number of parameters.
+    #[error("{given} parameters do not match the SQL; give one for each placeholder")]
+    WrongParameters {
+        /// How many were given.
+        given: usize,
+    },
+    /// The app's statement reaches outside its sandbox.
+    #[error(transparent)]
+    SqlNotAllowed(#[from] crate::Refusal),
+    /// There is no write in progress, perhaps because `OR ROLLBACK` or `RAISE(ROLLBACK)` ended it.
+    #[error("the transaction has been rolled back; start a new one")]
+    RolledBack,
+    /// The schema to install breaks a rule.
+    #[error(transparent)]
+    Schema(#[from] SchemaErrors),
+    /// The device's own records contradict each other.
+    #[error("this device's {0} is damaged; join the store again in a new folder")]
+    Damaged(&'static str),
+    /// The database failed. This is never a verdict.
+    #[error("the device's database failed: {0}; {advice}", advice = storage_name_and_advice(.0).1)]
+    Storage(#[from] rusqlite::Error),
+}
+
+impl Error {
+    /// The same word in Rust, in JSON and in each SDK.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Rule(failure) => failure.loss.name(),
+            Self::KeyIsImmutable { .. } => "KeyIsImmutable",
+            Self::ReferenceOutsideAudience { .. } => "ReferenceOutsideAudience",
+            Self::NotAMember { .. } => "NotAMember",
+            Self::InvalidText => "InvalidText",
+            Self::InvalidSql(_) | Self::WrongParameters { .. } => "InvalidSql",
+            Self::SqlNotAllowed(_) => "SqlNotAllowed",
+            Self::RolledBack => "RolledBack",
+            Self::Schema(errors) => errors.name(),
+            Self::Damaged(_) => "DatabaseDamaged",
+            Self::Storage(error) => storage_name_and_advice(error).0,
+        }
+    }
+
+    /// The rule that a statement broke, if it failed on a constraint.
+    pub(crate) fn broken_rule(error: &rusqlite::Error) -> Option<Loss> {
+        let error = error.sqlite_error().filter(|error| error.code == ErrorCode::ConstraintViolation)?;
+        Some(match error.extended_code {
+            rusqlite::ffi::SQLITE_CONSTRAINT_PRIMARYKEY => Loss::DuplicateKey,
+            rusqlite::ffi::SQLITE_CONSTRAINT_UNIQUE => Loss::UniqueTaken,
+            _ => Loss::CheckFailed,
+        })
+    }
+
+    /// Whether a statement failed on its own text or values, as it would on any machine.
+    pub(crate) fn is_the_statements_fault(error: &rusqlite::Error) -> bool {
+        use ErrorCode::{TooBig, TypeMismatch, Unknown};
+        matches!(error.sqlite_error_code(), None | Some(Unknown | TooBig | TypeMismatch))
+    }
+}
+
+fn storage_name_and_advice(error: &rusqlite::Error) -> (&'static str, &'static str) {
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => ("DiskFull", "free some space and try again"),
+        Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => {
+            ("Busy", "another process is writing to it, so try again")
+        }
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+            ("DatabaseDamaged", "restore it, or join the store again in a new folder")
+        }
+        _ => ("StorageFailed", "check the disk and the folder's permissions"),
+    }
+}

@@ -1,0 +1,117 @@
+//! Folding the log's entries: verdicts that are final, and the state that every reader shares.
+
+use circlestore_protocol::{Audience, Position};
+
+use super::{Fold, Write, merge::Merged, verdict};
+use crate::{
+    Change, Error, Failure, Part, Result, Rows, Verdicts,
+    state::{
+        conflicts::{self, Conflict, Origin},
+        digest::Digests,
+        ledger::Gone,
+        tables::{Place, Tables},
+    },
+};
+
+impl Rows {
+    /// Decides the write at `position`, the next in the log. Tentative writes must be undone.
+    ///
+    /// The store's part is decided first, alone. Then each circle, alone, whether it has a part or only
+    /// rows that the store's deletes reach.
+    pub fn fold(&mut self, position: Position, write: &Write<'_>) -> Result<Verdicts> {
+        let mut confirmed = self.confirmed(Place::Shown, write.origin(position), write.spanning);
+        let (mut parts, mut verdicts) = (write.by_audience(), Verdicts::default());
+        let mut deaths = Vec::new();
+        if let Some(part) = parts.remove(&Audience::Store) {
+            let decided = confirmed.decide(write, Audience::Store, part, false, &[])?;
+            verdicts.0.insert(Audience::Store, decided.map(|died| deaths = died).err());
+        }
+        let store_part_lost = !verdicts.applied();
+        for (&circle, &part) in &parts {
+            let decided = confirmed.decide(write, circle, part, store_part_lost, &deaths)?;
+            verdicts.0.insert(circle, decided.err());
+        }
+        for circle in confirmed.fold.circles_reached_by(&deaths)? {
+            confirmed.follow(circle, &deaths, Vec::new())?;
+        }
+        Ok(verdicts)
+    }
+
+    pub(super) fn confirmed(&mut self, place: Place, origin: Origin, spanning: bool) -> Confirmed<'_> {
+        let tables = Tables { connection: &self.connection, catalog: &self.catalog, place };
+        let fold = Fold { tables, position: origin.position, orphan_rule: spanning };
+        Confirmed { fold, origin, digests: &mut self.digests }
+    }
+}
+
+/// The fold of one entry of the log.
+pub(super) struct Confirmed<'a> {
+    pub(super) fold: Fold<'a>,
+    origin: Origin,
+    digests: &'a mut Digests,
+}
+
+impl Confirmed<'_> {
+    /// Decides one part and records the outcome. If the store's part applies, returns what died in it.
+    pub(super) fn decide(
+        &mut self,
+        write: &Write<'_>,
+        audience: Audience,
+        part: Option<&Part>,
+        store_part_lost: bool,
+        store_deaths: &[Gone],
+    ) -> Result<Result<Vec<Gone>, Failure>> {
+        let changes = self.fold.admit(write, audience, part, store_part_lost);
+        match verdict(changes.and_then(|changes| self.apply(audience, changes, store_deaths)))? {
+            Ok(merged) => self.record(audience, merged).map(Ok),
+            Err(failure) => {
+                self.fold.ledger().record_loss(audience, write.device, self.origin)?;
+                let lost = Conflict::lost(
+                    &self.fold.tables.catalog.schema,
+                    self.origin.position,
+                    part,
+                    failure.loss,
+                );
+                self.follow(audience, store_deaths, lost)?;
+                Ok(Err(failure))
+            }
+        }
+    }
+
+    /// Follows the store's deaths in an audience where the write has no part, or its part lost.
+    pub(super) fn follow(
+        &mut self,
+        audience: Audience,
+        store_deaths: &[Gone],
+        lost: Vec<Conflict>,
+    ) -> Result<()> {
+        // The schema rules leave a circle no way to object to a delete in the store.
+        let mut merged =
+            verdict(self.apply(audience, &[], store_deaths))?.map_err(|_| Error::Damaged("schema"))?;
+        merged.conflicts.extend(lost);
+        self.record(audience, merged).map(drop)
+    }
+
+    fn apply(&self, audience: Audience, changes: &[Change], store_deaths: &[Gone]) -> Result<Merged> {
+        let merged = self.fold.merge(audience, changes, store_deaths)?;
+        self.fold.tables.write(&merged.edits)?;
+        Ok(merged)
+    }
+
+    fn record(&mut self, audience: Audience, merged: Merged) -> Result<Vec<Gone>> {
+        if merged.edits.is_empty() && merged.conflicts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Tables { connection, catalog, place } = self.fold.tables;
+        let digest = self.digests.of(audience);
+        merged.edits.iter().for_each(|edit| digest.follow(catalog, edit));
+        conflicts::record(connection, place, audience, self.origin, merged.conflicts, digest)?;
+        for (key, born) in &merged.lives {
+            self.fold.ledger().record_life(key, self.origin.position, *born)?;
+        }
+        if !merged.deaths.is_empty() {
+            self.fold.ledger().record_deaths(self.origin, &merged.deaths)?;
+        }
+        Ok(merged.deaths)
+    }
+}

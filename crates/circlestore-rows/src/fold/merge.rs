@@ -1,0 +1,198 @@
+//! One audience's stored rows with one part's changes laid over them, in memory.
+//!
+//! Rules are judged on these merged rows, so the order of a part's changes, and the order in which SQLite
+//! happens to return rows, decide nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::Audience;
+
+use super::{Fold, shape::malformed};
+use crate::{
+    Change, Loss, Result, Value,
+    key::Key,
+    schema::{ColumnId, ReferenceId, Table},
+    state::{
+        catalog::{Catalog, can_cross},
+        conflicts::Conflict,
+        edit::Edit,
+        ledger::Gone,
+    },
+    value::Row,
+};
+
+/// A reference, and the parent's key that it names.
+pub(super) type Link = (ReferenceId, Key);
+
+/// The rows whose changes set one link.
+pub(super) struct Linked {
+    pub(super) values: Vec<Value>,
+    pub(super) parent_audience: Audience,
+    pub(super) rows: Vec<Key>,
+}
+
+/// How many more rows have a referenced value than before.
+#[derive(Default)]
+struct Life {
+    gained: i64,
+    in_ledger: bool,
+}
+
+pub(super) struct Merge<'a> {
+    pub(super) fold: Fold<'a>,
+    pub(super) catalog: &'a Catalog,
+    pub(super) audience: Audience,
+    /// Every row looked at so far, by primary key.
+    pub(super) rows: BTreeMap<Key, Edit>,
+    pub(super) written_links: BTreeMap<Link, Linked>,
+    /// The links whose parent is gone, with their values.
+    pub(super) broken_links: BTreeMap<Link, Vec<Value>>,
+    pub(super) conflicts: Vec<Conflict>,
+    lives: BTreeMap<Key, Life>,
+}
+
+/// What an audience's fold decided, before SQLite has checked it.
+#[derive(Default)]
+pub(super) struct Merged {
+    pub(super) edits: Vec<Edit>,
+    pub(super) conflicts: Vec<Conflict>,
+    /// For the store: the values that circles may reference and that were born (true) or died.
+    pub(super) lives: Vec<(Key, bool)>,
+    /// For the store: the deaths that circles must follow.
+    pub(super) deaths: Vec<Gone>,
+}
+
+impl<'a> Merge<'a> {
+    pub(super) fn new(fold: Fold<'a>, audience: Audience) -> Self {
+        Self {
+            fold,
+            catalog: fold.tables.catalog,
+            audience,
+            rows: BTreeMap::new(),
+            written_links: BTreeMap::new(),
+            broken_links: BTreeMap::new(),
+            conflicts: Vec::new(),
+            lives: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn apply(&mut self, change: &Change) -> Result<()> {
+        let (table, row) = self.fold.check_shape(self.audience, change)?;
+        let key = Key::primary(table, &row);
+        if self.rows.contains_key(&key) {
+            return Err(malformed(table, "is the second for its row"));
+        }
+        let old = self.fold.tables.row(table, &row)?;
+        let new = match (change, &old) {
+            (Change::Insert { .. }, Some(_)) => {
+                return Err(
+                    Loss::DuplicateKey.because(format!("{} already has a row with this key", table.name))
+                );
+            }
+            (Change::Insert { .. }, None) => {
+                self.count(table, &row, 1);
+                self.note_links(table, &key, &row, |_| true)?;
+                Some(row)
+            }
+            (Change::Update { values, .. }, Some(old)) => {
+                let mut row = old.clone();
+                values.iter().for_each(|(id, value)| row[*id] = value.clone());
+                self.note_links(table, &key, &row, |column| values.iter().any(|(id, _)| *id == column))?;
+                Some(row)
+            }
+            (Change::Update { .. }, None) => {
+                self.conflicts.push(Conflict::row_deleted(&self.catalog.schema, self.fold.position, change));
+                None
+            }
+            (Change::Delete { .. }, old) => {
+                old.iter().for_each(|old| self.count(table, old, -1));
+                None
+            }
+        };
+        self.rows.insert(key, Edit { table: table.id, old, new });
+        Ok(())
+    }
+
+    /// Takes a row out of the merged rows, unless it is gone already.
+    pub(super) fn remove(&mut self, key: &Key) -> Option<(&'a Table, Row)> {
+        let edit = self.rows.get_mut(key)?;
+        let (table, row) = (&self.catalog.schema[edit.table], edit.new.take()?);
+        self.count(table, &row, -1);
+        Some((table, row))
+    }
+
+    /// Whether a merged row of this audience has the referenced value.
+    pub(super) fn has_parent(&self, (id, key): &Link, values: &[Value]) -> Result<bool> {
+        match self.lives.get(key).map_or(0, |life| life.gained) {
+            0 => self.fold.tables.has_parent(*id, values),
+            gained => Ok(gained > 0),
+        }
+    }
+
+    /// The merged rows that have this link.
+    pub(super) fn children(&mut self, link: &Link, values: &[Value]) -> Result<BTreeSet<Key>> {
+        let (table, reference) = (&self.catalog.schema[link.0.child], self.catalog.reference(link.0));
+        if !table.can_hold(self.audience) {
+            return Ok(BTreeSet::new());
+        }
+        let mut keys: BTreeSet<Key> =
+            self.written_links.get(link).into_iter().flat_map(|linked| linked.rows.iter().cloned()).collect();
+        for row in self.fold.tables.children(link.0, values, self.audience)? {
+            let key = Key::primary(table, &row);
+            let unchanged = || Edit { table: table.id, old: Some(row.clone()), new: Some(row) };
+            self.rows.entry(key.clone()).or_insert_with(unchanged);
+            keys.insert(key);
+        }
+        keys.retain(|key| {
+            let values = self.rows[key].new.as_ref().and_then(|row| reference.values(row));
+            values.is_some_and(|values| Key::referenced(reference, &values) == link.1)
+        });
+        Ok(keys)
+    }
+
+    pub(super) fn finish(self) -> Merged {
+        let edits = self.rows.into_values().filter(|edit| edit.old != edit.new).collect();
+        let mut merged = Merged { edits, conflicts: self.conflicts, ..Merged::default() };
+        if self.audience == Audience::Store {
+            let died = |key: &Key| self.lives.get(key).is_some_and(|life| life.gained < 0);
+            let crossing = self
+                .broken_links
+                .into_iter()
+                .filter(|((id, key), _)| died(key) && can_cross(&self.catalog.schema, *id));
+            merged.deaths = crossing.map(|((reference, _), values)| Gone { reference, values }).collect();
+            let lives = self.lives.into_iter().filter(|(_, life)| life.in_ledger && life.gained != 0);
+            merged.lives = lives.map(|(key, life)| (key, life.gained > 0)).collect();
+        }
+        merged
+    }
+
+    /// Referenced columns never change, so only inserts and deletes affect which values exist.
+    fn count(&mut self, table: &Table, row: &Row, gained: i64) {
+        for key in self.catalog.referenced_keys(table.id) {
+            if key.columns.iter().all(|key| !row[key.column].is_null()) {
+                let life = self.lives.entry(Key::of(table.id, &key.columns, row)).or_default();
+                *life = Life { gained: life.gained + gained, in_ledger: key.in_ledger };
+            }
+        }
+    }
+
+    fn note_links(
+        &mut self,
+        table: &Table,
+        key: &Key,
+        row: &Row,
+        written: impl Fn(ColumnId) -> bool,
+    ) -> Result<()> {
+        for (index, reference) in table.references.iter().enumerate() {
+            let written = reference.columns.iter().any(|&column| written(column));
+            let Some(values) = written.then(|| reference.values(row)).flatten() else { continue };
+            let parent_audience = reference.parent_audience(row, self.audience);
+            let parent_audience =
+                parent_audience.ok_or_else(|| malformed(table, "references another audience"))?;
+            let link = (ReferenceId { child: table.id, index }, Key::referenced(reference, &values));
+            let linked = Linked { values, parent_audience, rows: Vec::new() };
+            self.written_links.entry(link).or_insert(linked).rows.push(key.clone());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! The fold: from an audience's state and the next write to its next state and a verdict.
+//!
+//! There is one, and it decides one audience at a time, seeing no other circle:
+//!
+//! 1. [`Fold::admit`] asks whether the part may be tried at all.
+//! 2. `shape` checks that each change is one that an honest writer could have made.
+//! 3. `merge` lays the changes over the stored rows, in memory.
+//! 4. `references` derives delete actions and checks references on the merged rows.
+//! 5. The result is written, and SQLite checks CHECK, NOT NULL and UNIQUE.
+//!
+//! `confirmed`, `tentative` and `aside` differ only in where the rows are and what is recorded.
+
+mod aside;
+mod confirmed;
+mod merge;
+mod references;
+mod shape;
+mod tentative;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use aside::AsidePositions;
+use circlestore_protocol::{Audience, DeviceId, Position, UserId, WriteId};
+use merge::{Merge, Merged};
+
+use crate::{
+    Change, Error, Failure, Loss, Part, Result,
+    state::{
+        conflicts::Origin,
+        ledger::{Gone, Ledger},
+        tables::Tables,
+    },
+};
+
+/// A write as one device sees it.
+#[derive(Debug, Clone)]
+pub struct Write<'a> {
+    /// Its id among its device's writes.
+    pub id: WriteId,
+    /// The device that made it.
+    pub device: DeviceId,
+    /// That device's user.
+    pub author: UserId,
+    /// Whether its writer sent it only to have it recorded as lost.
+    pub withdrawn: bool,
+    /// Whether it has several parts, counting those that this device cannot read.
+    pub spanning: bool,
+    /// The parts that this device reads and has ready. `None` is one that did not open or parse.
+    pub parts: Vec<(Audience, Option<&'a Part>)>,
+}
+
+impl<'a> Write<'a> {
+    fn by_audience(&self) -> BTreeMap<Audience, Option<&'a Part>> {
+        self.parts.iter().copied().collect()
+    }
+
+    fn origin(&self, position: Position) -> Origin {
+        Origin { position, write: self.id, author: self.author }
+    }
+}
+
+/// The fold at one position.
+#[derive(Clone, Copy)]
+struct Fold<'a> {
+    tables: Tables<'a>,
+    position: Position,
+    /// Whether a circle's row whose parent is missing is set aside, instead of making its part lose.
+    orphan_rule: bool,
+}
+
+impl<'a> Fold<'a> {
+    fn ledger(&self) -> Ledger<'a> {
+        Ledger(self.tables.connection)
+    }
+
+    /// The part's changes, unless it has lost whatever they are.
+    fn admit<'p>(
+        &self,
+        write: &Write<'_>,
+        audience: Audience,
+        part: Option<&'p Part>,
+        store_part_lost: bool,
+    ) -> Result<&'p [Change]> {
+        let part = part.ok_or_else(|| Loss::Malformed.because("the part does not open or does not parse"))?;
+        if write.withdrawn {
+            return Err(part
+                .withdrawn_for
+                .unwrap_or(Loss::AnotherPartLost)
+                .because("the write was withdrawn"));
+        }
+        if store_part_lost {
+            return Err(Loss::AnotherPartLost.because("the write's store part lost"));
+        }
+        let before = Position::START..=Position(self.position.0.saturating_sub(1));
+        for &earlier in &part.after {
+            let lost = |audience| self.ledger().lost(audience, write.device, earlier, before.clone());
+            if lost(Audience::Store)? || (audience != Audience::Store && lost(audience)?) {
+                return Err(depends_on(earlier));
+            }
+        }
+        Ok(&part.changes)
+    }
+
+    /// One audience's rows after its changes and the same write's deaths in the store. Nothing is written.
+    fn merge(&self, audience: Audience, changes: &[Change], store_deaths: &[Gone]) -> Result<Merged> {
+        let mut merge = Merge::new(*self, audience);
+        changes.iter().try_for_each(|change| merge.apply(change))?;
+        merge.settle_references(store_deaths)?;
+        Ok(merge.finish())
+    }
+
+    /// The shown circles that have a row which references one of these store values.
+    fn circles_reached_by(&self, store_deaths: &[Gone]) -> Result<BTreeSet<Audience>> {
+        let mut circles = BTreeSet::new();
+        for gone in store_deaths {
+            circles.extend(
+                self.tables
+                    .circles_of_children(gone.reference, &gone.values)?
+                    .into_iter()
+                    .map(Audience::Circle),
+            );
+        }
+        Ok(circles)
+    }
+}
+
+fn depends_on(earlier: WriteId) -> Error {
+    Loss::DependsOnLostWrite.because(format!("it builds on write {earlier}, which lost"))
+}
+
+/// Tells a broken rule, which is a verdict, from a failure of this device, which must never become one.
+fn verdict<T>(result: Result<T>) -> Result<Result<T, Failure>> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(Error::Rule(failure)) => Ok(Err(failure)),
+        Err(error) => Err(error),
+    }
+}

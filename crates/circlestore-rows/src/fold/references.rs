@@ -1,0 +1,143 @@
+//! Delete actions and reference checks. They are never sent: every reader derives them, here.
+//!
+//! All cascades run to their end, then surviving children are nulled, then the rest may object. Each stage's
+//! result is a set, so it does not matter which of two paths reaches a row first.
+
+use circlestore_protocol::Audience;
+
+use super::merge::{Link, Linked, Merge};
+use crate::{
+    Error, Loss, Result, Value,
+    key::Key,
+    schema::{OnDelete, ReferenceId, Table},
+    state::{
+        conflicts::Conflict,
+        ledger::Gone,
+        tables::{Place, Tables},
+    },
+    value::Row,
+};
+
+/// What happens to the rows that a cascade removes.
+#[derive(Clone, Copy, PartialEq)]
+enum Removed {
+    /// The writer could see them, and meant it.
+    Deleted,
+    /// The deleter may not have been able to see them, so their content is kept.
+    SetAside,
+}
+
+impl Merge<'_> {
+    pub(super) fn settle_references(&mut self, store_deaths: &[Gone]) -> Result<()> {
+        let mut own_deaths = Vec::new();
+        for edit in self.rows.values() {
+            if let (Some(row), None) = (&edit.old, &edit.new) {
+                self.note_deaths(&self.catalog.schema[edit.table], row, &mut own_deaths)?;
+            }
+        }
+        self.cascade(store_deaths.to_vec(), Removed::SetAside)?;
+        self.cascade(own_deaths, Removed::Deleted)?;
+        let missing = self.missing_parents()?;
+        self.cascade(missing, Removed::SetAside)?;
+        self.set_null()?;
+        self.restrict()
+    }
+
+    /// A value dies with its row only if no other row has taken it over.
+    fn note_deaths(&self, table: &Table, row: &Row, deaths: &mut Vec<Gone>) -> Result<()> {
+        for key in self.catalog.referenced_keys(table.id) {
+            let values: Vec<Value> = key.columns.iter().map(|key| row[key.column].clone()).collect();
+            let link = (key.references[0], Key::of(table.id, &key.columns, row));
+            if !values.iter().any(Value::is_null) && !self.has_parent(&link, &values)? {
+                deaths.extend(
+                    key.references.iter().map(|&reference| Gone { reference, values: values.clone() }),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn cascade(&mut self, mut deaths: Vec<Gone>, removed: Removed) -> Result<()> {
+        while let Some(Gone { reference: id, values }) = deaths.pop() {
+            let reference = self.catalog.reference(id);
+            let link = (id, Key::referenced(reference, &values));
+            if reference.on_delete == OnDelete::Cascade {
+                for child in self.children(&link, &values)? {
+                    let Some((table, row)) = self.remove(&child) else { continue };
+                    self.note_deaths(table, &row, &mut deaths)?;
+                    if removed == Removed::SetAside {
+                        self.conflicts.push(Conflict::parent_deleted(table, self.fold.position, &row));
+                    }
+                }
+            }
+            self.broken_links.insert(link, values);
+        }
+        Ok(())
+    }
+
+    /// The parents that written rows name and that were gone before this write, if the part can bear it.
+    fn missing_parents(&self) -> Result<Vec<Gone>> {
+        let orphan_rule = self.fold.orphan_rule && self.audience != Audience::Store;
+        let mut missing = Vec::new();
+        for (link, linked) in &self.written_links {
+            let survives = linked.rows.iter().any(|key| self.rows[key].new.is_some());
+            if !survives || self.broken_links.contains_key(link) || self.finds_parent(link, linked)? {
+                continue;
+            }
+            match self.catalog.reference(link.0).on_delete {
+                OnDelete::SetNull => {}
+                OnDelete::Cascade if orphan_rule => {}
+                _ => return Err(self.broken(Loss::ParentMissing, link.0, "which does not exist")),
+            }
+            missing.push(Gone { reference: link.0, values: linked.values.clone() });
+        }
+        Ok(missing)
+    }
+
+    /// A loading circle is behind the store, so it asks the ledger how the store was.
+    fn finds_parent(&self, link: &Link, linked: &Linked) -> Result<bool> {
+        if linked.parent_audience == self.audience {
+            return self.has_parent(link, &linked.values);
+        }
+        let then = match self.fold.tables.place {
+            Place::Aside => self.fold.ledger().was_alive(&link.1, self.fold.position)?,
+            Place::Shown => None,
+        };
+        let store = Tables { place: Place::Shown, ..self.fold.tables };
+        then.map_or_else(|| store.has_parent(link.0, &linked.values), Ok)
+    }
+
+    /// Finds every child before nulling any, since two references can share a column.
+    fn set_null(&mut self) -> Result<()> {
+        for (id, key) in self.children_left(OnDelete::SetNull)? {
+            if let Some(row) = self.rows.get_mut(&key).and_then(|edit| edit.new.as_mut()) {
+                self.catalog.reference(id).columns.iter().for_each(|&column| row[column] = Value::Null);
+            }
+        }
+        Ok(())
+    }
+
+    fn restrict(&mut self) -> Result<()> {
+        match self.children_left(OnDelete::Restrict)?.first() {
+            Some((id, _)) => Err(self.broken(Loss::RowStillReferenced, *id, "which this write deletes")),
+            None => Ok(()),
+        }
+    }
+
+    /// The merged rows that still have a broken link of this kind.
+    fn children_left(&mut self, on_delete: OnDelete) -> Result<Vec<(ReferenceId, Key)>> {
+        let broken = std::mem::take(&mut self.broken_links);
+        let mut left = Vec::new();
+        for (link, values) in &broken {
+            if self.catalog.reference(link.0).on_delete == on_delete {
+                left.extend(self.children(link, values)?.into_iter().map(|key| (link.0, key)));
+            }
+        }
+        self.broken_links = broken;
+        Ok(left)
+    }
+
+    fn broken(&self, loss: Loss, id: ReferenceId, why: &str) -> Error {
+        loss.because(format!("{}, {why}", self.catalog.describe_reference(id)))
+    }
+}

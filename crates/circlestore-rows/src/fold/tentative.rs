@@ -1,0 +1,73 @@
+//! Showing this device's undecided writes on top of the confirmed state.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, WriteId};
+
+use super::{Fold, Write, depends_on, verdict};
+use crate::{
+    Change, Failure, Loss, Result, Rows, Undo, Verdicts,
+    part::LATEST,
+    state::{ledger::Gone, tables::Place},
+};
+
+impl Rows {
+    /// Applies one of this device's undecided writes: every part, or none and an empty [`Undo`].
+    ///
+    /// It is the same fold, without the orphan rule, and it leaves conflicts, the ledger and digests alone.
+    /// `lost_before` says which of the device's earlier writes do not hold, beyond those lost in the log.
+    pub fn apply_tentative(
+        &mut self,
+        write: &Write<'_>,
+        lost_before: &dyn Fn(WriteId) -> bool,
+    ) -> Result<(Verdicts, Undo)> {
+        let fold = Fold { tables: self.tables(Place::Shown), position: LATEST, orphan_rule: false };
+        let parts = write.by_audience();
+        let (mut undo, mut deaths) = (Undo::default(), Vec::new());
+        for (&audience, &part) in &parts {
+            let applied = fold.admit(write, audience, part, false).and_then(|changes| {
+                match part.iter().flat_map(|part| &part.after).find(|&&earlier| lost_before(earlier)) {
+                    Some(&earlier) => Err(depends_on(earlier)),
+                    None => fold.show(audience, changes, &deaths, &mut undo),
+                }
+            });
+            match verdict(applied)? {
+                Ok(died) => deaths.extend(died),
+                Err(failure) => {
+                    fold.tables.undo(&undo)?;
+                    return Ok((all_lost(parts.into_keys(), audience, failure), Undo::default()));
+                }
+            }
+        }
+        for circle in fold.circles_reached_by(&deaths)? {
+            fold.show(circle, &[], &deaths, &mut undo)?;
+        }
+        Ok((Verdicts(parts.into_keys().map(|audience| (audience, None)).collect()), undo))
+    }
+
+    /// Takes the most recently applied tentative write off the tables.
+    pub fn undo(&mut self, undo: &Undo) -> Result<()> {
+        self.tables(Place::Shown).undo(undo)
+    }
+}
+
+impl Fold<'_> {
+    fn show(
+        &self,
+        audience: Audience,
+        changes: &[Change],
+        store_deaths: &[Gone],
+        undo: &mut Undo,
+    ) -> Result<Vec<Gone>> {
+        let merged = self.merge(audience, changes, store_deaths)?;
+        self.tables.remember(&self.tables.write(&merged.edits)?, undo);
+        Ok(merged.deaths)
+    }
+}
+
+fn all_lost(audiences: impl Iterator<Item = Audience>, cause: Audience, failure: Failure) -> Verdicts {
+    let follows = Failure { loss: Loss::AnotherPartLost, detail: format!("the part for {cause} lost") };
+    let mut verdicts: BTreeMap<_, _> = audiences.map(|audience| (audience, Some(follows.clone()))).collect();
+    verdicts.insert(cause, Some(failure));
+    Verdicts(verdicts)
+}

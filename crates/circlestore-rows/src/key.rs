@@ -1,0 +1,96 @@
+//! Keys and references as values, compared the way SQLite compares them.
+
+use circlestore_protocol::Audience;
+
+use crate::{
+    Value,
+    schema::{Collation, KeyColumn, Reference, ReferenceKind, Table, TableId},
+    value::{Row, pack},
+};
+
+/// One value of one unique key of one table. Two are equal exactly when SQLite's index would say so.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key(Vec<u8>);
+
+impl Key {
+    fn new<'v>(table: TableId, columns: &[KeyColumn], values: impl Iterator<Item = &'v Value>) -> Self {
+        let mut bytes = pack(Vec::with_capacity(64), &table);
+        for (column, value) in columns.iter().zip(values) {
+            let canonical = canonical(value, column.collation);
+            bytes = pack(bytes, &(column, canonical.as_ref().unwrap_or(value)));
+        }
+        Self(bytes)
+    }
+
+    /// The row's value for one of its table's keys.
+    pub(crate) fn of(table: TableId, columns: &[KeyColumn], row: &Row) -> Self {
+        Self::new(table, columns, columns.iter().map(|key| &row[key.column]))
+    }
+
+    pub(crate) fn primary(table: &Table, row: &Row) -> Self {
+        Self::of(table.id, &table.primary_key, row)
+    }
+
+    /// The parent's key that a reference with these values names.
+    pub(crate) fn referenced(reference: &Reference, values: &[Value]) -> Self {
+        Self::new(reference.parent, &reference.parent_columns, values.iter())
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// The one spelling of all the values that compare equal to this one, if this is not already it.
+fn canonical(value: &Value, collation: Collation) -> Option<Value> {
+    match (value, collation) {
+        (Value::Real(real), _) => as_integer(*real).map(Value::Integer),
+        (Value::Text(text), Collation::RTrim) => Some(text.trim_end_matches(' ').into()),
+        (Value::Text(text), Collation::NoCase) => {
+            // NOCASE stops at a NUL, and then compares only the lengths.
+            let (compared, ignored) = text.split_at(text.find('\0').unwrap_or(text.len()));
+            Some(Value::Text(compared.to_ascii_lowercase() + &"\0".repeat(ignored.len())))
+        }
+        _ => None,
+    }
+}
+
+/// The integer that is exactly this real.
+pub(crate) fn as_integer(real: f64) -> Option<i64> {
+    let in_range = (i64::MIN as f64..i64::MAX as f64).contains(&real);
+    (in_range && real.fract() == 0.0).then_some(real as i64)
+}
+
+impl Table {
+    /// `None` if the audience column holds something that this table's rows cannot belong to.
+    pub(crate) fn audience_of(&self, row: &Row) -> Option<Audience> {
+        let Some(audience) = self.audience else { return Some(Audience::Store) };
+        row[audience.column].as_text()?.parse().ok().filter(|&audience| self.can_hold(audience))
+    }
+
+    pub(crate) fn can_hold(&self, audience: Audience) -> bool {
+        match audience {
+            Audience::Store => self.holds_store_rows(),
+            Audience::Circle(_) => self.audience.is_some(),
+        }
+    }
+}
+
+impl Reference {
+    /// What the row references, or `None` if a NULL means that it references nothing.
+    pub(crate) fn values(&self, row: &Row) -> Option<Vec<Value>> {
+        self.columns.iter().map(|&id| Some(&row[id]).filter(|value| !value.is_null()).cloned()).collect()
+    }
+
+    /// Where the parent of this row of `audience` is. `None` if it is outside what the row may reference.
+    pub(crate) fn parent_audience(&self, row: &Row, audience: Audience) -> Option<Audience> {
+        match self.kind {
+            ReferenceKind::SameAudience => Some(audience),
+            ReferenceKind::Crossing => Some(Audience::Store),
+            ReferenceKind::ByValue(column) => {
+                let named: Audience = row[column].as_text()?.parse().ok()?;
+                (named == audience || named == Audience::Store).then_some(named)
+            }
+        }
+    }
+}

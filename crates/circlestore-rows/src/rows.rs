@@ -1,0 +1,133 @@
+//! One device's rows, over one SQLite connection, and its transactions.
+
+use std::sync::Arc;
+
+use rusqlite::{Connection, config::DbConfig};
+
+use crate::{
+    Entropy, Result,
+    app::Sandbox,
+    fold::AsidePositions,
+    state::{
+        self,
+        catalog::Catalog,
+        digest::Digests,
+        tables::{Place, Tables},
+    },
+};
+
+/// Room for a few statements for each table, and the app's own.
+const CACHED_STATEMENTS: usize = 1024;
+
+/// The app's tables: the confirmed state, with this device's undecided writes on top.
+///
+/// Whatever changes something runs between [`begin`](Self::begin) and [`commit`](Self::commit). Digests are
+/// held in memory until the commit, so never take a fold back with a savepoint of your own.
+pub struct Rows {
+    pub(crate) connection: Connection,
+    pub(crate) sandbox: Sandbox,
+    pub(crate) catalog: Arc<Catalog>,
+    /// SQLite's counter when the catalog was loaded. `None` while a change to the schema is uncommitted.
+    pub(crate) schema_version: Option<i64>,
+    pub(crate) digests: Digests,
+    pub(crate) aside: AsidePositions,
+}
+
+impl Rows {
+    /// Takes over a connection, to a new database or to one that was used before.
+    pub fn open(mut connection: Connection, entropy: Arc<dyn Entropy>) -> Result<Self> {
+        // The fold checks references itself, once, at the end of a write.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        connection.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
+        let sandbox = Sandbox::install(&mut connection, entropy)?;
+        state::create_tables(&connection)?;
+        let mut rows = Self {
+            connection,
+            sandbox,
+            catalog: Arc::default(),
+            schema_version: None,
+            digests: Digests::default(),
+            aside: AsidePositions::default(),
+        };
+        rows.refresh_schema()?;
+        Ok(rows)
+    }
+
+    /// The connection, outside the sandbox, for the caller's own `circlestore_*` tables.
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    /// Takes the write lock, and picks up a schema that another process installed or migrated.
+    pub fn begin(&mut self) -> Result<()> {
+        self.run("BEGIN IMMEDIATE")?;
+        // SQLite may have rolled the last transaction back by itself, after an I/O error.
+        self.drop_caches();
+        self.refresh_schema().or_else(|error| self.run("ROLLBACK").and(Err(error)))
+    }
+
+    /// Makes the transaction durable. If that fails, it is rolled back.
+    pub fn commit(&mut self) -> Result<()> {
+        self.flush_and_commit().or_else(|error| self.rollback().and(Err(error)))
+    }
+
+    /// Abandons the transaction, if there still is one.
+    pub fn rollback(&mut self) -> Result<()> {
+        self.drop_caches();
+        if self.in_transaction() {
+            self.run("ROLLBACK")?;
+        }
+        if self.schema_version.is_none() {
+            self.refresh_schema()?;
+        }
+        Ok(())
+    }
+
+    /// False also after an app's `OR ROLLBACK`, or an I/O error, has ended the transaction.
+    pub fn in_transaction(&self) -> bool {
+        !self.connection.is_autocommit()
+    }
+
+    /// Picks up a schema that another process installed or migrated. It takes no write lock.
+    pub fn refresh_schema(&mut self) -> Result<()> {
+        let version =
+            self.connection.prepare_cached("PRAGMA schema_version")?.query_row([], |row| row.get(0))?;
+        if self.schema_version != Some(version) {
+            self.load_catalog()?;
+            self.schema_version = Some(version);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn load_catalog(&mut self) -> Result<()> {
+        self.catalog = Arc::new(Catalog::load(&self.connection)?);
+        Ok(())
+    }
+
+    pub(crate) fn tables(&self, place: Place) -> Tables<'_> {
+        Tables { connection: &self.connection, catalog: &self.catalog, place }
+    }
+
+    pub(crate) fn run(&self, sql: &str) -> Result<()> {
+        self.connection.prepare_cached(sql)?.execute([])?;
+        Ok(())
+    }
+
+    pub(crate) fn drop_caches(&mut self) {
+        self.digests = Digests::default();
+        self.aside = AsidePositions::default();
+        self.sandbox.stop_recording();
+    }
+
+    fn flush_and_commit(&mut self) -> Result<()> {
+        if !self.in_transaction() {
+            return Err(crate::Error::RolledBack);
+        }
+        // The changes of an unfinished capture are in no write, so they must not become durable.
+        self.abandon_capture()?;
+        self.digests.flush(&self.connection)?;
+        self.aside.flush(&self.connection)?;
+        self.run("COMMIT")
+    }
+}

@@ -1,0 +1,193 @@
+//! The installed schema, and what the fold derives from it once.
+
+use circlestore_protocol::{Audience, Position};
+use rusqlite::{Connection, OptionalExtension};
+
+use super::{statements::Statements, tables::Place};
+use crate::{
+    Error, Result, Rows, Value,
+    schema::{
+        Affinity, Column, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema, SchemaErrors, Table,
+        TableId, quote,
+    },
+    value::{Row, pack},
+};
+
+/// A schema, ready for use. Before one is installed it has no tables.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub(crate) schema: Schema,
+    pub(crate) installed: bool,
+    tables: Vec<Derived>,
+}
+
+struct Derived {
+    shown: Statements,
+    aside: Statements,
+    referenced_keys: Vec<ReferencedKey>,
+    defaults: Row,
+}
+
+/// A key of a table that something references.
+pub(crate) struct ReferencedKey {
+    pub(crate) columns: Vec<KeyColumn>,
+    pub(crate) references: Vec<ReferenceId>,
+    /// Whether a circle's row can reference it in the store, so that the ledger must follow its values.
+    pub(crate) in_ledger: bool,
+}
+
+impl Catalog {
+    pub(crate) fn load(connection: &Connection) -> Result<Self> {
+        let body: Option<Vec<u8>> =
+            connection.query_row("SELECT body FROM circlestore__schema", [], |row| row.get(0)).optional()?;
+        let Some(body) = body else { return Ok(Self::default()) };
+        let schema: Schema = postcard::from_bytes(&body).map_err(|_| Error::Damaged("schema"))?;
+        let tables = schema.tables.iter().map(|table| Derived::new(&schema, table)).collect::<Result<_>>()?;
+        Ok(Self { schema, installed: true, tables })
+    }
+
+    pub(crate) fn statements(&self, table: TableId, place: Place) -> &Statements {
+        match place {
+            Place::Shown => &self.derived(table).shown,
+            Place::Aside => &self.derived(table).aside,
+        }
+    }
+
+    pub(crate) fn referenced_keys(&self, table: TableId) -> &[ReferencedKey] {
+        &self.derived(table).referenced_keys
+    }
+
+    /// What each column that a migration added holds in a row written before it. NULL for the others.
+    pub(crate) fn defaults(&self, table: TableId) -> &Row {
+        &self.derived(table).defaults
+    }
+
+    /// A row with only its audience and those defaults.
+    pub(crate) fn blank_row(&self, table: &Table, audience: Audience) -> Row {
+        let mut row = self.defaults(table.id).clone();
+        if let Some(column) = table.audience {
+            row[column.column] = Value::Text(audience.to_string());
+        }
+        row
+    }
+
+    pub(crate) fn reference(&self, id: ReferenceId) -> &Reference {
+        &self.schema[id.child].references[id.index]
+    }
+
+    /// The start of a sentence: `note(visit) references a row of visit`.
+    pub(crate) fn describe_reference(&self, id: ReferenceId) -> String {
+        let (child, reference) = (&self.schema[id.child], self.reference(id));
+        let columns: Vec<&str> =
+            reference.columns.iter().map(|&id| child.columns[id].name.as_str()).collect();
+        format!(
+            "{}({}) references a row of {}",
+            child.name,
+            columns.join(", "),
+            self.schema[reference.parent].name
+        )
+    }
+
+    fn derived(&self, table: TableId) -> &Derived {
+        &self.tables[usize::from(table.0)]
+    }
+}
+
+impl Derived {
+    fn new(schema: &Schema, table: &Table) -> Result<Self> {
+        Ok(Self {
+            shown: Statements::new(schema, table, Place::Shown),
+            aside: Statements::new(schema, table, Place::Aside),
+            referenced_keys: referenced_keys(schema, table),
+            defaults: table
+                .columns
+                .iter()
+                .map(|column| added_default(table, column))
+                .collect::<Result<_>>()?,
+        })
+    }
+}
+
+/// Whether this reference can lead from a circle's row to the store's.
+pub(crate) fn can_cross(schema: &Schema, id: ReferenceId) -> bool {
+    let child = &schema[id.child];
+    child.audience.is_some() && child.references[id.index].kind != ReferenceKind::SameAudience
+}
+
+fn referenced_keys(schema: &Schema, table: &Table) -> Vec<ReferencedKey> {
+    let mut by_key = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for &id in &table.referenced_by {
+        by_key.entry(&schema[id.child].references[id.index].parent_columns).or_default().push(id);
+    }
+    let key = |(columns, references): (&Vec<KeyColumn>, Vec<ReferenceId>)| ReferencedKey {
+        in_ledger: references.iter().any(|&id| can_cross(schema, id)),
+        columns: columns.clone(),
+        references,
+    };
+    by_key.into_iter().map(key).collect()
+}
+
+/// Asks SQLite, because `ADD COLUMN` converts a default in its own way.
+fn added_default(table: &Table, column: &Column) -> Result<Value> {
+    let Some(default) = column.default.as_ref().filter(|_| column.since > table.since) else {
+        return Ok(Value::Null);
+    };
+    let declared = match column.affinity {
+        Affinity::Blob => "BLOB",
+        Affinity::Text => "TEXT",
+        Affinity::Numeric | Affinity::Integer => "NUMERIC",
+        Affinity::Real => "REAL",
+    };
+    let scratch = Connection::open_in_memory()?;
+    scratch.execute_batch("CREATE TABLE t (old); INSERT INTO t VALUES (0)")?;
+    scratch.execute(&format!("ALTER TABLE t ADD COLUMN added {declared} DEFAULT ({default})"), [])?;
+    let value = scratch.query_row("SELECT added FROM t", [], |row| Ok(Value::from_sql(row.get_ref(0)?)))?;
+    value.ok_or(Error::InvalidText)
+}
+
+impl Rows {
+    /// The schema as of the last [`begin`](Self::begin) or [`refresh_schema`](Self::refresh_schema).
+    pub fn schema(&self) -> Option<&Schema> {
+        self.catalog.installed.then_some(&self.catalog.schema)
+    }
+
+    /// Creates the store's first schema, inside a transaction. Any earlier one goes, with all its rows.
+    pub fn install(&mut self, ddl: &str) -> Result<()> {
+        let schema = Schema::check(ddl)?;
+        self.purge_all()?;
+        self.drop_schema()?;
+        self.change_schema(&schema, schema.install_sql())
+    }
+
+    /// Applies the migration at `position`, with tentative writes undone. The inner error is a verdict:
+    /// every reader refuses the same migrations, and a refused one changes nothing.
+    pub fn migrate(&mut self, position: Position, ddl: &str) -> Result<Result<(), SchemaErrors>> {
+        match self.catalog.schema.migrate(ddl, position) {
+            Ok((schema, statements)) => self.change_schema(&schema, &statements).map(Ok),
+            Err(errors) => Ok(Err(errors)),
+        }
+    }
+
+    fn change_schema(&mut self, schema: &Schema, statements: &[String]) -> Result<()> {
+        self.schema_version = None;
+        statements.iter().try_for_each(|statement| self.connection.execute_batch(statement))?;
+        let save = "REPLACE INTO circlestore__schema (rowid, body) VALUES (1, ?)";
+        self.connection.execute(save, [pack(Vec::new(), schema)])?;
+        self.load_catalog()
+    }
+
+    fn drop_schema(&self) -> Result<()> {
+        let views = r"SELECT name FROM sqlite_schema WHERE type = 'view' AND name NOT LIKE 'circlestore\_%' ESCAPE '\'";
+        let views: Vec<String> =
+            self.connection.prepare(views)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        for view in views {
+            self.connection.execute(&format!("DROP VIEW {}", quote(&view)), [])?;
+        }
+        for table in &self.catalog.schema.tables {
+            for place in Place::all_of(table) {
+                self.connection.execute(&format!("DROP TABLE {}", place.name_of(table)), [])?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Writing decided rows to SQLite, which checks what is left to check: CHECK, NOT NULL and UNIQUE.
+
+use rusqlite::params_from_iter;
+use serde::{Deserialize, Serialize};
+
+use super::tables::{Tables, primary_key};
+use crate::{
+    Error, Failure, Loss, Result, Value,
+    schema::{ColumnId, Table, TableId},
+    value::Row,
+};
+
+/// One row before and after. `None` means that it does not exist.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Edit {
+    pub(crate) table: TableId,
+    pub(crate) old: Option<Row>,
+    pub(crate) new: Option<Row>,
+}
+
+/// One statement's effect. Taking steps back in reverse order passes only through states that SQLite has
+/// already accepted, so it cannot break a constraint, and needs no savepoint.
+#[derive(Clone, Copy)]
+pub(crate) struct Step<'e> {
+    table: TableId,
+    from: Option<&'e Row>,
+    to: Option<&'e Row>,
+}
+
+impl Edit {
+    fn step(&self) -> Step<'_> {
+        Step { table: self.table, from: self.old.as_ref(), to: self.new.as_ref() }
+    }
+}
+
+impl Step<'_> {
+    fn back(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
+
+    /// Keeps only the values that taking this step back will need.
+    fn to_undo(self, table: &Table) -> Edit {
+        let needed = |id: ColumnId| match (self.from, self.to) {
+            (Some(from), Some(to)) => table.is_key(id) || from[id] != to[id],
+            (None, _) => table.is_key(id),
+            (_, None) => true,
+        };
+        let trim = |row: &Row| {
+            let kept = |(id, value): (ColumnId, &Value)| if needed(id) { value.clone() } else { Value::Null };
+            row.iter().enumerate().map(kept).collect()
+        };
+        Edit { table: self.table, old: self.from.map(trim), new: self.to.map(trim) }
+    }
+}
+
+/// How to take one tentative write off the tables again. It is good only while the tables are exactly as
+/// that write left them: undo later writes first, and undo before a fold, a migration or a purge.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undo(Vec<Edit>);
+
+impl Tables<'_> {
+    /// Makes all the edits, or none and says which rule the result would break.
+    pub(crate) fn write<'e>(&self, edits: &'e [Edit]) -> Result<Vec<Step<'e>>> {
+        let mut taken = Vec::with_capacity(edits.len());
+        match self.take_all(edits, &mut taken) {
+            Ok(()) => Ok(taken),
+            Err(Error::Rule(failure)) => self.take_back(taken.into_iter()).and(Err(failure.into())),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn remember(&self, steps: &[Step<'_>], undo: &mut Undo) {
+        undo.0.extend(steps.iter().map(|step| step.to_undo(&self.catalog.schema[step.table])));
+    }
+
+    pub(crate) fn undo(&self, undo: &Undo) -> Result<()> {
+        let fits = |edit: &Edit| {
+            let width = self.catalog.schema.table(edit.table).map(|table| table.columns.len());
+            width.is_some() && edit.old.iter().chain(&edit.new).all(|row| Some(row.len()) == width)
+        };
+        if !undo.0.iter().all(fits) {
+            return Err(Error::Damaged("outbox"));
+        }
+        self.take_back(undo.0.iter().map(Edit::step))
+    }
+
+    /// Deletes, then updates, then inserts. SQLite checks UNIQUE row by row, and a write is judged only on
+    /// its result, so an update that meets a taken value is lifted out and put back last: rows can swap.
+    fn take_all<'e>(&self, edits: &'e [Edit], taken: &mut Vec<Step<'e>>) -> Result<()> {
+        let mut take = |step| self.take(step).map(|()| taken.push(step));
+        let steps = || edits.iter().map(Edit::step);
+        steps().filter(|step| step.to.is_none()).try_for_each(&mut take)?;
+        let mut lifted = Vec::new();
+        for step in steps().filter(|step| step.from.is_some() && step.to.is_some()) {
+            match take(step) {
+                Err(Error::Rule(Failure { loss: Loss::UniqueTaken, .. })) => {
+                    take(Step { to: None, ..step })?;
+                    lifted.push(Step { from: None, ..step });
+                }
+                other => other?,
+            }
+        }
+        steps().filter(|step| step.from.is_none()).chain(lifted).try_for_each(take)
+    }
+
+    fn take_back<'e>(&self, steps: impl DoubleEndedIterator<Item = Step<'e>>) -> Result<()> {
+        steps.rev().try_for_each(|step| self.take(step.back())).map_err(|error| match error {
+            Error::Rule(_) => Error::Damaged("record of its own writes"),
+            other => other,
+        })
+    }
+
+    fn take(&self, step: Step<'_>) -> Result<()> {
+        let table = &self.catalog.schema[step.table];
+        let statements = self.statements(table);
+        match (step.from, step.to) {
+            (None, None) => Ok(()),
+            (Some(row), None) => self.run(table, &statements.delete, primary_key(table, row)),
+            (None, Some(row)) => {
+                let stored = row.iter().zip(&table.columns).filter(|(_, column)| !column.generated);
+                self.run(table, &statements.insert, stored.map(|(value, _)| value))
+            }
+            (Some(from), Some(to)) => {
+                let changed: Vec<ColumnId> = (0..to.len()).filter(|&id| from[id] != to[id]).collect();
+                let params = changed.iter().map(|&id| &to[id]).chain(primary_key(table, to));
+                self.run(table, &statements.update(&changed), params)
+            }
+        }
+    }
+
+    fn run<'v>(&self, table: &Table, sql: &str, params: impl Iterator<Item = &'v Value>) -> Result<()> {
+        match self.connection.prepare_cached(sql)?.execute(params_from_iter(params)) {
+            Ok(1) => Ok(()),
+            Ok(_) => Err(Error::Damaged("record of its own writes")),
+            Err(error) => Err(match Error::broken_rule(&error) {
+                Some(loss) => loss.because(error.to_string()),
+                None if Error::is_the_statements_fault(&error) => {
+                    Loss::CheckFailed.because(format!("an expression of {} failed: {error}", table.name))
+                }
+                None => error.into(),
+            }),
+        }
+    }
+}

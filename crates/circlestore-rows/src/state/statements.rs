@@ -1,0 +1,95 @@
+//! The text of the SQL by which the fold reads and writes one table.
+
+use super::tables::Place;
+use crate::schema::{ColumnId, KeyColumn, Reference, ReferenceKind, Schema, Table, quote};
+
+/// One table's statements, for the table itself or for its aside twin.
+pub(crate) struct Statements {
+    pub(crate) name: String,
+    /// Every row, as a [`Row`](crate::value::Row).
+    pub(crate) select_all: String,
+    pub(crate) select: String,
+    pub(crate) insert: String,
+    pub(crate) delete: String,
+    /// The stored columns' names, separated by commas.
+    pub(crate) stored: String,
+    /// By index in the table's references.
+    pub(crate) references: Vec<ReferenceStatements>,
+    assignments: Vec<String>,
+    by_key: String,
+}
+
+/// Each takes the referenced values. Where `children` has one more parameter, it is the audience.
+pub(crate) struct ReferenceStatements {
+    pub(crate) parent_key: String,
+    pub(crate) children: String,
+    pub(crate) audiences_of_children: String,
+}
+
+impl Statements {
+    pub(crate) fn new(schema: &Schema, table: &Table, place: Place) -> Self {
+        let name = place.name_of(table);
+        let stored: Vec<_> = table.columns.iter().filter(|c| !c.generated).map(|c| quote(&c.name)).collect();
+        let (placeholders, stored) = (vec!["?"; stored.len()].join(", "), stored.join(", "));
+        let selected = select_list(table, |id| !table.columns[id].generated);
+        let select_all = format!("SELECT {selected} FROM {name}");
+        let by_key = matching(table, table.primary_key.iter().copied());
+        let references = table.references.iter();
+        Self {
+            select: format!("{select_all} WHERE {by_key}"),
+            // OR ABORT overrides any ON CONFLICT clause in the table's definition.
+            insert: format!("INSERT OR ABORT INTO {name} ({stored}) VALUES ({placeholders})"),
+            delete: format!("DELETE FROM {name} WHERE {by_key}"),
+            references: references.map(|r| ReferenceStatements::new(schema, table, r, place)).collect(),
+            assignments: table.columns.iter().map(|c| format!("{} = ?", quote(&c.name))).collect(),
+            name,
+            select_all,
+            stored,
+            by_key,
+        }
+    }
+
+    /// Takes the new values, then the primary key.
+    pub(crate) fn update(&self, columns: &[ColumnId]) -> String {
+        let assignments: Vec<&str> = columns.iter().map(|&id| self.assignments[id].as_str()).collect();
+        ["UPDATE OR ABORT ", &self.name, " SET ", &assignments.join(", "), " WHERE ", &self.by_key].concat()
+    }
+}
+
+impl ReferenceStatements {
+    fn new(schema: &Schema, table: &Table, reference: &Reference, place: Place) -> Self {
+        let (name, parent) = (place.name_of(table), &schema[reference.parent]);
+        let pairs = reference.columns.iter().zip(&reference.parent_columns);
+        let by_reference = matching(table, pairs.map(|(&column, key)| KeyColumn { column, ..*key }));
+        let audience = table.audience.map(|audience| quote(&table.columns[audience.column].name));
+        let in_audience = match &audience {
+            Some(column) if reference.kind != ReferenceKind::SameAudience => format!(" AND {column} = ?"),
+            _ => String::new(),
+        };
+        let selected = select_list(table, |id| !table.columns[id].generated);
+        let audience = audience.as_deref().unwrap_or("'store'");
+        Self {
+            parent_key: format!(
+                "SELECT {} FROM {} WHERE {}",
+                select_list(parent, |id| parent.is_key(id)),
+                place.name_of(parent),
+                matching(parent, reference.parent_columns.iter().copied())
+            ),
+            children: format!("SELECT {selected} FROM {name} WHERE {by_reference}{in_audience}"),
+            audiences_of_children: format!("SELECT {audience} FROM {name} WHERE {by_reference}"),
+        }
+    }
+}
+
+/// A result column for each of the table's, NULL where it is not wanted.
+fn select_list(table: &Table, wanted: impl Fn(ColumnId) -> bool) -> String {
+    let item = |id: ColumnId| if wanted(id) { quote(&table.columns[id].name) } else { "NULL".to_owned() };
+    (0..table.columns.len()).map(item).collect::<Vec<_>>().join(", ")
+}
+
+fn matching(table: &Table, columns: impl Iterator<Item = KeyColumn>) -> String {
+    let term = |key: KeyColumn| {
+        format!("{} = ? COLLATE {}", quote(&table.columns[key.column].name), key.collation.sql())
+    };
+    columns.map(term).collect::<Vec<_>>().join(" AND ")
+}

@@ -1,0 +1,126 @@
+//! Reads of the app's rows by key and by reference.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, CircleId};
+use rusqlite::{Connection, params_from_iter};
+
+use super::{
+    catalog::Catalog,
+    statements::{ReferenceStatements, Statements},
+};
+use crate::{
+    Error, Result, Value,
+    schema::{ReferenceId, Table, quote},
+    value::Row,
+};
+
+/// Where an audience's rows and conflicts are.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    /// In the tables that the app reads.
+    Shown,
+    /// In their hidden twins, while a circle loads.
+    Aside,
+}
+
+impl Place {
+    /// The places that exist for this table.
+    pub(crate) fn all_of(table: &Table) -> &'static [Self] {
+        if table.audience.is_some() { &[Self::Shown, Self::Aside] } else { &[Self::Shown] }
+    }
+
+    pub(crate) fn name_of(self, table: &Table) -> String {
+        match self {
+            Self::Shown => quote(&table.name),
+            Self::Aside => table.aside_name(),
+        }
+    }
+}
+
+/// The app's tables in one place.
+#[derive(Clone, Copy)]
+pub(crate) struct Tables<'a> {
+    pub(crate) connection: &'a Connection,
+    pub(crate) catalog: &'a Catalog,
+    pub(crate) place: Place,
+}
+
+impl<'a> Tables<'a> {
+    pub(crate) fn statements(&self, table: &Table) -> &'a Statements {
+        self.catalog.statements(table.id, self.place)
+    }
+
+    /// The stored row that has the same primary key as `like`.
+    pub(crate) fn row(&self, table: &Table, like: &Row) -> Result<Option<Row>> {
+        self.first_row(&self.statements(table).select, primary_key(table, like))
+    }
+
+    /// The row that these values reference, with only its primary key filled in.
+    pub(crate) fn parent(&self, id: ReferenceId, values: &[Value]) -> Result<Option<Row>> {
+        self.first_row(&self.reference(id).parent_key, values.iter())
+    }
+
+    pub(crate) fn has_parent(&self, id: ReferenceId, values: &[Value]) -> Result<bool> {
+        Ok(self
+            .connection
+            .prepare_cached(&self.reference(id).parent_key)?
+            .exists(params_from_iter(values))?)
+    }
+
+    /// The rows of one audience that reference these values.
+    pub(crate) fn children(&self, id: ReferenceId, values: &[Value], audience: Audience) -> Result<Vec<Row>> {
+        let mut statement = self.connection.prepare_cached(&self.reference(id).children)?;
+        let audience = (statement.parameter_count() > values.len()).then(|| audience.to_string().into());
+        statement.query_and_then(params_from_iter(values.iter().chain(&audience)), read_row)?.collect()
+    }
+
+    /// The circles in which some row references these values.
+    pub(crate) fn circles_of_children(
+        &self,
+        id: ReferenceId,
+        values: &[Value],
+    ) -> Result<BTreeSet<CircleId>> {
+        let mut statement = self.connection.prepare_cached(&self.reference(id).audiences_of_children)?;
+        let audiences = statement.query_map(params_from_iter(values), |row| {
+            Ok(row.get_ref(0)?.as_str()?.parse::<CircleId>().ok())
+        })?;
+        Ok(audiences.filter_map(Result::transpose).collect::<Result<_, _>>()?)
+    }
+
+    /// Visits every row that the audience has in this table, in no particular order.
+    pub(crate) fn scan(&self, table: &Table, audience: Audience, mut visit: impl FnMut(Row)) -> Result<()> {
+        let sql = format!("{} WHERE {}", self.statements(table).select_all, in_audience(table));
+        let mut statement = self.connection.prepare(&sql)?;
+        statement.query_and_then([audience.to_string()], read_row)?.try_for_each(|row| row.map(&mut visit))
+    }
+
+    fn first_row<'v>(&self, sql: &str, params: impl Iterator<Item = &'v Value>) -> Result<Option<Row>> {
+        let mut statement = self.connection.prepare_cached(sql)?;
+        statement.query(params_from_iter(params))?.next()?.map(read_row).transpose()
+    }
+
+    fn reference(&self, id: ReferenceId) -> &'a ReferenceStatements {
+        &self.catalog.statements(id.child, self.place).references[id.index]
+    }
+}
+
+/// A condition whose one parameter is an audience's text.
+pub(crate) fn in_audience(table: &Table) -> String {
+    match table.audience {
+        Some(audience) => format!("{} = ?", quote(&table.columns[audience.column].name)),
+        None => "'store' = ?".to_owned(),
+    }
+}
+
+pub(crate) fn primary_key<'r>(table: &'r Table, row: &'r Row) -> impl Iterator<Item = &'r Value> {
+    table.primary_key.iter().map(|key| &row[key.column])
+}
+
+pub(crate) fn read_row(row: &rusqlite::Row<'_>) -> Result<Row> {
+    let mut values = Vec::with_capacity(row.as_ref().column_count());
+    for index in 0..row.as_ref().column_count() {
+        values.push(Value::from_sql(row.get_ref(index)?).ok_or(Error::InvalidText)?);
+    }
+    Ok(values)
+}

@@ -1,0 +1,109 @@
+//! What became of a write: applied, or lost for a named reason.
+
+use std::{collections::BTreeMap, fmt};
+
+use circlestore_protocol::Audience;
+use serde::{Deserialize, Serialize};
+
+/// Why a part lost. The order of the variants is part of the wire format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Loss {
+    /// It inserts a primary key that a row already has.
+    DuplicateKey,
+    /// It claims a unique value that another row holds.
+    UniqueTaken,
+    /// It references a row that does not exist.
+    ParentMissing,
+    /// It deletes a row that another references without CASCADE or SET NULL.
+    RowStillReferenced,
+    /// A row breaks a CHECK, a NOT NULL or a strict type, or an expression fails on it.
+    CheckFailed,
+    /// It builds on an earlier write of its device, which lost.
+    DependsOnLostWrite,
+    /// Another part of the same write lost.
+    AnotherPartLost,
+    /// No honest writer could have made it.
+    Malformed,
+}
+
+impl Loss {
+    /// Its name in the outbox, in conflicts and in the SDKs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::DuplicateKey => "DuplicateKey",
+            Self::UniqueTaken => "UniqueTaken",
+            Self::ParentMissing => "ParentMissing",
+            Self::RowStillReferenced => "RowStillReferenced",
+            Self::CheckFailed => "CheckFailed",
+            Self::DependsOnLostWrite => "DependsOnLostWrite",
+            Self::AnotherPartLost => "AnotherPartLost",
+            Self::Malformed => "Malformed",
+        }
+    }
+
+    /// What the author can do about it.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::DuplicateKey => "use another key, or update the row that has this one",
+            Self::UniqueTaken => "choose another value, or change the row that holds it first",
+            Self::ParentMissing => "insert the referenced row, or reference one that exists",
+            Self::RowStillReferenced => "delete or move the rows that reference it first",
+            Self::CheckFailed => "change the values so that they keep the table's rules",
+            Self::DependsOnLostWrite => "look at the rows as they are now, and make the write again",
+            Self::AnotherPartLost => "put right the part that lost, and make the write again",
+            Self::Malformed => "check that the writing device runs a current, unmodified library",
+        }
+    }
+
+    /// This loss, with the particulars.
+    pub(crate) fn because(self, detail: impl Into<String>) -> crate::Error {
+        Failure { loss: self, detail: detail.into() }.into()
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+/// A loss and the table or constraint behind it. Only the loss is the same on every reader.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{detail}; {}", loss.advice())]
+pub struct Failure {
+    /// The verdict.
+    pub loss: Loss,
+    /// The particulars, for a person.
+    pub detail: String,
+}
+
+/// The verdict on each part of one write that this device reads.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Verdicts(pub(crate) BTreeMap<Audience, Option<Failure>>);
+
+impl Verdicts {
+    /// The verdict on this audience's part, if the write had one.
+    pub fn get(&self, audience: Audience) -> Option<Result<(), Loss>> {
+        self.0.get(&audience).map(|failure| failure.as_ref().map_or(Ok(()), |failure| Err(failure.loss)))
+    }
+
+    /// Every part's verdict, the store's first.
+    pub fn iter(&self) -> impl Iterator<Item = (Audience, Result<(), Loss>)> {
+        self.0.keys().filter_map(|&audience| Some((audience, self.get(audience)?)))
+    }
+
+    /// Whether no part lost.
+    pub fn applied(&self) -> bool {
+        self.0.values().all(Option::is_none)
+    }
+
+    /// The most specific loss: the cause, rather than the `AnotherPartLost` that follows from it.
+    pub fn loss(&self) -> Option<Loss> {
+        self.failure().map(|failure| failure.loss)
+    }
+
+    /// The most specific loss, with a message for the writer.
+    pub fn failure(&self) -> Option<&Failure> {
+        self.0.values().flatten().min_by_key(|failure| failure.loss == Loss::AnotherPartLost)
+    }
+}
