@@ -1,12 +1,57 @@
 //! The schema rules: whoever can read a row can check it.
+//!
+//! Every device checks the schema and each migration for itself, as whoever signed them may be dishonest.
+//! So the outcome depends on the text alone: never on rows, the clock or the machine.
+//!
+//! ```
+//! use circlestore_rows::schema::Schema;
+//!
+//! let errors = Schema::check(
+//!     "CREATE TABLE visit (id TEXT PRIMARY KEY);
+//!      CREATE TABLE note (
+//!        circle TEXT REFERENCES circlestore_circles,
+//!        id     TEXT,
+//!        visit  TEXT REFERENCES visit,
+//!        PRIMARY KEY (circle, id)
+//!      );",
+//! )
+//! .unwrap_err();
+//! assert_eq!((errors.name(), errors.0[0].place.line), ("HiddenVeto", 5));
+//! ```
+//!
+//! A text goes from `source` through `reader` into a `draft`. Then `keys`, `references` and `actions` check
+//! the rules, `install` writes what devices run, and `rehearsal` tries it.
 
+mod actions;
+mod added_column;
+mod draft;
 mod error;
+mod expression;
+mod index;
+mod install;
+mod keys;
+mod limits;
 mod model;
+mod nulling;
+mod problem;
+mod reader;
+mod references;
+mod rehearsal;
+mod report;
+mod scratch;
+mod source;
+mod table;
+mod trigger;
+
+use std::collections::BTreeSet;
 
 use circlestore_protocol::Position;
 pub use error::*;
+use install::StepKind;
 pub use model::*;
+use reader::Reader;
 use serde::{Deserialize, Serialize};
+use source::Source;
 
 /// A schema that keeps every rule. A device stores it serialised, and does not check it again.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,22 +59,75 @@ pub struct Schema {
     /// The app's tables, each at the index of its id.
     pub tables: Vec<Table>,
     install: Vec<String>,
+    /// What each statement of `install` makes.
+    installs: Vec<StepKind>,
+    /// The definitions of the schema file and of each migration. The next migration is read on top of them.
+    history: Vec<(Position, String)>,
 }
 
 impl Schema {
-    /// Checks a schema file, and reports every rule that it breaks.
-    pub fn check(_sql: &str) -> Result<Self, SchemaErrors> {
-        todo!()
+    /// Checks a schema file, and reports every rule that it breaks. Its seed rows are not looked at.
+    pub fn check(sql: &str) -> Result<Self, SchemaErrors> {
+        Self::default().extended(sql, Position::START)
     }
 
-    /// Splits a schema file into its definitions, which go in the log, and its seed rows.
-    pub fn split(_sql: &str) -> (String, String) {
-        todo!()
+    /// Splits a schema file into its definitions, which go in the log, and the statements that write its
+    /// seed rows. The definitions keep their line numbers.
+    pub fn split(sql: &str) -> (String, String) {
+        source::split(sql)
     }
 
-    /// The schema after the migration at `position`, and the statements that take a device there.
-    pub fn migrate(&self, _ddl: &str, _position: Position) -> Result<(Self, Vec<String>), SchemaErrors> {
-        todo!()
+    /// The schema after the migration at `position`, and the statements that take a device there. They
+    /// succeed whatever rows it holds.
+    ///
+    /// To check a migration that is not yet in the log, pass any position.
+    pub fn migrate(&self, ddl: &str, position: Position) -> Result<(Self, Vec<String>), SchemaErrors> {
+        let latest = self.history.last().map_or(Position::START, |(position, _)| *position);
+        let next = self.extended(ddl, position.max(latest.next()))?;
+        let drops = self.steps_not_in(&next).rev().filter_map(|(_, kind)| kind.undo());
+        let statements = drops.chain(next.steps_not_in(self).map(|(sql, _)| sql.clone())).collect();
+        Ok((next, statements))
+    }
+
+    fn extended(&self, sql: &str, position: Position) -> Result<Self, SchemaErrors> {
+        let mut reader = Reader::new();
+        for (position, definitions) in &self.history {
+            reader.read(&Source::new(definitions), *position);
+        }
+        let source = Source::new(sql);
+        let definitions = source.definitions();
+        reader.forget_places(definitions.first().map_or(0, |statement| statement.at()));
+        reader.read(&source, position);
+
+        let Reader { mut draft, mut report, .. } = reader;
+        draft.tables.iter_mut().for_each(|table| keys::check(table, &mut report));
+        let links = references::resolve(&mut draft, self, &mut report);
+        actions::check(&draft, &links, &mut report);
+        let mut steps = Vec::new();
+        if report.is_clean() {
+            steps = install::steps(&draft);
+            rehearsal::rehearse(&draft, &steps, &mut report);
+        }
+        report.conclude(sql)?;
+
+        let mut history = self.history.clone();
+        history.push((position, definitions.iter().flat_map(|statement| [statement.text(), ";"]).collect()));
+        let (install, installs) = steps.into_iter().map(|step| (step.sql, step.kind)).unzip();
+        Ok(Self {
+            tables: draft.tables.into_iter().map(|draft| draft.table).collect(),
+            install,
+            installs,
+            history,
+        })
+    }
+
+    fn steps_not_in<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl DoubleEndedIterator<Item = (&'a String, &'a StepKind)> {
+        let shared: BTreeSet<_> = other.install.iter().collect();
+        let steps = self.install.iter().zip(&self.installs);
+        steps.filter(move |(sql, kind)| kind.is_always_rebuilt() || !shared.contains(sql))
     }
 
     /// The statements that create this schema, aside twins included, in an empty database.

@@ -1,0 +1,127 @@
+//! A schema as it was declared, before the rules that relate its tables are checked.
+//!
+//! Every `at` is a byte offset in the text being checked.
+
+use std::collections::BTreeSet;
+
+use sqlite3_parser::{ast::RefAct, lexer::sql::TokenType};
+
+use super::{ColumnId, KeyColumn, Table};
+
+#[derive(Default)]
+pub(super) struct Draft {
+    pub tables: Vec<DraftTable>,
+    pub views: Vec<View>,
+    pub triggers: Vec<Trigger>,
+}
+
+impl Draft {
+    pub fn position_of(&self, table: &str) -> Option<usize> {
+        self.tables.iter().position(|draft| draft.table.name.eq_ignore_ascii_case(table))
+    }
+}
+
+pub(super) struct DraftTable {
+    pub at: usize,
+    /// Its model, whose audience, uniques and references are filled in as the rules are checked.
+    pub table: Table,
+    /// Its column definitions and constraints, as devices run them.
+    pub items: Vec<String>,
+    /// The definitions of the columns that ALTER TABLE added.
+    pub added: Vec<String>,
+    /// Its primary key, UNIQUE constraints and indexes.
+    pub indexes: Vec<Index>,
+    pub rules: Vec<Rule>,
+    pub foreign_keys: Vec<ForeignKey>,
+    /// Its references to the system tables, of which there should be one at most.
+    pub audience_keys: Vec<ForeignKey>,
+}
+
+impl DraftTable {
+    /// The columns, and every column from which one of them is generated.
+    pub fn with_inputs(&self, columns: impl IntoIterator<Item = ColumnId>) -> BTreeSet<ColumnId> {
+        let mut found = BTreeSet::new();
+        let mut stack: Vec<_> = columns.into_iter().collect();
+        while let Some(column) = stack.pop() {
+            if found.insert(column) && self.table.columns[column].generated {
+                let formula = self.rules.iter().find(|rule| rule.generates == Some(column));
+                stack.extend(formula.iter().flat_map(|rule| &rule.inputs));
+            }
+        }
+        found
+    }
+}
+
+/// A CHECK, or the formula of a generated column.
+pub(super) struct Rule {
+    pub generates: Option<ColumnId>,
+    pub inputs: BTreeSet<ColumnId>,
+    /// The inputs whose nulling could make it fail.
+    pub needs: BTreeSet<ColumnId>,
+}
+
+pub(super) struct Index {
+    pub at: usize,
+    pub origin: IndexOrigin,
+    pub unique: bool,
+    /// `None` stands for an expression.
+    pub terms: Vec<Option<KeyColumn>>,
+    pub partial: bool,
+    /// Whether computing a row's entry can raise an error.
+    pub fallible: bool,
+    pub inputs: BTreeSet<ColumnId>,
+    /// The inputs whose nulling could make it fail.
+    pub needs: BTreeSet<ColumnId>,
+}
+
+impl Index {
+    /// Whether it can make a write lose.
+    pub fn is_rule(&self) -> bool {
+        self.unique || self.fallible
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = KeyColumn> {
+        self.terms.iter().flatten().copied()
+    }
+
+    pub fn is_plain(&self) -> bool {
+        !self.partial && self.terms.iter().all(Option::is_some)
+    }
+}
+
+#[derive(PartialEq)]
+pub(super) enum IndexOrigin {
+    PrimaryKey,
+    UniqueConstraint,
+    /// `definition` is what follows the table's name in CREATE INDEX.
+    Statement {
+        name: String,
+        definition: String,
+    },
+}
+
+pub(super) struct ForeignKey {
+    pub at: usize,
+    pub columns: Vec<ColumnId>,
+    pub parent: String,
+    /// `None` stands for the primary key.
+    pub parent_columns: Option<Vec<String>>,
+    pub on_delete: RefAct,
+}
+
+pub(super) struct View {
+    pub at: usize,
+    pub name: String,
+    pub sql: String,
+}
+
+pub(super) struct Trigger {
+    pub at: usize,
+    pub name: String,
+    /// The table or view that it is on.
+    pub target: String,
+    /// INSERT, UPDATE or DELETE.
+    pub event: TokenType,
+    /// As devices run it.
+    pub sql: String,
+}

@@ -1,0 +1,268 @@
+//! Everything that can be wrong with a schema, and the words for it.
+
+use super::{SchemaRule, SchemaRule::*};
+
+/// A broken rule. Strings are names, unless they say otherwise.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Problem {
+    KeyLacksAudience {
+        audience: String,
+    },
+    StoreReferencesCircle {
+        parent: String,
+    },
+    ReferenceAcrossCircles {
+        parent: String,
+        audience: String,
+    },
+    /// `origin` is the store table whose delete can reach the reference.
+    HiddenRestrict {
+        parent: String,
+        origin: String,
+    },
+    /// `obstacle` ends the sentence "… would be nulled, but".
+    HiddenNulling {
+        origin: String,
+        obstacle: &'static str,
+    },
+    NullsAudience,
+    /// What the rule uses, as SQL.
+    NonDeterministic(String),
+    NoPrimaryKey,
+
+    Unreadable,
+    /// The message of SQLite or of the parser.
+    InvalidSql(String),
+    /// The limit that was passed.
+    TooLarge(String),
+    NotADefinition,
+    NotShared,
+    ReservedName(String),
+    TableFromQuery,
+    MergeRule,
+    Autoincrement,
+    ConflictClause,
+    RepeatedKeyColumn,
+    /// What an audience column must be.
+    BadAudienceColumn(&'static str),
+    UnknownParent(String),
+    NoSuchParentKey(String),
+    GeneratedInReference,
+    AffinityMismatch {
+        parent: String,
+    },
+    SetDefault,
+    NullsImmutable,
+
+    NotAdditive,
+    /// What the added column must be.
+    BadAddedColumn(&'static str),
+    IndexCouldFail,
+    DropsRule,
+    ReferencesMutable {
+        parent: String,
+    },
+}
+
+pub(super) struct Explanation {
+    pub rule: SchemaRule,
+    pub message: String,
+    pub why: String,
+    pub fix: String,
+}
+
+fn explanation(rule: SchemaRule, message: &str, why: &str, fix: &str) -> Explanation {
+    Explanation { rule, message: message.into(), why: why.into(), fix: fix.into() }
+}
+
+fn unsupported(message: &str, why: &str, fix: &str) -> Explanation {
+    explanation(UnsupportedSchema, message, why, fix)
+}
+
+const MUST_INSTALL: &str = "every device must be able to install the schema and write to its tables";
+const UNSEEN_ROWS: &str = "a migration must succeed on rows that its author cannot see: those of other \
+                           circles, and those that offline devices have yet to send";
+
+impl Problem {
+    /// `subject` is the table or `table.column` concerned.
+    pub fn explain(&self, subject: &str) -> Explanation {
+        match self {
+            Self::KeyLacksAudience { audience } => explanation(
+                KeySpansAudiences,
+                &format!("a key of `{subject}` leaves out its audience column `{audience}`"),
+                "a device cannot tell whether a value is taken in a circle that it cannot read",
+                &format!("add `{audience}` to the key's columns; the key then holds within each audience"),
+            ),
+            Self::StoreReferencesCircle { parent } => explanation(
+                StoreReferencesCircle,
+                &format!(
+                    "`{subject}` is the store's, but references `{parent}`, whose rows can be a circle's"
+                ),
+                "everyone reads the row, but someone outside the circle cannot check that its parent exists",
+                &format!(
+                    "let `{parent}` reference this table instead, or give this table an audience column and \
+                     make it part of the reference"
+                ),
+            ),
+            Self::ReferenceAcrossCircles { parent, audience } => explanation(
+                ReferenceAcrossCircles,
+                &format!("`{subject}` could reference a row of `{parent}` in another circle"),
+                "a member of one circle cannot check that a parent exists in another",
+                &format!(
+                    "pair the two audience columns: FOREIGN KEY ({audience}, …) REFERENCES {parent} (its \
+                     audience column, …)"
+                ),
+            ),
+            Self::HiddenRestrict { parent, origin } => explanation(
+                HiddenVeto,
+                &format!(
+                    "the reference from `{subject}` to `{parent}` could make a delete from `{origin}` fail"
+                ),
+                &format!(
+                    "someone outside the circle may delete from `{origin}`, and cannot see the row that objects"
+                ),
+                "declare the reference ON DELETE CASCADE or ON DELETE SET NULL",
+            ),
+            Self::HiddenNulling { origin, obstacle } => explanation(
+                HiddenVeto,
+                &format!("a delete from `{origin}` would null `{subject}`, but {obstacle}"),
+                &format!(
+                    "someone outside the circle may delete from `{origin}`, and cannot see that this fails"
+                ),
+                "declare the reference ON DELETE CASCADE, or let the column be NULL whatever else the row holds",
+            ),
+            Self::NullsAudience => explanation(
+                HiddenVeto,
+                &format!("a delete action would overwrite the audience column `{subject}`"),
+                "the action changes every column of its reference, and a row without an audience has no readers",
+                "declare the reference ON DELETE CASCADE",
+            ),
+            Self::NonDeterministic(what) => explanation(
+                NonDeterministicRule,
+                &format!("a rule of `{subject}` uses {what}, which may differ between devices"),
+                "each reader evaluates the rule for itself, at another time and on another machine",
+                "store the value in a column with a DEFAULT, or test it in a trigger: both run once, on the writer",
+            ),
+            Self::NoPrimaryKey => explanation(
+                MissingPrimaryKey,
+                &format!("`{subject}` has no primary key"),
+                "a change names its row by key, and a rowid means nothing on another device",
+                "add one, such as `id TEXT PRIMARY KEY DEFAULT (uuid7())`",
+            ),
+
+            Self::Unreadable => unsupported(
+                "this is not SQL",
+                MUST_INSTALL,
+                "look for a stray character, or a quote or a comment that is never closed",
+            ),
+            Self::InvalidSql(message) => unsupported(message, MUST_INSTALL, "correct the statement"),
+            Self::TooLarge(limit) => unsupported(
+                &format!("the schema is over a limit: {limit}"),
+                "every device checks the schema for itself, in bounded time and memory",
+                "simplify it",
+            ),
+            Self::NotADefinition => unsupported(
+                "this statement does not define a table, an index, a view or a trigger",
+                "every device runs the definitions, and nothing else",
+                "remove it; after the store is created, rows are changed by ordinary writes",
+            ),
+            Self::NotShared => unsupported(
+                "temporary, virtual and attached objects are not supported",
+                "what they hold is not made of row changes that every reader applies",
+                "use an ordinary table, view or trigger",
+            ),
+            Self::ReservedName(name) => unsupported(
+                &format!("the name `{name}` is reserved"),
+                "names that start with `circlestore_`, `sqlite_` or `pragma_` belong to the system",
+                "choose another name",
+            ),
+            Self::TableFromQuery => explanation(
+                MissingPrimaryKey,
+                "CREATE TABLE … AS makes a table with no primary key",
+                "a change names its row by key, and each device would fill the table from what it alone can read",
+                "declare the columns and a primary key, then fill the table with INSERT … SELECT",
+            ),
+            Self::MergeRule => unsupported(
+                "merge rules are not supported by this version",
+                "the later write to a column would win, which is not what the comment asks for",
+                "remove the comment; record claims as rows under a UNIQUE key, and amounts as rows to be summed",
+            ),
+            Self::Autoincrement => unsupported(
+                &format!("`{subject}` uses AUTOINCREMENT"),
+                "devices that are offline cannot agree on the next number",
+                "remove the word: an INTEGER PRIMARY KEY gets random values. For keys in time order, use uuid7()",
+            ),
+            Self::ConflictClause => unsupported(
+                &format!("a constraint of `{subject}` has an ON CONFLICT clause"),
+                "between devices the first claim wins and the later write loses whole, whatever the clause says",
+                "remove the clause, and use INSERT OR REPLACE, INSERT OR IGNORE or an upsert where you write",
+            ),
+            Self::RepeatedKeyColumn => unsupported(
+                &format!("a key or a reference of `{subject}` names a column twice"),
+                "a change carries each value of its key once",
+                "name each column once",
+            ),
+            Self::BadAudienceColumn(demand) => unsupported(
+                &format!("the audience column `{subject}` must {demand}"),
+                "every row has exactly one audience, and every device must read it alike",
+                "declare one column as `TEXT NOT NULL REFERENCES circlestore_circles` (or `circlestore_audiences`)",
+            ),
+            Self::UnknownParent(parent) => unsupported(
+                &format!("`{subject}` references `{parent}`, which is not one of the app's tables"),
+                "every reader of a row must be able to look up its parent",
+                "create that table, or correct the name",
+            ),
+            Self::NoSuchParentKey(parent) => unsupported(
+                &format!("`{subject}` references columns that are not a key of `{parent}`"),
+                "a reference must name one row",
+                "reference the whole primary key, or the columns of a UNIQUE constraint",
+            ),
+            Self::GeneratedInReference => unsupported(
+                &format!("the reference from `{subject}` involves a generated column"),
+                "generated values are not sent, and change when their inputs do",
+                "use ordinary columns on both sides",
+            ),
+            Self::AffinityMismatch { parent } => unsupported(
+                &format!("`{subject}` does not have the type of `{parent}`, which it references"),
+                "a child that stores '1' and a parent that stores 1 would match in one direction only",
+                "declare both columns with the same type",
+            ),
+            Self::SetDefault => unsupported(
+                &format!("the reference from `{subject}` is ON DELETE SET DEFAULT"),
+                "each reader derives delete actions for itself, but a default runs only on the writer",
+                "use SET NULL, CASCADE or RESTRICT",
+            ),
+            Self::NullsImmutable => unsupported(
+                &format!("ON DELETE SET NULL would change `{subject}`, which is a key or is referenced"),
+                "such columns never change, since other devices name the row by them",
+                "use CASCADE or RESTRICT",
+            ),
+
+            Self::NotAdditive => unsupported(
+                "tables and columns can be added, but not dropped, renamed or altered",
+                "writes made offline under the older schema must still apply",
+                "add a new table or column, and stop using the old one",
+            ),
+            Self::BadAddedColumn(demand) => unsupported(
+                &format!("the added column `{subject}` must {demand}"),
+                UNSEEN_ROWS,
+                "add a nullable column, or one with a plain literal of its own type as the default",
+            ),
+            Self::IndexCouldFail => unsupported(
+                &format!("this index could fail on rows that `{subject}` already has"),
+                UNSEEN_ROWS,
+                "index plain columns without UNIQUE, or create the index together with a new table",
+            ),
+            Self::DropsRule => unsupported(
+                &format!("this index of `{subject}` can make a write lose, so it cannot be dropped"),
+                "a device that replays older writes must reach the verdicts that they had",
+                "keep the index",
+            ),
+            Self::ReferencesMutable { parent } => unsupported(
+                &format!("`{subject}` references `{parent}`, which until now could be updated"),
+                "a referenced column never changes, but writes made under the older schema may change this one",
+                "reference the table's primary key",
+            ),
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Reads statements into a [`Draft`].
+//!
+//! SQLite runs each definition first, so the parser, which can panic on malformed text, sees only what
+//! SQLite accepts. Views and triggers are never parsed: they decide no verdict.
+
+use bumpalo::Bump;
+use circlestore_protocol::Position;
+use fallible_iterator::FallibleIterator;
+use rusqlite::functions::FunctionFlags;
+use sqlite3_parser::{
+    ast::{AlterTableBody, Cmd, Stmt},
+    lexer::sql::{Parser, TokenType, TokenType::*},
+};
+
+use super::{
+    draft::{Draft, IndexOrigin, View},
+    expression::is_deterministic,
+    limits,
+    problem::Problem,
+    report::Report,
+    scratch::{Refusal, Scratch},
+    source::{Source, Statement, unquote},
+    table::TableReader,
+    trigger,
+};
+
+pub(super) struct Reader {
+    pub draft: Draft,
+    pub report: Report,
+    scratch: Scratch,
+    definitions: usize,
+    bytes: usize,
+}
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self { offset: 0, problem }
+    }
+}
+
+impl Reader {
+    pub fn new() -> Self {
+        Self {
+            draft: Draft::default(),
+            report: Report::default(),
+            scratch: Scratch::new(),
+            definitions: 0,
+            bytes: 0,
+        }
+    }
+
+    /// Reads a schema file (at [`Position::START`]) or a migration.
+    pub fn read(&mut self, source: &Source, position: Position) {
+        for (at, problem) in &source.problems {
+            self.report.add(*at, problem.clone());
+        }
+        for statement in source.statements() {
+            if statement.is_frame() || statement.is_seed() && position == Position::START {
+                continue;
+            }
+            self.definitions += 1;
+            self.bytes += statement.text().len();
+            if self.definitions > limits::DEFINITIONS || self.bytes > limits::BYTES {
+                let limit = format!("{} statements or {} bytes in all", limits::DEFINITIONS, limits::BYTES);
+                return self.report.add(statement.at(), Problem::TooLarge(limit));
+            }
+            if let Err(Refusal { offset, problem }) = self.read_statement(statement, position) {
+                self.report.add(statement.at() + offset, problem);
+            }
+        }
+    }
+
+    /// Points whatever has been read at `at`, since the next text does not contain it.
+    pub fn forget_places(&mut self, at: usize) {
+        let Draft { tables, views, triggers } = &mut self.draft;
+        for table in tables {
+            table.at = at;
+            table.indexes.iter_mut().for_each(|index| index.at = at);
+            table.foreign_keys.iter_mut().for_each(|key| key.at = at);
+        }
+        views.iter_mut().for_each(|view| view.at = at);
+        triggers.iter_mut().for_each(|trigger| trigger.at = at);
+    }
+
+    fn read_statement(&mut self, statement: Statement, position: Position) -> Result<(), Refusal> {
+        let head = Head::of(statement)?;
+        limits::screen(statement)?;
+        self.allow_any_function(statement);
+        if !self.scratch.define(statement.text())? {
+            return Ok(());
+        }
+        match (head.verb, head.object) {
+            (TK_DROP, _) => self.drop_object(statement, &head)?,
+            (_, TK_VIEW) => {
+                let sql = statement.text().to_owned();
+                self.draft.views.push(View { at: statement.at(), name: head.name, sql });
+            }
+            (_, TK_TRIGGER) => self.draft.triggers.push(trigger::read(statement, head.name)?),
+            _ => self.read_storage(statement, head, position)?,
+        }
+        Ok(())
+    }
+
+    /// Keeps SQLite from refusing a table for its `random()`, so that it is refused by the right name and
+    /// the table's other faults are found too.
+    fn allow_any_function(&self, statement: Statement) {
+        for index in 0..statement.tokens.len() {
+            let is_call = statement.is(index, TK_ID) && statement.is(index + 1, TK_LP)
+                || matches!(statement.kind(index), TK_CTIME_KW | TK_LIKE_KW | TK_MATCH);
+            if is_call && !is_deterministic(&statement.name(index)) {
+                self.scratch.declare_function(
+                    &statement.name(index),
+                    -1,
+                    FunctionFlags::SQLITE_DETERMINISTIC,
+                );
+            }
+        }
+    }
+
+    fn read_storage(&mut self, statement: Statement, head: Head, position: Position) -> Result<(), Refusal> {
+        let arena = Bump::new();
+        let parsed = Parser::new(&arena, statement.text().as_bytes()).next();
+        let parsed = parsed.map_err(|error| Problem::InvalidSql(error.to_string()))?;
+        let Some(Cmd::Stmt(parsed)) = &parsed else { return Err(Problem::NotADefinition.into()) };
+        let table_name = match parsed {
+            Stmt::CreateIndex { tbl_name, .. } => unquote(tbl_name.0),
+            _ => head.name.clone(),
+        };
+        if let Stmt::CreateTable { .. } = parsed {
+            self.draft.tables.push(TableReader::blank(
+                self.draft.tables.len(),
+                &head.name,
+                position,
+                statement,
+            ));
+        }
+        let table = self.draft.position_of(&table_name).ok_or(Problem::NotADefinition)?;
+        let (draft, report) = (&mut self.draft.tables[table], &mut self.report);
+        let mut reader = TableReader { draft, report, scratch: &self.scratch, position };
+        let rest = statement.after(head.name_index);
+        match parsed {
+            Stmt::CreateTable { body, .. } => reader.create(body, rest),
+            Stmt::AlterTable(_, AlterTableBody::AddColumn(column)) => reader.add_column(column, rest),
+            Stmt::CreateIndex { unique, columns, where_clause, .. } => {
+                let origin =
+                    IndexOrigin::Statement { name: head.name, definition: rest.after(1).unqualified_text() };
+                reader.add_index(statement.at(), origin, *unique, columns, where_clause.as_ref());
+                Ok(())
+            }
+            _ => Err(Problem::NotAdditive.into()),
+        }
+    }
+
+    fn drop_object(&mut self, statement: Statement, head: &Head) -> Result<(), Problem> {
+        let is_dropped = |name: &str| name.eq_ignore_ascii_case(&head.name);
+        match head.object {
+            TK_VIEW => {
+                self.draft.views.retain(|view| !is_dropped(&view.name));
+                self.draft.triggers.retain(|trigger| !is_dropped(&trigger.target));
+            }
+            TK_TRIGGER => self.draft.triggers.retain(|trigger| !is_dropped(&trigger.name)),
+            TK_INDEX => {
+                for draft in &mut self.draft.tables {
+                    let mut dropped = draft.indexes.extract_if(.., |index| {
+                        matches!(&index.origin, IndexOrigin::Statement { name, .. } if is_dropped(name))
+                    });
+                    if dropped.any(|index| index.is_rule()) {
+                        self.report.add_in(statement.at(), &draft.table, None, Problem::DropsRule);
+                    }
+                }
+            }
+            _ => {
+                self.draft.tables.retain(|draft| !is_dropped(&draft.table.name));
+                return Err(Problem::NotAdditive);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `CREATE [UNIQUE] INDEX [IF NOT EXISTS] [main.]name`, and the like.
+struct Head {
+    verb: TokenType,
+    object: TokenType,
+    name: String,
+    name_index: usize,
+}
+
+impl Head {
+    /// Refuses what SQLite must not be allowed to run.
+    fn of(statement: Statement) -> Result<Self, Problem> {
+        let object_index = 1 + usize::from(statement.is(1, TK_UNIQUE));
+        let (verb, object) = (statement.kind(0), statement.kind(object_index));
+        match (verb, object) {
+            (TK_CREATE, TK_TEMP | TK_VIRTUAL) => return Err(Problem::NotShared),
+            (TK_CREATE | TK_DROP | TK_ALTER, TK_TABLE | TK_INDEX | TK_VIEW | TK_TRIGGER) => {}
+            _ => return Err(Problem::NotADefinition),
+        }
+        let start = match (statement.is(object_index + 1, TK_IF), verb) {
+            (true, TK_CREATE) => object_index + 4,
+            (true, TK_DROP) => object_index + 3,
+            _ => object_index + 1,
+        };
+        let name_index = statement.skip_schema(start);
+        if name_index != start && !statement.name(start).eq_ignore_ascii_case("main") {
+            return Err(Problem::NotShared);
+        }
+        let name = statement.name(name_index);
+        let (next, then) = (statement.kind(name_index + 1), statement.kind(name_index + 2));
+        match (verb, object) {
+            _ if is_reserved(&name) => Err(Problem::ReservedName(name)),
+            (TK_CREATE, TK_TABLE) if next == TK_AS => Err(Problem::TableFromQuery),
+            (TK_CREATE, TK_TABLE) if lacks_key_and_rowid(statement) => Err(Problem::NoPrimaryKey),
+            (TK_ALTER, _) if next != TK_ADD || matches!(then, TK_CONSTRAINT | TK_CHECK) => {
+                Err(Problem::NotAdditive)
+            }
+            _ => Ok(Self { verb, object, name, name_index }),
+        }
+    }
+}
+
+/// SQLite refuses such a table itself, but not by the right name.
+fn lacks_key_and_rowid(statement: Statement) -> bool {
+    statement.outermost(TK_WITHOUT).next().is_some() && statement.find(TK_PRIMARY).is_none()
+}
+
+fn is_reserved(name: &str) -> bool {
+    // A table called `pragma_…` would hide the function through which columns are looked up.
+    let name = name.to_ascii_lowercase();
+    ["circlestore_", "sqlite_", "pragma_"].iter().any(|prefix| name.starts_with(prefix))
+}

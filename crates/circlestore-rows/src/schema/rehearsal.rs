@@ -1,0 +1,88 @@
+//! Installs the schema in an empty database, and compiles a write to every table.
+//!
+//! SQLite accepts a trigger that names a missing table, and from then on refuses to compile any write to
+//! the trigger's table, the fold's included. Such a schema must never reach the log.
+
+use std::collections::BTreeSet;
+
+use rusqlite::functions::FunctionFlags;
+use sqlite3_parser::lexer::sql::{TokenType, TokenType::*};
+
+use super::{
+    draft::Draft,
+    install::{Step, StepKind},
+    quote,
+    report::Report,
+    scratch::{Refusal, Scratch},
+};
+
+/// What a view or a trigger may read of the system tables.
+const SYSTEM_TABLES: [(&str, &str); 5] = [
+    ("circlestore_circles", "id, name, state"),
+    ("circlestore_audiences", "id"),
+    ("circlestore_members", "audience, user, role"),
+    ("circlestore_outbox", "id, kind, state, error, content"),
+    ("circlestore_conflicts", "audience, write, author, error, table_name, content"),
+];
+
+pub(super) fn rehearse(draft: &Draft, steps: &[Step], report: &mut Report) {
+    let scratch = Scratch::new();
+    for function in ["uuid7", "circlestore_random_key", "circlestore_in_app"] {
+        scratch.declare_function(function, 0, FunctionFlags::SQLITE_INNOCUOUS);
+    }
+    let mut attempt = |at, outcome: Result<(), Refusal>| {
+        if let Err(refusal) = outcome {
+            report.add(at, refusal.problem);
+        }
+    };
+    attempt(0, create_system_tables(&scratch));
+    // In this order each fault is found at its own statement, and a twin cannot be named by the app.
+    let (storage, behaviour): (Vec<_>, Vec<_>) =
+        steps.iter().partition(|step| !step.kind.is_always_rebuilt());
+    for step in storage.iter().filter(|step| !step.aside) {
+        attempt(step.at, scratch.run(&step.sql));
+    }
+    for table in &draft.tables {
+        attempt(table.at, compile(&scratch, &table.table.name, TK_INSERT));
+    }
+    for step in behaviour.iter().filter(|step| step.kind != StepKind::Statistics) {
+        attempt(step.at, scratch.run(&step.sql));
+    }
+    for view in &draft.views {
+        attempt(view.at, compile(&scratch, &view.name, TK_SELECT));
+    }
+    let mut compiled = BTreeSet::new();
+    for trigger in draft.triggers.iter().rev() {
+        if compiled.insert((trigger.target.to_ascii_lowercase(), trigger.event as u16)) {
+            attempt(trigger.at, compile(&scratch, &trigger.target, trigger.event));
+        }
+    }
+    for step in storage.iter().filter(|step| step.aside) {
+        attempt(step.at, scratch.run(&step.sql));
+    }
+}
+
+/// As views, so that a trigger that writes to one does not compile.
+fn create_system_tables(scratch: &Scratch) -> Result<(), Refusal> {
+    SYSTEM_TABLES.iter().try_for_each(|(name, columns)| {
+        let nulls = vec!["NULL"; columns.split(',').count()].join(", ");
+        scratch.run(&format!("CREATE VIEW {name} ({columns}) AS SELECT {nulls}"))
+    })
+}
+
+fn compile(scratch: &Scratch, target: &str, verb: TokenType) -> Result<(), Refusal> {
+    let name = quote(target);
+    let sql = match verb {
+        TK_INSERT => format!("INSERT INTO {name} DEFAULT VALUES"),
+        TK_DELETE => format!("DELETE FROM {name}"),
+        TK_UPDATE => {
+            let stored = scratch.columns(target)?.into_iter().filter(|column| !column.generated);
+            let assignments: Vec<_> =
+                stored.map(|column| format!("{} = NULL", quote(&column.name))).collect();
+            format!("UPDATE {name} SET {}", assignments.join(", "))
+        }
+        _ => format!("SELECT * FROM {name}"),
+    };
+    scratch.0.prepare(&sql)?;
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! Collects the problems of one text, and gives each its place.
+
+use super::{ColumnId, Place, SchemaError, SchemaErrors, Table, problem::Problem};
+
+/// Beyond this many, more errors help nobody, and each costs a pass over the text.
+const MAX_ERRORS: usize = 200;
+/// How many characters of a line are shown on each side of the place.
+const EXCERPT_RADIUS: usize = 100;
+
+#[derive(PartialEq)]
+struct Finding {
+    at: usize,
+    table: Option<String>,
+    column: Option<String>,
+    problem: Problem,
+}
+
+#[derive(Default)]
+pub(super) struct Report {
+    findings: Vec<Finding>,
+}
+
+impl Report {
+    /// Notes a problem at a byte offset of the text.
+    pub fn add(&mut self, at: usize, problem: Problem) {
+        self.push(Finding { at, table: None, column: None, problem });
+    }
+
+    pub fn add_in(&mut self, at: usize, table: &Table, column: Option<ColumnId>, problem: Problem) {
+        let column = column.and_then(|id| table.columns.get(id)).map(|column| column.name.clone());
+        self.push(Finding { at, table: Some(table.name.clone()), column, problem });
+    }
+
+    fn push(&mut self, finding: Finding) {
+        if self.findings.len() < MAX_ERRORS && !self.findings.contains(&finding) {
+            self.findings.push(finding);
+        }
+    }
+
+    pub fn is_clean(&self) -> bool {
+        self.findings.is_empty()
+    }
+
+    pub fn conclude(mut self, sql: &str) -> Result<(), SchemaErrors> {
+        self.findings.sort_by_key(|finding| finding.at);
+        let errors: Vec<_> = self.findings.into_iter().map(|finding| finding.into_error(sql)).collect();
+        if errors.is_empty() { Ok(()) } else { Err(SchemaErrors(errors)) }
+    }
+}
+
+impl Finding {
+    fn into_error(self, sql: &str) -> SchemaError {
+        let subject: Vec<_> = self.table.iter().chain(&self.column).map(String::as_str).collect();
+        let words =
+            self.problem.explain(&if subject.is_empty() { "the table".into() } else { subject.join(".") });
+        let place = Place { table_name: self.table, column_name: self.column, ..locate(sql, self.at) };
+        // Names come from whoever signed the schema, and must not be able to drive a terminal.
+        let [message, why, fix] = [words.message, words.why, words.fix].map(|text| printable(text.chars()));
+        SchemaError { rule: words.rule, message, place, why, fix }
+    }
+}
+
+fn locate(sql: &str, at: usize) -> Place {
+    let (before, after) = sql.split_at(sql.floor_char_boundary(at));
+    let line_start = before.rsplit('\n').next().unwrap_or_default().trim_start_matches('\u{feff}');
+    let column = line_start.chars().count();
+    let caret = column.min(EXCERPT_RADIUS);
+    let line_end = after.chars().take_while(|&c| c != '\n').take(EXCERPT_RADIUS);
+    let excerpt = printable(line_start.chars().skip(column - caret).chain(line_end)).trim_end().to_owned();
+    Place { line: before.matches('\n').count() + 1, column: column + 1, excerpt, caret, ..Place::default() }
+}
+
+fn printable(text: impl Iterator<Item = char>) -> String {
+    text.map(|c| if c.is_control() { ' ' } else { c }).collect()
+}

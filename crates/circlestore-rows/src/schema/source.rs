@@ -1,0 +1,234 @@
+//! A schema file as tokens and statements, with the offsets at which errors point.
+
+use std::ops::Range;
+
+use sqlite3_parser::lexer::{
+    Splitter,
+    sql::{TokenType, TokenType::*, Tokenizer},
+};
+
+use super::problem::Problem;
+
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Token {
+    pub kind: TokenType,
+    pub start: usize,
+    pub end: usize,
+}
+
+pub(super) struct Source {
+    /// The text with its comments blanked, byte for byte, so that no two parsers can disagree on them.
+    text: String,
+    tokens: Vec<Token>,
+    /// What is wrong with the text itself, by offset. Nothing after an unreadable token is looked at.
+    pub problems: Vec<(usize, Problem)>,
+    unreadable: bool,
+}
+
+impl Source {
+    pub fn new(sql: &str) -> Self {
+        let mut source = Self { text: String::new(), tokens: vec![], problems: vec![], unreadable: false };
+        while source.text.len() < sql.len() && !source.unreadable {
+            source.read_next(&sql[source.text.len()..]);
+        }
+        source
+    }
+
+    fn read_next(&mut self, rest: &str) {
+        let start = self.text.len();
+        let next = if rest.starts_with(BYTE_ORDER_MARK) {
+            Some((None, BYTE_ORDER_MARK.len_utf8()))
+        } else {
+            Tokenizer::new().split(rest.as_bytes()).ok()
+        };
+        let next = next.and_then(|(token, length)| Some((token, rest.get(..length)?)));
+        // SQLite takes a NUL for the end of the text.
+        match next.filter(|(_, text)| !text.is_empty() && !text.contains('\0')) {
+            Some((Some((_, kind)), text)) => {
+                self.tokens.push(Token { kind, start, end: start + text.len() });
+                self.text.push_str(text);
+            }
+            Some((None, gap)) => {
+                if declares_merge_rule(gap) {
+                    self.problems.push((start, Problem::MergeRule));
+                }
+                self.text.extend(gap.bytes().map(|byte| if byte == b'\n' { '\n' } else { ' ' }));
+            }
+            None => {
+                self.problems.push((start, Problem::Unreadable));
+                self.unreadable = true;
+            }
+        }
+    }
+
+    /// Every statement that was read to its end.
+    pub fn statements(&self) -> Vec<Statement<'_>> {
+        let mut statements = Vec::new();
+        let mut rest = Statement { source: &self.text, tokens: &self.tokens };
+        while !rest.tokens.is_empty() {
+            let Some(end) = rest.first_end().or((!self.unreadable).then_some(rest.tokens.len())) else {
+                break;
+            };
+            statements.extend((end > 0).then(|| rest.slice(0..end)));
+            rest = rest.after(end);
+        }
+        statements
+    }
+
+    /// The statements that are neither seed nor frame.
+    pub fn definitions(&self) -> Vec<Statement<'_>> {
+        self.statements()
+            .into_iter()
+            .filter(|statement| !statement.is_seed() && !statement.is_frame())
+            .collect()
+    }
+}
+
+fn declares_merge_rule(comment: &str) -> bool {
+    let words = comment.trim_matches(|c: char| c.is_whitespace() || "/*-".contains(c));
+    words.split_once(':').is_some_and(|(label, rule)| {
+        label.trim().eq_ignore_ascii_case("merge") && rule.split_whitespace().count() == 1
+    })
+}
+
+/// A run of tokens: one statement without its semicolon, or a piece of one.
+#[derive(Clone, Copy)]
+pub(super) struct Statement<'a> {
+    source: &'a str,
+    pub tokens: &'a [Token],
+}
+
+impl<'a> Statement<'a> {
+    /// The semicolon that ends the first statement. A trigger ends only at `; END ;`.
+    fn first_end(self) -> Option<usize> {
+        let is_trigger = self.is(0, TK_CREATE) && self.is(1 + usize::from(self.is(1, TK_TEMP)), TK_TRIGGER);
+        let closes_body = |index: usize| self.is(index - 1, TK_END) && self.is(index - 2, TK_SEMI);
+        (0..self.tokens.len()).find(|&index| self.is(index, TK_SEMI) && (!is_trigger || closes_body(index)))
+    }
+
+    pub fn kind(self, index: usize) -> TokenType {
+        self.tokens.get(index).map_or(TK_EOF, |token| token.kind)
+    }
+
+    pub fn is(self, index: usize, kind: TokenType) -> bool {
+        self.kind(index) == kind
+    }
+
+    pub fn find(self, kind: TokenType) -> Option<usize> {
+        self.tokens.iter().position(|token| token.kind == kind)
+    }
+
+    pub fn slice(self, range: Range<usize>) -> Self {
+        Self { tokens: self.tokens.get(range).unwrap_or_default(), ..self }
+    }
+
+    pub fn after(self, index: usize) -> Self {
+        self.slice(index + 1..self.tokens.len())
+    }
+
+    pub fn span(self) -> Range<usize> {
+        self.tokens.first().zip(self.tokens.last()).map_or(0..0, |(first, last)| first.start..last.end)
+    }
+
+    pub fn at(self) -> usize {
+        self.span().start
+    }
+
+    pub fn text(self) -> &'a str {
+        &self.source[self.span()]
+    }
+
+    /// The text with `table.column` written as `column`, so that it serves the table's twin as well.
+    pub fn unqualified_text(self) -> String {
+        let mut text = String::new();
+        for (index, token) in self.tokens.iter().enumerate() {
+            if index > 0 && self.tokens[index - 1].end < token.start {
+                text.push(' ');
+            }
+            if self.is(index, TK_DOT) {
+                text.push(' ');
+            } else if !self.is(index + 1, TK_DOT) {
+                text.push_str(&self.source[token.start..token.end]);
+            }
+        }
+        text
+    }
+
+    /// The token at `index`, read as a name.
+    pub fn name(self, index: usize) -> String {
+        unquote(self.slice(index..index + 1).text())
+    }
+
+    /// The index of the name proper, in a `name` or `schema.name` that starts at `index`.
+    pub fn skip_schema(self, index: usize) -> usize {
+        if self.is(index + 1, TK_DOT) { index + 2 } else { index }
+    }
+
+    /// Each token's index, with the number of parentheses that enclose it.
+    pub fn depths(self) -> impl Iterator<Item = (usize, usize)> {
+        self.tokens.iter().enumerate().scan(0_usize, |depth, (index, token)| {
+            *depth = depth.saturating_sub(usize::from(token.kind == TK_RP));
+            let around = *depth;
+            *depth += usize::from(token.kind == TK_LP);
+            Some((index, around))
+        })
+    }
+
+    /// The indexes of the tokens of this kind that no parentheses enclose.
+    pub fn outermost(self, kind: TokenType) -> impl Iterator<Item = usize> {
+        self.depths()
+            .filter(move |&(index, depth)| depth == 0 && self.is(index, kind))
+            .map(|(index, _)| index)
+    }
+
+    /// What the first parentheses hold.
+    pub fn parenthesised(self) -> Self {
+        let bounds = self.find(TK_LP).zip(self.outermost(TK_RP).next());
+        self.slice(bounds.map_or(0..0, |(open, close)| open + 1..close))
+    }
+
+    /// The pieces between the outermost commas.
+    pub fn items(self) -> Vec<Self> {
+        let mut start = 0;
+        let ends = self.outermost(TK_COMMA).chain([self.tokens.len()]);
+        ends.map(|end| self.slice(std::mem::replace(&mut start, end + 1)..end)).collect()
+    }
+
+    /// Whether it changes rows, not definitions.
+    pub fn is_seed(self) -> bool {
+        matches!(self.kind(0), TK_INSERT | TK_REPLACE | TK_UPDATE | TK_DELETE | TK_WITH)
+    }
+
+    /// Whether it is part of the frame that tools put around a schema, which means nothing here.
+    pub fn is_frame(self) -> bool {
+        matches!(self.kind(0), TK_BEGIN | TK_COMMIT | TK_END) && self.tokens.len() <= 3
+            || self.is(0, TK_PRAGMA) && self.name(1).eq_ignore_ascii_case("foreign_keys")
+    }
+}
+
+/// A name or a string without its quotes.
+pub(super) fn unquote(token: &str) -> String {
+    let inner = || token.get(1..token.len() - 1).unwrap_or_default();
+    match token.get(..1) {
+        Some("[") => inner().to_owned(),
+        Some(quote @ ("\"" | "'" | "`")) => inner().replace(&quote.repeat(2), quote),
+        _ => token.to_owned(),
+    }
+}
+
+/// The definitions, on the lines that they had, and the seed.
+pub(super) fn split(sql: &str) -> (String, String) {
+    let (mut ddl, mut seed, mut copied) = (String::new(), String::new(), 0);
+    for statement in Source::new(sql).statements().into_iter().filter(|statement| statement.is_seed()) {
+        let span = statement.span();
+        ddl.push_str(&sql[copied..span.start]);
+        ddl.extend(statement.text().matches('\n'));
+        seed.extend([statement.text(), ";\n"]);
+        copied = span.end + usize::from(sql[span.end..].starts_with(';'));
+    }
+    ddl.push_str(&sql[copied..]);
+    ddl.truncate(ddl.trim_end().len());
+    (ddl, seed)
+}

@@ -1,0 +1,35 @@
+//! Makes a trigger fire for the app's own SQL only. What it does there travels as row changes.
+
+use sqlite3_parser::lexer::sql::TokenType::*;
+
+use super::{draft::Trigger, problem::Problem, source::Statement};
+
+/// Reads a CREATE TRIGGER that SQLite has accepted.
+pub(super) fn read(statement: Statement, name: String) -> Result<Trigger, Problem> {
+    let on = statement.find(TK_ON).ok_or(Problem::Unreadable)?;
+    let mut kinds = statement.tokens.iter().map(|token| token.kind);
+    let event =
+        kinds.find(|kind| matches!(kind, TK_INSERT | TK_UPDATE | TK_DELETE)).ok_or(Problem::Unreadable)?;
+    let target = statement.skip_schema(on + 1);
+    let header_end = if statement.is(target + 1, TK_FOR) { target + 4 } else { target + 1 };
+
+    // BEGIN can also be a column's name, but is then not followed by the start of a statement.
+    let opens_body = |&index: &usize| {
+        let next = statement.kind(index + 1);
+        index >= header_end
+            && matches!(
+                next,
+                TK_SELECT | TK_VALUES | TK_WITH | TK_INSERT | TK_REPLACE | TK_UPDATE | TK_DELETE
+            )
+    };
+    let begin = statement.outermost(TK_BEGIN).find(opens_body).ok_or(Problem::Unreadable)?;
+
+    let header = statement.slice(0..header_end).text();
+    let body = statement.slice(begin..statement.tokens.len()).text();
+    let sql = match statement.slice(header_end + 1..begin).text() {
+        "" => format!("{header} WHEN circlestore_in_app() {body}"),
+        // Unlike AND, CASE promises not to evaluate the app's condition, which could raise an error.
+        condition => format!("{header} WHEN CASE WHEN circlestore_in_app() THEN ({condition}) END {body}"),
+    };
+    Ok(Trigger { at: statement.at(), name, target: statement.name(target), event, sql })
+}

@@ -1,0 +1,106 @@
+//! Migrations add to a schema, and succeed whatever rows a device holds.
+
+use circlestore_protocol::Position;
+use circlestore_rows::schema::TableId;
+
+use crate::{Database, LARKSPUR, accepted, names};
+
+const STEPS: [&str; 4] = [
+    "ALTER TABLE note ADD COLUMN urgent INTEGER NOT NULL DEFAULT 0 CHECK (urgent IN (0, 1));
+     ALTER TABLE task ADD visit TEXT REFERENCES visit ON DELETE SET NULL;
+     CREATE INDEX by_patient ON visit (patient, starts_at);
+     CREATE TRIGGER cancel INSTEAD OF DELETE ON schedule BEGIN DELETE FROM visit WHERE id = old.id; END;",
+    "BEGIN;
+     CREATE TABLE photo (circle TEXT REFERENCES circlestore_circles, id TEXT, note TEXT, PRIMARY KEY (circle, id),
+                         FOREIGN KEY (circle, note) REFERENCES note ON DELETE CASCADE);
+     CREATE UNIQUE INDEX one_photo ON photo (circle, note);
+     COMMIT;",
+    "DROP VIEW schedule;
+     CREATE VIEW schedule AS SELECT id FROM visit;
+     CREATE TRIGGER cancel INSTEAD OF DELETE ON schedule BEGIN DELETE FROM visit WHERE id = old.id; END;
+     CREATE TABLE IF NOT EXISTS photo (ignored);",
+    "DROP INDEX by_patient; DROP TRIGGER cancel; CREATE INDEX by_name ON patient (lower(name)) WHERE district > ''",
+];
+
+#[test]
+fn a_migrated_device_ends_up_like_a_new_one() {
+    let mut schema = accepted(LARKSPUR);
+    let old = Database::with(&schema);
+    old.sql.execute("INSERT INTO note (circle, visit, body) VALUES ('c', 'v', 'text')", []).unwrap();
+    for (position, ddl) in (10..).zip(STEPS) {
+        let (next, statements) =
+            schema.migrate(ddl, Position(position)).unwrap_or_else(|errors| panic!("{errors}"));
+        old.run_all(&statements);
+        schema = postcard::from_bytes(&postcard::to_stdvec(&next).unwrap()).unwrap();
+        let objects = "SELECT name, sql FROM sqlite_schema ORDER BY name";
+        assert_eq!(old.rows(objects), Database::with(&schema).rows(objects), "{ddl}");
+    }
+    assert_eq!(old.rows("SELECT urgent FROM note"), [[0.into()]]);
+}
+
+#[test]
+fn ids_are_stable_and_new_things_know_their_position() {
+    let first = accepted(LARKSPUR);
+    let (second, _) = first.migrate(STEPS[0], Position(10)).unwrap();
+    let (third, _) = second.migrate(STEPS[1], Position(20)).unwrap();
+    for table in &first.tables {
+        assert_eq!(third[table.id].columns[..table.columns.len()], table.columns);
+        assert_eq!(third[table.id].references[..table.references.len()], table.references);
+    }
+    let (note, photo) = (third.table_named("note").unwrap(), third.table_named("PHOTO").unwrap());
+    assert_eq!((note.since, note.columns[5].since), (Position::START, Position(10)));
+    assert_eq!((photo.id, photo.since), (TableId(8), Position(20)));
+}
+
+#[test]
+fn what_depends_on_rows_or_changes_old_verdicts_is_refused() {
+    let schema = accepted(&format!(
+        "{LARKSPUR} CREATE UNIQUE INDEX one_name ON patient (name);
+         CREATE TABLE typed (id INT PRIMARY KEY, j TEXT) STRICT; CREATE INDEX parsed ON typed (json(j));
+         CREATE TRIGGER r AFTER DELETE ON supply BEGIN INSERT INTO typed VALUES (1, NULL); END;"
+    ));
+    let columns = [
+        "TEXT NOT NULL",
+        "TEXT UNIQUE",
+        "DEFAULT (uuid7())",
+        "DEFAULT CURRENT_TIME",
+        "DEFAULT (1 + 1)",
+        "AS (name)",
+        "CHECK (x IS NOT NULL)",
+        "CHECK (x > name)",
+        "TEXT DEFAULT 1.50",
+        "TEXT DEFAULT 'x' REFERENCES patient",
+        "TEXT REFERENCES patient (mrn)",
+    ];
+    let statements = [
+        "ALTER TABLE typed ADD x INT DEFAULT 'text'",
+        "ALTER TABLE typed ADD breaks_the_trigger INT",
+        "ALTER TABLE patient RENAME TO client",
+        "ALTER TABLE patient DROP COLUMN district",
+        "ALTER TABLE patient ALTER district SET NOT NULL",
+        "ALTER TABLE patient ADD CHECK (name > '')",
+        "DROP TABLE vital",
+        "DROP INDEX one_name",
+        "DROP INDEX parsed",
+        "CREATE UNIQUE INDEX i ON patient (district)",
+        "CREATE INDEX i ON patient (json(district))",
+        "DELETE FROM patient",
+    ];
+    let columns = columns.map(|definition| format!("ALTER TABLE patient ADD x {definition}"));
+    for ddl in columns.iter().map(String::as_str).chain(statements) {
+        assert_eq!(names(schema.migrate(ddl, Position(5))), ["UnsupportedSchema"], "{ddl}");
+    }
+}
+
+#[test]
+fn a_new_cascade_cannot_reach_an_old_restrict() {
+    let schema = accepted(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE plan (c TEXT REFERENCES circlestore_circles, id TEXT, up TEXT, PRIMARY KEY (c, id),
+                            FOREIGN KEY (c, up) REFERENCES plan);",
+    );
+    let ddl = "\nALTER TABLE plan ADD patient TEXT REFERENCES patient ON DELETE CASCADE";
+    let errors = schema.migrate(ddl, Position(5)).unwrap_err();
+    let place = &errors.0[0].place;
+    assert_eq!((errors.name(), place.line, place.column_name.as_deref()), ("HiddenVeto", 2, Some("up")));
+}
