@@ -24,3 +24,47 @@ need_packages() {
 need_rust_build() {
   need_packages build-essential pkg-config libclang-dev libssl-dev protobuf-compiler libprotobuf-dev
 }
+
+# Debian's Go is too old for etcd, but it can fetch a newer toolchain, which Go publishes as a module.
+need_go() {
+  local version=1.26.8 module
+  [[ ! -x $tools/go/bin/go ]] || PATH=$tools/go/bin:$PATH
+  [[ $(cd / && go env GOVERSION 2>/dev/null) =~ ^go1\.([0-9]+) ]] && ((BASH_REMATCH[1] >= 26)) && return 0
+  command -v go >/dev/null || need_packages golang-go ca-certificates
+  module=golang.org/toolchain@v0.0.1-go$version.linux-$(go env GOARCH)
+  echo "Installing Go $version" >&2
+  (cd / && GOMODCACHE=$tools/go-download GOFLAGS=-modcacherw go mod download "$module")
+  # A module has no executable bits, and may not contain another go.mod.
+  chmod -R +x "$tools/go-download/$module/bin" "$tools/go-download/$module/pkg/tool"
+  find "$tools/go-download/$module" -name _go.mod -execdir cp {} go.mod \;
+  mv "$tools/go-download/$module" "$tools/go"
+  rm -rf "$tools/go-download"
+  PATH=$tools/go/bin:$PATH
+}
+
+need_node_program() {
+  need_go
+  (cd "$root/deploy" && CGO_ENABLED=0 go build -buildvcs=false -o "$tools/bin/" ./cmd/circlestore-node)
+}
+
+# $CIRCLESTORE names a relay that is already built.
+need_relay_program() {
+  [[ -z ${CIRCLESTORE:-} ]] || return 0
+  need_rust_build
+  cargo build --release --manifest-path "$root/Cargo.toml" -p circlestore-cli
+  ln -sf "$(cd "${CARGO_TARGET_DIR:-$root/target}" && pwd)/release/circlestore" "$tools/bin/circlestore"
+}
+
+# Patroni comes from PyPI: Debian's is a major version behind the one that the fault tests run.
+need_postgres() {
+  local wanted=$root/deploy/patroni-requirements.txt staging
+  need_packages postgresql python3 python3-pip
+  cmp -s "$wanted" "$tools/patroni/requirements.txt" && return 0
+  echo "Installing Patroni" >&2
+  staging=$(mktemp -d "$tools/patroni.XXXXXX")
+  /usr/bin/python3 -m pip install -q --root-user-action=ignore --target "$staging" -r "$wanted" >&2
+  cp "$wanted" "$staging/requirements.txt"
+  chmod -R a+rX "$staging"
+  rm -rf "$tools/patroni"
+  mv -T "$staging" "$tools/patroni"
+}

@@ -1,0 +1,93 @@
+// Package etcd runs one member of the etcd cluster that orders the log and holds its tail.
+package etcd
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap"
+
+	"circlestore/deploy/gate"
+	"circlestore/deploy/topology"
+)
+
+const commitTimeout = 3 * time.Second
+
+// Member is etcd, embedded in this process. It is a gate.Engine.
+type Member struct {
+	identity *topology.Identity
+	self     topology.Node
+	dir      string
+	logger   *zap.Logger
+	gates    *gate.Client
+
+	server    atomic.Pointer[etcdserver.EtcdServer]
+	answering atomic.Bool
+}
+
+// New prepares a member. It calls crash, which must not return, when etcd cannot go on.
+func New(identity *topology.Identity, self topology.Node, disk *gate.Disk, crash func()) *Member {
+	return &Member{
+		identity: identity, self: self, dir: disk.EngineDir(),
+		logger: newLogger(crash), gates: gate.NewClient(identity),
+	}
+}
+
+// Copy does nothing: Raft fills an empty member.
+func (m *Member) Copy(context.Context) (bool, error) { return false, nil }
+
+// Run starts etcd, and lets clients in once its keys are seen to match another member's.
+func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error {
+	running, err := embed.StartEtcd(m.config(founding))
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+	m.server.Store(running.Server)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(errors.Join(errors.New("etcd stopped"), awaitFailure(running))) }()
+	go m.keepSmall(ctx)
+	if err := m.awaitAgreement(ctx); err != nil {
+		return err
+	}
+	m.answering.Store(true)
+	caughtUp()
+	return m.scrub(ctx)
+}
+
+func awaitFailure(running *embed.Etcd) error {
+	select {
+	case err := <-running.Err():
+		return err
+	case <-running.Server.StopNotify():
+		return nil
+	}
+}
+
+// Observe gives what this member has applied, and whom it takes for the leader.
+func (m *Member) Observe(context.Context) (gate.Position, string) {
+	server := m.server.Load()
+	if server == nil {
+		return gate.Position{}, ""
+	}
+	position := gate.Position{Term: server.Term(), Index: server.AppliedIndex()}
+	if leader := server.Cluster().Member(server.Leader()); leader != nil {
+		return position, leader.Name
+	}
+	return position, ""
+}
+
+// commit passes an entry through Raft and returns the revision after it. The entry deletes a key that
+// nobody writes, because deletions are accepted even when the quota is used up.
+func (m *Member) commit(ctx context.Context) (revision int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	response, err := m.server.Load().DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("/gate")})
+	return response.GetHeader().GetRevision(), err
+}

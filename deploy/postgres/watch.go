@@ -1,0 +1,78 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"circlestore/deploy/gate"
+	"circlestore/deploy/process"
+	"circlestore/deploy/topology"
+)
+
+const (
+	watchInterval = time.Second
+	// Checks are counted, not timed, so that a pause or a jump of the clock is not taken for being stuck.
+	stuckAfterChecks = 30
+	scrubInterval    = 6 * time.Hour
+)
+
+var errChecksum = fmt.Errorf("%w: a page does not match its checksum", gate.ErrDamaged)
+
+// watch ends when the node must go back through the gate: a page is damaged, or the node has stopped
+// getting closer to the primary, as when the WAL that it needs is gone.
+func (n *Node) watch(ctx context.Context, caughtUp func()) error {
+	var reached, target gate.Position
+	for idleChecks := 0; idleChecks < stuckAfterChecks; idleChecks++ {
+		if err := gate.Sleep(ctx, watchInterval); err != nil {
+			return err
+		}
+		primary, _ := n.findPrimary(ctx)
+		// A fixed target, because a busy primary may always be a little ahead.
+		target = cmp.Or(target, primary.Position)
+		seen, err := n.observePatiently(ctx)
+		if err == nil && (seen.primary || primary.Leads() && seen.sender != "" && seen.position.Compare(target) >= 0) {
+			caughtUp()
+		}
+		switch {
+		case seen.checksumFailures:
+			return errChecksum
+		case err != nil:
+			if isRebuilding() {
+				idleChecks = 0
+			}
+		case seen.primary, !primary.Leads(), seen.position != reached, seen.position.Compare(primary.Position) >= 0:
+			reached, idleChecks = seen.position, 0
+		}
+	}
+	return gate.ErrStuck
+}
+
+func (n *Node) observePatiently(ctx context.Context) (observation, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	return n.observe(ctx, topology.PostgresClients)
+}
+
+// isRebuilding tells whether Patroni is at work on the stopped server's files, which can take long.
+func isRebuilding() bool {
+	return slices.ContainsFunc(process.Descendants(os.Getpid()), func(child process.Descendant) bool {
+		return slices.Contains([]string{"initdb", "pg_basebackup", "pg_rewind"}, child.Program)
+	})
+}
+
+// scrub reads every page now and then, so that one that no query touches cannot rot unseen. The server
+// counts each bad checksum that it meets, and the watch reads that count.
+func (n *Node) scrub(ctx context.Context) {
+	for gate.Sleep(ctx, scrubInterval) == nil {
+		err := n.execute(ctx, "pg_basebackup", "--dbname", n.connectionString(n.self, topology.PostgresClients),
+			"--target=blackhole", "--wal-method=none", "--no-manifest", "--max-rate=32M")
+		if err != nil {
+			slog.Warn("could not read every page", "error", err)
+		}
+	}
+}
