@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Audience;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Map, json};
 
 use super::dependencies::Fingerprint;
 use crate::{
@@ -117,7 +117,9 @@ impl Rows {
     pub fn describe(&self, draft: &Draft) -> String {
         let changes = draft.parts.iter().flat_map(|(audience, part)| {
             part.changes.iter().map(move |change| {
-                let (table, content) = conflicts::content(&self.catalog.schema, LATEST, change);
+                let table = self.catalog.schema.table(change.table());
+                let values = conflicts::named_values(table, LATEST, change);
+                let content: Map<_, _> = values.map(|(name, value)| (name, value.to_json())).collect();
                 let (audience, table) = (audience.to_string(), table.map(|table| &table.name));
                 json!({ "audience": audience, "table": table, "change": change.kind(), "content": content })
             })

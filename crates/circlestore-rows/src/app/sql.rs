@@ -34,7 +34,7 @@ impl Rows {
 
     /// Whether every statement compiles and only reads, so that [`query`](Self::query) can run them.
     pub fn is_read_only(&self, sql: &str) -> bool {
-        self.each_statement(Caller::AppQuery, sql, |_| Ok(())).is_ok()
+        self.each_statement(Caller::AppQuery, sql, |_, _| Ok(())).is_ok()
     }
 
     /// Runs statements as part of the write that [`start_capture`](Self::start_capture) began.
@@ -51,8 +51,9 @@ impl Rows {
     fn run_app_sql(&self, caller: Caller, sql: &str, params: &[Value]) -> Result<ResultSet> {
         let wrong_parameters = || Error::WrongParameters { given: params.len() };
         let (mut result, mut unused) = (ResultSet::default(), params);
-        self.each_statement(caller, sql, |statement| {
-            let own = unused.split_off(..statement.parameter_count()).ok_or_else(wrong_parameters)?;
+        self.each_statement(caller, sql, |statement, alone| {
+            let own = unused.split_off(..statement.parameter_count());
+            let own = own.filter(|_| !alone || unused.is_empty()).ok_or_else(wrong_parameters)?;
             let rows = statement.query_and_then(params_from_iter(own), read_row)?.collect::<Result<_>>()?;
             if statement.column_count() > 0 {
                 result.columns = statement.column_names().map(str::to_owned).collect();
@@ -66,29 +67,30 @@ impl Rows {
         if unused.is_empty() { Ok(result) } else { Err(wrong_parameters()) }
     }
 
+    /// Tells `visit` also whether the statement is the only one.
     fn each_statement(
         &self,
         caller: Caller,
         sql: &str,
-        mut visit: impl FnMut(&mut Statement<'_>) -> Result<()>,
+        mut visit: impl FnMut(&mut Statement<'_>, bool) -> Result<()>,
     ) -> Result<()> {
         let _entered = self.sandbox.enter(caller);
-        let mut visit = |statement: &mut Statement<'_>| {
+        let mut visit = |statement: &mut Statement<'_>, alone| {
             // VACUUM is the one statement that never asks the authorizer.
             if caller == Caller::AppQuery && !statement.readonly() {
                 return Err(Refusal::WriteInQuery.into());
             }
-            visit(statement)
+            visit(statement, alone)
         };
         // The authorizer runs only when a statement is compiled, so one that was compiled for another caller
         // must not be found in the cache.
         let marked = [if caller == Caller::AppQuery { "/*query*/" } else { "/*write*/" }, sql].concat();
         let result = match self.connection.prepare_cached(&marked) {
-            Ok(mut only) => visit(&mut only),
+            Ok(mut only) => visit(&mut only, true),
             Err(_) => {
                 self.sandbox.state().refusal = None;
                 let mut batch = Batch::new(&self.connection, sql).iterator();
-                batch.try_for_each(|statement| visit(&mut statement?))
+                batch.try_for_each(|statement| visit(&mut statement?, false))
             }
         };
         result.map_err(|error| self.blame(error))

@@ -127,7 +127,7 @@ fn referenced_keys(schema: &Schema, table: &Table) -> Vec<ReferencedKey> {
     by_key.into_iter().map(key).collect()
 }
 
-/// Asks SQLite, because `ADD COLUMN` converts a default in its own way.
+/// Asks SQLite, so that the column's affinity converts the default exactly as it does in the table.
 fn added_default(table: &Table, column: &Column) -> Result<Value> {
     let Some(default) = column.default.as_ref().filter(|_| column.since > table.since) else {
         return Ok(Value::Null);

@@ -5,7 +5,7 @@
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, params_from_iter};
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
 
 use super::{
     digest::Sum,
@@ -51,47 +51,45 @@ impl Conflict {
 
     /// A circle's row that went with a parent in the store.
     pub(crate) fn parent_deleted(table: &Table, position: Position, row: &Row) -> Self {
-        let values =
-            table.sent_columns(position).map(|id| (table.columns[id].name.clone(), row[id].to_json()));
-        let content = Json::Object(values.collect()).to_string();
+        let content = json_text(table.sent_columns(position).map(|id| (&table.columns[id].name, &row[id])));
         Self { error: "ParentDeleted", table: Some(table.name.clone()), change: Some("delete"), content }
     }
 
     fn of_change(schema: &Schema, position: Position, change: &Change, error: &'static str) -> Self {
-        let (table, content) = content(schema, position, change);
-        let table = table.map(|table| table.name.clone());
-        Self { error, table, change: Some(change.kind()), content: content.to_string() }
+        let table = schema.table(change.table()).filter(|table| table.since <= position);
+        let content = json_text(named_values(table, position, change));
+        Self { error, table: table.map(|table| table.name.clone()), change: Some(change.kind()), content }
     }
 }
 
-/// A change's table, and its values by column name. Values that fit no column are named `#0`, `#1`, ...
-pub(crate) fn content<'s>(
-    schema: &'s Schema,
+/// A change's values by column name. Those that fit no column are named by their place: `#0`, `#1`, ...
+pub(crate) fn named_values<'c>(
+    table: Option<&Table>,
     position: Position,
-    change: &Change,
-) -> (Option<&'s Table>, Json) {
-    let table = schema.table(change.table()).filter(|table| table.since <= position);
+    change: &'c Change,
+) -> impl Iterator<Item = (String, &'c Value)> {
+    let sent_columns = table.into_iter().flat_map(|table| table.sent_columns(position));
+    let sent_key = table.into_iter().flat_map(Table::sent_key);
     let (columns, listed, updated): (Vec<ColumnId>, _, &[_]) = match change {
-        Change::Insert { values, .. } => {
-            (table.iter().flat_map(|t| t.sent_columns(position)).collect(), values, &[])
-        }
-        Change::Update { key, values, .. } => {
-            (table.iter().flat_map(|t| t.sent_key()).collect(), key, values)
-        }
-        Change::Delete { key, .. } => (table.iter().flat_map(|t| t.sent_key()).collect(), key, &[]),
+        Change::Insert { values, .. } => (sent_columns.collect(), values, &[]),
+        Change::Update { key, values, .. } => (sent_key.collect(), key, values),
+        Change::Delete { key, .. } => (sent_key.collect(), key, &[]),
     };
-    let listed = listed.iter().enumerate().map(|(index, value)| (columns.get(index).copied(), value));
-    let mut object = Map::new();
-    for (index, (id, value)) in listed.chain(updated.iter().map(|(id, value)| (Some(*id), value))).enumerate()
-    {
-        let column = table.zip(id).and_then(|(table, id)| table.columns.get(id));
-        let column = column.filter(|column| column.since <= position && !object.contains_key(&column.name));
-        object.insert(
-            column.map_or_else(|| format!("#{index}"), |column| column.name.clone()),
-            value.to_json(),
-        );
-    }
-    (table, Json::Object(object))
+    let listed = listed.iter().enumerate().map(move |(index, value)| (columns.get(index).copied(), value));
+    let values = listed.chain(updated.iter().map(|(id, value)| (Some(*id), value)));
+    values.enumerate().map(move |(index, (id, value))| {
+        let column = id.and_then(|id| table?.columns.get(id)).filter(|column| column.since <= position);
+        (column.map_or_else(|| format!("#{index}"), |column| column.name.clone()), value)
+    })
+}
+
+/// Spells reals itself: the text is hashed, so it must not change with the version of a JSON library.
+fn json_text<'v>(fields: impl Iterator<Item = (impl AsRef<str>, &'v Value)>) -> String {
+    let fields = fields.map(|(name, value)| match (Json::from(name.as_ref()), value) {
+        (name, Value::Real(real)) if real.is_finite() => format!("{name}:{real:?}"),
+        (name, _) => format!("{name}:{}", value.to_json()),
+    });
+    format!("{{{}}}", fields.collect::<Vec<_>>().join(","))
 }
 
 pub(crate) fn table_name(place: Place) -> &'static str {

@@ -37,7 +37,6 @@ impl Statements {
         let references = table.references.iter();
         Self {
             select: format!("{select_all} WHERE {by_key}"),
-            // OR ABORT overrides any ON CONFLICT clause in the table's definition.
             insert: format!("INSERT OR ABORT INTO {name} ({stored}) VALUES ({placeholders})"),
             delete: format!("DELETE FROM {name} WHERE {by_key}"),
             references: references.map(|r| ReferenceStatements::new(schema, table, r, place)).collect(),

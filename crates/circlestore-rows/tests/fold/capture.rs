@@ -1,0 +1,164 @@
+//! A write is the net effect of its statements.
+
+use circlestore_protocol::{Audience, WriteId};
+use circlestore_rows::{Dependencies, Draft};
+
+use crate::device::{A, B, Device, Entry, larkspur};
+
+fn kinds(draft: &Draft) -> Vec<&'static str> {
+    draft.parts.values().flat_map(|part| &part.changes).map(|change| change.kind()).collect()
+}
+
+#[test]
+fn changes_that_cancel_out_or_are_rolled_back_are_not_sent() {
+    let (mut device, _) = larkspur(&[]);
+    for sql in [
+        "UPDATE patient SET name = name",
+        "INSERT INTO supply (name) VALUES ('x'); DELETE FROM supply",
+        "UPDATE visit SET id = 'w'; UPDATE visit SET id = 'v'",
+        "SAVEPOINT s; DELETE FROM visit; UPDATE patient SET id = 'q'; ROLLBACK TO s",
+    ] {
+        assert_eq!(device.draft(sql).unwrap(), Draft::default(), "{sql}");
+    }
+}
+
+#[test]
+fn a_failed_statement_leaves_nothing_and_the_write_goes_on() {
+    let (mut device, _) = larkspur(&[]);
+    device.rows.start_capture().unwrap();
+    device.rows.execute("INSERT INTO supply (name) VALUES ('a'), ('b'), ('A')", &[]).unwrap_err();
+    device.rows.execute("UPDATE visit SET minutes = 5", &[]).unwrap();
+    assert_eq!(kinds(&device.rows.finish_capture().unwrap()), ["update"]);
+    assert_eq!(device.read("SELECT minutes FROM visit"), ["45"]);
+}
+
+#[test]
+fn replace_is_an_update_and_the_children_stay() {
+    let (mut device, _) = larkspur(&[]);
+    let sql = "REPLACE INTO patient (id, mrn, name) VALUES ('p', '1', 'Bo')";
+    assert_eq!(kinds(&device.draft(sql).unwrap()), ["update"]);
+    device.write(sql);
+    assert_eq!(device.read("SELECT patient FROM schedule"), ["Bo"]);
+    let displaces = device.draft("REPLACE INTO patient (id, mrn, name) VALUES ('q', '1', 'Cy')").unwrap();
+    assert_eq!(kinds(&displaces), ["delete", "insert"]);
+}
+
+#[test]
+fn audience_rules_fail_on_the_writer_by_name() {
+    let (mut device, _) = larkspur(&[A, B]);
+    device.write("INSERT INTO task (audience, id, title) VALUES ($A, 't', 'x')");
+    for (sql, name) in [
+        ("UPDATE patient SET id = 'q'", "KeyIsImmutable"),
+        ("UPDATE task SET audience = $B", "KeyIsImmutable"),
+        ("INSERT INTO task (audience, title) VALUES ('everyone', 'x')", "NotAMember"),
+        ("INSERT INTO note (circle, visit, body) VALUES ('store', 'v', 'x')", "NotAMember"),
+        ("INSERT INTO note (circle, visit, body) VALUES ($A, 'nowhere', 'x')", "ParentMissing"),
+        ("UPDATE task SET patient = 'nobody'", "ParentMissing"),
+    ] {
+        assert_eq!(device.refusal(sql), name, "{sql}");
+    }
+}
+
+#[test]
+fn a_reference_by_value_reaches_the_own_circle_or_the_store() {
+    let mut device = Device::new(
+        "CREATE TABLE list (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, PRIMARY KEY (audience, id));
+         CREATE TABLE item (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, place TEXT, list TEXT,
+           PRIMARY KEY (circle, id), FOREIGN KEY (place, list) REFERENCES list ON DELETE CASCADE)",
+        &[A, B],
+    );
+    device.write("INSERT INTO list VALUES ('store', 'l'), ($A, 'l'), ($B, 'l')");
+    device.write("INSERT INTO item VALUES ($A, 'own', $A, 'l'), ($A, 'shared', 'store', 'l')");
+    assert_eq!(device.refusal("INSERT INTO item VALUES ($A, 'x', $B, 'l')"), "ReferenceOutsideAudience");
+    device.write("DELETE FROM list WHERE audience = 'store'");
+    assert_eq!(device.read("SELECT id FROM item"), ["own"]);
+    device.write("DELETE FROM list WHERE audience = $A");
+    assert_eq!(device.conflicts(), [r#"ParentDeleted|item|{"id":"shared","place":"store","list":"l"}"#]);
+}
+
+#[test]
+fn triggers_and_defaults_run_once_on_the_writer() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER);
+        CREATE TABLE log (id TEXT PRIMARY KEY DEFAULT (uuid7()), n INTEGER);
+        CREATE TRIGGER logged AFTER INSERT ON t BEGIN INSERT INTO log (n) VALUES (new.n); END;";
+    let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
+    reader.fold(&writer.write("INSERT INTO t (n) VALUES (1), (2), (3)"));
+    assert_eq!(reader.read("SELECT n FROM log ORDER BY id"), ["1", "2", "3"]);
+    reader.assert_agrees(&writer, Audience::Store);
+}
+
+#[test]
+fn keys_behind_generated_columns_and_every_kind_of_value_arrive_intact() {
+    let schema = "CREATE TABLE t (twice AS (n * 2), n INTEGER, kept AS (n + 1) STORED, free, r REAL, id TEXT, at DATETIME,
+        PRIMARY KEY (id, r))";
+    let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
+    for sql in [
+        "INSERT INTO t (n, free, r, id, at) VALUES ('7', -0.0, 1, 2, '2027-01-01'), (1.0, x'00', 9e999, 'a' || char(0), '5'),
+           (-9223372036854775808.0, '01900000-0000-7000-8000-00000000000A', -0.0, uuid7(), '1e')",
+        "UPDATE t SET n = 3, free = 1.0 WHERE r = 1",
+        "UPDATE t SET free = 1 WHERE r = 1",
+        "DELETE FROM t WHERE r > 1",
+    ] {
+        let select = "SELECT *, typeof(free) FROM t ORDER BY r";
+        writer.rows.start_capture().unwrap();
+        writer.rows.execute(sql, &[]).unwrap();
+        let expected = writer.read(select);
+        let entry = Entry::new(writer.rows.finish_capture().unwrap().parts);
+        assert_eq!((writer.loss(&entry), reader.loss(&entry)), (None, None));
+        assert_eq!(reader.read(select), expected);
+        reader.assert_agrees(&writer, Audience::Store);
+    }
+}
+
+#[test]
+fn a_part_depends_on_the_undecided_writes_whose_rows_it_edits_or_references() {
+    let (mut device, _) = larkspur(&[A]);
+    let mut dependencies = Dependencies::default();
+    let mut commit = |number, sql| {
+        let mut draft = device.draft(sql).unwrap();
+        dependencies.fill(&mut draft);
+        assert!(device.show(&Entry::new(draft.parts.clone())).0.applied());
+        dependencies.note(WriteId([number; 8]), &draft);
+        let after = draft.parts.values().map(|part| part.after.iter().map(|id| id.0[0]).collect());
+        after.collect::<Vec<Vec<u8>>>()
+    };
+    commit(1, "INSERT INTO patient (id, mrn, name) VALUES ('q', '2', 'Bo')");
+    assert_eq!(
+        commit(2, "INSERT INTO medication (circle, id, patient, drug) VALUES ($A, 'm', 'q', 'x')"),
+        [[1]]
+    );
+    assert_eq!(
+        commit(3, "UPDATE medication SET dosage = '1'; UPDATE visit SET minutes = 1"),
+        [vec![], vec![2]]
+    );
+    assert_eq!(commit(4, "DELETE FROM patient WHERE id = 'q'"), [[1]]);
+}
+
+#[test]
+fn a_dependency_follows_a_reference_to_any_unique_key_under_its_collation() {
+    let schema = "CREATE TABLE ward (id TEXT PRIMARY KEY, code TEXT UNIQUE COLLATE NOCASE);
+        CREATE TABLE bed (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward (code))";
+    let (mut device, mut dependencies, id) =
+        (Device::new(schema, &[]), Dependencies::default(), WriteId([1; 8]));
+    let ward = device.draft("INSERT INTO ward VALUES ('w', 'north')").unwrap();
+    device.show(&Entry::new(ward.parts.clone()));
+    dependencies.note(id, &ward);
+    let mut bed = device.draft("INSERT INTO bed VALUES ('b', 'NORTH')").unwrap();
+    dependencies.fill(&mut bed);
+    assert_eq!(bed.parts[&Audience::Store].after, [id]);
+    dependencies.forget(id, &ward);
+    dependencies.fill(&mut bed);
+    assert_eq!(bed.parts[&Audience::Store].after, []);
+    assert_eq!(device.refusal("UPDATE ward SET code = 'south'"), "KeyIsImmutable");
+}
+
+#[test]
+fn a_draft_survives_the_outbox_and_describes_itself() {
+    let (mut device, _) = larkspur(&[A]);
+    let draft = device.draft("UPDATE visit SET status = 'done'").unwrap();
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&draft).unwrap()), Ok(draft.clone()));
+    assert_eq!(
+        device.rows.describe(&draft),
+        r#"[{"audience":"store","table":"visit","change":"update","content":{"id":"v","status":"done"}}]"#
+    );
+}

@@ -1,0 +1,169 @@
+//! A device with no network: tests carry its writes to other devices by hand.
+
+use std::sync::{Arc, Mutex};
+
+use circlestore_protocol::{Audience, CircleId, DeviceId, Position, UserId, WriteId};
+use circlestore_rows::{Draft, Entropy, Loss, Part, Result, Rows, Undo, Value, Verdicts, Write};
+use rusqlite::Connection;
+
+pub const LARKSPUR: &str = include_str!("../../../../examples/larkspur/schema.sql");
+pub const A: CircleId = CircleId([0xaa; 12]);
+pub const B: CircleId = CircleId([0xbb; 12]);
+
+pub struct Seeded(Mutex<fastrand::Rng>);
+
+impl Entropy for Seeded {
+    fn fill(&self, bytes: &mut [u8]) {
+        self.0.lock().unwrap().fill(bytes);
+    }
+
+    fn unix_ms(&self) -> u64 {
+        1_800_000_000_000
+    }
+}
+
+pub fn open(connection: Connection) -> Rows {
+    Rows::open(connection, Arc::new(Seeded(Mutex::new(fastrand::Rng::new())))).unwrap()
+}
+
+/// A write as the log holds it. Every test write comes from one device id.
+#[derive(Debug, Clone)]
+pub struct Entry {
+    pub id: WriteId,
+    pub withdrawn: bool,
+    pub parts: Vec<(Audience, Option<Part>)>,
+}
+
+impl Entry {
+    pub fn new(parts: impl IntoIterator<Item = (Audience, Part)>) -> Self {
+        let over_the_wire = |(audience, part): (_, Part)| (audience, Part::decode(&part.encode()).ok());
+        let id = WriteId(fastrand::u64(..).to_le_bytes());
+        Self { id, withdrawn: false, parts: parts.into_iter().map(over_the_wire).collect() }
+    }
+
+    /// What a reader of the store and these circles is given.
+    pub fn seen_by(&self, circles: &[CircleId]) -> Write<'_> {
+        let readable = |audience: &Audience| audience.circle().is_none_or(|circle| circles.contains(&circle));
+        let parts = self.parts.iter().filter(|(audience, _)| readable(audience));
+        Write {
+            id: self.id,
+            device: DeviceId([1; 8]),
+            author: UserId([2; 8]),
+            withdrawn: self.withdrawn,
+            spanning: self.parts.len() > 1,
+            parts: parts.map(|(audience, part)| (*audience, part.as_ref())).collect(),
+        }
+    }
+}
+
+/// It is always inside a transaction.
+pub struct Device {
+    pub rows: Rows,
+    pub circles: Vec<CircleId>,
+    pub position: Position,
+}
+
+impl Device {
+    pub fn new(schema: &str, circles: &[CircleId]) -> Self {
+        Self::on(Connection::open_in_memory().unwrap(), schema, circles)
+    }
+
+    pub fn on(connection: Connection, schema: &str, circles: &[CircleId]) -> Self {
+        let mut device =
+            Self { rows: open(connection), circles: circles.to_vec(), position: Position::START };
+        device.rows.begin().unwrap();
+        device.rows.install(schema).unwrap_or_else(|error| panic!("{error}"));
+        device.commit();
+        device
+    }
+
+    pub fn commit(&mut self) {
+        self.rows.commit().unwrap();
+        self.rows.begin().unwrap();
+    }
+
+    /// In `sql`, `$A` and `$B` stand for the circles' ids.
+    pub fn draft(&mut self, sql: &str) -> Result<Draft> {
+        self.rows.start_capture()?;
+        self.rows.execute(&with_circles(sql), &[]).inspect_err(|_| self.rows.abandon_capture().unwrap())?;
+        self.rows.finish_capture()
+    }
+
+    /// The name of the error with which a local commit fails.
+    pub fn refusal(&mut self, sql: &str) -> &'static str {
+        match self.draft(sql) {
+            Ok(draft) => self.show(&Entry::new(draft.parts)).0.loss().expect(sql).name(),
+            Err(error) => error.name(),
+        }
+    }
+
+    /// A write that holds here and now, not yet applied anywhere.
+    pub fn make(&mut self, sql: &str) -> Entry {
+        let entry = Entry::new(self.draft(sql).unwrap().parts);
+        let (verdicts, undo) = self.show(&entry);
+        assert_eq!(verdicts.failure(), None, "{sql}");
+        self.rows.undo(&undo).unwrap();
+        entry
+    }
+
+    pub fn show(&mut self, entry: &Entry) -> (Verdicts, Undo) {
+        self.rows.apply_tentative(&entry.seen_by(&self.circles), &|_| false).unwrap()
+    }
+
+    pub fn fold(&mut self, entry: &Entry) -> Verdicts {
+        self.position = self.position.next();
+        self.rows.fold(self.position, &entry.seen_by(&self.circles)).unwrap()
+    }
+
+    pub fn loss(&mut self, entry: &Entry) -> Option<Loss> {
+        self.fold(entry).loss()
+    }
+
+    /// Makes a write and folds it.
+    pub fn write(&mut self, sql: &str) -> Entry {
+        let entry = self.make(sql);
+        assert_eq!(self.loss(&entry), None);
+        entry
+    }
+
+    pub fn migrate(&mut self, ddl: &str) {
+        self.position = self.position.next();
+        self.rows.migrate(self.position, ddl).unwrap().unwrap();
+    }
+
+    /// The result's rows, each as its values separated by `|`.
+    pub fn read(&self, sql: &str) -> Vec<String> {
+        let text = |value: &Value| value.as_text().map_or_else(|| value.to_json().to_string(), str::to_owned);
+        let result = self.rows.query(&with_circles(sql), &[]).unwrap();
+        result.rows.iter().map(|row| row.iter().map(text).collect::<Vec<_>>().join("|")).collect()
+    }
+
+    pub fn conflicts(&self) -> Vec<String> {
+        self.read("SELECT error, table_name, content FROM circlestore_conflicts ORDER BY position, audience, ordinal")
+    }
+
+    /// Both hold the same confirmed state of the audience, and their digests are true to it.
+    pub fn assert_agrees(&self, other: &Self, audience: impl Into<Audience>) {
+        let audience = audience.into();
+        let conflicts = format!("SELECT * FROM circlestore_conflicts WHERE audience = '{audience}'");
+        assert_eq!(self.read(&conflicts), other.read(&conflicts));
+        let digest = self.rows.digest(audience).unwrap();
+        assert_eq!(digest, self.rows.recompute_digest(audience).unwrap());
+        assert_eq!(digest, other.rows.recompute_digest(audience).unwrap());
+        assert_eq!(digest, other.rows.digest(audience).unwrap());
+    }
+}
+
+fn with_circles(sql: &str) -> String {
+    sql.replace("$A", &format!("'{A}'")).replace("$B", &format!("'{B}'"))
+}
+
+/// Larkspur with patient `p` and visit `v`, and the write that made them.
+pub fn larkspur(circles: &[CircleId]) -> (Device, Entry) {
+    let mut device = Device::new(LARKSPUR, circles);
+    let entry = device.write(
+        "INSERT INTO patient (id, mrn, name) VALUES ('p', '1', 'Ada');
+         INSERT INTO visit (id, patient, starts_at) VALUES ('v', 'p', '09:00')",
+    );
+    (device, entry)
+}

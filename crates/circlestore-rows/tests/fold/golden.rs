@@ -1,0 +1,37 @@
+//! Bytes that devices of different versions must agree on. A failure here means a change of format.
+
+use circlestore_protocol::{Audience, WriteId};
+use circlestore_rows::{Loss, Part};
+use data_encoding::HEXLOWER;
+
+use crate::device::{Device, Entry};
+
+#[test]
+fn parts_conflicts_and_digests_keep_their_form() {
+    let mut device = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY, a, b, c)", &[]);
+    device.write("INSERT INTO t (id) VALUES ('kept'), ('gone')");
+    let draft = device.draft(
+        "INSERT INTO t VALUES ('01900000-0000-7000-8000-000000000001', 1e20, x'00ff', 9e999);
+         UPDATE t SET b = -3, c = 'é\"' WHERE id = 'kept'; DELETE FROM t WHERE id = 'gone'",
+    );
+    let changes = draft.unwrap().parts[&Audience::Store].changes.clone();
+    let part = Part { changes, after: vec![WriteId([9; 8])], withdrawn_for: Some(Loss::CheckFailed) };
+    assert_eq!(
+        HEXLOWER.encode(&part.encode()),
+        "030200010304676f6e6501000103046b65707402020105030303c3a922000004050190000000007000800000000000000102408cb5781daf1544040200ff02000000000000f07f0109090909090909090104"
+    );
+
+    let entry = Entry { id: WriteId([1; 8]), ..Entry::new([(Audience::Store, part)]) };
+    device.fold(&Entry { withdrawn: true, ..entry.clone() });
+    device.fold(&entry);
+    let conflicts = [
+        r#"CheckFailed|t|{"id":"gone"}"#,
+        r#"CheckFailed|t|{"id":"01900000-0000-7000-8000-000000000001","a":1e20,"b":{"blob":"00ff"},"c":{"real":"inf"}}"#,
+        r#"CheckFailed|t|{"id":"kept","b":-3,"c":"é\""}"#,
+    ];
+    assert_eq!(device.conflicts(), conflicts);
+    assert_eq!(
+        device.rows.digest(Audience::Store).unwrap().to_string(),
+        "b2c741e65808936fc034007ddfc5d320ad07ad6007f7a960107d45f3fd4dac1f"
+    );
+}

@@ -1,0 +1,141 @@
+//! An app cannot get around the rules.
+
+use circlestore_rows::Value;
+
+use crate::device::{A, Device, larkspur};
+
+#[test]
+fn statements_that_reach_outside_the_apps_tables_are_refused() {
+    let (mut device, _) = larkspur(&[A]);
+    for sql in [
+        "PRAGMA foreign_keys = ON",
+        "PRAGMA writable_schema = ON",
+        "PRAGMA ignore_check_constraints = ON",
+        "SELECT 1; PRAGMA query_only = ON",
+        "ATTACH ':memory:' AS other",
+        "CREATE TABLE t (a)",
+        "CREATE TEMP TABLE t (a)",
+        "CREATE TEMP TRIGGER t AFTER INSERT ON patient BEGIN SELECT 1; END",
+        "DROP TABLE note",
+        "DROP VIEW schedule",
+        "ALTER TABLE note ADD COLUMN x",
+        "ANALYZE",
+        "REINDEX",
+        "BEGIN",
+        "COMMIT",
+        "ROLLBACK",
+        "RELEASE circlestore_capture",
+        "ROLLBACK TO CircleStore_Capture",
+        "DELETE FROM circlestore_conflicts",
+        "UPDATE main.CIRCLESTORE_CONFLICTS SET error = 'x'",
+        "SELECT count(*) FROM circlestore__lost",
+        "SELECT * FROM circlestore_aside_4",
+        "SELECT 1 FROM patient WHERE EXISTS (SELECT 1 FROM circlestore__digests)",
+        "SELECT * FROM dbstat",
+        "SELECT * FROM pragma_database_list",
+        "SELECT load_extension('x')",
+    ] {
+        assert_eq!(device.refusal(sql), "SqlNotAllowed", "{sql}");
+        assert_eq!(device.rows.query(sql, &[]).unwrap_err().name(), "SqlNotAllowed", "{sql}");
+    }
+}
+
+#[test]
+fn vacuum_cannot_copy_the_database() {
+    let (mut device, _) = larkspur(&[]);
+    let folder = tempfile::tempdir().unwrap();
+    let sql = format!("VACUUM INTO '{}'", folder.path().join("copy").display());
+    assert!(device.draft(&sql).is_err());
+    device.rows.commit().unwrap();
+    assert_eq!(device.rows.query(&sql, &[]).unwrap_err().name(), "SqlNotAllowed");
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_statement_cached_for_another_caller_is_authorised_again() {
+    let (mut device, _) = larkspur(&[]);
+    let private = "SELECT sum FROM circlestore__digests WHERE audience = ?";
+    device.rows.connection().prepare_cached(private).unwrap();
+    assert_eq!(device.rows.query(private, &["store".into()]).unwrap_err().name(), "SqlNotAllowed");
+    for sql in ["DELETE FROM visit", "SAVEPOINT mine"] {
+        device.draft(sql).unwrap();
+        assert_eq!(device.rows.query(sql, &[]).unwrap_err().name(), "SqlNotAllowed");
+        assert!(!device.rows.is_read_only(sql));
+    }
+}
+
+#[test]
+fn queries_may_use_views_table_functions_and_introspection() {
+    let (mut device, _) = larkspur(&[]);
+    device.rows.commit().unwrap();
+    assert_eq!(device.read("SELECT patient FROM schedule"), ["Ada"]);
+    assert_eq!(device.read("SELECT value FROM json_each('[1,2]')"), ["1", "2"]);
+    assert_eq!(device.read("SELECT name FROM pragma_table_info('supply') LIMIT 1"), ["id"]);
+    assert_eq!(device.read("SELECT 1; SELECT name FROM sqlite_schema WHERE name = 'note';"), ["note"]);
+    assert_eq!(
+        device.read("WITH RECURSIVE n(i) AS (VALUES (1) UNION SELECT 1 FROM n) SELECT i FROM n"),
+        ["1"]
+    );
+    assert!(device.read("-- nothing").is_empty());
+    assert!(device.rows.is_read_only("SELECT 1; SELECT * FROM note"));
+    assert!(!device.rows.is_read_only("SELECT 1; DELETE FROM note"));
+    assert!(!device.rows.in_transaction());
+}
+
+#[test]
+fn statements_share_out_the_parameters_and_the_last_with_columns_gives_the_rows() {
+    let (mut device, _) = larkspur(&[]);
+    device.rows.start_capture().unwrap();
+    let sql = "INSERT INTO supply (name) VALUES (?) RETURNING name; UPDATE supply SET quantity = ?";
+    let result = device.rows.execute(sql, &["gauze".into(), 3.into()]).unwrap();
+    assert_eq!((result.columns, result.changes), (vec!["name".to_owned()], 2));
+    assert_eq!(result.rows, [[Value::from("gauze")]]);
+    for params in [&[][..], &[1.into(), 2.into()]] {
+        assert_eq!(
+            device.rows.execute("UPDATE supply SET quantity = ?", params).unwrap_err().name(),
+            "InvalidSql"
+        );
+    }
+    assert_eq!(device.read("SELECT quantity FROM supply"), ["3"]);
+}
+
+#[test]
+fn mistakes_in_sql_have_names() {
+    let (mut device, _) = larkspur(&[]);
+    for (sql, name) in [
+        ("SELEC 1", "InvalidSql"),
+        ("SELECT * FROM nowhere", "InvalidSql"),
+        ("SELECT json('{')", "InvalidSql"),
+        ("SELECT CAST(x'ff' AS TEXT)", "InvalidText"),
+        ("UPDATE patient SET name = CAST(x'ff' AS TEXT)", "InvalidText"),
+        ("INSERT INTO supply (id, name) VALUES (CAST(x'ff' AS TEXT), 'x')", "InvalidText"),
+        ("INSERT INTO patient (id, mrn, name) VALUES ('p', '2', 'Bo')", "DuplicateKey"),
+        ("INSERT INTO patient (mrn, name) VALUES ('1', 'Bo')", "UniqueTaken"),
+        ("UPDATE visit SET minutes = 0", "CheckFailed"),
+        ("UPDATE visit SET starts_at = NULL", "CheckFailed"),
+    ] {
+        assert_eq!(device.refusal(sql), name, "{sql}");
+    }
+    assert_eq!(device.read("SELECT name FROM patient"), ["Ada"]);
+}
+
+#[test]
+fn after_or_rollback_no_statement_runs_outside_the_transaction() {
+    let mut device = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY)", &[]);
+    device.rows.start_capture().unwrap();
+    let error = device.rows.execute("INSERT OR ROLLBACK INTO t VALUES ('a'), ('a')", &[]).unwrap_err();
+    assert_eq!((error.name(), device.rows.in_transaction()), ("DuplicateKey", false));
+    assert_eq!(device.rows.execute("INSERT INTO t VALUES ('b')", &[]).unwrap_err().name(), "RolledBack");
+    assert_eq!(device.rows.finish_capture().unwrap_err().name(), "RolledBack");
+    assert_eq!(device.rows.commit().unwrap_err().name(), "RolledBack");
+    assert!(device.read("SELECT * FROM t").is_empty());
+}
+
+#[test]
+fn a_commit_does_not_keep_an_unfinished_capture() {
+    let mut device = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY)", &[]);
+    device.rows.start_capture().unwrap();
+    device.rows.execute("INSERT INTO t VALUES ('a')", &[]).unwrap();
+    device.commit();
+    assert!(device.read("SELECT * FROM t").is_empty());
+}

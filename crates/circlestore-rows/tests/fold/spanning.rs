@@ -1,0 +1,112 @@
+//! Writes and deletes that cross from the store into circles.
+
+use circlestore_protocol::{Audience, WriteId};
+use circlestore_rows::{Loss, Undo};
+
+use crate::device::{A, B, Device, LARKSPUR, larkspur};
+
+const ADD_NOTE: &str =
+    "INSERT INTO note (circle, id, visit, body, written_at) VALUES ($A, 'n', 'v', 'well', '')";
+const NOTE: &str = r#"note|{"id":"n","visit":"v","body":"well","written_at":""}"#;
+
+#[test]
+fn outsider_delete_sets_aside_hidden_children() {
+    let (mut insider, first) = larkspur(&[A]);
+    let mut outsider = Device::new(LARKSPUR, &[]);
+    outsider.fold(&first);
+    outsider.fold(&insider.write(ADD_NOTE));
+    let delete = outsider.write("DELETE FROM patient");
+    assert_eq!(delete.parts, insider.make("DELETE FROM patient").parts);
+    insider.fold(&delete);
+    assert_eq!(insider.conflicts(), [format!("ParentDeleted|{NOTE}")]);
+    assert_eq!(insider.read("SELECT write FROM circlestore_conflicts"), [delete.id.to_string()]);
+    assert!(outsider.conflicts().is_empty());
+    insider.assert_agrees(&outsider, Audience::Store);
+}
+
+#[test]
+fn an_orphan_is_set_aside_in_a_spanning_write_and_loses_in_any_other() {
+    let (mut device, _) = larkspur(&[A]);
+    let alone = device.make(ADD_NOTE);
+    let spanning = device.make(&format!("UPDATE patient SET name = 'Bo'; {ADD_NOTE}"));
+    device.write("DELETE FROM visit");
+    assert_eq!(device.show(&spanning).0.loss(), Some(Loss::ParentMissing));
+    assert_eq!((device.loss(&alone), device.loss(&spanning)), (Some(Loss::ParentMissing), None));
+    assert_eq!(device.conflicts(), [format!("ParentMissing|{NOTE}"), format!("ParentDeleted|{NOTE}")]);
+}
+
+#[test]
+fn circle_parts_lose_with_the_store_part() {
+    let (mut device, _) = larkspur(&[A]);
+    let spanning = device.make(&format!("INSERT INTO supply (name) VALUES ('x'); {ADD_NOTE}"));
+    device.write("INSERT INTO supply (name) VALUES ('x')");
+    let verdicts = device.fold(&spanning);
+    assert_eq!(verdicts.get(A.into()), Some(Err(Loss::AnotherPartLost)));
+    assert_eq!(verdicts.loss(), Some(Loss::UniqueTaken));
+}
+
+#[test]
+fn a_tentative_write_shows_all_its_parts_or_none() {
+    let (mut device, _) = larkspur(&[A]);
+    let spanning = device.make(&format!("UPDATE visit SET status = 'done'; {ADD_NOTE}"));
+    device.write(ADD_NOTE);
+    let (verdicts, undo) = device.show(&spanning);
+    assert_eq!((verdicts.loss(), undo), (Some(Loss::DuplicateKey), Undo::default()));
+    assert_eq!(verdicts.get(Audience::Store), Some(Err(Loss::AnotherPartLost)));
+    assert_eq!(device.read("SELECT status FROM visit"), ["planned"]);
+}
+
+#[test]
+fn a_withdrawn_write_loses_everywhere_for_the_reason_its_writer_gives() {
+    let (mut device, _) = larkspur(&[A]);
+    let mut entry = device.make(&format!("UPDATE visit SET status = 'done'; {ADD_NOTE}"));
+    entry.withdrawn = true;
+    entry.parts[1].1.as_mut().unwrap().withdrawn_for = Some(Loss::UniqueTaken);
+    assert_eq!(device.loss(&entry), Some(Loss::UniqueTaken));
+    assert_eq!(
+        device.read("SELECT error FROM circlestore_conflicts WHERE audience = 'store'"),
+        ["AnotherPartLost"]
+    );
+    assert_eq!(device.read("SELECT status FROM visit"), ["planned"]);
+}
+
+#[test]
+fn a_tentative_delete_reaches_circles_and_its_undo_brings_them_back() {
+    let (mut device, _) = larkspur(&[A, B]);
+    device
+        .write(&format!("{ADD_NOTE}; INSERT INTO task (audience, title, patient) VALUES ($B, 'call', 'p')"));
+    let delete = device.make("DELETE FROM patient");
+    let undo = postcard::to_stdvec(&device.show(&delete).1).unwrap();
+    let state = "SELECT patient, (SELECT count(*) FROM note) FROM task";
+    assert_eq!(device.read(state), ["null|0"]);
+    assert!(device.conflicts().is_empty());
+    device.rows.undo(&postcard::from_bytes(&undo).unwrap()).unwrap();
+    assert_eq!(device.read(state), ["p|1"]);
+}
+
+#[test]
+fn only_parts_that_another_circle_write_could_beat_can_lose() {
+    let (mut device, _) = larkspur(&[A]);
+    device.write(&format!("{ADD_NOTE}; INSERT INTO medication VALUES ($A, 'm', 'p', 'aspirin', NULL)"));
+    for (sql, can_lose) in [
+        ("INSERT INTO note (circle, visit, body) VALUES ($A, 'v', 'x')", false),
+        ("UPDATE medication SET dosage = '5 mg'", false),
+        ("DELETE FROM note", false),
+        ("INSERT INTO note (circle, id, visit, body) VALUES ($A, 'chosen', 'v', 'x')", true),
+        ("INSERT INTO task (audience, id, title) VALUES ($A, '01900000-0000-7000-8000-000000000000', 'x')", true),
+        ("INSERT INTO medication (circle, patient, drug) VALUES ($A, 'p', 'insulin')", true),
+        ("INSERT INTO dose (circle, medication, due_at) VALUES ($A, 'm', uuid7())", true),
+        ("UPDATE medication SET drug = 'insulin'", true),
+        ("DELETE FROM medication", true),
+        (
+            "INSERT INTO medication (circle, patient, drug) VALUES ($A, 'p', uuid7());
+             INSERT INTO dose (circle, medication, due_at) SELECT $A, id, '8' FROM medication WHERE id <> 'm'",
+            false,
+        ),
+    ] {
+        let mut draft = device.draft(sql).unwrap();
+        assert_eq!(device.rows.can_lose(&draft, A), can_lose, "{sql}");
+        draft.parts.get_mut(&A.into()).unwrap().after.push(WriteId([1; 8]));
+        assert!(device.rows.can_lose(&draft, A));
+    }
+}
