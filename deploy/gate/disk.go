@@ -9,6 +9,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"circlestore/deploy/process"
 )
 
 const (
@@ -27,11 +29,8 @@ type Disk struct {
 
 // OpenDisk locks a data folder, waiting for the processes of an earlier start to be gone.
 func OpenDisk(dir string) (*Disk, error) {
-	lock, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	return &Disk{dir, lock}, unix.Flock(int(lock.Fd()), unix.LOCK_EX)
+	lock, err := process.Lock(dir)
+	return &Disk{dir, lock}, err
 }
 
 // EngineDir is where the engine keeps its files.

@@ -120,7 +120,13 @@ func (c *Cluster) Process(node topology.Node) (handle process.Handle) {
 }
 
 // Start starts those of the nodes that are dead, and does not wait for them.
-func (c *Cluster) Start(nodes ...topology.Node) (err error) {
+func (c *Cluster) Start(nodes ...topology.Node) error {
+	// Two callers at once would start a node twice, and lose track of one process.
+	lock, err := process.Lock(filepath.Join(c.Root, "run"))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	for _, node := range nodes {
 		if !c.Process(node).IsAlive() {
 			err = errors.Join(err, c.launch(node))

@@ -17,6 +17,15 @@ const WardenCommand = "warden"
 
 const shutdownPatience = 20 * time.Second
 
+// Lock waits for sole use of a folder, which lasts until every copy of the returned file is closed.
+func Lock(dir string) (*os.File, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return lock, unix.Flock(int(lock.Fd()), unix.LOCK_EX)
+}
+
 // Warded prepares a program whose processes all end when this one does, even by SIGKILL, and which
 // keeps the lock until they have. Patroni detaches PostgreSQL, which would otherwise outlive its gate.
 // When ctx ends, the program is sent SIGTERM.

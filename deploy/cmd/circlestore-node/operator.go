@@ -31,6 +31,8 @@ func operatorCommands() []*cobra.Command {
 			cobra.MinimumNArgs(2), give(gate.Override)),
 		asOperator("alone OPERATOR NODE", "Let a PostgreSQL node become primary although the other two disks are lost",
 			cobra.ExactArgs(2), give(gate.Alone)),
+		asOperator("drill OPERATOR DURATION", "Write to both engines while you break things, then count what was lost",
+			cobra.ExactArgs(2), runDrill),
 	}
 }
 
