@@ -38,6 +38,7 @@ func (n *Node) serverSettings() settings {
 		"synchronous_standby_names": `ANY 1 ("` + strings.Join(n.identity.Names(topology.Postgres), `","`) + `")`,
 		"synchronous_commit":        "on",
 		"shared_buffers":            "256MB",
+		"jit":                       "off",
 		// In the data folder, so that a killed node leaks no shared memory.
 		"dynamic_shared_memory_type":  "mmap",
 		"wal_retrieve_retry_interval": "500ms",
