@@ -1,0 +1,215 @@
+//! An engine in memory, whose caller can decide when each append becomes durable.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{DeviceId, Position, StoreId};
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+use super::{Batch, Engine, EngineError, Page, Stretch};
+use crate::record::{FiledWrap, Filing, Record, Tip};
+
+const FOLLOW_RECORDS: usize = 256;
+
+#[derive(Clone, Default)]
+struct Kept {
+    filings: Batch,
+    snapshot: Option<(Position, Bytes)>,
+}
+
+impl Kept {
+    fn head(&self) -> Tip {
+        self.filings.last().map(|filing| filing.record.tip()).unwrap_or_default()
+    }
+
+    fn after(&self, position: Position) -> &[Arc<Filing>] {
+        self.filings.get(position.0 as usize..).unwrap_or_default()
+    }
+
+    fn append(&mut self, batch: Batch) -> Result<(), EngineError> {
+        if batch.first().is_some_and(|first| first.record.previous != self.head()) {
+            return Err(EngineError::Conflict);
+        }
+        for filing in batch {
+            for &code in &filing.record.ends {
+                for held in self.filings.iter_mut().filter(|held| held.wraps_for(code).next().is_some()) {
+                    Arc::make_mut(held).wraps.retain(|filed| filed.wrap.recipient != code);
+                }
+            }
+            self.filings.push(filing);
+        }
+        Ok(())
+    }
+}
+
+struct HeldAppend {
+    store: StoreId,
+    batch: Batch,
+    done: oneshot::Sender<Result<(), EngineError>>,
+}
+
+#[derive(Default)]
+struct Disk {
+    stores: BTreeMap<StoreId, Kept>,
+    holding: bool,
+    held: VecDeque<HeldAppend>,
+    unreachable: bool,
+}
+
+/// Logs in memory, for simulations. Clones share them, as relays share a cluster or a restarted one its disk.
+#[derive(Clone, Default)]
+pub struct Memory {
+    disk: Arc<Mutex<Disk>>,
+    changed: watch::Sender<()>,
+}
+
+impl Memory {
+    /// From now on, whether appends wait for [`Self::commit`] or [`Self::discard`].
+    pub fn hold_appends(&self, holding: bool) {
+        self.disk.lock().holding = holding;
+    }
+
+    /// Whether an append is waiting.
+    pub fn has_held_append(&self) -> bool {
+        !self.disk.lock().held.is_empty()
+    }
+
+    /// Makes the oldest waiting append durable, if its condition holds, even if its relay has since crashed.
+    pub fn commit(&self) {
+        let Some(HeldAppend { store, batch, done }) = self.disk.lock().held.pop_front() else { return };
+        let _ = done.send(self.append_now(store, batch));
+    }
+
+    /// Fails the oldest waiting append, which leaves no trace.
+    pub fn discard(&self) {
+        self.disk.lock().held.pop_front();
+    }
+
+    /// From now on, whether every call fails, and followers hear nothing.
+    pub fn set_unreachable(&self, unreachable: bool) {
+        self.disk.lock().unreachable = unreachable;
+        self.changed.send_replace(());
+    }
+
+    /// A separate engine with a copy of all that is durable.
+    pub fn backup(&self) -> Self {
+        let disk = Disk { stores: self.disk.lock().stores.clone(), ..Disk::default() };
+        Self { disk: Arc::new(Mutex::new(disk)), ..Self::default() }
+    }
+
+    /// All that is durable of one store's log.
+    pub fn filings(&self, store: StoreId) -> Batch {
+        self.disk.lock().stores.get(&store).map(|kept| kept.filings.clone()).unwrap_or_default()
+    }
+
+    /// Changes a log behind the back of every relay, as a bad disk would.
+    pub fn damage(&self, store: StoreId, damage: impl FnOnce(&mut Batch)) {
+        damage(&mut self.disk.lock().stores.entry(store).or_default().filings);
+    }
+
+    fn append_now(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        self.disk.lock().stores.entry(store).or_default().append(batch)?;
+        self.changed.send_replace(());
+        Ok(())
+    }
+
+    fn reach(&self) -> Result<(), EngineError> {
+        if self.disk.lock().unreachable { Err(EngineError::unavailable("it is cut off")) } else { Ok(()) }
+    }
+
+    fn look<T>(&self, store: StoreId, look: impl FnOnce(&Kept) -> T) -> Result<T, EngineError> {
+        self.reach()?;
+        Ok(look(self.disk.lock().stores.get(&store).unwrap_or(&Kept::default())))
+    }
+
+    async fn next_batch(&self, store: StoreId, after: Position) -> Batch {
+        let mut changed = self.changed.subscribe();
+        loop {
+            let next = |kept: &Kept| kept.after(after).iter().take(FOLLOW_RECORDS).cloned().collect();
+            let batch: Batch = self.look(store, next).unwrap_or_default();
+            if !batch.is_empty() {
+                return batch;
+            }
+            let _ = changed.changed().await;
+        }
+    }
+}
+
+#[async_trait]
+impl Engine for Memory {
+    async fn stores(&self) -> Result<Vec<StoreId>, EngineError> {
+        self.reach()?;
+        let disk = self.disk.lock();
+        Ok(disk.stores.iter().filter(|(_, kept)| !kept.filings.is_empty()).map(|(id, _)| *id).collect())
+    }
+
+    async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
+        self.look(store, Kept::head)
+    }
+
+    async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        self.reach()?;
+        if !self.disk.lock().holding {
+            return self.append_now(store, batch);
+        }
+        let (done, outcome) = oneshot::channel();
+        self.disk.lock().held.push_back(HeldAppend { store, batch, done });
+        outcome.await.map_err(EngineError::unavailable)?
+    }
+
+    fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>> {
+        let step = move |(engine, after): (Self, Position)| async move {
+            let batch = engine.next_batch(store, after).await;
+            let after = Position(after.0 + batch.len() as u64);
+            Some((Ok(batch), (engine, after)))
+        };
+        stream::unfold((self.clone(), after), step).boxed()
+    }
+
+    async fn read(
+        &self,
+        store: StoreId,
+        stretches: &[Stretch],
+        page_bytes: usize,
+    ) -> Result<Page<Record>, EngineError> {
+        let start = stretches.iter().map(|stretch| stretch.after).min().unwrap_or_default();
+        self.look(store, |kept| {
+            Page::of_records(kept.after(start).iter().map(|filing| &filing.record), stretches, page_bytes)
+        })
+    }
+
+    async fn wraps(
+        &self,
+        store: StoreId,
+        recipient: DeviceId,
+        after: Position,
+        through: Position,
+        page_bytes: usize,
+    ) -> Result<Page<FiledWrap>, EngineError> {
+        self.look(store, |kept| {
+            let filings = kept.after(after).iter().take_while(|filing| filing.record.position() <= through);
+            Page::of_wraps(filings.flat_map(|filing| filing.wraps_for(recipient)), page_bytes)
+        })
+    }
+
+    async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        self.look(store, |kept| kept.snapshot.clone().map(|(_, snapshot)| snapshot))
+    }
+
+    async fn keep_snapshot(&self, store: StoreId, at: Position, snapshot: Bytes) -> Result<(), EngineError> {
+        self.reach()?;
+        let mut disk = self.disk.lock();
+        let kept = disk.stores.entry(store).or_default();
+        kept.snapshot = kept.snapshot.take().max(Some((at, snapshot)));
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Where logs are kept.
+//!
+//! An engine knows no rule of admission, and is not believed: a relay checks every record that it reads back.
+//! Every engine passes [`contract::check`].
+
+pub mod contract;
+mod memory;
+mod page;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{DeviceId, Position, StoreId};
+use futures_util::stream::BoxStream;
+
+pub use self::{
+    memory::Memory,
+    page::{Page, Stretch},
+};
+use crate::record::{FiledWrap, Filing, Record, Tip};
+
+/// Consecutive records of one log.
+pub type Batch = Vec<Arc<Filing>>;
+
+/// What an engine's own library said.
+pub type Cause = Arc<dyn std::error::Error + Send + Sync>;
+
+/// Why an engine did not do what it was asked.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum EngineError {
+    /// The log does not end where an append expected. Nothing was appended.
+    #[error("the log has moved on: another relay is its sequencer")]
+    Conflict,
+    /// There is no room. Nothing that was acknowledged is lost.
+    #[error("the disk is full; free some space, and writes will resume")]
+    Full,
+    /// It could not be reached, or did not answer in time. An append may still take effect.
+    #[error("the log engine is unavailable: {0}")]
+    Unavailable(Cause),
+    /// What it holds does not decode. The store stops.
+    #[error("the log is damaged; restore it from a backup: {0}")]
+    Corrupt(Cause),
+}
+
+impl EngineError {
+    /// Wraps a failure that may pass.
+    pub fn unavailable(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Self {
+        Self::Unavailable(cause.into().into())
+    }
+
+    /// Wraps evidence of damage.
+    pub fn corrupt(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Self {
+        Self::Corrupt(cause.into().into())
+    }
+}
+
+/// The durable logs of many stores.
+///
+/// No method shows a record that is not durable. Once any method has shown a position, or `append` has returned
+/// for it, every later call sees everything up to it. Each call ends in bounded time, and may be dropped midway.
+#[async_trait]
+pub trait Engine: Send + Sync + 'static {
+    /// The stores with at least one record, in order.
+    async fn stores(&self) -> Result<Vec<StoreId>, EngineError>;
+
+    /// The end of a log, at or after every append that returned before this call. An unknown store's log is empty.
+    async fn head(&self, store: StoreId) -> Result<Tip, EngineError>;
+
+    /// Appends all of a batch or none, on condition that the log ends at its first record's `previous`, and returns
+    /// once it is durable. The batch is never empty, and only its last filing can take it over a megabyte.
+    async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError>;
+
+    /// Every record after `after`, in order, then each new one as it becomes durable, in batches of bounded size.
+    ///
+    /// The wraps of a code that has since ended may be missing. After an error, or if it falls silent while
+    /// [`Self::head`] moves, the caller drops the stream and follows again.
+    fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>>;
+
+    /// The records that are in any of the stretches, once each, in order, until they reach `page_bytes`.
+    ///
+    /// No stream is named twice, and no stretch goes past the head.
+    async fn read(
+        &self,
+        store: StoreId,
+        stretches: &[Stretch],
+        page_bytes: usize,
+    ) -> Result<Page<Record>, EngineError>;
+
+    /// A recipient's wraps after `after` and up to `through`, in the order in which they were appended, until they
+    /// reach `page_bytes`. A page never ends between two wraps of one position.
+    async fn wraps(
+        &self,
+        store: StoreId,
+        recipient: DeviceId,
+        after: Position,
+        through: Position,
+        page_bytes: usize,
+    ) -> Result<Page<FiledWrap>, EngineError>;
+
+    /// The latest snapshot that was kept.
+    async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError>;
+
+    /// Keeps what a relay derived from the log up to `at`: tens of megabytes for a large store. It checks itself,
+    /// and losing it only slows the next start.
+    async fn keep_snapshot(&self, store: StoreId, at: Position, snapshot: Bytes) -> Result<(), EngineError>;
+}

@@ -1,0 +1,184 @@
+//! What an engine holds: entries linked by hashes, so that a relay can check whatever it reads back.
+
+use circlestore_protocol::{
+    Audience, DeviceId, Entry, Position, StoreId, Wrap,
+    codec::digest,
+    message::{Mark, Placed, Receipt},
+};
+use serde::{Deserialize, Serialize};
+
+/// A hash of a store's whole log up to one record. It catches damage and mix-ups; signatures catch forgery.
+pub type Link = [u8; 16];
+
+/// The end of a log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The last record's position.
+    pub position: Position,
+    /// Its link: all zeros for an empty log.
+    pub link: Link,
+}
+
+impl Tip {
+    /// What a device keeps of it.
+    pub fn mark(self) -> Mark {
+        Mark { position: self.position, link: prefix(&self.link) }
+    }
+}
+
+/// Some of a log's records, which an engine can find without reading the others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stream {
+    /// Every record.
+    Log,
+    /// The writes with a part in an audience.
+    Writes(Audience),
+    /// The changes to an audience's roster.
+    Roster(Audience),
+    /// One device's entries.
+    Author(DeviceId),
+}
+
+impl Stream {
+    /// The streams that an entry is in, other than [`Self::Log`].
+    pub fn of(entry: &Entry) -> impl Iterator<Item = Self> {
+        let parts = entry.write().into_iter().flat_map(|write| write.parts());
+        let roster = entry.roster().map(|roster| Self::Roster(roster.audience));
+        parts.map(|part| Self::Writes(part.audience)).chain(roster).chain([Self::Author(entry.author)])
+    }
+}
+
+/// An admitted entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The log that it was appended to. An engine appends it to no other.
+    pub previous: Tip,
+    /// For each of [`Stream::of`] the entry, that stream's previous position, so that a gap in an index shows.
+    pub priors: Vec<Position>,
+    /// The codes that it ends. An engine deletes their wraps.
+    pub ends: Vec<DeviceId>,
+    /// The entry, with no part hidden.
+    pub entry: Entry,
+    /// The hash of the store's id and all of the above.
+    pub link: Link,
+}
+
+impl Record {
+    /// The record that follows `previous`.
+    pub fn new(
+        store: StoreId,
+        previous: Tip,
+        priors: Vec<Position>,
+        ends: Vec<DeviceId>,
+        entry: Entry,
+    ) -> Self {
+        let mut record = Self { previous, priors, ends, entry, link: Link::default() };
+        record.link = record.hash(store);
+        record
+    }
+
+    /// Its place in the log.
+    pub fn position(&self) -> Position {
+        self.previous.position.next()
+    }
+
+    /// The log that ends with it.
+    pub fn tip(&self) -> Tip {
+        Tip { position: self.position(), link: self.link }
+    }
+
+    /// Whether it is as the sequencer made it.
+    pub fn is_intact(&self, store: StoreId) -> bool {
+        self.link == self.hash(store)
+    }
+
+    /// Each stream that it is in, with the position before it in that stream.
+    pub fn streams(&self) -> impl Iterator<Item = (Stream, Position)> {
+        Stream::of(&self.entry)
+            .zip(self.priors.iter().copied())
+            .chain([(Stream::Log, self.previous.position)])
+    }
+
+    /// The length of its encoding.
+    pub fn bytes(&self) -> usize {
+        encoded_len(self)
+    }
+
+    pub(crate) fn receipt(&self) -> Receipt {
+        Receipt { stamp: self.entry.stamp, position: self.position() }
+    }
+
+    pub(crate) fn showing(&self, reads: impl Fn(Audience) -> bool) -> Placed {
+        Placed { position: self.position(), entry: self.entry.showing(reads) }
+    }
+
+    fn hash(&self, store: StoreId) -> Link {
+        prefix(&digest("record", &(store, self.previous, &self.priors, &self.ends, &self.entry)).0)
+    }
+}
+
+/// A wrap, filed under its recipient. It is outside the log's hash, since an engine may delete it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FiledWrap {
+    /// The position of the change that it came with.
+    pub position: Position,
+    /// The wrap.
+    pub wrap: Wrap,
+    check: [u8; 8],
+}
+
+impl FiledWrap {
+    /// Files a wrap that came with the change at `position`.
+    pub fn new(position: Position, wrap: Wrap) -> Self {
+        Self { check: Self::hash(position, &wrap), position, wrap }
+    }
+
+    /// Whether it is as the sequencer made it.
+    pub fn is_intact(&self) -> bool {
+        self.check == Self::hash(self.position, &self.wrap)
+    }
+
+    /// The length of its encoding.
+    pub fn bytes(&self) -> usize {
+        encoded_len(self)
+    }
+
+    fn hash(position: Position, wrap: &Wrap) -> [u8; 8] {
+        prefix(&digest("filed wrap", &(position, wrap)).0)
+    }
+}
+
+/// A record with its wraps: what is appended, and what followers are told.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filing {
+    /// The record.
+    pub record: Record,
+    /// Its wraps, in the order of their recipients.
+    pub wraps: Vec<FiledWrap>,
+}
+
+impl Filing {
+    /// Whether it is as the sequencer made it.
+    pub fn is_intact(&self, store: StoreId) -> bool {
+        self.record.is_intact(store) && self.wraps.iter().all(FiledWrap::is_intact)
+    }
+
+    /// The length of its encoding.
+    pub fn bytes(&self) -> usize {
+        encoded_len(self)
+    }
+
+    /// Its wraps for one device or code.
+    pub fn wraps_for(&self, recipient: DeviceId) -> impl Iterator<Item = &FiledWrap> {
+        let first = self.wraps.partition_point(|filed| filed.wrap.recipient < recipient);
+        self.wraps[first..].iter().take_while(move |filed| filed.wrap.recipient == recipient)
+    }
+}
+
+pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("every sequence has a known length")
+}
+
+fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    std::array::from_fn(|index| bytes[index])
+}

@@ -1,0 +1,76 @@
+//! Putting a store's entries in order.
+//!
+//! A session verifies a signature and hands the entry to a [`Sequencer`], which may be on another relay. Any number
+//! of sequencers may run at once: the engine's conditional append lets only one of them succeed, and none answers
+//! before the log that it judged against is known to be the durable one.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use circlestore_protocol::{
+    DeviceId, Position, PublicKeys, StoreId, Submission,
+    message::{Receipt, Refusal},
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+/// What a session asks of a sequencer, which believes it: only relays may send one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Save an entry.
+    Submit {
+        /// The keys that its signature was verified with.
+        signer: PublicKeys,
+        /// The entry.
+        submission: Box<Submission>,
+    },
+    /// Let this device open the store's closed epoch.
+    AskTurn(DeviceId),
+}
+
+/// What a sequencer says, once all that it rests on is durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The entry is in the log.
+    Saved(Receipt),
+    /// The entry may not follow the log that ends `at`.
+    Refused {
+        /// Why.
+        refusal: Refusal,
+        /// The end of the log.
+        at: Position,
+    },
+    /// Answers [`Request::AskTurn`].
+    Turn {
+        /// 0 if the turn is the device's. Otherwise when to ask again, in milliseconds.
+        retry_ms: u32,
+    },
+}
+
+/// An answer to come. If its sender is dropped, nobody knows whether the entry was saved: the session ends, and
+/// the device finds out when it connects again.
+pub type Ticket = oneshot::Receiver<Answer>;
+
+/// A way to one store's sequencer.
+#[async_trait]
+pub trait Sequencer: Send + Sync + 'static {
+    /// Queues a request behind all for which this has returned, waiting while the queue is full.
+    async fn ask(&self, request: Request) -> Ticket;
+}
+
+/// Decides which relay's sequencer a store's requests go to.
+pub trait Router: Send + Sync + 'static {
+    /// Called when a relay opens a store. `local` is this relay's own sequencer, which does nothing until it is
+    /// asked. The result is dropped when the store is closed.
+    fn route(&self, store: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer>;
+}
+
+/// The router of a relay that is every store's sequencer.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Alone;
+
+impl Router for Alone {
+    fn route(&self, _: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
+        local
+    }
+}
