@@ -42,7 +42,6 @@ impl TableReader<'_> {
         let mut is_reference = false;
         for named in definition.constraints {
             match &named.constraint {
-                ColumnConstraint::Generated { .. } => return Some("not be generated"),
                 ColumnConstraint::Default(expr) if !is_literal(expr) => {
                     return Some("have a constant default");
                 }

@@ -1,6 +1,4 @@
 //! What the expression of a CHECK, a generated column or an index reads, and how it can go wrong.
-//!
-//! SQLite has accepted every expression that gets here, which bounds its depth.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +35,7 @@ pub(super) struct Facts {
     pub inputs: BTreeSet<ColumnId>,
     /// Whether evaluating them can raise an error.
     pub fallible: bool,
-    /// Each thing in them that may differ between devices, as SQL.
+    /// Each thing in them that may differ between devices, in words.
     pub unstable: BTreeSet<String>,
 }
 
@@ -65,14 +63,16 @@ impl Facts {
                 self.note_call(&unquote(name.0), args.unwrap_or_default())
             }
             Expr::FunctionCallStar { name, .. } => self.note_call(&unquote(name.0), &[]),
-            Expr::Literal(Literal::CurrentDate | Literal::CurrentTime | Literal::CurrentTimestamp)
-            | Expr::Like { op: LikeOperator::Match | LikeOperator::Regexp, .. }
-            | Expr::Exists(_)
-            | Expr::InSelect { .. }
-            | Expr::InTable { .. }
-            | Expr::Raise(..)
-            | Expr::Subquery(_)
-            | Expr::Variable(_) => self.unstable.extend([expr.to_string()]),
+            Expr::Literal(Literal::CurrentDate | Literal::CurrentTime | Literal::CurrentTimestamp) => {
+                self.unstable.insert("the current time".into());
+            }
+            Expr::Like { op: LikeOperator::Match | LikeOperator::Regexp, .. } => {
+                self.unstable.insert("a MATCH or REGEXP that the app defines".into());
+            }
+            Expr::Exists(_) | Expr::InSelect { .. } | Expr::InTable { .. } | Expr::Subquery(_) => {
+                self.unstable.insert("a subquery".into());
+            }
+            Expr::Raise(..) | Expr::Variable(_) => self.unstable.extend(["RAISE or a parameter".into()]),
             Expr::Like { rhs, escape, .. } => {
                 let short =
                     matches!(rhs, Expr::Literal(Literal::String(text)) if text.len() < SAFE_PATTERN_BYTES);

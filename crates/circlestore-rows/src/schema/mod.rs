@@ -26,7 +26,9 @@ mod actions;
 mod added_column;
 mod draft;
 mod error;
+mod expansion;
 mod expression;
+mod head;
 mod index;
 mod install;
 mod keys;
@@ -103,6 +105,7 @@ impl Schema {
         draft.tables.iter_mut().for_each(|table| keys::check(table, &mut report));
         let links = references::resolve(&mut draft, self, &mut report);
         actions::check(&draft, &links, &mut report);
+        expansion::check_views_and_triggers(&draft, &mut report);
         let mut steps = Vec::new();
         if report.is_clean() {
             steps = install::steps(&draft);

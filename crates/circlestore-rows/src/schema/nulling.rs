@@ -7,6 +7,7 @@ use sqlite3_parser::ast::{Expr, Literal, Operator, UnaryOperator};
 
 use super::{
     expression::{bare, column_name},
+    limits::EXPRESSION_DEPTH,
     source::unquote,
 };
 
@@ -42,7 +43,12 @@ const TRUE: Outcomes = Outcomes(Truth::True, Truth::True);
 
 impl Outcomes {
     pub fn when_null(column: &str, expr: &Expr) -> Self {
-        let of = |operand: &Expr| Self::when_null(column, operand);
+        Self::within(EXPRESSION_DEPTH, column, expr)
+    }
+
+    /// SQLite's own limit on depth is no help: it applies after `0 AND a AND a …` is folded to `0`.
+    fn within(depth: i32, column: &str, expr: &Expr) -> Self {
+        let of = |operand: &Expr| if depth > 0 { Self::within(depth - 1, column, operand) } else { ANY };
         let null = |operand: &Expr| of(operand).is_null();
         let given = |condition: bool, outcomes: Self| if condition { outcomes } else { ANY };
         match bare(expr) {

@@ -26,7 +26,7 @@ pub(super) enum Problem {
         obstacle: &'static str,
     },
     NullsAudience,
-    /// What the rule uses, as SQL.
+    /// What the rule uses, in words.
     NonDeterministic(String),
     NoPrimaryKey,
 
@@ -37,7 +37,7 @@ pub(super) enum Problem {
     TooLarge(String),
     NotADefinition,
     NotShared,
-    ReservedName(String),
+    ReservedName,
     TableFromQuery,
     MergeRule,
     Autoincrement,
@@ -55,6 +55,7 @@ pub(super) enum Problem {
     NullsImmutable,
 
     NotAdditive,
+    AddsGeneratedColumn,
     /// What the added column must be.
     BadAddedColumn(&'static str),
     IndexCouldFail,
@@ -171,8 +172,8 @@ impl Problem {
                 "what they hold is not made of row changes that every reader applies",
                 "use an ordinary table, view or trigger",
             ),
-            Self::ReservedName(name) => unsupported(
-                &format!("the name `{name}` is reserved"),
+            Self::ReservedName => unsupported(
+                &format!("the name `{subject}` is reserved"),
                 "names that start with `circlestore_`, `sqlite_` or `pragma_` belong to the system",
                 "choose another name",
             ),
@@ -242,6 +243,11 @@ impl Problem {
                 "tables and columns can be added, but not dropped, renamed or altered",
                 "writes made offline under the older schema must still apply",
                 "add a new table or column, and stop using the old one",
+            ),
+            Self::AddsGeneratedColumn => unsupported(
+                &format!("a generated column cannot be added to `{subject}`"),
+                UNSEEN_ROWS,
+                "compute the value in a view",
             ),
             Self::BadAddedColumn(demand) => unsupported(
                 &format!("the added column `{subject}` must {demand}"),

@@ -9,13 +9,14 @@ use fallible_iterator::FallibleIterator;
 use rusqlite::functions::FunctionFlags;
 use sqlite3_parser::{
     ast::{AlterTableBody, Cmd, Stmt},
-    lexer::sql::{Parser, TokenType, TokenType::*},
+    lexer::sql::{Parser, TokenType::*},
 };
 
 use super::{
     draft::{Draft, IndexOrigin, View},
     expression::is_deterministic,
-    limits,
+    head::Head,
+    limits::{self, Usage},
     problem::Problem,
     report::Report,
     scratch::{Refusal, Scratch},
@@ -28,14 +29,7 @@ pub(super) struct Reader {
     pub draft: Draft,
     pub report: Report,
     scratch: Scratch,
-    definitions: usize,
-    bytes: usize,
-}
-
-impl From<Problem> for Refusal {
-    fn from(problem: Problem) -> Self {
-        Self { offset: 0, problem }
-    }
+    usage: Usage,
 }
 
 impl Reader {
@@ -44,8 +38,7 @@ impl Reader {
             draft: Draft::default(),
             report: Report::default(),
             scratch: Scratch::new(),
-            definitions: 0,
-            bytes: 0,
+            usage: Usage::default(),
         }
     }
 
@@ -58,14 +51,20 @@ impl Reader {
             if statement.is_frame() || statement.is_seed() && position == Position::START {
                 continue;
             }
-            self.definitions += 1;
-            self.bytes += statement.text().len();
-            if self.definitions > limits::DEFINITIONS || self.bytes > limits::BYTES {
-                let limit = format!("{} statements or {} bytes in all", limits::DEFINITIONS, limits::BYTES);
-                return self.report.add(statement.at(), Problem::TooLarge(limit));
+            if let Err(problem) = self.usage.add(statement) {
+                return self.report.add(statement.at(), problem);
             }
-            if let Err(Refusal { offset, problem }) = self.read_statement(statement, position) {
-                self.report.add(statement.at() + offset, problem);
+            match Head::of(statement) {
+                Err(problem) => self.report.add(statement.at(), problem),
+                Ok(head) => {
+                    if let Err(Refusal { offset, problem }) = self.read_statement(statement, &head, position)
+                    {
+                        self.report.add_at_head(statement.at() + offset, &head, problem);
+                    }
+                }
+            }
+            if self.report.is_full() {
+                return;
             }
         }
     }
@@ -82,20 +81,29 @@ impl Reader {
         triggers.iter_mut().for_each(|trigger| trigger.at = at);
     }
 
-    fn read_statement(&mut self, statement: Statement, position: Position) -> Result<(), Refusal> {
-        let head = Head::of(statement)?;
-        limits::screen(statement)?;
-        self.allow_any_function(statement);
+    fn read_statement(
+        &mut self,
+        statement: Statement,
+        head: &Head,
+        position: Position,
+    ) -> Result<(), Refusal> {
+        head.screen(statement)?;
+        if matches!(head.object, TK_TABLE | TK_INDEX) {
+            self.allow_any_function(statement);
+        }
         if !self.scratch.define(statement.text())? {
             return Ok(());
         }
         match (head.verb, head.object) {
-            (TK_DROP, _) => self.drop_object(statement, &head)?,
+            (TK_DROP, _) => self.drop_object(statement, head)?,
             (_, TK_VIEW) => {
                 let sql = statement.text().to_owned();
-                self.draft.views.push(View { at: statement.at(), name: head.name, sql });
+                self.draft.views.push(View { at: statement.at(), name: head.name.clone(), sql });
             }
-            (_, TK_TRIGGER) => self.draft.triggers.push(trigger::read(statement, head.name)?),
+            (_, TK_TRIGGER) => {
+                self.draft.triggers.push(trigger::read(statement, head.name.clone())?);
+                limits::at_most(limits::TRIGGERS, self.draft.triggers.len(), "triggers")?;
+            }
             _ => self.read_storage(statement, head, position)?,
         }
         Ok(())
@@ -117,7 +125,7 @@ impl Reader {
         }
     }
 
-    fn read_storage(&mut self, statement: Statement, head: Head, position: Position) -> Result<(), Refusal> {
+    fn read_storage(&mut self, statement: Statement, head: &Head, position: Position) -> Result<(), Refusal> {
         let arena = Bump::new();
         let parsed = Parser::new(&arena, statement.text().as_bytes()).next();
         let parsed = parsed.map_err(|error| Problem::InvalidSql(error.to_string()))?;
@@ -142,8 +150,10 @@ impl Reader {
             Stmt::CreateTable { body, .. } => reader.create(body, rest),
             Stmt::AlterTable(_, AlterTableBody::AddColumn(column)) => reader.add_column(column, rest),
             Stmt::CreateIndex { unique, columns, where_clause, .. } => {
-                let origin =
-                    IndexOrigin::Statement { name: head.name, definition: rest.after(1).unqualified_text() };
+                let origin = IndexOrigin::Statement {
+                    name: head.name.clone(),
+                    definition: rest.after(1).unqualified_text(),
+                };
                 reader.add_index(statement.at(), origin, *unique, columns, where_clause.as_ref());
                 Ok(())
             }
@@ -176,56 +186,4 @@ impl Reader {
         }
         Ok(())
     }
-}
-
-/// `CREATE [UNIQUE] INDEX [IF NOT EXISTS] [main.]name`, and the like.
-struct Head {
-    verb: TokenType,
-    object: TokenType,
-    name: String,
-    name_index: usize,
-}
-
-impl Head {
-    /// Refuses what SQLite must not be allowed to run.
-    fn of(statement: Statement) -> Result<Self, Problem> {
-        let object_index = 1 + usize::from(statement.is(1, TK_UNIQUE));
-        let (verb, object) = (statement.kind(0), statement.kind(object_index));
-        match (verb, object) {
-            (TK_CREATE, TK_TEMP | TK_VIRTUAL) => return Err(Problem::NotShared),
-            (TK_CREATE | TK_DROP | TK_ALTER, TK_TABLE | TK_INDEX | TK_VIEW | TK_TRIGGER) => {}
-            _ => return Err(Problem::NotADefinition),
-        }
-        let start = match (statement.is(object_index + 1, TK_IF), verb) {
-            (true, TK_CREATE) => object_index + 4,
-            (true, TK_DROP) => object_index + 3,
-            _ => object_index + 1,
-        };
-        let name_index = statement.skip_schema(start);
-        if name_index != start && !statement.name(start).eq_ignore_ascii_case("main") {
-            return Err(Problem::NotShared);
-        }
-        let name = statement.name(name_index);
-        let (next, then) = (statement.kind(name_index + 1), statement.kind(name_index + 2));
-        match (verb, object) {
-            _ if is_reserved(&name) => Err(Problem::ReservedName(name)),
-            (TK_CREATE, TK_TABLE) if next == TK_AS => Err(Problem::TableFromQuery),
-            (TK_CREATE, TK_TABLE) if lacks_key_and_rowid(statement) => Err(Problem::NoPrimaryKey),
-            (TK_ALTER, _) if next != TK_ADD || matches!(then, TK_CONSTRAINT | TK_CHECK) => {
-                Err(Problem::NotAdditive)
-            }
-            _ => Ok(Self { verb, object, name, name_index }),
-        }
-    }
-}
-
-/// SQLite refuses such a table itself, but not by the right name.
-fn lacks_key_and_rowid(statement: Statement) -> bool {
-    statement.outermost(TK_WITHOUT).next().is_some() && statement.find(TK_PRIMARY).is_none()
-}
-
-fn is_reserved(name: &str) -> bool {
-    // A table called `pragma_…` would hide the function through which columns are looked up.
-    let name = name.to_ascii_lowercase();
-    ["circlestore_", "sqlite_", "pragma_"].iter().any(|prefix| name.starts_with(prefix))
 }

@@ -1,6 +1,8 @@
 //! Collects the problems of one text, and gives each its place.
 
-use super::{ColumnId, Place, SchemaError, SchemaErrors, Table, problem::Problem};
+use sqlite3_parser::lexer::sql::TokenType::TK_TABLE;
+
+use super::{ColumnId, Place, SchemaError, SchemaErrors, Table, head::Head, problem::Problem};
 
 /// Beyond this many, more errors help nobody, and each costs a pass over the text.
 const MAX_ERRORS: usize = 200;
@@ -10,6 +12,8 @@ const EXCERPT_RADIUS: usize = 100;
 #[derive(PartialEq)]
 struct Finding {
     at: usize,
+    /// What the message calls the thing at fault.
+    subject: String,
     table: Option<String>,
     column: Option<String>,
     problem: Problem,
@@ -23,18 +27,28 @@ pub(super) struct Report {
 impl Report {
     /// Notes a problem at a byte offset of the text.
     pub fn add(&mut self, at: usize, problem: Problem) {
-        self.push(Finding { at, table: None, column: None, problem });
+        self.push(Finding { at, subject: String::new(), table: None, column: None, problem });
+    }
+
+    pub fn add_at_head(&mut self, at: usize, head: &Head, problem: Problem) {
+        let table = (head.object == TK_TABLE).then(|| head.name.clone());
+        self.push(Finding { at, subject: head.name.clone(), table, column: None, problem });
     }
 
     pub fn add_in(&mut self, at: usize, table: &Table, column: Option<ColumnId>, problem: Problem) {
         let column = column.and_then(|id| table.columns.get(id)).map(|column| column.name.clone());
-        self.push(Finding { at, table: Some(table.name.clone()), column, problem });
+        let subject = column.as_ref().map_or(table.name.clone(), |column| format!("{}.{column}", table.name));
+        self.push(Finding { at, subject, table: Some(table.name.clone()), column, problem });
     }
 
     fn push(&mut self, finding: Finding) {
-        if self.findings.len() < MAX_ERRORS && !self.findings.contains(&finding) {
+        if !self.is_full() && !self.findings.contains(&finding) {
             self.findings.push(finding);
         }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.findings.len() >= MAX_ERRORS
     }
 
     pub fn is_clean(&self) -> bool {
@@ -50,9 +64,7 @@ impl Report {
 
 impl Finding {
     fn into_error(self, sql: &str) -> SchemaError {
-        let subject: Vec<_> = self.table.iter().chain(&self.column).map(String::as_str).collect();
-        let words =
-            self.problem.explain(&if subject.is_empty() { "the table".into() } else { subject.join(".") });
+        let words = self.problem.explain(&self.subject);
         let place = Place { table_name: self.table, column_name: self.column, ..locate(sql, self.at) };
         // Names come from whoever signed the schema, and must not be able to drive a terminal.
         let [message, why, fix] = [words.message, words.why, words.fix].map(|text| printable(text.chars()));

@@ -1,19 +1,30 @@
 //! An empty in-memory SQLite, which has the last word on what is valid SQL and on what it declares.
 
-use rusqlite::{Connection, Error, config::DbConfig, functions::FunctionFlags, limits::Limit, types::Null};
+use rusqlite::{
+    Connection, Error, ErrorCode, config::DbConfig, functions::FunctionFlags, limits::Limit, types::Null,
+};
 
 use super::{limits, problem::Problem};
 
 pub(super) struct Scratch(pub Connection);
 
-/// Why SQLite refused a statement, and at which byte of it.
+/// Why a statement was refused, and at which byte of it.
 pub(super) struct Refusal {
     pub offset: usize,
     pub problem: Problem,
 }
 
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self { offset: 0, problem }
+    }
+}
+
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
+        if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) {
+            return Problem::TooLarge(format!("{} opcodes in a compiled statement", limits::OPCODES)).into();
+        }
         let (message, offset) = match error {
             Error::SqlInputError { msg, offset, .. } => (msg, usize::try_from(offset).unwrap_or(0)),
             other => (other.to_string(), 0),
@@ -44,6 +55,7 @@ impl Scratch {
         db.set_limit(Limit::SQLITE_LIMIT_COLUMN, limits::COLUMNS)?;
         db.set_limit(Limit::SQLITE_LIMIT_FUNCTION_ARG, limits::FUNCTION_ARGUMENTS)?;
         db.set_limit(Limit::SQLITE_LIMIT_LENGTH, limits::VALUE_BYTES)?;
+        db.set_limit(Limit::SQLITE_LIMIT_VDBE_OP, limits::OPCODES)?;
         Ok(Self(db))
     }
 

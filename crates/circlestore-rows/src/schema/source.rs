@@ -63,10 +63,14 @@ impl Source {
         }
     }
 
+    pub fn whole(&self) -> Statement<'_> {
+        Statement { source: &self.text, tokens: &self.tokens }
+    }
+
     /// Every statement that was read to its end.
     pub fn statements(&self) -> Vec<Statement<'_>> {
         let mut statements = Vec::new();
-        let mut rest = Statement { source: &self.text, tokens: &self.tokens };
+        let mut rest = self.whole();
         while !rest.tokens.is_empty() {
             let Some(end) = rest.first_end().or((!self.unreadable).then_some(rest.tokens.len())) else {
                 break;
@@ -159,6 +163,34 @@ impl<'a> Statement<'a> {
     /// The token at `index`, read as a name.
     pub fn name(self, index: usize) -> String {
         unquote(self.slice(index..index + 1).text())
+    }
+
+    /// Whether the token could name a column. As SQLite lets many keywords do so, only the commonest of
+    /// the reserved words are ruled out.
+    pub fn is_column(self, index: usize) -> bool {
+        let text = self.slice(index..index + 1).text();
+        let is_word = text.starts_with(|c: char| c.is_alphabetic() || !c.is_ascii() || "_\"`[".contains(c));
+        let is_reserved = matches!(
+            self.kind(index),
+            TK_AND
+                | TK_AS
+                | TK_CASE
+                | TK_ELSE
+                | TK_FROM
+                | TK_IS
+                | TK_JOIN
+                | TK_NOT
+                | TK_NULL
+                | TK_ON
+                | TK_OR
+                | TK_SELECT
+                | TK_THEN
+                | TK_WHEN
+                | TK_WHERE
+        );
+        // After a dot, SQLite takes even a string for a name.
+        let is_qualified = index > 0 && self.is(index - 1, TK_DOT);
+        (is_word || is_qualified) && !is_reserved && !matches!(self.kind(index + 1), TK_DOT | TK_LP)
     }
 
     /// The index of the name proper, in a `name` or `schema.name` that starts at `index`.

@@ -1,5 +1,7 @@
 //! The schema checker, through its public interface and against real SQLite.
 
+mod guide;
+mod hostile;
 mod installing;
 mod migrating;
 mod rules;

@@ -211,6 +211,7 @@ fn rules_are_deterministic_but_defaults_and_triggers_need_not_be() {
         assert_breaks(&(store_table("x") + &format!("CREATE INDEX i ON t (({expr}))")), unstable);
         assert_breaks(&(store_table("x") + &format!("CREATE INDEX i ON t (x) WHERE {expr}")), unstable);
     }
+    assert_breaks(&store_table("x CHECK (x IN (SELECT id FROM patient))"), &["NonDeterministicRule"]);
     assert_breaks(&store_table("x CHECK (rowid > 0)"), &["NonDeterministicRule"]);
     assert_breaks(
         &store_table("x DEFAULT (random()) CHECK (x = date(x, '+1 day') OR x <> 'now' OR TRUE)"),
@@ -242,7 +243,6 @@ fn what_cannot_hold_is_refused_and_not_ignored() {
         "x TEXT -- Merge:first\n",
         "x TEXT COLLATE klingon",
         "x CHECK (x = \"text\")",
-        "x CHECK (x IN (SELECT 1))",
         "x DEFAULT (mine())",
         "x AS (y), y AS (x)",
         "p TEXT REFERENCES nowhere",
