@@ -61,7 +61,16 @@ impl Rows {
 
     /// Takes the write lock, and picks up a schema that another process installed or migrated.
     pub fn begin(&mut self) -> Result<()> {
-        self.run("BEGIN IMMEDIATE")?;
+        self.begin_with("BEGIN IMMEDIATE")
+    }
+
+    /// Starts a transaction that only reads, on one snapshot.
+    pub fn begin_read(&mut self) -> Result<()> {
+        self.begin_with("BEGIN")
+    }
+
+    fn begin_with(&mut self, statement: &str) -> Result<()> {
+        self.run(statement)?;
         // SQLite may have rolled the last transaction back by itself, after an I/O error.
         self.drop_caches();
         self.refresh_schema().or_else(|error| self.run("ROLLBACK").and(Err(error)))

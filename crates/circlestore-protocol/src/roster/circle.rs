@@ -45,6 +45,15 @@ impl CircleRoster {
         self.members.keys().copied().filter(move |user| self.has_member(store, *user, position))
     }
 
+    /// The members and their roles, after the circle's latest change.
+    pub fn roles(&self, store: &StoreRoster, position: Position) -> Vec<(UserId, Role)> {
+        let heir = self.heir(store, position);
+        let role = |user| {
+            if self.members[&user].manager || heir == Some(user) { Role::Manager } else { Role::Member }
+        };
+        self.members(store, position).map(|user| (user, role(user))).collect()
+    }
+
     /// Whether a user lost their place after `position`, whether or not they have been added again.
     pub fn left_since(&self, user: UserId, position: Position) -> bool {
         self.stays(user).iter().any(|stay| stay.until.is_some_and(|until| until > position))

@@ -55,6 +55,9 @@ const DESCRIBING_PRAGMAS: [&str; 7] = [
 /// The last three show what is in other tables' pages and indexes.
 const PRIVATE_PREFIXES: [&str; 5] =
     ["circlestore__", "circlestore_aside_", "sqlite_stat", "sqlite_dbpage", "dbstat"];
+/// Private by name, but the views among the system tables read them.
+const BEHIND_SYSTEM_VIEWS: [&str; 3] =
+    ["circlestore__queue", "circlestore__finished", "circlestore__members"];
 const UNSAFE_FUNCTIONS: [&str; 2] = ["load_extension", "fts3_tokenizer"];
 
 pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Refusal> {
@@ -63,6 +66,7 @@ pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Re
     match action {
         _ if caller == Caller::Library => Ok(()),
         AuthAction::Select | AuthAction::Recursive => Ok(()),
+        AuthAction::Read { table_name: table, .. } if is_one_of(table, &BEHIND_SYSTEM_VIEWS) => Ok(()),
         AuthAction::Read { table_name: table, .. } => {
             refuse_if(has_prefix(table, &PRIVATE_PREFIXES), &|| Refusal::PrivateTable(table.into()))
         }

@@ -1,0 +1,84 @@
+//! The system tables that show the rosters to the app. No decision about an entry reads them.
+
+use circlestore_protocol::{Audience, CircleId, Keyring, Purpose, Rosters, UserId};
+
+use super::{Database, parsed};
+use crate::{AudienceState, Result};
+
+impl Database {
+    pub fn circle_state(&self, circle: CircleId) -> Result<Option<AudienceState>> {
+        let sql = "SELECT state FROM circlestore_circles WHERE id = ?";
+        Ok(self
+            .select(sql, [circle.to_string()], |row| Ok(AudienceState::named(row.get_ref(0)?.as_str()?)))?
+            .pop())
+    }
+
+    pub fn shown_circles(&self) -> Result<Vec<(Audience, AudienceState, Option<String>)>> {
+        self.select("SELECT id, state, error FROM circlestore_circles", [], |row| {
+            Ok((parsed(row, 0)?, AudienceState::named(row.get_ref(1)?.as_str()?), row.get(2)?))
+        })
+    }
+
+    /// A name that is not known now leaves the one that was.
+    pub fn show_circle(
+        &self,
+        circle: CircleId,
+        name: Option<&str>,
+        state: AudienceState,
+        error: Option<&str>,
+    ) -> Result<()> {
+        let sql = "INSERT INTO circlestore_circles VALUES (?1, ?2, ?3, ?4)
+                   ON CONFLICT DO UPDATE SET name = coalesce(?2, name), state = ?3, error = ?4";
+        self.run(sql, (circle.to_string(), name, state.name(), error)).map(drop)
+    }
+
+    pub fn hide_circle(&self, circle: CircleId) -> Result<()> {
+        self.run("DELETE FROM circlestore_circles WHERE id = ?", [circle.to_string()]).map(drop)
+    }
+
+    /// Lists a circle's members if `viewer` may still see them.
+    pub fn show_members(&self, rosters: &Rosters, viewer: UserId, circle: CircleId) -> Result<()> {
+        self.run("DELETE FROM circlestore__members WHERE circle = ?", [circle.to_string()])?;
+        let roster = rosters.circle(circle).filter(|_| rosters.sees_roster(viewer, circle, Rosters::NOW));
+        for (user, role) in roster.into_iter().flat_map(|roster| roster.roles(rosters.store(), Rosters::NOW))
+        {
+            let row = (circle.to_string(), user.to_string(), role.name());
+            self.run("INSERT INTO circlestore__members VALUES (?, ?, ?)", row)?;
+        }
+        Ok(())
+    }
+
+    /// Lists a user and their devices, or takes out those that have been revoked.
+    pub fn show_user(&self, rosters: &Rosters, keyring: &Keyring, id: UserId) -> Result<()> {
+        let Some(user) = rosters.store().user(id) else { return Ok(()) };
+        if user.span.holds(Rosters::NOW) {
+            let name = keyring.text(Audience::Store, user.name.0, Purpose::Name, &user.name.1);
+            self.run(
+                "INSERT OR REPLACE INTO circlestore_users VALUES (?, ?, ?)",
+                (id.to_string(), name, user.admin),
+            )?;
+        } else {
+            self.run("DELETE FROM circlestore_users WHERE id = ?", [id.to_string()])?;
+        }
+        for device in &user.holders {
+            if rosters.store().acting_user(*device, Rosters::NOW).is_ok() {
+                self.run(
+                    "INSERT OR IGNORE INTO circlestore_devices VALUES (?, ?)",
+                    [device.to_string(), id.to_string()],
+                )?;
+            } else {
+                self.run("DELETE FROM circlestore_devices WHERE id = ?", [device.to_string()])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The users whose names were sealed with a key that this device did not have.
+    pub fn nameless_users(&self) -> Result<Vec<UserId>> {
+        self.select("SELECT id FROM circlestore_users WHERE name IS NULL", [], |row| parsed(row, 0))
+    }
+
+    pub fn clear_directory(&self) -> Result<()> {
+        self.clear(&["circles", "users", "devices", "_members"])
+    }
+}

@@ -1,0 +1,225 @@
+//! A device's one SQLite database. Rows, outbox, keys and cursors change in the same transactions, so a crash at any
+//! point leaves them in step, and a second process sees them in step.
+
+mod directory;
+mod keys;
+mod outbox;
+mod overlay;
+
+use std::sync::Arc;
+
+use circlestore_protocol::{
+    Chain, Epoch, Stamp, StoreId, UserId,
+    codec::{decode, encode},
+    message::Mark,
+};
+use circlestore_rows::{Entropy, Rows};
+use rusqlite::{Connection, Params, Row};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use self::outbox::Outbox;
+pub(crate) use self::outbox::{Item, Task};
+use crate::{Error, Result, enrolment::Enrolment};
+
+/// The layout of the tables, kept in SQLite's `user_version`.
+const FORMAT: u32 = 1;
+
+/// Who this device is.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub store: StoreId,
+    pub seed: [u8; 32],
+    pub relays: Vec<String>,
+    pub enrolment: Option<Enrolment>,
+}
+
+/// How far this device has read the log.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub user: Option<UserId>,
+    pub roster: Mark,
+    pub data: Mark,
+    /// The store's chain of writes.
+    pub chain: Chain,
+    /// The latest of this device's entries known to be in the log, with all those before it accounted for.
+    pub last: Stamp,
+    /// The store's key that the data cursor is waiting for.
+    pub missing: Option<Epoch>,
+    pub revoked: bool,
+}
+
+/// Whether a commit waits for the disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Durability {
+    /// For what only this device has.
+    Durable,
+    /// For what the log can give again. A power cut may undo it, but never in part.
+    Recomputable,
+}
+
+pub(crate) struct Database {
+    pub rows: Rows,
+    pub progress: Progress,
+    pub outbox: Outbox,
+    stored_progress: Progress,
+    /// SQLite's `data_version` when the copies above were read. Another process's commit changes it.
+    version: Option<i64>,
+    durability: Option<Durability>,
+}
+
+impl Database {
+    pub fn open(connection: Connection, entropy: Arc<dyn Entropy>) -> Result<Self> {
+        let format =
+            |connection: &Connection| connection.pragma_query_value(None, "user_version", |row| row.get(0));
+        if format(&connection)? == 0 {
+            connection.execute_batch("BEGIN IMMEDIATE")?;
+            if format(&connection)? == 0 {
+                connection.execute_batch(include_str!("tables.sql"))?;
+                connection.pragma_update(None, "user_version", FORMAT)?;
+            }
+            connection.execute_batch("COMMIT")?;
+        }
+        match format(&connection)? {
+            FORMAT => Ok(Self {
+                rows: Rows::open(connection, entropy)?,
+                progress: Progress::default(),
+                outbox: Outbox::default(),
+                stored_progress: Progress::default(),
+                version: None,
+                durability: None,
+            }),
+            newer => Err(Error::NewerFormat(newer)),
+        }
+    }
+
+    /// Runs `work` in a transaction that holds the write lock.
+    pub fn write<T>(
+        &mut self,
+        durability: Durability,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.abandon_unfinished();
+        if self.durability != Some(durability) {
+            let level = if durability == Durability::Durable { "FULL" } else { "NORMAL" };
+            self.rows.connection().pragma_update(None, "synchronous", level)?;
+            self.durability = Some(durability);
+        }
+        self.rows.begin()?;
+        self.finish(work)
+    }
+
+    /// Runs `work` on one snapshot, without the write lock.
+    pub fn read<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.abandon_unfinished();
+        self.rows.begin_read()?;
+        self.finish(work)
+    }
+
+    fn finish<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let result = self.refresh().and_then(|()| work(self)).and_then(|value| {
+            if self.progress != self.stored_progress {
+                self.put("progress", &self.progress)?;
+                self.stored_progress = self.progress.clone();
+            }
+            self.rows.commit()?;
+            Ok(value)
+        });
+        match result {
+            Ok(_) => self.outbox.committed(),
+            Err(_) => self.abandon(),
+        }
+        result
+    }
+
+    /// A panic in the app's closure leaves its transaction open.
+    fn abandon_unfinished(&mut self) {
+        if !self.rows.connection().is_autocommit() {
+            self.abandon();
+        }
+    }
+
+    fn abandon(&mut self) {
+        // SQLite has already rolled back if this fails, and the error that led here is the one to report.
+        let _ = self.rows.rollback();
+        if self.outbox.has_changed() || self.progress != self.stored_progress {
+            self.version = None;
+        }
+    }
+
+    fn refresh(&mut self) -> Result<()> {
+        let version = self.select("PRAGMA data_version", [], |row| row.get(0))?.pop();
+        if version != self.version {
+            self.version = None;
+            self.progress = self.get("progress")?.unwrap_or_default();
+            self.stored_progress = self.progress.clone();
+            self.load_outbox()?;
+            self.version = version;
+        }
+        Ok(())
+    }
+
+    pub fn user(&self) -> Result<UserId> {
+        self.progress.user.ok_or(Error::NotJoined)
+    }
+
+    pub fn settings(&self) -> Result<Option<Settings>> {
+        self.get("settings")
+    }
+
+    pub fn put_settings(&self, settings: &Settings) -> Result<()> {
+        self.put("settings", settings)
+    }
+
+    /// Clears what an enrolment that never finished has left.
+    pub fn start_afresh(&mut self, settings: &Settings) -> Result<()> {
+        self.rows.purge_all()?;
+        self.clear(&["_queue", "_finished", "_keys", "_rosters", "_roster_changes", "_held", "_authors"])?;
+        self.clear_directory()?;
+        self.progress = Progress::default();
+        self.load_outbox()?;
+        self.put_settings(settings)
+    }
+
+    /// Empties the tables whose names are `circlestore_` and one of these.
+    pub fn clear(&self, tables: &[&str]) -> Result<()> {
+        tables
+            .iter()
+            .try_for_each(|table| self.run(&format!("DELETE FROM circlestore_{table}"), []).map(drop))
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        Ok(self.decode_all("SELECT value FROM circlestore__meta WHERE name = ?", [name])?.pop())
+    }
+
+    pub fn put(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.run("INSERT OR REPLACE INTO circlestore__meta VALUES (?, ?)", (name, encode(value))).map(drop)
+    }
+
+    pub fn run(&self, sql: &str, parameters: impl Params) -> Result<usize> {
+        Ok(self.rows.connection().prepare_cached(sql)?.execute(parameters)?)
+    }
+
+    pub fn select<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut statement = self.rows.connection().prepare_cached(sql)?;
+        Ok(statement.query_map(parameters, read)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Decodes the one column of each row.
+    pub fn decode_all<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>> {
+        let decoded = self.select(sql, parameters, |row| Ok(decode(row.get_ref(0)?.as_blob()?)))?;
+        Ok(decoded.into_iter().collect::<Result<_, _>>()?)
+    }
+}
+
+/// Reads a column that holds an id as text.
+pub(crate) fn parsed<T>(row: &Row<'_>, column: usize) -> rusqlite::Result<T>
+where
+    T: std::str::FromStr<Err = circlestore_protocol::BadId>,
+{
+    Ok(row.get_ref(column)?.as_str()?.parse().map_err(rusqlite::types::FromSqlError::other)?)
+}

@@ -1,0 +1,59 @@
+-- Tables named circlestore__* are private to the library. The others are the system tables that apps read.
+
+CREATE TABLE circlestore__meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+CREATE TABLE circlestore__keys (
+  audience TEXT NOT NULL,
+  epoch    INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  PRIMARY KEY (audience, epoch)
+) WITHOUT ROWID;
+
+-- The rosters as they once were, and the changes accepted since, in the order of their arrival.
+CREATE TABLE circlestore__rosters (snapshot BLOB NOT NULL);
+CREATE TABLE circlestore__roster_changes (placed BLOB NOT NULL);
+
+CREATE TABLE circlestore__held (circle TEXT PRIMARY KEY, held BLOB NOT NULL);
+-- The number of each device's latest write, so that no relay can play one twice.
+CREATE TABLE circlestore__authors (device BLOB PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
+
+-- The queue has no index, so that a local commit adds one page to those of its rows.
+CREATE TABLE circlestore__queue (
+  seq     INTEGER PRIMARY KEY,
+  id      TEXT NOT NULL,
+  kind    TEXT NOT NULL,
+  saved   INTEGER,
+  made_at INTEGER NOT NULL,
+  task    BLOB NOT NULL,
+  overlay BLOB NOT NULL,
+  content TEXT NOT NULL
+);
+CREATE TABLE circlestore__finished (
+  seq     INTEGER PRIMARY KEY,
+  id      TEXT NOT NULL,
+  kind    TEXT NOT NULL,
+  state   TEXT NOT NULL,
+  error   TEXT,
+  content TEXT NOT NULL
+);
+CREATE INDEX circlestore__finished_by_id ON circlestore__finished (id);
+CREATE VIEW circlestore_outbox AS
+  SELECT seq, id, kind, state, error, content FROM circlestore__finished
+  UNION ALL
+  SELECT seq, id, kind, iif(saved IS NULL, 'pending', 'saved'), NULL, content FROM circlestore__queue
+  ORDER BY seq;
+
+CREATE TABLE circlestore_circles (id TEXT PRIMARY KEY, name TEXT, state TEXT NOT NULL, error TEXT) WITHOUT ROWID;
+CREATE VIEW circlestore_audiences AS SELECT 'store' AS id UNION ALL SELECT id FROM circlestore_circles;
+
+CREATE TABLE circlestore_users (id TEXT PRIMARY KEY, name TEXT, admin INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE circlestore_devices (id TEXT PRIMARY KEY, user TEXT NOT NULL) WITHOUT ROWID;
+CREATE TABLE circlestore__members (
+  circle TEXT NOT NULL,
+  user   TEXT NOT NULL,
+  role   TEXT NOT NULL,
+  PRIMARY KEY (circle, user)
+) WITHOUT ROWID;
+CREATE VIEW circlestore_members AS
+  SELECT 'store' AS audience, id AS user, iif(admin, 'admin', 'member') AS role, name FROM circlestore_users
+  UNION ALL
+  SELECT circle, user, role, name FROM circlestore__members JOIN circlestore_users ON id = user;

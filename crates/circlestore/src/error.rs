@@ -1,0 +1,149 @@
+//! Everything that can go wrong on a device, by name.
+
+use std::path::PathBuf;
+
+use circlestore_protocol::{
+    Audience, BadCode, CircleId, Denial, Epoch, Position, Rejection, codec::Undecodable, limits,
+};
+use circlestore_rows::schema::SchemaErrors;
+
+/// A result with this crate's [`Error`].
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure. [`Error::name`] is the same word in every language, and the message says what to do next.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Error {
+    #[error(transparent)]
+    Schema(#[from] SchemaErrors),
+    #[error(transparent)]
+    Rows(#[from] circlestore_rows::Error),
+    #[error("this device is not in the audience {0}; ask a manager or an admin to add you, then sync")]
+    NotAMember(Audience),
+    #[error("the circle {0} is still loading; sync, and write again once its state is 'ready'")]
+    CircleReloading(CircleId),
+    #[error("the write is {0} bytes and the limit is {limit}; split it into several", limit = limits::WRITE_BYTES)]
+    WriteTooLarge(usize),
+    #[error("the write touches {0} audiences and the limit is {limit}; split it into several", limit = limits::PARTS)]
+    TooManyAudiences(usize),
+    #[error("a name must have 1 to {} bytes", limits::NAME_BYTES)]
+    BadName,
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("no user is called {0:?}; they must join first, and this device must have synced since")]
+    UnknownUser(String),
+    #[error("this device knows no circle {0:?}; sync, or look in circlestore_circles")]
+    UnknownCircle(String),
+    #[error("{name:?} could be any of {}; use one of those ids", ids.join(", "))]
+    AmbiguousName { name: String, ids: Vec<String> },
+    #[error(transparent)]
+    BadCode(#[from] BadCode),
+
+    #[error("{} holds no device; create a store there, or join one with a code", .0.display())]
+    NoDevice(PathBuf),
+    #[error("this folder already holds a device; use an empty folder")]
+    DeviceExists,
+    #[error("this device has not finished joining its store; sync, or join again")]
+    NotJoined,
+    #[error("this folder was written by a newer version (format {0}); update the app")]
+    NewerFormat(u32),
+    #[error("the device's database is damaged ({0}); restore the folder from a backup, or link a new device")]
+    Damaged(#[from] Undecodable),
+    #[error("cannot use {}: {source}", path.display())]
+    Io { path: PathBuf, source: std::io::Error },
+
+    #[error("{0:?} is not a relay's address; use wss://HOST[:PORT], or ws:// on this machine")]
+    BadRelayUrl(String),
+    #[error(
+        "{0} is not on this machine and is not encrypted; use wss://, or allow plain connections explicitly"
+    )]
+    InsecureRelay(String),
+    #[error("cannot use the extra root certificates: {0}; give a PEM file")]
+    BadCertificate(String),
+    #[error("no relay answers ({0}); writes stay pending on this device until one does")]
+    RelayUnreachable(String),
+    #[error("the time ran out before the device was current; sync again to go on from here")]
+    SyncTimeout,
+    #[error("the relay does not know this store or this device; check the relay's address")]
+    UnknownStore,
+    #[error("the relay's operator does not allow this store to be created; ask them for a token")]
+    MayNotCreate,
+    #[error("the relay speaks version {0} of the protocol; update the app or the relay")]
+    UnsupportedVersion(u32),
+    #[error("the relay broke the rules: {0}; nothing of it was applied, so tell the store's admin")]
+    RelayTampered(#[from] Tampering),
+    #[error(
+        "the relay has lost history that this device has seen; its operator must restore the newest backup"
+    )]
+    RelayRolledBack,
+    #[error(
+        "this device has no good key for epoch {} of {audience}; it has asked for one, and any member who has it \
+         answers on syncing. If none does, a manager must reset the audience", epoch.0
+    )]
+    BadKey { audience: Audience, epoch: Epoch },
+    /// Another thread or process is syncing this folder, and met this error.
+    #[error("{message}")]
+    InFollower { name: &'static str, message: String },
+}
+
+/// What a relay was caught at.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Tampering {
+    /// It admitted, altered, repeated or left out an entry.
+    #[error("the entry at position {0} cannot stand there ({1})")]
+    Entry(Position, Denial),
+    /// It sent entries or blocks out of order, or left a gap.
+    #[error("its history does not go on from position {0}")]
+    Disorder(Position),
+    /// It refused an entry for having seen the history that it sent itself.
+    #[error("its history differs from the one that it sent this device")]
+    Fork,
+    /// It sent a message that does not decode, or that came out of turn.
+    #[error("it sent a message that makes no sense")]
+    Nonsense,
+}
+
+impl Error {
+    /// The error's public name.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Schema(errors) => errors.name(),
+            Self::Rows(error) => error.name(),
+            Self::NotAMember(_) => "NotAMember",
+            Self::CircleReloading(_) => "CircleReloading",
+            Self::WriteTooLarge(_) | Self::TooManyAudiences(_) => "WriteTooLarge",
+            Self::BadName => "BadName",
+            Self::Rejected(rejection) => rejection.name(),
+            Self::UnknownUser(_) => "UnknownUser",
+            Self::UnknownCircle(_) => "UnknownCircle",
+            Self::AmbiguousName { .. } => "AmbiguousName",
+            Self::BadCode(_) => "BadCode",
+            Self::NoDevice(_) => "NoDevice",
+            Self::DeviceExists => "DeviceExists",
+            Self::NotJoined => "NotJoined",
+            Self::NewerFormat(_) => "NewerFormat",
+            Self::Damaged(_) => "DatabaseDamaged",
+            Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => "DiskFull",
+            Self::Io { .. } => "StorageFailed",
+            Self::BadRelayUrl(_) => "BadRelayUrl",
+            Self::InsecureRelay(_) => "InsecureRelay",
+            Self::BadCertificate(_) => "BadCertificate",
+            Self::RelayUnreachable(_) => "RelayUnreachable",
+            Self::SyncTimeout => "SyncTimeout",
+            Self::UnknownStore => "UnknownStore",
+            Self::MayNotCreate => "MayNotCreate",
+            Self::UnsupportedVersion(_) => "UnsupportedVersion",
+            Self::RelayTampered(_) => "RelayTampered",
+            Self::RelayRolledBack => "RelayRolledBack",
+            Self::BadKey { .. } => "BadKey",
+            Self::InFollower { name, .. } => name,
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Rows(error.into())
+    }
+}

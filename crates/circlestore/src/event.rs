@@ -1,0 +1,82 @@
+//! What a device tells its app. Events follow the commit that they describe, in order.
+
+use std::sync::{Arc, Weak};
+
+use circlestore_protocol::{Audience, CircleId, DeviceId, Position, WriteId};
+use parking_lot::Mutex;
+
+use crate::{AudienceState, Error, ItemState};
+
+/// Something that syncing did.
+#[derive(Debug, Clone)]
+#[non_exhaustive]
+pub enum Event {
+    /// An item of this device's outbox moved on.
+    Outbox {
+        /// The item.
+        id: WriteId,
+        /// Its new state.
+        state: ItemState,
+        /// Why it lost or was rejected.
+        error: Option<&'static str>,
+    },
+    /// A write by any device was decided, and what it changed can now be read.
+    Decided {
+        /// Its device.
+        author: DeviceId,
+        /// Its id.
+        id: WriteId,
+        /// Where it is in the log.
+        position: Position,
+        /// For each of its audiences that this device reads: `None` if it applied, or why it lost.
+        verdicts: Vec<(Audience, Option<&'static str>)>,
+    },
+    /// A circle began to load, or appeared.
+    Circle {
+        /// The circle.
+        id: CircleId,
+        /// Its new state.
+        state: AudienceState,
+    },
+    /// The device was removed, and the audience's rows have left it. Nobody deleted them.
+    AccessLost(Audience),
+    /// How far an audience has caught up. For the store this is also the position of every ready circle.
+    Progress {
+        /// The audience.
+        audience: Audience,
+        /// How far it is.
+        position: Position,
+        /// How far it has to go.
+        head: Position,
+    },
+    /// A relay has welcomed the device.
+    Connected,
+    /// The connection failed or ended. A device that is following tries again by itself.
+    Disconnected(Arc<Error>),
+}
+
+type Listener = dyn Fn(&Event) + Send + Sync;
+
+/// Keeps a listener alive. Dropping it ends the calls.
+#[must_use = "the listener is dropped with its subscription"]
+pub struct Subscription(#[allow(dead_code, reason = "held for its lifetime")] Arc<Listener>);
+
+#[derive(Default)]
+pub(crate) struct Listeners(Mutex<Vec<Weak<Listener>>>);
+
+impl Listeners {
+    pub fn add(&self, listener: Arc<Listener>) -> Subscription {
+        let mut listeners = self.0.lock();
+        listeners.retain(|listener| listener.strong_count() > 0);
+        listeners.push(Arc::downgrade(&listener));
+        Subscription(listener)
+    }
+
+    /// Must be called with no lock held, since a listener may use the device.
+    pub fn tell(&self, events: &[Event]) {
+        let listeners: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
+        for event in events {
+            listeners.iter().for_each(|listener| listener(event));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! A SQL database that a group shares across its devices, with rows that only a circle's members can read.
+//!
+//! A [`Device`] is a full local copy. Reads and writes never wait for the network: a write is durable on the device
+//! when it returns, and syncing then saves it on a relay and brings back its verdict.
+//!
+//! ```no_run
+//! use circlestore::{Device, NewStore, Options};
+//!
+//! let store = NewStore {
+//!     relays: vec!["wss://relay.example".into()],
+//!     schema: "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles,
+//!                                 id TEXT NOT NULL DEFAULT (uuid7()), body TEXT, PRIMARY KEY (circle, id))".into(),
+//!     user: "Ada".into(),
+//!     token: None,
+//! };
+//! let device = Device::create("ada".as_ref(), &store, Options::default())?;
+//! let _following = device.follow();
+//!
+//! let team = device.create_circle("Care team")?;
+//! device.execute("INSERT INTO note (circle, body) VALUES (?, ?)", &[team.to_string().into(), "Slept well".into()])?;
+//! # Ok::<(), circlestore::Error>(())
+//! ```
+//!
+//! The sync logic is the [`Syncer`], which has no socket, clock or thread of its own. [`Device::sync`] and
+//! [`Device::follow`] drive it over WebSockets, and a simulation drives the same code.
+
+mod database;
+mod device;
+mod enrolment;
+mod entropy;
+mod error;
+mod event;
+mod membership;
+#[cfg(feature = "native")]
+mod net;
+mod status;
+mod sync;
+mod transaction;
+
+pub use circlestore_protocol::{
+    Audience, CircleId, Code, DeviceId, Epoch, Position, StoreId, UserId, WriteId,
+};
+pub use circlestore_rows::{Entropy, ResultSet, Value, schema};
+pub use device::Device;
+pub use enrolment::NewStore;
+pub use error::{Error, Result, Tampering};
+pub use event::{Event, Subscription};
+pub use membership::Invitation;
+#[cfg(feature = "native")]
+pub use net::{Following, Options, SystemEntropy};
+pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};
+pub use sync::{Standing, Syncer};
+pub use transaction::{Committed, Transaction};

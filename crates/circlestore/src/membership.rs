@@ -1,0 +1,178 @@
+//! Changing who is in the store and its circles. Each change is queued like a write, works offline, and ends in the
+//! outbox as `applied`, or as `rejected` with its reason.
+
+use std::{str::FromStr, time::Duration};
+
+use circlestore_protocol::{
+    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, UserId, WriteId, limits,
+};
+use serde_json::json;
+
+use crate::{
+    AudienceState, Device, Error, Result,
+    database::{Database, Task},
+};
+
+/// A one-time code. It works once its outbox item is saved.
+#[derive(Debug, Clone)]
+pub struct Invitation {
+    /// The secret to hand over.
+    pub code: Code,
+    /// The outbox item.
+    pub id: WriteId,
+}
+
+impl Invitation {
+    /// How long a code is usually good for.
+    pub const WEEK: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+}
+
+impl Device {
+    /// Makes a code for a new user. Only an admin may.
+    pub fn invite(&self, name: &str, admin: bool, valid_for: Duration) -> Result<Invitation> {
+        check_name(name)?;
+        self.lock().read(|database| database.require_admin())?;
+        self.make_code(valid_for, |keys, expires| Intent::Invite {
+            keys,
+            expires,
+            name: name.to_owned(),
+            admin,
+        })
+    }
+
+    /// Makes a code for another device of this user.
+    pub fn link(&self, valid_for: Duration) -> Result<Invitation> {
+        self.make_code(valid_for, |keys, expires| Intent::Link { keys, expires })
+    }
+
+    /// Creates a circle, which this user manages and can write to at once.
+    pub fn create_circle(&self, name: &str) -> Result<CircleId> {
+        check_name(name)?;
+        self.enqueue(|database, id| {
+            let circle = CircleId::created_by(self.id(), id);
+            database.push_change(id, Intent::Create { name: name.to_owned() })?;
+            database.show_circle(circle, Some(name), AudienceState::Ready, None)?;
+            Ok(circle)
+        })
+    }
+
+    /// Adds users to a circle that this user manages. They get its whole history.
+    pub fn add_members(&self, circle: CircleId, users: &[UserId], manager: bool) -> Result<WriteId> {
+        self.enqueue(|database, id| {
+            let decided_at = database.progress.roster.position;
+            database.push_change(id, Intent::Add { circle, users: users.to_vec(), manager, decided_at })
+        })
+    }
+
+    /// Removes users from a circle. Its managers may, and any admin.
+    pub fn remove_members(&self, circle: CircleId, users: &[UserId]) -> Result<WriteId> {
+        self.enqueue(|database, id| {
+            let decided_at = database.progress.roster.position;
+            database.push_change(id, Intent::Remove { circle, users: users.to_vec(), decided_at })
+        })
+    }
+
+    /// Leaves a circle, with all of this user's devices.
+    pub fn leave_circle(&self, circle: CircleId) -> Result<WriteId> {
+        self.remove_members(circle, &[self.user()?])
+    }
+
+    /// Ends users and devices in one change. An admin may end any, and every user their own.
+    pub fn revoke(&self, users: &[UserId], devices: &[DeviceId]) -> Result<WriteId> {
+        let intent = Intent::Revoke { users: users.to_vec(), devices: devices.to_vec() };
+        self.enqueue(|database, id| database.push_change(id, intent))
+    }
+
+    /// Gives up the audience's epochs whose keys this device lacks, and opens a new one. Every reader then counts
+    /// what they sealed as lost. It is the last resort after `BadKey`, for a manager or, in the store, an admin.
+    pub fn reset(&self, audience: Audience) -> Result<WriteId> {
+        self.enqueue(|database, id| {
+            let void = database.missing_epochs(self.store(), audience)?;
+            database.push_change(id, Intent::Open { audience, void })
+        })
+    }
+
+    /// The user with this id or name.
+    pub fn find_user(&self, id_or_name: &str) -> Result<UserId> {
+        let found = self.find("SELECT id FROM circlestore_users WHERE id = ?1 OR name = ?1", id_or_name)?;
+        found.ok_or_else(|| Error::UnknownUser(id_or_name.to_owned()))
+    }
+
+    /// The circle with this id or name. An admin knows the ids of circles that she is not in, but not their names.
+    pub fn find_circle(&self, id_or_name: &str) -> Result<CircleId> {
+        let found = self.find("SELECT id FROM circlestore_circles WHERE id = ?1 OR name = ?1", id_or_name)?;
+        found.ok_or_else(|| Error::UnknownCircle(id_or_name.to_owned()))
+    }
+
+    fn find<Id: FromStr>(&self, sql: &str, name: &str) -> Result<Option<Id>> {
+        if let Ok(id) = name.parse() {
+            return Ok(Some(id));
+        }
+        let ids: Vec<String> = self.lock().select(sql, [name], |row| row.get(0))?;
+        match &ids[..] {
+            [] => Ok(None),
+            [id] => Ok(id.parse().ok()),
+            _ => Err(Error::AmbiguousName { name: name.to_owned(), ids }),
+        }
+    }
+
+    fn make_code(
+        &self,
+        valid_for: Duration,
+        intent: impl FnOnce(PublicKeys, u64) -> Intent,
+    ) -> Result<Invitation> {
+        let invite = Identity::generate(&mut self.random());
+        let expires =
+            self.0.entropy.unix_ms().saturating_add(valid_for.as_millis().try_into().unwrap_or(u64::MAX));
+        let code = Code { store: self.store(), seed: *invite.seed(), relays: self.relays()? };
+        let id = self.enqueue(|database, id| database.push_change(id, intent(invite.keys(), expires)))?;
+        Ok(Invitation { code, id })
+    }
+}
+
+impl Database {
+    fn push_change(&mut self, id: WriteId, intent: Intent) -> Result<WriteId> {
+        self.user()?;
+        if self.progress.revoked {
+            return Err(Error::NotAMember(Audience::Store));
+        }
+        let content = describe(&intent).to_string();
+        self.push(id, Task::Change(intent), &content)?;
+        Ok(id)
+    }
+
+    pub(crate) fn require_admin(&self) -> Result<()> {
+        let sql = "SELECT admin FROM circlestore_users WHERE id = ?";
+        let admin: Vec<bool> = self.select(sql, [self.user()?.to_string()], |row| row.get(0))?;
+        if admin == [true] { Ok(()) } else { Err(Rejection::NotPermitted.into()) }
+    }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    if (1..=limits::NAME_BYTES).contains(&name.len()) { Ok(()) } else { Err(Error::BadName) }
+}
+
+/// The outbox's `content` for a change.
+fn describe(intent: &Intent) -> serde_json::Value {
+    fn texts(ids: &[impl ToString]) -> Vec<String> {
+        ids.iter().map(ToString::to_string).collect()
+    }
+    match intent {
+        Intent::Invite { keys, name, admin, .. } => {
+            json!({ "user": UserId::enrolled_by(keys.id()).to_string(), "name": name, "admin": admin })
+        }
+        Intent::Link { keys, .. } => json!({ "code": keys.id().to_string() }),
+        Intent::Revoke { users, devices } => json!({ "users": texts(users), "devices": texts(devices) }),
+        Intent::Create { name } => json!({ "name": name }),
+        Intent::Add { circle, users, manager, .. } => {
+            json!({ "circle": circle.to_string(), "users": texts(users), "manager": manager })
+        }
+        Intent::Remove { circle, users, .. } => {
+            json!({ "circle": circle.to_string(), "users": texts(users) })
+        }
+        Intent::Open { audience, void } => json!({ "audience": audience.to_string(), "epochs": void }),
+        Intent::Found { .. } | Intent::Join { .. } | Intent::AskKey { .. } | Intent::Rewrap { .. } => {
+            json!({})
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The loop around a [`Syncer`]: one thread reads the socket, folds and writes, so that a message crosses no queue
+//! and a device that falls behind simply reads less.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::{
+    sync::Notify,
+    time::{sleep, sleep_until, timeout},
+};
+
+use super::{
+    Folder,
+    folder::Doorbell,
+    link::{Dialer, Link},
+    proxy::Requests,
+};
+use crate::{Device, Error, Event, Result, Standing, Syncer};
+
+/// A relay that misses this many heartbeats is given up.
+const MISSED_HEARTBEATS: u32 = 3;
+/// How long a relay may take over each step of the greeting. It doubles each time that all of them have failed.
+const GREETING: Duration = Duration::from_millis(1500);
+const LONGEST_BACK_OFF_MS: u64 = 5_000;
+/// How long a sync waits for another member to answer its ask for a key.
+const KEY_PATIENCE: Duration = Duration::from_secs(2);
+/// An enrolment takes four connections. Far more in a row means a relay that is leading the device on.
+const RECONNECTS_AT_ONCE: u32 = 16;
+
+/// When a sync gives up: at its deadline, or with none, after being out of touch for too long.
+#[derive(Clone, Copy)]
+pub(super) struct Limit {
+    pub deadline: Option<Instant>,
+    patience: Duration,
+}
+
+impl Limit {
+    pub fn new(deadline: Option<Instant>, patience: Duration) -> Self {
+        Self { deadline, patience }
+    }
+
+    pub fn has_run_out(self, out_of_touch_since: Instant) -> bool {
+        self.deadline.unwrap_or(out_of_touch_since + self.patience) <= Instant::now()
+    }
+}
+
+pub(super) enum Goal {
+    Once(Limit),
+    Follow(Arc<Notify>),
+}
+
+struct Driver<'a> {
+    device: &'a Device,
+    syncer: Syncer,
+    dialer: Dialer,
+    doorbell: Doorbell<'a>,
+    requests: Requests<'a>,
+    once: Option<Limit>,
+    started: Instant,
+    relay: usize,
+    /// Connections in a row that came to nothing.
+    failures: u32,
+    out_of_touch: Option<(Instant, Error)>,
+    waiting_for_key_since: Option<Instant>,
+}
+
+/// Syncs on this thread. For [`Goal::Once`] the caller holds the folder's lock.
+pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|source| folder.failed(source))?;
+    let result = runtime.block_on(async {
+        match goal {
+            Goal::Once(limit) => Driver::new(device, folder, Some(limit))?.run_within(limit).await,
+            Goal::Follow(stop) => tokio::select! {
+                biased;
+                () = stop.notified() => Ok(()),
+                result = follow(device, folder) => result,
+            },
+        }
+    });
+    // A name lookup that hangs must not hold up the caller.
+    runtime.shutdown_background();
+    result
+}
+
+async fn follow(device: &Device, folder: &Folder) -> Result<()> {
+    loop {
+        if let Some(_lock) = folder.try_lock()? {
+            return Driver::new(device, folder, None)?.run().await;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+impl<'a> Driver<'a> {
+    fn new(device: &'a Device, folder: &'a Folder, once: Option<Limit>) -> Result<Self> {
+        let dialer = Dialer::new(&device.relays()?, &folder.options)?;
+        let mut syncer = Syncer::new(device)?;
+        syncer.set_cadence(folder.options.cadence.as_millis().try_into().unwrap_or(u32::MAX));
+        Ok(Self {
+            device,
+            syncer,
+            relay: device.random().below(dialer.relays.len() as u64) as usize,
+            dialer,
+            doorbell: folder.listen(),
+            requests: Requests::new(device),
+            once,
+            started: Instant::now(),
+            failures: 0,
+            out_of_touch: None,
+            waiting_for_key_since: None,
+        })
+    }
+
+    async fn run_within(mut self, limit: Limit) -> Result<()> {
+        let Some(deadline) = limit.deadline else { return self.run().await };
+        match tokio::time::timeout_at(deadline.into(), self.run()).await {
+            Ok(result) => result,
+            Err(_) => Err(match (self.out_of_touch, self.syncer.standing()) {
+                (Some((_, error)), _) => error,
+                (None, Standing::BadKey(audience, epoch)) => Error::BadKey { audience, epoch },
+                (None, Standing::Greeting) => Error::RelayUnreachable("none has answered in time".into()),
+                (None, _) => Error::SyncTimeout,
+            }),
+        }
+    }
+
+    async fn run(&mut self) -> Result<()> {
+        let mut reconnects = 0;
+        while self.syncer.standing() != Standing::Revoked {
+            let began = Instant::now();
+            match self.connection().await {
+                Ok(Standing::Reconnect) if reconnects < RECONNECTS_AT_ONCE => reconnects += 1,
+                Ok(Standing::Reconnect) => {
+                    reconnects = 0;
+                    self.back_off(began, Error::RelayUnreachable("the relay keeps starting over".into()))
+                        .await?;
+                }
+                Ok(_) => break,
+                Err(error) => self.back_off(began, error).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves on to the next relay: at once, then after longer and longer pauses once all have failed.
+    async fn back_off(&mut self, began: Instant, error: Error) -> Result<()> {
+        let was_welcome = self.syncer.heartbeat_ms().is_some();
+        let since = self
+            .out_of_touch
+            .take()
+            .map_or(if was_welcome { Instant::now() } else { began }, |(since, _)| since);
+        let tried_all = self.failures as usize + 1 >= self.dialer.relays.len();
+        self.requests.fail(&error);
+        if let Some(limit) = self.once {
+            if !matches!(error, Error::RelayUnreachable(_)) || (tried_all && limit.has_run_out(since)) {
+                return Err(error);
+            }
+            self.out_of_touch = Some((since, error));
+        } else {
+            self.device.0.listeners.tell(&[Event::Disconnected(error.into())]);
+        }
+        self.relay = (self.relay + 1) % self.dialer.relays.len();
+        self.failures += 1;
+        let longest = if self.once.is_some() { 500 } else { LONGEST_BACK_OFF_MS };
+        sleep(Duration::from_millis(self.device.random().below(longest.min(50 << self.rounds())))).await;
+        Ok(())
+    }
+
+    fn rounds(&self) -> u32 {
+        (self.failures / self.dialer.relays.len() as u32).min(7)
+    }
+
+    async fn connection(&mut self) -> Result<Standing> {
+        self.syncer.connected()?;
+        if self.once.is_some() || self.requests.is_waiting() {
+            self.syncer.confirm();
+        }
+        let (url, greeting) =
+            (self.dialer.relays[self.relay].clone(), GREETING * (1 << self.rounds().min(4)));
+        let silent = || Error::RelayUnreachable(format!("{url} is silent"));
+        let mut link = timeout(greeting, self.dialer.dial(&url)).await.map_err(|_| silent())??;
+        let mut listening_since = Instant::now();
+        loop {
+            if let Some(standing) = self.step(&mut link)? {
+                return Ok(standing);
+            }
+            let heartbeats = |heartbeat| Duration::from_millis(heartbeat) * MISSED_HEARTBEATS;
+            let patience = self.syncer.heartbeat_ms().map(u64::from).map_or(greeting, heartbeats);
+            let silent_at = link.heard_at().max(listening_since) + patience;
+            let wake_at = self.syncer.wake_at().map(|at| self.started + Duration::from_millis(at));
+            tokio::select! {
+                biased;
+                messages = link.exchange() => {
+                    self.syncer.handle(self.now_ms(), messages?)?;
+                    listening_since = Instant::now();
+                    // A long catch-up never has to wait, and would otherwise not notice a stop or a deadline.
+                    tokio::task::consume_budget().await;
+                }
+                () = self.doorbell.rung() => {}
+                () = sleep_until(wake_at.map_or(silent_at, |at| at.min(silent_at)).into()) => {
+                    if link.heard_at().max(listening_since) + patience <= Instant::now() {
+                        return Err(silent());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Queues what there is to send. Returns a standing if the connection has done its work.
+    fn step(&mut self, link: &mut Link) -> Result<Option<Standing>> {
+        if self.requests.take_new()? {
+            self.syncer.confirm();
+        }
+        link.queue(self.syncer.poll(self.now_ms())?);
+        let standing = self.syncer.standing();
+        if self.syncer.is_level() {
+            self.failures = 0;
+        }
+        if self.syncer.heartbeat_ms().is_some() && self.out_of_touch.take().is_some() {
+            self.requests.in_touch();
+        }
+        let waiting_since = self.waiting_for_key_since.take();
+        match standing {
+            Standing::Reconnect | Standing::Revoked => return Ok(Some(standing)),
+            Standing::Greeting => {}
+            Standing::Working => self.requests.in_touch(),
+            Standing::Current => {
+                self.requests.succeed();
+                return Ok(self.once.map(|_| standing));
+            }
+            Standing::BadKey(audience, epoch) => {
+                let since = *self.waiting_for_key_since.insert(waiting_since.unwrap_or_else(Instant::now));
+                if since.elapsed() > KEY_PATIENCE {
+                    let error = Error::BadKey { audience, epoch };
+                    self.requests.fail(&error);
+                    return if self.once.is_some() { Err(error) } else { Ok(None) };
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+}

@@ -1,0 +1,181 @@
+//! One WebSocket to one relay.
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Instant,
+};
+
+use circlestore_protocol::{
+    codec::{decode, encode},
+    limits,
+    message::{ToDevice, ToRelay},
+};
+use futures_util::{SinkExt, StreamExt};
+use parking_lot::Mutex;
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::TlsConnector;
+use tokio_tungstenite::{
+    WebSocketStream,
+    tungstenite::{self, Message, protocol::WebSocketConfig},
+};
+use tokio_util::io::InspectReader;
+use url::{Host, Url};
+
+use super::Options;
+use crate::{Error, Result, Tampering};
+
+/// One batch holds the write lock for as long as it takes to fold this much.
+const BATCH_BYTES: usize = 256 << 10;
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+
+/// The relays that a device may connect to.
+pub(super) struct Dialer {
+    pub relays: Vec<Url>,
+    tls: Option<TlsConnector>,
+}
+
+pub(super) struct Link {
+    socket: WebSocketStream<Box<dyn Stream>>,
+    unsent: VecDeque<ToRelay>,
+    /// An error that came right behind some messages, which are handled first.
+    failure: Option<Error>,
+    heard_at: Arc<Mutex<Instant>>,
+}
+
+impl Dialer {
+    pub fn new(relays: &[String], options: &Options) -> Result<Self> {
+        let relays: Vec<_> = relays.iter().map(|relay| check_url(relay, options)).collect::<Result<_>>()?;
+        if relays.is_empty() {
+            return Err(Error::BadRelayUrl(String::new()));
+        }
+        let tls = relays.iter().any(|url| url.scheme() == "wss").then(|| connector(options)).transpose()?;
+        Ok(Self { relays, tls })
+    }
+
+    pub async fn dial(&self, url: &Url) -> Result<Link> {
+        let unreachable = |error: &dyn std::fmt::Display| Error::RelayUnreachable(format!("{url}: {error}"));
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let tcp = TcpStream::connect((host, url.port_or_known_default().unwrap_or_default())).await;
+        let tcp =
+            tcp.and_then(|tcp| tcp.set_nodelay(true).map(|()| tcp)).map_err(|error| unreachable(&error))?;
+
+        // Silence is measured in bytes, so that a large message on a slow link does not pass for it.
+        let heard_at = Arc::new(Mutex::new(Instant::now()));
+        let heard = heard_at.clone();
+        let tcp = InspectReader::new(tcp, move |_| *heard.lock() = Instant::now());
+        let stream: Box<dyn Stream> = match self.tls.as_ref().filter(|_| url.scheme() == "wss") {
+            Some(tls) => {
+                let name =
+                    ServerName::try_from(host.to_owned()).map_err(|_| Error::BadRelayUrl(url.to_string()))?;
+                Box::new(tls.connect(name, tcp).await.map_err(|error| unreachable(&error))?)
+            }
+            None => Box::new(tcp),
+        };
+        let largest = Some(limits::MESSAGE_BYTES);
+        let config = WebSocketConfig::default()
+            .read_buffer_size(16 << 10)
+            .max_message_size(largest)
+            .max_frame_size(largest);
+        let connected = tokio_tungstenite::client_async_with_config(url.as_str(), stream, Some(config)).await;
+        let (socket, _) = connected.map_err(|error| unreachable(&error))?;
+        Ok(Link { socket, unsent: VecDeque::new(), failure: None, heard_at })
+    }
+}
+
+impl Link {
+    pub fn heard_at(&self) -> Instant {
+        *self.heard_at.lock()
+    }
+
+    pub fn queue(&mut self, messages: Vec<ToRelay>) {
+        self.unsent.extend(messages);
+    }
+
+    /// Sends what is queued while it waits for messages, and returns all that have come. It is safe to cancel.
+    pub async fn exchange(&mut self) -> Result<Vec<ToDevice>> {
+        poll_fn(|context| {
+            // If the relay has hung up, its last messages say why, and reading finds the failure after them.
+            let _ = self.poll_send(context);
+            self.poll_receive(context)
+        })
+        .await
+    }
+
+    fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<tungstenite::Result<()>> {
+        while let Some(message) = self.unsent.front() {
+            ready!(self.socket.poll_ready_unpin(context))?;
+            self.socket.start_send_unpin(Message::binary(encode(message)))?;
+            self.unsent.pop_front();
+        }
+        self.socket.poll_flush_unpin(context)
+    }
+
+    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Result<Vec<ToDevice>>> {
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        while self.failure.is_none() && bytes < BATCH_BYTES {
+            let Poll::Ready(next) = self.socket.poll_next_unpin(context) else { break };
+            match next {
+                Some(Ok(Message::Binary(data))) => {
+                    bytes += data.len();
+                    match decode(&data) {
+                        Ok(message) => messages.push(message),
+                        Err(_) => self.failure = Some(Tampering::Nonsense.into()),
+                    }
+                }
+                Some(Ok(Message::Close(_))) | None => {
+                    self.failure = Some(Error::RelayUnreachable("it hung up".into()))
+                }
+                Some(Ok(other)) => bytes += other.len() + 1,
+                Some(Err(error)) => self.failure = Some(Error::RelayUnreachable(error.to_string())),
+            }
+        }
+        match self.failure.take_if(|_| messages.is_empty()) {
+            Some(failure) => Poll::Ready(Err(failure)),
+            None if bytes == 0 => Poll::Pending,
+            None => Poll::Ready(Ok(messages)),
+        }
+    }
+}
+
+fn check_url(text: &str, options: &Options) -> Result<Url> {
+    let url = Url::parse(text).map_err(|_| Error::BadRelayUrl(text.to_owned()))?;
+    let is_local = match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        None => false,
+    };
+    match url.scheme() {
+        "wss" => Ok(url),
+        "ws" if is_local || options.allow_plain => Ok(url),
+        "ws" => Err(Error::InsecureRelay(text.to_owned())),
+        _ => Err(Error::BadRelayUrl(text.to_owned())),
+    }
+}
+
+fn connector(options: &Options) -> Result<TlsConnector> {
+    let bad = |error: &dyn std::fmt::Display| Error::BadCertificate(error.to_string());
+    let mut roots = rustls::RootCertStore::empty();
+    if let Some(path) = &options.root_certificates {
+        for certificate in CertificateDer::pem_file_iter(path).map_err(|error| bad(&error))? {
+            roots.add(certificate.map_err(|error| bad(&error))?).map_err(|error| bad(&error))?;
+        }
+        if roots.is_empty() {
+            return Err(bad(&format_args!("{} holds none", path.display())));
+        }
+    }
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let builder =
+        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().map_err(|error| bad(&error))?;
+    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
+}

@@ -1,0 +1,120 @@
+//! A device on a real machine: its folder, and the thread and sockets that drive its [`crate::Syncer`].
+
+mod driver;
+mod folder;
+mod link;
+mod options;
+mod proxy;
+
+use std::{
+    path::Path,
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use circlestore_protocol::Code;
+use tokio::sync::Notify;
+
+pub(crate) use self::folder::Folder;
+pub use self::options::{Options, SystemEntropy};
+use self::{driver::Goal, link::Dialer};
+use crate::{Device, Error, NewStore, Result};
+
+/// How long a sync with no timeout goes on trying while no relay answers.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// A device syncing in the background. Dropping it stops that, and waits for the transaction in hand.
+#[must_use = "the device stops following when this is dropped"]
+pub struct Following {
+    stop: Arc<Notify>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.stop.notify_one();
+        if let Some(thread) =
+            self.thread.take().filter(|thread| thread.thread().id() != std::thread::current().id())
+        {
+            // A panic there has been printed, and has left no transaction half done.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Device {
+    /// Opens the device in a folder, with no network. Any number of processes may, at once.
+    pub fn open(path: &Path, options: Options) -> Result<Self> {
+        let (folder, connection) = Folder::open(path, options, false)?;
+        let device = Self::open_in(connection, Arc::new(SystemEntropy));
+        device.map(|device| device.at_home(folder))
+    }
+
+    /// Creates a store on the relays, with a device in this folder as its first admin.
+    pub fn create(path: &Path, new: &NewStore, options: Options) -> Result<Self> {
+        Self::prepare_create(path, new, options)?.synced()
+    }
+
+    /// Enrols a device in this folder with a code, and loads what it may read.
+    pub fn join(path: &Path, code: &Code, options: Options) -> Result<Self> {
+        Self::prepare_join(path, code, options)?.synced()
+    }
+
+    /// The offline half of [`Self::create`]. The first sync does the rest.
+    pub fn prepare_create(path: &Path, new: &NewStore, options: Options) -> Result<Self> {
+        Dialer::new(&new.relays, &options)?;
+        crate::schema::Schema::check(&new.schema)?;
+        let (folder, connection) = Folder::open(path, options, true)?;
+        Ok(Self::create_in(connection, Arc::new(SystemEntropy), new)?.at_home(folder))
+    }
+
+    /// The offline half of [`Self::join`], for an app that wants to show the first sync's progress.
+    pub fn prepare_join(path: &Path, code: &Code, options: Options) -> Result<Self> {
+        Dialer::new(&code.relays, &options)?;
+        let (folder, connection) = Folder::open(path, options, true)?;
+        Ok(Self::join_in(connection, Arc::new(SystemEntropy), code)?.at_home(folder))
+    }
+
+    /// Sends and receives until nothing is pending or undecided and every audience is current.
+    ///
+    /// With no timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
+    /// If another thread or process is syncing this folder, this waits for that one to do the work.
+    pub fn sync(&self, timeout: Option<Duration>) -> Result<()> {
+        let folder = self.folder()?;
+        let limit =
+            driver::Limit::new(timeout.and_then(|timeout| Instant::now().checked_add(timeout)), PATIENCE);
+        let Some(_lock) = proxy::lock_or_wait(self, folder, limit)? else { return Ok(()) };
+        // The driver blocks on a runtime of its own, which a caller's async thread must not.
+        std::thread::scope(|scope| {
+            let driver = scope.spawn(|| driver::run(self, folder, Goal::Once(limit)));
+            driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    /// Keeps syncing in the background, through any failure, until the result is dropped or the device is revoked.
+    /// [`Self::subscribe`] tells what happens.
+    pub fn follow(&self) -> Following {
+        let (device, stop) = (self.clone(), Arc::new(Notify::new()));
+        let goal = Goal::Follow(stop.clone());
+        let thread = std::thread::spawn(move || {
+            if let Err(error) = device.folder().and_then(|folder| driver::run(&device, folder, goal)) {
+                device.0.listeners.tell(&[crate::Event::Disconnected(error.into())]);
+            }
+        });
+        Following { stop, thread: Some(thread) }
+    }
+
+    fn synced(self) -> Result<Self> {
+        self.sync(None).map(|()| self)
+    }
+
+    fn at_home(self, folder: Folder) -> Self {
+        self.0.folder.get_or_init(|| folder);
+        self
+    }
+
+    fn folder(&self) -> Result<&Folder> {
+        self.0.folder.get().ok_or_else(|| Error::NoDevice("a connection with no folder".into()))
+    }
+}

@@ -1,0 +1,34 @@
+//! How a device reaches its relays, and what it takes from the machine.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use circlestore_rows::Entropy;
+
+/// How a device connects.
+#[derive(Debug, Clone, Default)]
+pub struct Options {
+    /// Allows `ws://` to another machine. Rows stay sealed, but anyone on the path sees what a relay sees, and can
+    /// act as a dishonest one.
+    pub allow_plain: bool,
+    /// A PEM file of root certificates to trust beside the system's.
+    pub root_certificates: Option<PathBuf>,
+    /// The least time between live updates. Zero asks for each as soon as there is one.
+    pub cadence: Duration,
+}
+
+/// The operating system's randomness and clock.
+#[derive(Debug, Clone, Copy)]
+pub struct SystemEntropy;
+
+impl Entropy for SystemEntropy {
+    fn fill(&self, bytes: &mut [u8]) {
+        getrandom::fill(bytes).expect("no key or nonce can be made without the system's randomness");
+    }
+
+    fn unix_ms(&self) -> u64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    }
+}

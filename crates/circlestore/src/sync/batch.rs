@@ -1,0 +1,152 @@
+//! One transaction's worth of messages. The app sees all of it or none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{
+    Audience, CircleId, DeviceId, Identity, Position, Rejection, UserId, WriteId,
+    message::{Mark, Receipt},
+};
+use circlestore_rows::Loss;
+
+use super::{
+    inbound::{Action, Step, Verified},
+    knowledge::Knowledge,
+    session::Session,
+};
+use crate::{
+    Error, Event, ItemState, Result,
+    database::{Database, Settings},
+};
+
+pub(super) struct Batch<'a> {
+    pub identity: &'a Identity,
+    pub database: &'a mut Database,
+    pub knowledge: &'a mut Knowledge,
+    pub session: &'a mut Session,
+    pub events: Vec<Event>,
+    pub unsaved: Unsaved,
+    writes_off: bool,
+    /// This device's writes that applied, which its later ones need name no longer.
+    applied: BTreeSet<WriteId>,
+}
+
+/// What is written once, at the end of the batch.
+#[derive(Default)]
+pub(super) struct Unsaved {
+    pub users: BTreeSet<UserId>,
+    pub members: BTreeSet<CircleId>,
+    pub held: BTreeSet<CircleId>,
+    pub numbers: BTreeMap<DeviceId, u64>,
+    pub rosters: bool,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(
+        identity: &'a Identity,
+        database: &'a mut Database,
+        knowledge: &'a mut Knowledge,
+        session: &'a mut Session,
+    ) -> Self {
+        let (events, unsaved, applied) = Default::default();
+        Self { identity, database, knowledge, session, events, unsaved, writes_off: false, applied }
+    }
+
+    pub fn apply(&mut self, Step { action, entries }: Step<Verified>) -> Result<()> {
+        match action {
+            _ if self.session.over => Ok(()),
+            Action::Rosters(wraps) => self.read_rosters(entries, &wraps),
+            Action::Receipts(receipts) => receipts.into_iter().try_for_each(|receipt| self.note_own(receipt)),
+            Action::Welcome(head) => self.welcome(head),
+            Action::Block { after, through } => self.read_block(after, through, &entries),
+            Action::History { circle, after, through } => self.read_history(circle, after, through, &entries),
+        }
+    }
+
+    pub fn finish(mut self) -> Result<Vec<Event>> {
+        self.save_rosters()?;
+        self.save_circles()?;
+        self.save_numbers()?;
+        if !self.applied.is_empty() {
+            self.database.edit_writes(|draft, _| {
+                let named = draft
+                    .parts
+                    .values_mut()
+                    .map(|part| part.after.extract_if(.., |id| self.applied.contains(id)));
+                named.map(Iterator::count).sum::<usize>() > 0
+            })?;
+        }
+        if self.writes_off {
+            self.database.put_writes_back(self.identity.id())?;
+        }
+        let progress = &self.database.progress;
+        (self.knowledge.store_missing, self.knowledge.revoked) = (progress.missing, progress.revoked);
+        Ok(self.events)
+    }
+
+    /// Leaves only confirmed rows in the tables, until the end of the batch.
+    pub fn take_writes_off(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.writes_off, true) {
+            self.database.take_writes_off()?;
+        }
+        Ok(())
+    }
+
+    /// Notes that one of this device's entries is in the log.
+    pub fn note_own(&mut self, receipt: Receipt) -> Result<()> {
+        if receipt.stamp.number > self.database.progress.last.number {
+            self.events.extend(self.database.mark_saved(receipt.stamp.id, receipt.position)?);
+        }
+        self.session.pipeline.saved(receipt, &mut self.database.progress.last);
+        Ok(())
+    }
+
+    /// Records the outcome of one of this device's items.
+    pub fn finish_item(&mut self, id: WriteId, state: ItemState, error: Option<&'static str>) -> Result<()> {
+        self.events.extend(self.database.finish_item(id, state, error)?);
+        if state == ItemState::Applied && self.writes_off {
+            self.applied.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Ends an item that can never enter the log. No reader will hear of it, so its dependents are withdrawn here.
+    pub fn reject(&mut self, id: WriteId, rejection: Rejection) -> Result<()> {
+        self.take_writes_off()?;
+        self.finish_item(id, ItemState::Rejected, Some(rejection.name()))?;
+        self.database.edit_writes(|draft, doomed| {
+            let mut depends = false;
+            for part in draft.parts.values_mut().filter(|part| part.after.contains(&id)) {
+                (part.withdrawn_for, *doomed, depends) = (Some(Loss::DependsOnLostWrite), true, true);
+            }
+            depends
+        })
+    }
+
+    pub fn report_progress(&mut self, audience: Audience, position: Position) {
+        self.events.push(Event::Progress { audience, position, head: self.session.head.max(position) });
+    }
+
+    fn welcome(&mut self, head: Mark) -> Result<()> {
+        let mut saved = self.database.outbox.items().iter().filter_map(|item| item.saved);
+        if head.position < self.database.progress.roster.position
+            || saved.any(|position| position > head.position)
+        {
+            return Err(Error::RelayRolledBack);
+        }
+        // The relay has just listed this device's entries after the data cursor, and all that were saved must be there.
+        let listed = |item: &crate::database::Item| self.session.pipeline.was_listed(item.id);
+        if self.database.outbox.items().iter().any(|item| item.saved.is_some() && !listed(item)) {
+            return Err(Error::RelayRolledBack);
+        }
+        self.session.pipeline.end_listing();
+
+        let holder = self.knowledge.rosters.store().holder(self.identity.id());
+        self.database.progress.user = Some(holder.ok_or(crate::Tampering::Nonsense)?.user);
+        if let Some(settings) = self.database.settings()?.filter(|settings| settings.enrolment.is_some()) {
+            self.database.put_settings(&Settings { enrolment: None, ..settings })?;
+        }
+        self.events.push(Event::Connected);
+        self.complete_rosters(head)?;
+        self.settle_circles()
+    }
+}

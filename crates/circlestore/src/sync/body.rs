@@ -1,0 +1,40 @@
+//! What is inside a sealed part: a tag, then row changes or a migration.
+
+use circlestore_rows::Part;
+
+const CHANGES: u8 = 0;
+const MIGRATION: u8 = 1;
+
+pub(super) enum Body {
+    Changes(Part),
+    Migration(String),
+    /// It did not open or did not parse, or a reset gave up its epoch.
+    Malformed,
+}
+
+impl Body {
+    pub fn of_changes(part: &Part) -> Vec<u8> {
+        [&[CHANGES], &part.encode()[..]].concat()
+    }
+
+    pub fn of_migration(ddl: &str) -> Vec<u8> {
+        [&[MIGRATION], ddl.as_bytes()].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        match bytes {
+            [CHANGES, part @ ..] => Part::decode(part).map_or(Self::Malformed, Self::Changes),
+            [MIGRATION, ddl @ ..] => {
+                str::from_utf8(ddl).map_or(Self::Malformed, |ddl| Self::Migration(ddl.into()))
+            }
+            _ => Self::Malformed,
+        }
+    }
+
+    pub fn changes(&self) -> Option<&Part> {
+        match self {
+            Self::Changes(part) => Some(part),
+            _ => None,
+        }
+    }
+}

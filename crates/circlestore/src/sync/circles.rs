@@ -1,0 +1,281 @@
+//! A circle's life on a device: replayed out of sight, shown whole, and purged on a signed removal and nothing else.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{
+    Audience, Chain, CircleId, Denial, Epoch, Part, Position, Purpose, Rejection, Rosters, VerifiedEntry,
+    codec::encode, message::ToRelay,
+};
+
+use super::{
+    Syncer,
+    batch::Batch,
+    body::Body,
+    inbound::Verified,
+    knowledge::{Held, Load},
+    writes::writes_between,
+};
+use crate::{AudienceState, Event, ItemState, Result, Tampering};
+
+/// How many circles' pages may be on their way at once.
+const FETCHES: usize = 32;
+
+impl Syncer {
+    pub(super) fn fetch_circles(&mut self) {
+        let session = &mut self.session;
+        if self.knowledge.store_missing.is_some() {
+            return;
+        }
+        for (circle, held, load) in self.knowledge.loads() {
+            if session.fetching.len() == FETCHES {
+                break;
+            }
+            // A removal that the blocks have yet to reach will purge the circle anyway.
+            let stay = self.knowledge.rosters.access(self.device.id(), circle.into(), held.since);
+            let is_in = stay.is_some_and(|stay| stay.holds(session.delivered) && stay.until.is_none());
+            if is_in && load.missing.is_none() && session.fetching.insert(circle) {
+                session.outgoing.push(ToRelay::Fetch { circle, after: load.through });
+            }
+        }
+    }
+}
+
+impl Batch<'_> {
+    /// Whether the stay in which this device holds a circle covers `position`.
+    pub fn holds_at(&self, circle: CircleId, position: Position) -> bool {
+        let stay = |held: &Held| self.knowledge.rosters.access(self.identity.id(), circle.into(), held.since);
+        self.knowledge.held.get(&circle).and_then(stay).is_some_and(|stay| stay.holds(position))
+    }
+
+    /// A circle that the app created here has been in view, and written to, since before it was in the log.
+    pub fn hold_if_created_here(&mut self, circle: CircleId, since: Position) -> Result<()> {
+        if self.database.circle_state(circle)? == Some(AudienceState::Ready) {
+            self.hold(circle, Held { since, chain: Chain::default(), load: None });
+        }
+        Ok(())
+    }
+
+    /// Opens a part from a block, unless its circle is not in view. A loading circle gets it from its replay.
+    pub fn open_if_ready(
+        &mut self,
+        circle: CircleId,
+        position: Position,
+        entry: &VerifiedEntry,
+        part: &Part,
+    ) -> Result<Option<Body>> {
+        if self.knowledge.loading.contains(&circle) || !self.holds_at(circle, position) {
+            return Ok(None);
+        }
+        let body = self.open_in_circle(circle, position, entry, part)?;
+        if body.is_none() {
+            self.reload(circle, Some(part.epoch))?;
+        }
+        Ok(body)
+    }
+
+    /// Checks a part, and opens it if its key is here.
+    fn open_in_circle(
+        &mut self,
+        circle: CircleId,
+        position: Position,
+        entry: &VerifiedEntry,
+        part: &Part,
+    ) -> Result<Option<Body>> {
+        let body = self.knowledge.open(position, entry, part, &self.knowledge.held[&circle].chain)?;
+        let can_decide = self.knowledge.can_decide(part.audience, part.epoch);
+        if let Some(held) = self.knowledge.held.get_mut(&circle).filter(|_| can_decide) {
+            held.chain.extend(entry, position);
+            self.unsaved.held.insert(circle);
+        }
+        Ok(can_decide.then_some(body))
+    }
+
+    pub fn read_history(
+        &mut self,
+        circle: CircleId,
+        after: Position,
+        through: Position,
+        entries: &[Verified],
+    ) -> Result<()> {
+        self.session.fetching.remove(&circle);
+        let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
+        let is_wanted = load.is_some_and(|load| load.through == after && load.missing.is_none());
+        let cursor = self.database.progress.data.position;
+        if !is_wanted || self.database.progress.missing.is_some() || !self.holds_at(circle, cursor) {
+            return Ok(());
+        }
+        if through < after || through > cursor {
+            return Err(Tampering::Disorder(after).into());
+        }
+        self.take_writes_off()?;
+        for (position, entry, write) in writes_between(after, through, entries)? {
+            let part = write.part(circle.into()).ok_or(Tampering::Entry(position, Denial::Invalid))?;
+            let Some(body) = self.open_in_circle(circle, position, entry, part)? else {
+                self.edit_load(circle, |load| load.missing = Some(part.epoch));
+                self.session.chores.review();
+                return Ok(());
+            };
+            self.count_in_load(circle, position, entry)?;
+            let opened = vec![(part.audience, body)];
+            let verdicts = self.database.rows.fold_aside(
+                circle,
+                position,
+                &self.knowledge.for_fold(entry, write, &opened),
+            )?;
+            if entry.author == self.identity.id() && !write.is_spanning() {
+                let loss = verdicts.loss().map(|loss| loss.name());
+                self.finish_item(entry.stamp.id, loss.map_or(ItemState::Applied, |_| ItemState::Lost), loss)?;
+            }
+        }
+        self.edit_load(circle, |load| load.through = through);
+        self.report_progress(circle.into(), through);
+        if through == cursor { self.show(circle, cursor) } else { Ok(()) }
+    }
+
+    fn count_in_load(&mut self, circle: CircleId, position: Position, entry: &VerifiedEntry) -> Result<()> {
+        let mut earlier = None;
+        self.edit_load(circle, |load| {
+            load.through = position;
+            earlier = load.numbers.insert(entry.author, entry.stamp.number);
+        });
+        match earlier {
+            Some(earlier) if earlier >= entry.stamp.number => {
+                Err(Tampering::Entry(position, Denial::OutOfOrder).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn show(&mut self, circle: CircleId, position: Position) -> Result<()> {
+        self.database.rows.swap_in(circle, position)?;
+        self.knowledge.loading.remove(&circle);
+        let load = self.knowledge.held.get_mut(&circle).and_then(|held| held.load.take());
+        for (device, number) in load.unwrap_or_default().numbers {
+            let highest = number.max(self.number_of(device)?);
+            self.unsaved.numbers.insert(device, highest);
+        }
+        self.events.push(Event::Circle { id: circle, state: AudienceState::Ready });
+        Ok(())
+    }
+
+    /// Takes a circle out of view, to replay it from its start.
+    pub fn reload(&mut self, circle: CircleId, missing: Option<Epoch>) -> Result<()> {
+        let Some(since) = self.knowledge.held.get(&circle).map(|held| held.since) else { return Ok(()) };
+        self.take_writes_off()?;
+        self.database.rows.purge(circle)?;
+        self.session.chores.review();
+        self.start_load(circle, since, missing);
+        Ok(())
+    }
+
+    fn start_load(&mut self, circle: CircleId, since: Position, missing: Option<Epoch>) {
+        self.hold(
+            circle,
+            Held { since, chain: Chain::default(), load: Some(Load { missing, ..Load::default() }) },
+        );
+        self.knowledge.loading.insert(circle);
+        self.events.push(Event::Circle { id: circle, state: AudienceState::Reloading });
+    }
+
+    fn hold(&mut self, circle: CircleId, held: Held) {
+        self.knowledge.held.insert(circle, held);
+        self.unsaved.held.insert(circle);
+    }
+
+    pub fn edit_load(&mut self, circle: CircleId, edit: impl FnOnce(&mut Load)) {
+        self.knowledge.held.get_mut(&circle).and_then(|held| held.load.as_mut()).map(edit);
+        self.unsaved.held.insert(circle);
+    }
+
+    /// Purges the circles whose removal the data cursor has reached, and starts to load those that the user is in.
+    pub fn settle_circles(&mut self) -> Result<()> {
+        let (me, cursor) = (self.identity.id(), self.database.progress.data.position);
+        let Some(unsettled) = self.knowledge.unsettled.filter(|_| !self.session.rosters_incomplete) else {
+            return Ok(());
+        };
+        self.knowledge.unsettled = (cursor < unsettled).then_some(unsettled);
+
+        let rosters = &self.knowledge.rosters;
+        let current: Vec<_> = rosters.store().acting_user(me, Rosters::NOW).into_iter().collect();
+        let current: BTreeSet<_> =
+            current.into_iter().flat_map(|user| rosters.circles_of(user, Rosters::NOW)).collect();
+        let has_ended =
+            |(circle, held): &(&CircleId, &Held)| !self.holds_at(**circle, cursor.max(held.since));
+        let ended: Vec<_> = self.knowledge.held.iter().filter(has_ended).map(|(circle, _)| *circle).collect();
+        ended.into_iter().try_for_each(|circle| self.purge(circle))?;
+
+        for &circle in &current {
+            let stay = self.knowledge.rosters.access(me, circle.into(), Rosters::NOW);
+            if let Some(stay) = stay.filter(|_| !self.knowledge.held.contains_key(&circle)) {
+                self.start_load(circle, stay.from, None);
+            }
+        }
+        self.drop_unused_keys()?;
+        self.purge_if_revoked(cursor)
+    }
+
+    fn purge(&mut self, circle: CircleId) -> Result<()> {
+        self.take_writes_off()?;
+        self.database.rows.purge(circle)?;
+        self.database.hide_circle(circle)?;
+        self.knowledge.held.remove(&circle);
+        self.knowledge.loading.remove(&circle);
+        self.unsaved.held.insert(circle);
+        self.events.push(Event::AccessLost(circle.into()));
+        Ok(())
+    }
+
+    fn drop_unused_keys(&mut self) -> Result<()> {
+        let keyed = self.knowledge.keyring.iter().filter_map(|(audience, ..)| audience.circle());
+        let unused: BTreeSet<_> = keyed.filter(|circle| !self.knowledge.held.contains_key(circle)).collect();
+        unused.into_iter().try_for_each(|circle| self.drop_keys(circle.into()))
+    }
+
+    fn drop_keys(&mut self, audience: Audience) -> Result<()> {
+        self.knowledge.keyring.forget(audience);
+        self.database.drop_keys(audience)
+    }
+
+    /// Ends the device once it has been sent the log up to its revocation.
+    pub fn purge_if_revoked(&mut self, delivered: Position) -> Result<()> {
+        let revoked_at =
+            self.knowledge.rosters.store().holder(self.identity.id()).and_then(|holder| holder.span.until);
+        if self.database.progress.revoked || revoked_at.is_none_or(|position| delivered < position) {
+            return Ok(());
+        }
+        self.take_writes_off()?;
+        let circles: Vec<_> = self.knowledge.held.keys().copied().collect();
+        circles.into_iter().try_for_each(|circle| self.purge(circle))?;
+        while let Some((id, saved)) = self.database.outbox.items().front().map(|item| (item.id, item.saved)) {
+            match saved {
+                Some(_) => self.finish_item(id, ItemState::Saved, Some("BadKey"))?,
+                None => self.finish_item(id, ItemState::Rejected, Some(Rejection::AccessLost.name()))?,
+            }
+        }
+        self.database.rows.purge_all()?;
+        self.database.clear_directory()?;
+        self.drop_unused_keys()?;
+        self.drop_keys(Audience::Store)?;
+        self.database.progress.revoked = true;
+        self.events.push(Event::AccessLost(Audience::Store));
+        Ok(())
+    }
+
+    pub fn save_circles(&mut self) -> Result<()> {
+        for &circle in &self.unsaved.held {
+            let Some(held) = self.knowledge.held.get(&circle) else {
+                self.database.run("DELETE FROM circlestore__held WHERE circle = ?", [circle.to_string()])?;
+                continue;
+            };
+            let sql = "INSERT INTO circlestore__held VALUES (?1, ?2) ON CONFLICT DO UPDATE SET held = ?2";
+            self.database.run(sql, (circle.to_string(), encode(held)))?;
+            let sealed = self.knowledge.rosters.circle(circle).and_then(|roster| roster.name());
+            let name = sealed
+                .and_then(|name| self.knowledge.keyring.text(circle.into(), Epoch(0), Purpose::Name, name));
+            let state = if held.load.is_some() { AudienceState::Reloading } else { AudienceState::Ready };
+            let error = held.load.as_ref().and_then(|load| load.missing).map(|_| "BadKey");
+            self.database.show_circle(circle, name.as_deref(), state, error)?;
+        }
+        Ok(())
+    }
+}

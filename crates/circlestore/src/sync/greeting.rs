@@ -1,0 +1,178 @@
+//! The start and the end of a connection, and the connections by which a new device enrols.
+//!
+//! A new device first says hello as itself, in case an earlier try got through. Only if it is unknown does it found
+//! the store, or read the rosters and keys as its code and then join. Each of these takes a connection.
+
+use circlestore_protocol::{
+    Change, Composer, Denial, Identity, Intent, Keyring, Rejection, Rosters, Stamp, Submission, Unready,
+    WriteId,
+    message::{Farewell, Hello, Mark, Placed, Refusal, ToDevice, ToRelay, VERSION},
+};
+
+use super::{
+    Syncer,
+    inbound::{Action, Step, verify},
+    rosters::is_known,
+};
+use crate::{Error, Result, Tampering, enrolment::Enrolment};
+
+#[derive(Default)]
+pub(super) struct Greeting {
+    role: Role,
+    challenged: bool,
+}
+
+/// What this connection is for.
+#[derive(Default)]
+enum Role {
+    #[default]
+    Device,
+    Code(Box<Invited>),
+    Enrol(Box<ToRelay>),
+}
+
+/// What a code is shown.
+struct Invited {
+    code: Identity,
+    rosters: Rosters,
+    keyring: Keyring,
+}
+
+impl Greeting {
+    pub fn connected(&mut self) {
+        if std::mem::take(&mut self.challenged) {
+            self.role = Role::Device;
+        }
+    }
+}
+
+impl Syncer {
+    /// Deals with a message if it belongs to the greeting, and otherwise hands it back.
+    pub(super) fn greet(&mut self, message: ToDevice) -> Result<Option<ToDevice>> {
+        if self.session.over {
+            return Ok(None);
+        }
+        match (message, &mut self.greeting.role, self.greeting.challenged) {
+            (bye @ ToDevice::Bye(_), ..) | (bye, Role::Device, true) => return Ok(Some(bye)),
+            (ToDevice::Challenge { version: VERSION, nonce }, _, false) => self.answer(nonce)?,
+            (ToDevice::Challenge { version, .. }, _, false) => {
+                return Err(Error::UnsupportedVersion(version));
+            }
+            (ToDevice::Rosters { entries, wraps }, Role::Code(invited), true) => {
+                invited.read(entries)?;
+                wraps
+                    .iter()
+                    .for_each(|wrap| drop(invited.keyring.accept(&invited.code, &invited.rosters, wrap)));
+            }
+            (ToDevice::Own(_), Role::Code(_), true) => {}
+            (ToDevice::Welcome { .. }, Role::Code(_), true) => self.prepare_join()?,
+            (ToDevice::Saved(_), Role::Enrol(_), true) => self.reconnect_as(Role::Device),
+            (ToDevice::Refused { refusal, .. }, Role::Enrol(_), true) => self.enrolment_refused(refusal)?,
+            _ => return Err(Tampering::Nonsense.into()),
+        }
+        Ok(None)
+    }
+
+    pub(super) fn take_leave(&mut self, farewell: Farewell) -> Result<()> {
+        let is_device = matches!(self.greeting.role, Role::Device);
+        let enrolment = self.device.settings()?.enrolment.filter(|_| is_device);
+        match (farewell, enrolment) {
+            (Farewell::UnknownStore, Some(Enrolment::Found { name, schema, token })) => {
+                let (rosters, keyring) = (Rosters::new(self.device.store()), Keyring::default());
+                let submission = self.first_entry(&rosters, &keyring, &Intent::Found { name, schema })?;
+                self.enrol(token, submission);
+            }
+            (Farewell::UnknownDevice, Some(Enrolment::Join { code_seed })) => {
+                let (code, rosters) = (Identity::from_seed(code_seed), Rosters::new(self.device.store()));
+                self.reconnect_as(Role::Code(Invited { code, rosters, keyring: Keyring::default() }.into()));
+            }
+            (Farewell::UnknownDevice, None) if !is_device => return Err(Rejection::InviteEnded.into()),
+            // The store has welcomed this device before, so a relay that knows the store has lost that part of it.
+            (Farewell::UnknownDevice, None) | (Farewell::RolledBack, _) => {
+                return Err(Error::RelayRolledBack);
+            }
+            (Farewell::UnknownStore | Farewell::UnknownDevice, _) => return Err(Error::UnknownStore),
+            (Farewell::InviteEnded, _) => return Err(Rejection::InviteEnded.into()),
+            // Only the signed revocation counts. A relay's word hides no row.
+            (Farewell::Revoked, _) if self.knowledge.revoked => {}
+            (Farewell::Revoked | Farewell::BadMessage | Farewell::Unavailable, _) => {
+                return Err(Error::RelayUnreachable(format!("the relay said {farewell:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, nonce: [u8; 16]) -> Result<()> {
+        self.greeting.challenged = true;
+        let (store, cadence_ms) = (self.device.store(), self.cadence_ms);
+        let hello = |identity: &Identity, (roster, data): (Mark, Mark)| {
+            let signature = identity.sign(Hello::proof(store, &nonce));
+            ToRelay::Hello(Hello { store, keys: identity.keys(), signature, roster, data, cadence_ms }.into())
+        };
+        let message = match &self.greeting.role {
+            Role::Device => {
+                let marks = self.device.lock().read(|it| Ok((it.progress.roster, it.progress.data)))?;
+                self.session.hello(marks.1.position);
+                hello(&self.device.0.identity, marks)
+            }
+            Role::Code(invited) => hello(&invited.code, Default::default()),
+            Role::Enrol(message) => (**message).clone(),
+        };
+        self.session.outgoing.push(message);
+        Ok(())
+    }
+
+    fn prepare_join(&mut self) -> Result<()> {
+        let Role::Code(invited) = std::mem::take(&mut self.greeting.role) else { return Ok(()) };
+        let proof =
+            invited.code.sign(Change::join_proof(self.device.store(), &self.device.0.identity.keys()));
+        let join = Intent::Join { invite: invited.code.id(), proof };
+        let submission = self.first_entry(&invited.rosters, &invited.keyring, &join)?;
+        self.enrol(None, submission);
+        Ok(())
+    }
+
+    fn first_entry(&self, rosters: &Rosters, keyring: &Keyring, intent: &Intent) -> Result<Submission> {
+        let composer = Composer { identity: &self.device.0.identity, rosters, keyring };
+        let stamp = Stamp::first(WriteId(self.device.random().bytes()));
+        composer.change(stamp, intent, &mut self.device.random()).map_err(|unready| match unready {
+            Unready::Denied(Denial::Rejected(rejection)) => rejection.into(),
+            _ => Error::RelayUnreachable("the enrolment raced an earlier try".into()),
+        })
+    }
+
+    fn enrol(&mut self, token: Option<String>, submission: Submission) {
+        self.reconnect_as(Role::Enrol(
+            ToRelay::Enrol { store: self.device.store(), token, submission }.into(),
+        ));
+    }
+
+    fn enrolment_refused(&mut self, refusal: Refusal) -> Result<()> {
+        match refusal {
+            Refusal::MayNotCreate => return Err(Error::MayNotCreate),
+            // The keys moved on, or an earlier try got there first. Starting again finds out which.
+            Refusal::Denied(Denial::Stale | Denial::OutOfOrder | Denial::Rejected(_)) => {
+                self.reconnect_as(Role::Device)
+            }
+            _ => return Err(Error::RelayUnreachable(format!("the relay said {refusal:?}"))),
+        }
+        Ok(())
+    }
+
+    fn reconnect_as(&mut self, role: Role) {
+        self.greeting = Greeting { role, challenged: false };
+        self.session.over = true;
+    }
+}
+
+impl Invited {
+    fn read(&mut self, entries: Vec<Placed>) -> Result<()> {
+        let steps = verify(vec![Step { action: Action::Rosters(vec![]), entries }], &self.rosters)?;
+        for (position, entry) in steps.into_iter().flat_map(|step| step.entries) {
+            if !is_known(&self.rosters, position, &entry) {
+                self.rosters.apply(&entry, position).map_err(|denial| Tampering::Entry(position, denial))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! Signatures are checked before the database is locked, and on all cores where there are many.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{
+    CircleId, Position, Rosters, VerifiedEntry, Wrap,
+    message::{Mark, Placed, Receipt},
+};
+
+use crate::Tampering;
+
+/// A message that changes something on disk, with its entries apart.
+pub(super) struct Step<E> {
+    pub action: Action,
+    pub entries: Vec<E>,
+}
+
+pub(super) enum Action {
+    Rosters(Vec<Wrap>),
+    Receipts(Vec<Receipt>),
+    Welcome(Mark),
+    Block { after: Position, through: Mark },
+    History { circle: CircleId, after: Position, through: Position },
+}
+
+pub(super) type Verified = (Position, VerifiedEntry);
+
+/// Merges a block's writes with the device's own copies of those that touch its circles.
+pub(super) fn merge(shared: Vec<Placed>, mut private: Vec<Placed>) -> Vec<Placed> {
+    if private.is_empty() {
+        return shared;
+    }
+    private.extend(shared);
+    private.sort_by_key(|placed| placed.position);
+    private.dedup_by_key(|placed| placed.position);
+    private
+}
+
+/// Verifies every entry with the keys that its author has, or is about to get, in the roster. Whether those are
+/// really the author's is decided again at the entry's position.
+pub(super) fn verify(
+    mut steps: Vec<Step<Placed>>,
+    rosters: &Rosters,
+) -> Result<Vec<Step<Verified>>, Tampering> {
+    let counts: Vec<_> = steps.iter().map(|step| step.entries.len()).collect();
+    let entries: Vec<_> = steps.iter_mut().flat_map(|step| std::mem::take(&mut step.entries)).collect();
+    let enrolling =
+        |Placed { entry, .. }: &Placed| Some((entry.author, entry.roster()?.change.enrolling_keys()?));
+    let enrolling: BTreeMap<_, _> = entries.iter().filter_map(enrolling).collect();
+
+    let verified = map_on_all_cores(entries, |Placed { position, entry }| {
+        let signer =
+            rosters.signer(&entry).or_else(|denial| enrolling.get(&entry.author).copied().ok_or(denial));
+        let verified = signer.and_then(|signer| entry.verify(rosters.id(), signer));
+        verified.map(|entry| (position, entry)).map_err(|denial| Tampering::Entry(position, denial))
+    });
+    let mut verified = verified.into_iter();
+    let rebuild = |(step, count): (Step<Placed>, usize)| {
+        Ok(Step { action: step.action, entries: verified.by_ref().take(count).collect::<Result<_, _>>()? })
+    };
+    steps.into_iter().zip(counts).map(rebuild).collect()
+}
+
+fn map_on_all_cores<T: Send, U: Send>(items: Vec<T>, map: impl Fn(T) -> U + Send + Sync) -> Vec<U> {
+    /// Fewer signatures than this take less time than waking other threads does.
+    #[cfg(feature = "native")]
+    const SHARE: usize = 16;
+    #[cfg(feature = "native")]
+    if items.len() >= 2 * SHARE {
+        use rayon::prelude::*;
+        return items.into_par_iter().with_min_len(SHARE).map(map).collect();
+    }
+    items.into_iter().map(map).collect()
+}

@@ -1,0 +1,174 @@
+//! Syncing, as a state machine: messages come in through [`Syncer::handle`] and go out through [`Syncer::poll`], and
+//! the time is passed in.
+//!
+//! What comes in is checked and merged (`inbound`), then applied in one transaction (`batch`, with `rosters`,
+//! `writes` and `circles`). What goes out is chosen from the outbox (`plan`) or noticed in the rosters (`chores`),
+//! then sealed and tracked (`outbound`, `pipeline`).
+
+mod batch;
+mod body;
+mod chores;
+mod circles;
+mod greeting;
+mod inbound;
+mod knowledge;
+mod outbound;
+mod pipeline;
+mod plan;
+mod rosters;
+mod session;
+mod writes;
+
+use circlestore_protocol::{
+    Audience, Epoch,
+    message::{ToDevice, ToRelay},
+};
+
+use self::{batch::Batch, greeting::Greeting, knowledge::Knowledge, outbound::Exposure, session::Session};
+use crate::{Device, Result, database::Durability};
+
+/// Where a [`Syncer`] stands, after the latest [`Syncer::poll`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// No relay has welcomed it yet.
+    Greeting,
+    /// There is something to send, to decide or to load.
+    Working,
+    /// Nothing is pending or undecided, and it has all that was saved before it connected or last asked.
+    Current,
+    /// As `Current`, except that an audience is waiting for a key.
+    BadKey(Audience, Epoch),
+    /// It needs a new connection, at once.
+    Reconnect,
+    /// The device has been revoked, and has nothing more to learn.
+    Revoked,
+}
+
+/// Keeps one device in step with its store, over one connection at a time. A device has at most one.
+///
+/// After an error, close the connection. Nothing of the messages that caused it has been applied, and the syncer can
+/// go on with the next connection.
+pub struct Syncer {
+    device: Device,
+    knowledge: Knowledge,
+    greeting: Greeting,
+    session: Session,
+    exposure: Option<Exposure>,
+    cadence_ms: u32,
+    /// A transaction failed, so what is in memory may be ahead of what is on disk.
+    ahead_of_disk: bool,
+}
+
+impl Syncer {
+    /// Reads the device's rosters and keys.
+    pub fn new(device: &Device) -> Result<Self> {
+        Ok(Self {
+            knowledge: device.lock().read(|database| Knowledge::load(database, device.store()))?,
+            device: device.clone(),
+            greeting: Greeting::default(),
+            session: Session::default(),
+            exposure: None,
+            cadence_ms: 0,
+            ahead_of_disk: false,
+        })
+    }
+
+    /// Asks, from the next connection on, for live blocks no more often than this.
+    pub fn set_cadence(&mut self, cadence_ms: u32) {
+        self.cadence_ms = cadence_ms;
+    }
+
+    /// Starts on a new connection, and forgets the old one. The relay speaks first.
+    pub fn connected(&mut self) -> Result<()> {
+        if self.ahead_of_disk {
+            self.knowledge =
+                self.device.lock().read(|database| Knowledge::load(database, self.device.store()))?;
+            self.ahead_of_disk = false;
+        }
+        self.session = Session::default();
+        self.greeting.connected();
+        Ok(())
+    }
+
+    /// Takes in messages from the relay. The more at once, the fewer transactions and rebases they cost.
+    pub fn handle(&mut self, now_ms: u64, messages: Vec<ToDevice>) -> Result<()> {
+        let (mut steps, mut farewell) = (Vec::new(), None);
+        for message in messages {
+            match self.greet(message)? {
+                Some(ToDevice::Bye(reason)) => farewell = Some(reason),
+                Some(message) => steps.extend(self.session.receive(now_ms, message, &self.knowledge)?),
+                None => {}
+            }
+        }
+        if !steps.is_empty() {
+            let steps = inbound::verify(steps, &self.knowledge.rosters)?;
+            self.transact(|batch| steps.into_iter().try_for_each(|step| batch.apply(step)))?;
+        }
+        farewell.map_or(Ok(()), |reason| self.take_leave(reason))
+    }
+
+    /// What to send. Call it after [`Self::handle`], after a local commit, and at [`Self::wake_at`].
+    pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
+        if self.session.is_welcome() && !self.session.over {
+            self.send_entries(now_ms)?;
+            self.fetch_circles();
+        }
+        Ok(std::mem::take(&mut self.session.outgoing))
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn wake_at(&self) -> Option<u64> {
+        self.session.wake_at
+    }
+
+    /// Asks the relay where the log ends, so that [`Standing::Current`] covers all that was saved before now.
+    pub fn confirm(&mut self) {
+        self.session.confirm();
+    }
+
+    /// The longest that the relay has promised to stay silent, once it has welcomed the device.
+    pub fn heartbeat_ms(&self) -> Option<u32> {
+        self.session.heartbeat_ms
+    }
+
+    /// Whether it has been sent the log as far as the relay has said that it goes.
+    pub fn is_level(&self) -> bool {
+        self.session.is_welcome() && self.session.has_reached_head()
+    }
+
+    /// Where it stands.
+    pub fn standing(&self) -> Standing {
+        let Self { session, knowledge, .. } = self;
+        if knowledge.revoked && !session.has_work {
+            Standing::Revoked
+        } else if session.over {
+            Standing::Reconnect
+        } else if !session.is_welcome() {
+            Standing::Greeting
+        } else if !session.has_reached_head() || session.pipeline.is_busy() || knowledge.is_loading() {
+            Standing::Working
+        } else if let Some(epoch) = knowledge.store_missing {
+            Standing::BadKey(Audience::Store, epoch)
+        } else if session.has_work {
+            Standing::Working
+        } else {
+            knowledge
+                .missing_keys()
+                .next()
+                .map_or(Standing::Current, |(audience, epoch)| Standing::BadKey(audience, epoch))
+        }
+    }
+
+    fn transact(&mut self, work: impl FnOnce(&mut Batch<'_>) -> Result<()>) -> Result<()> {
+        self.ahead_of_disk = true;
+        let events = self.device.lock().write(Durability::Recomputable, |database| {
+            let mut batch =
+                Batch::new(&self.device.0.identity, database, &mut self.knowledge, &mut self.session);
+            work(&mut batch)?;
+            batch.finish()
+        })?;
+        self.ahead_of_disk = false;
+        self.device.0.listeners.tell(&events);
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! Sealing and sending. A refusal never reaches the app: the item is built again, and stays `pending` meanwhile.
+
+use circlestore_protocol::{
+    Audience, Change, Composer, Denial, DeviceId, Epoch, Intent, Position, Rejection, Rosters, Stamp,
+    Submission, Unready, Wrap, WriteId, message::ToRelay,
+};
+
+use super::{
+    Syncer,
+    pipeline::Turn,
+    plan::{Plan, Planner},
+};
+use crate::{Error, Result};
+
+/// The devices that an add was last sent with a circle's key for.
+///
+/// A relay discards what it refuses. In case it does not, the key is replaced if one of them is not to have it after all.
+pub(super) struct Exposure {
+    item: WriteId,
+    key: (Audience, Epoch),
+    recipients: Vec<DeviceId>,
+}
+
+/// What entries are built on.
+#[derive(Clone, Copy)]
+struct Basis {
+    now_ms: u64,
+    last: Stamp,
+    cursor: Position,
+}
+
+impl Syncer {
+    pub(super) fn send_entries(&mut self, now_ms: u64) -> Result<()> {
+        self.session.wake_at = None;
+        while self.send_planned(now_ms)? {}
+
+        let current = self.session.delivered >= self.session.head;
+        let deadline = self.session.pipeline.deadline(now_ms, current);
+        if deadline.is_some_and(|deadline| deadline <= now_ms) {
+            return Err(Error::RelayUnreachable("the relay does not answer writes".into()));
+        }
+        deadline
+            .into_iter()
+            .chain(self.session.pipeline.paused_until(now_ms))
+            .for_each(|at| self.session.wake_by(at));
+        Ok(())
+    }
+
+    /// Returns true if it rejected an item, and there may be more to do.
+    fn send_planned(&mut self, now_ms: u64) -> Result<bool> {
+        let (me, session, knowledge) = (self.device.id(), &mut self.session, &self.knowledge);
+        let planned = self.device.lock().read(|database| {
+            let basis =
+                Basis { now_ms, last: database.progress.last, cursor: database.progress.roster.position };
+            let read_to = if database.progress.missing.is_some() { session.delivered } else { basis.cursor };
+            session.has_work = !database.outbox.items().is_empty();
+            let is_in = knowledge.rosters.access(me, Audience::Store, Rosters::NOW).is_some();
+            let is_open = session.pipeline.is_open(now_ms, read_to) && !session.rosters_incomplete && is_in;
+            Ok(is_open.then(|| (basis, Planner { me, database, knowledge }.plan(&session.pipeline))))
+        })?;
+        let Some((basis, plans)) = planned else { return Ok(false) };
+
+        while let Some(chore) = self.next_chore(now_ms) {
+            if self.send_change(basis, self.new_id(), &chore).is_ok() {
+                return Ok(false);
+            }
+        }
+        for (seq, id, plan) in plans {
+            let sent = match plan {
+                Plan::Write { withdrawn, parts } => {
+                    let stamp = self.session.pipeline.next_stamp(basis.last, id);
+                    let built = self.composer().write(stamp, withdrawn, &parts, &mut self.device.random());
+                    built.map(|submission| self.submit(basis, submission))
+                }
+                Plan::Change(intent) => self.send_change(basis, id, &intent),
+                Plan::Reject(rejection) => Err(Denial::from(rejection).into()),
+            };
+            match sent {
+                Ok(()) => self.session.pipeline.sent_seq = seq,
+                Err(Unready::NeedsEpoch(audience)) => {
+                    self.open_epoch(basis, audience);
+                    break;
+                }
+                // What is in flight may be an earlier copy of this item, or may change the answer.
+                Err(Unready::Denied(_)) if !self.session.pipeline.is_empty() => break,
+                Err(Unready::Denied(denial)) => return self.reject(id, denial).map(|()| true),
+            }
+        }
+        Ok(false)
+    }
+
+    fn send_change(&mut self, basis: Basis, id: WriteId, intent: &Intent) -> Result<(), Unready> {
+        let stamp = self.session.pipeline.next_stamp(basis.last, id);
+        let submission = self.composer().change(stamp, intent, &mut self.device.random())?;
+        if let Intent::Add { .. } = intent {
+            self.note_exposure(id, &submission.wraps)?;
+        }
+        let opening = self.opening_behind(&submission);
+        self.submit(basis, submission);
+        opening.into_iter().for_each(|opening| self.submit(basis, opening));
+        Ok(())
+    }
+
+    /// Wrapping the store's key for every device takes seconds. The remover does it before it sends the revocation,
+    /// and sends both together, so that nobody's writes wait.
+    fn opening_behind(&self, Submission { entry, .. }: &Submission) -> Option<Submission> {
+        let revocation = entry.roster().filter(|roster| matches!(roster.change, Change::Revoke { .. }))?;
+        let rosters = self.knowledge.rosters.assuming(entry.author, revocation).ok()?;
+        if rosters.open_epoch(Audience::Store, Rosters::NOW).is_some() {
+            return None;
+        }
+        let open = Intent::Open { audience: Audience::Store, void: Vec::new() };
+        let composer = Composer { rosters: &rosters, ..self.composer() };
+        composer.change(entry.stamp.followed_by(self.new_id()), &open, &mut self.device.random()).ok()
+    }
+
+    fn open_epoch(&mut self, basis: Basis, audience: Audience) {
+        let is_closed = self.knowledge.rosters.open_epoch(audience, Rosters::NOW).is_none();
+        if audience == Audience::Store && is_closed && !self.take_turn(basis.now_ms) {
+            return;
+        }
+        // This fails only if the device has lost access, and the item that needed it is then rejected.
+        let _ = self.send_change(basis, self.new_id(), &Intent::Open { audience, void: Vec::new() });
+    }
+
+    fn take_turn(&mut self, now_ms: u64) -> bool {
+        let turn = &mut self.session.pipeline.turn;
+        match *turn {
+            Turn::Ours => return std::mem::take(turn) == Turn::Ours,
+            Turn::Asked => {}
+            Turn::AskAgainAt(at) if now_ms < at => self.session.wake_by(at),
+            Turn::NotAsked | Turn::AskAgainAt(_) => {
+                *turn = Turn::Asked;
+                self.session.outgoing.push(ToRelay::AskTurn);
+            }
+        }
+        false
+    }
+
+    fn note_exposure(&mut self, item: WriteId, wraps: &[Wrap]) -> Result<(), Unready> {
+        let Some(key) = wraps.first().map(|wrap| (wrap.audience, wrap.epoch)) else { return Ok(()) };
+        let recipients: Vec<_> = wraps.iter().map(|wrap| wrap.recipient).collect();
+        let earlier = self.exposure.iter().filter(|earlier| earlier.item == item && earlier.key == key);
+        if earlier.flat_map(|earlier| &earlier.recipients).any(|device| !recipients.contains(device)) {
+            return Err(Unready::NeedsEpoch(key.0));
+        }
+        self.exposure = Some(Exposure { item, key, recipients });
+        Ok(())
+    }
+
+    fn reject(&mut self, id: WriteId, denial: Denial) -> Result<()> {
+        if let Some(Exposure { key: (audience, _), .. }) =
+            self.exposure.take_if(|exposure| exposure.item == id)
+        {
+            self.session.chores.rotate(audience);
+        }
+        let rejection =
+            if let Denial::Rejected(rejection) = denial { rejection } else { Rejection::NotPermitted };
+        self.transact(|batch| batch.reject(id, rejection))
+    }
+
+    fn submit(&mut self, basis: Basis, submission: Submission) {
+        let (entry, pipeline) = (&submission.entry, &mut self.session.pipeline);
+        let sealed =
+            entry.write().into_iter().flat_map(|write| write.parts()).map(|part| part.sealed.bytes.len());
+        let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
+        pipeline.sent(entry.stamp, bytes, entry.roster().is_some(), basis.cursor);
+        pipeline.turn = Turn::NotAsked;
+        self.session.outgoing.push(ToRelay::Submit { attempt: pipeline.attempt, submission });
+    }
+
+    fn composer(&self) -> Composer<'_> {
+        let identity = &self.device.0.identity;
+        Composer { identity, rosters: &self.knowledge.rosters, keyring: &self.knowledge.keyring }
+    }
+
+    fn new_id(&self) -> WriteId {
+        WriteId(self.device.random().bytes())
+    }
+}

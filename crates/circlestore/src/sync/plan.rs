@@ -1,0 +1,122 @@
+//! Which items of the outbox may go out now, and in what form. This is where spanning writes are made all or nothing.
+
+use circlestore_protocol::{Audience, DeviceId, Head, Intent, Plain, Rejection, Rosters, WriteId};
+use circlestore_rows::{Draft, Loss, Part};
+
+use super::{body::Body, knowledge::Knowledge, pipeline::Pipeline};
+use crate::database::{Database, Item, Task};
+
+/// What to do with one item.
+pub(super) enum Plan {
+    Write { withdrawn: bool, parts: Vec<Plain> },
+    Change(Intent),
+    Reject(Rejection),
+}
+
+pub(super) struct Planner<'a> {
+    pub me: DeviceId,
+    pub database: &'a Database,
+    pub knowledge: &'a Knowledge,
+}
+
+impl Planner<'_> {
+    /// Plans the next items, in order, as far as the pipeline has room and none has to wait.
+    pub fn plan(&self, pipeline: &Pipeline) -> Vec<(i64, WriteId, Plan)> {
+        let items = self.database.outbox.items();
+        let first = items.partition_point(|item| item.seq <= pipeline.sent_seq);
+        let (entries, mut bytes) = pipeline.room();
+        let mut plans = Vec::new();
+        for (index, item) in
+            (first..).zip(items.range(first..)).filter(|(_, item)| item.saved.is_none()).take(entries)
+        {
+            let Some(plan) = self.plan_item(item, index == 0 && pipeline.is_empty()) else { break };
+            bytes = match &plan {
+                Plan::Write { parts, .. } => {
+                    bytes.saturating_sub(parts.iter().map(|part| part.body.len()).sum())
+                }
+                Plan::Change(_) | Plan::Reject(_) => 0,
+            };
+            plans.push((item.seq, item.id, plan));
+            if bytes == 0 {
+                break;
+            }
+        }
+        plans
+    }
+
+    /// `first` says that all of the device's earlier writes are decided.
+    fn plan_item(&self, item: &Item, first: bool) -> Option<Plan> {
+        let (draft, doomed) = match &item.task {
+            Task::Change(intent) => return Some(Plan::Change(intent.clone())),
+            Task::Migrate(ddl) => {
+                let parts = vec![self.plain(Audience::Store, Body::of_migration(ddl))];
+                return Some(Plan::Write { withdrawn: false, parts });
+            }
+            Task::Write { draft, doomed } => (draft, *doomed),
+        };
+        if draft.parts.keys().any(|audience| self.has_lost_access(*audience, item)) {
+            // A copy sent earlier may have been saved before the removal. Only a device that is current knows.
+            return self.is_current().then_some(Plan::Reject(Rejection::AccessLost));
+        }
+        if doomed || draft.parts.len() == 1 {
+            return Some(Plan::Write { withdrawn: doomed, parts: self.parts(draft) });
+        }
+        self.plan_spanning(item, draft, first)
+    }
+
+    /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
+    fn plan_spanning(&self, item: &Item, draft: &Draft, first: bool) -> Option<Plan> {
+        let circles = || draft.parts.keys().filter_map(|audience| audience.circle());
+        let will_appear =
+            |circle| self.knowledge.loads().any(|(it, _, load)| it == circle && load.missing.is_none());
+        if !self.is_current() || circles().any(will_appear) {
+            return None;
+        }
+        if !item.overlay.is_shown() {
+            return first.then(|| self.withdrawn(draft, &item.overlay.losses));
+        }
+        let mut parts = self.parts(draft);
+        for part in &mut parts {
+            if part.audience.circle().is_some_and(|circle| self.database.rows.can_lose(draft, circle)) {
+                part.guard = Some(self.database.progress.data.position);
+            }
+        }
+        (first || parts.iter().all(|part| part.guard.is_none()))
+            .then_some(Plan::Write { withdrawn: false, parts })
+    }
+
+    fn withdrawn(&self, draft: &Draft, losses: &[(Audience, Loss)]) -> Plan {
+        let part = |(audience, part): (&Audience, &Part)| {
+            let withdrawn_for = losses.iter().find(|(lost, _)| lost == audience).map(|(_, loss)| *loss);
+            self.plain(*audience, Body::of_changes(&Part { withdrawn_for, ..part.clone() }))
+        };
+        Plan::Write { withdrawn: true, parts: draft.parts.iter().map(part).collect() }
+    }
+
+    fn parts(&self, draft: &Draft) -> Vec<Plain> {
+        draft.parts.iter().map(|(audience, part)| self.plain(*audience, Body::of_changes(part))).collect()
+    }
+
+    fn plain(&self, audience: Audience, body: Vec<u8>) -> Plain {
+        let seen = match audience {
+            Audience::Store => self.database.progress.chain.head(),
+            Audience::Circle(circle) => {
+                self.knowledge.held.get(&circle).map_or(Head::default(), |it| it.chain.head())
+            }
+        };
+        Plain { audience, guard: None, seen, body }
+    }
+
+    /// A write made before a removal is not sent after it, even if the user has been added again.
+    fn has_lost_access(&self, audience: Audience, item: &Item) -> bool {
+        let rosters = &self.knowledge.rosters;
+        let left =
+            |circle| Some(rosters.circle(circle)?.left_since(self.database.progress.user?, item.made_at));
+        rosters.access(self.me, audience, Rosters::NOW).is_none()
+            || audience.circle().and_then(left) == Some(true)
+    }
+
+    fn is_current(&self) -> bool {
+        self.database.progress.data.position == self.database.progress.roster.position
+    }
+}

@@ -1,0 +1,158 @@
+//! Reading roster changes and wraps. Each change is decided again here: the relay cannot add a member or a device.
+
+use circlestore_protocol::{
+    Audience, Change, Entry, Epoch, Position, RosterChange, Rosters, VerifiedEntry, Wrap,
+    message::{Mark, Placed, Receipt},
+};
+
+use super::{batch::Batch, inbound::Verified};
+use crate::{ItemState, Result, Tampering};
+
+/// Whether a roster is already past this change, as after a connection that was cut short.
+pub(super) fn is_known(rosters: &Rosters, position: Position, entry: &Entry) -> bool {
+    entry
+        .roster()
+        .and_then(|roster| rosters.chain(roster.audience))
+        .is_some_and(|chain| position <= chain.last())
+}
+
+impl Batch<'_> {
+    pub fn read_rosters(&mut self, entries: Vec<Verified>, wraps: &[Wrap]) -> Result<()> {
+        self.session.rosters_incomplete = true;
+        self.session.chores.review();
+        for (position, entry) in entries {
+            if !is_known(&self.knowledge.rosters, position, &entry) {
+                self.read_change(position, &entry)?;
+                self.database.keep_roster_change(&Placed { position, entry: entry.into_entry() })?;
+            }
+        }
+        wraps.iter().try_for_each(|wrap| self.read_wrap(wrap))
+    }
+
+    /// The relay has sent every roster change and wrap up to `through`.
+    pub fn complete_rosters(&mut self, through: Mark) -> Result<()> {
+        let progress = &mut self.database.progress;
+        if through.position >= progress.roster.position {
+            progress.roster = through;
+            self.session.rosters_incomplete = false;
+        }
+        Ok(())
+    }
+
+    fn read_change(&mut self, position: Position, entry: &VerifiedEntry) -> Result<()> {
+        let Some(RosterChange { audience, change, .. }) = entry.roster() else {
+            return Err(Tampering::Nonsense.into());
+        };
+        // Writes up to the cursor were checked without this change, so a relay may not bring it up now.
+        let is_held = audience.circle().is_none_or(|circle| self.holds_at(circle, position));
+        if is_held && position <= self.database.progress.data.position {
+            return Err(Tampering::Disorder(position).into());
+        }
+        self.knowledge.rosters.apply(entry, position).map_err(|denial| Tampering::Entry(position, denial))?;
+        self.knowledge.unsettled = self.knowledge.unsettled.max(Some(position));
+        self.unsaved.rosters = true;
+        self.note_for_directory(position, entry, *audience, change);
+
+        if entry.author == self.identity.id() {
+            self.note_own(Receipt { stamp: entry.stamp, position })?;
+            self.finish_item(entry.stamp.id, ItemState::Applied, None)?;
+        }
+        match (change, audience.circle()) {
+            (Change::Found { schema, .. }, _) => self.database.put("first schema", schema),
+            (Change::Create { .. }, Some(circle)) => self.hold_if_created_here(circle, position),
+            (Change::Open(opening), _) => self.give_up_epochs(*audience, &opening.void),
+            _ => Ok(()),
+        }
+    }
+
+    fn note_for_directory(&mut self, position: Position, entry: &Entry, audience: Audience, change: &Change) {
+        let rosters = &self.knowledge.rosters;
+        let user_of = |device: &_| rosters.store().holder(*device).map(|holder| holder.user);
+        match change {
+            Change::Found { .. } | Change::Join { .. } => self.unsaved.users.extend(user_of(&entry.author)),
+            Change::Revoke { users, devices } => {
+                for user in users.iter().copied().chain(devices.iter().filter_map(user_of)) {
+                    self.unsaved.users.insert(user);
+                    self.unsaved
+                        .members
+                        .extend(rosters.circles_of(user, Position(position.0.saturating_sub(1))));
+                }
+            }
+            Change::Create { .. } | Change::Add { .. } | Change::Remove { .. } => {
+                self.unsaved.members.extend(audience.circle());
+            }
+            _ => {}
+        }
+    }
+
+    fn read_wrap(&mut self, wrap: &Wrap) -> Result<()> {
+        let (audience, knowledge) = (wrap.audience, &mut *self.knowledge);
+        if knowledge.keyring.get(audience, wrap.epoch).is_some() {
+            return Ok(());
+        }
+        let gained = knowledge.keyring.accept(self.identity, &knowledge.rosters, wrap);
+        for (epoch, key) in
+            gained.iter().filter_map(|epoch| Some((*epoch, knowledge.keyring.get(audience, *epoch)?)))
+        {
+            self.database.keep_key(audience, epoch, key)?;
+        }
+        match audience {
+            Audience::Store => self.unsaved.users.extend(self.database.nameless_users()?),
+            Audience::Circle(circle) => drop(self.unsaved.held.insert(circle)),
+        }
+        self.resume(audience)
+    }
+
+    /// A reset. A device that had one of the keys may have folded what the others now count as lost, so it replays.
+    fn give_up_epochs(&mut self, audience: Audience, void: &[Epoch]) -> Result<()> {
+        if void.iter().any(|epoch| self.knowledge.keyring.get(audience, *epoch).is_some()) {
+            match audience {
+                Audience::Store => self.replay_store()?,
+                Audience::Circle(circle) => self.reload(circle, None)?,
+            }
+        }
+        self.resume(audience)
+    }
+
+    /// Goes on with an audience that was waiting for a key, if it no longer has to.
+    fn resume(&mut self, audience: Audience) -> Result<()> {
+        let knowledge = &mut *self.knowledge;
+        match audience {
+            Audience::Store => {
+                if self
+                    .database
+                    .progress
+                    .missing
+                    .take_if(|epoch| knowledge.can_decide(audience, *epoch))
+                    .is_some()
+                {
+                    // This session's blocks have been passed over, and must be sent again.
+                    self.session.over = true;
+                }
+            }
+            Audience::Circle(circle) => {
+                let missing = knowledge.held.get(&circle).and_then(|held| held.load.as_ref()?.missing);
+                if missing.is_some_and(|epoch| knowledge.can_decide(audience, epoch)) {
+                    self.edit_load(circle, |load| load.missing = None);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn save_rosters(&mut self) -> Result<()> {
+        let (rosters, keyring) = (&self.knowledge.rosters, &self.knowledge.keyring);
+        if self.unsaved.rosters {
+            self.database.compact_rosters(rosters)?;
+        }
+        if self.database.progress.revoked {
+            return Ok(());
+        }
+        self.unsaved.users.iter().try_for_each(|user| self.database.show_user(rosters, keyring, *user))?;
+        let Some(me) = rosters.store().holder(self.identity.id()) else { return Ok(()) };
+        self.unsaved
+            .members
+            .iter()
+            .try_for_each(|circle| self.database.show_members(rosters, me.user, *circle))
+    }
+}

@@ -1,0 +1,132 @@
+//! What lasts as long as one connection.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{
+    CircleId, Denial, Position,
+    message::{Block, History, Placed, Refusal, ToDevice, ToRelay},
+};
+
+use super::{
+    chores::Chores,
+    inbound::{Action, Step, merge},
+    knowledge::Knowledge,
+    pipeline::Pipeline,
+};
+use crate::{Result, Tampering};
+
+#[derive(Default)]
+pub(super) struct Session {
+    pub outgoing: Vec<ToRelay>,
+    pub pipeline: Pipeline,
+    pub chores: Chores,
+    pub heartbeat_ms: Option<u32>,
+    pub wake_at: Option<u64>,
+    /// It has no more use, and what else arrives is ignored.
+    pub over: bool,
+    /// Whether the outbox had undecided items at the latest poll.
+    pub has_work: bool,
+    /// Roster changes have come whose block has not, so the rosters may be half way through a step.
+    pub rosters_incomplete: bool,
+    /// Where the latest block ended. It runs ahead of the data cursor only while the store waits for a key.
+    pub delivered: Position,
+    /// The furthest that the relay has said that the log goes.
+    pub head: Position,
+    pub fetching: BTreeSet<CircleId>,
+    private: Vec<Placed>,
+    pings: u64,
+    pongs: u64,
+}
+
+impl Session {
+    pub fn is_welcome(&self) -> bool {
+        self.heartbeat_ms.is_some()
+    }
+
+    pub fn confirm(&mut self) {
+        self.pings += 1;
+        self.chores.hurry();
+        if self.is_welcome() {
+            self.outgoing.push(ToRelay::Ping(self.pings));
+        }
+    }
+
+    /// A `Hello` that is about to be sent answers every question asked before it.
+    pub fn hello(&mut self, data: Position) {
+        (self.pongs, self.delivered) = (self.pings, data);
+    }
+
+    pub fn has_reached_head(&self) -> bool {
+        self.pongs >= self.pings && self.delivered >= self.head && !self.rosters_incomplete
+    }
+
+    pub fn wake_by(&mut self, at_ms: u64) {
+        self.wake_at = Some(self.wake_at.map_or(at_ms, |earlier| earlier.min(at_ms)));
+    }
+
+    /// Deals with a message that changes nothing on disk, or turns it into a step that does.
+    pub fn receive(
+        &mut self,
+        now_ms: u64,
+        message: ToDevice,
+        knowledge: &Knowledge,
+    ) -> Result<Option<Step<Placed>>> {
+        let step = |action, entries| Ok(Some(Step { action, entries }));
+        match (message, self.is_welcome()) {
+            (ToDevice::Rosters { mut entries, wraps }, _) => {
+                entries.retain(|placed| {
+                    !super::rosters::is_known(&knowledge.rosters, placed.position, &placed.entry)
+                });
+                step(Action::Rosters(wraps), entries)
+            }
+            (ToDevice::Own(receipts), false) => step(Action::Receipts(receipts), vec![]),
+            (ToDevice::Welcome { head, heartbeat_ms }, false) => {
+                (self.head, self.heartbeat_ms) = (head.position, Some(heartbeat_ms));
+                if self.pongs < self.pings {
+                    self.outgoing.push(ToRelay::Ping(self.pings));
+                }
+                step(Action::Welcome(head), vec![])
+            }
+            (ToDevice::Saved(receipt), true) => {
+                self.head = self.head.max(receipt.position);
+                step(Action::Receipts(vec![receipt]), vec![])
+            }
+            (ToDevice::Private(entries), true) if self.private.is_empty() => {
+                self.private = entries;
+                Ok(None)
+            }
+            (ToDevice::Block(block), true) => self.receive_block(block),
+            (ToDevice::History(History { circle, after, through, entries }), true) => {
+                step(Action::History { circle, after, through }, entries)
+            }
+            (ToDevice::Refused { refusal: Refusal::Denied(Denial::Forked), .. }, true) => {
+                Err(Tampering::Fork.into())
+            }
+            (ToDevice::Refused { attempt, refusal, at, .. }, true) => {
+                if self.pipeline.refused(now_ms, attempt, refusal, at) {
+                    self.chores.review();
+                }
+                Ok(None)
+            }
+            (ToDevice::Turn { retry_ms }, true) => {
+                self.pipeline.turn(now_ms, retry_ms);
+                Ok(None)
+            }
+            (ToDevice::Pong { token, head }, true) => {
+                (self.pongs, self.head) = (self.pongs.max(token), self.head.max(head));
+                Ok(None)
+            }
+            _ => Err(Tampering::Nonsense.into()),
+        }
+    }
+
+    fn receive_block(&mut self, Block { after, through, entries }: Block) -> Result<Option<Step<Placed>>> {
+        let entries = merge(entries, std::mem::take(&mut self.private));
+        if after != self.delivered || through.position < after {
+            return Err(Tampering::Disorder(self.delivered).into());
+        }
+        self.delivered = through.position;
+        let is_heartbeat = after == through.position && entries.is_empty();
+        Ok((!is_heartbeat).then_some(Step { action: Action::Block { after, through }, entries }))
+    }
+}

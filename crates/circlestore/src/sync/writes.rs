@@ -1,0 +1,230 @@
+//! Reading blocks: each write is checked as the relay should have checked it, then opened and folded.
+
+use circlestore_protocol::{
+    Audience, Chain, Denial, DeviceId, Epoch, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
+    message::{Mark, Receipt},
+};
+use circlestore_rows::Verdicts;
+
+use super::{batch::Batch, body::Body, inbound::Verified, knowledge::Knowledge};
+use crate::{Event, ItemState, Result, Tampering};
+
+/// A write's parts that this device folds.
+pub(super) type Opened = Vec<(Audience, Body)>;
+
+/// The writes of a block or a page, which must be in order and inside its stretch.
+pub(super) fn writes_between(
+    after: Position,
+    through: Position,
+    entries: &[Verified],
+) -> Result<Vec<(Position, &VerifiedEntry, &Write)>, Tampering> {
+    let mut reached = after;
+    let check = |(position, entry): &'_ Verified| {
+        let in_order = reached < *position && *position <= through;
+        reached = *position;
+        in_order && entry.write().is_some()
+    };
+    if !entries.iter().all(check) {
+        return Err(Tampering::Disorder(after));
+    }
+    Ok(entries.iter().filter_map(|(position, entry)| Some((*position, entry, entry.write()?))).collect())
+}
+
+impl Knowledge {
+    /// Checks a part against the roster and its audience's chain, and opens it. Its key must be here, or void.
+    pub fn open(
+        &self,
+        position: Position,
+        entry: &VerifiedEntry,
+        part: &Part,
+        chain: &Chain,
+    ) -> Result<Body, Tampering> {
+        let admissible = self.rosters.check_part(entry, part, position).and_then(|()| chain.check_part(part));
+        admissible.map_err(|denial| Tampering::Entry(position, denial))?;
+        let key =
+            self.keyring.get(part.audience, part.epoch).filter(|_| !self.is_void(part.audience, part.epoch));
+        Ok(key.and_then(|key| entry.open(part, key)).map_or(Body::Malformed, |bytes| Body::decode(&bytes)))
+    }
+
+    /// The write as the fold takes it.
+    pub fn for_fold<'a>(
+        &self,
+        entry: &VerifiedEntry,
+        write: &Write,
+        opened: &'a Opened,
+    ) -> circlestore_rows::Write<'a> {
+        circlestore_rows::Write {
+            id: entry.stamp.id,
+            device: entry.author,
+            author: self.rosters.store().holder(entry.author).map(|holder| holder.user).unwrap_or_default(),
+            withdrawn: write.withdrawn,
+            spanning: write.is_spanning(),
+            parts: opened.iter().map(|(audience, body)| (*audience, body.changes())).collect(),
+        }
+    }
+}
+
+impl Batch<'_> {
+    pub fn read_block(&mut self, after: Position, through: Mark, entries: &[Verified]) -> Result<()> {
+        let writes = writes_between(after, through.position, entries)?;
+        self.complete_rosters(through)?;
+        for &(position, entry, _) in writes.iter().filter(|(_, entry, _)| entry.author == self.identity.id())
+        {
+            self.note_own(Receipt { stamp: entry.stamp, position })?;
+        }
+        if self.database.progress.missing.is_none() {
+            self.database.progress.missing = self.store_key_missing_for(&writes)?;
+        }
+        if self.database.progress.missing.is_some() {
+            self.session.chores.review();
+            return self.purge_if_revoked(through.position);
+        }
+        if after == Position::START {
+            self.install_first_schema()?;
+        }
+        for (position, entry, write) in writes {
+            self.fold(position, entry, write)?;
+        }
+        self.database.progress.data = through;
+        self.report_progress(Audience::Store, through.position);
+        self.settle_circles()
+    }
+
+    /// The data cursor moves by whole blocks, so one that needs a missing key waits whole.
+    fn store_key_missing_for(&self, writes: &[(Position, &VerifiedEntry, &Write)]) -> Result<Option<Epoch>> {
+        let knowledge = &*self.knowledge;
+        if knowledge.keyring.get(Audience::Store, Epoch(0)).is_none() {
+            return Ok(Some(Epoch(0)));
+        }
+        for &(position, entry, write) in writes {
+            let part = write.part(Audience::Store);
+            if let Some(part) = part.filter(|part| !knowledge.can_decide(Audience::Store, part.epoch)) {
+                knowledge
+                    .rosters
+                    .check_part(entry, part, position)
+                    .map_err(|it| Tampering::Entry(position, it))?;
+                return Ok(Some(part.epoch));
+            }
+        }
+        Ok(None)
+    }
+
+    fn install_first_schema(&mut self) -> Result<()> {
+        let sealed: Sealed = self.database.get("first schema")?.ok_or(Tampering::Nonsense)?;
+        let ddl = self.knowledge.keyring.text(Audience::Store, Epoch(0), Purpose::Schema, &sealed);
+        self.take_writes_off()?;
+        Ok(self.database.rows.install(&ddl.ok_or(Tampering::Nonsense)?)?)
+    }
+
+    fn fold(&mut self, position: Position, entry: &VerifiedEntry, write: &Write) -> Result<()> {
+        if write.in_store != write.part(Audience::Store).is_some() {
+            return Err(Tampering::Entry(position, Denial::Invalid).into());
+        }
+        if self.number_of(entry.author)? >= entry.stamp.number {
+            return Err(Tampering::Entry(position, Denial::OutOfOrder).into());
+        }
+        self.unsaved.numbers.insert(entry.author, entry.stamp.number);
+        self.take_writes_off()?;
+
+        let opened = self.open_ready_parts(position, entry, write)?;
+        if let [(Audience::Store, Body::Migration(ddl))] = &opened[..]
+            && self.may_migrate(entry, write)
+        {
+            return self.migrate(position, entry, write, ddl);
+        }
+        let verdicts = self.database.rows.fold(position, &self.knowledge.for_fold(entry, write, &opened))?;
+        self.decided(position, entry, &verdicts)
+    }
+
+    fn open_ready_parts(
+        &mut self,
+        position: Position,
+        entry: &VerifiedEntry,
+        write: &Write,
+    ) -> Result<Opened> {
+        let mut opened = Vec::new();
+        for part in write.parts() {
+            let body = match part.audience {
+                Audience::Store => {
+                    let body = self.knowledge.open(position, entry, part, &self.database.progress.chain)?;
+                    self.database.progress.chain.extend(entry, position);
+                    Some(body)
+                }
+                Audience::Circle(circle) => self.open_if_ready(circle, position, entry, part)?,
+            };
+            opened.extend(body.map(|body| (part.audience, body)));
+        }
+        Ok(opened)
+    }
+
+    fn may_migrate(&self, entry: &VerifiedEntry, write: &Write) -> bool {
+        let store = self.knowledge.rosters.store();
+        let by_admin = store.holder(entry.author).is_some_and(|holder| store.is_admin(holder.user));
+        by_admin && !write.is_spanning() && !write.withdrawn
+    }
+
+    fn migrate(&mut self, position: Position, entry: &VerifiedEntry, write: &Write, ddl: &str) -> Result<()> {
+        let error = self.database.rows.migrate(position, ddl)?.err().map(|errors| errors.name());
+        if error.is_some() {
+            let malformed = vec![(Audience::Store, Body::Malformed)];
+            self.database.rows.fold(position, &self.knowledge.for_fold(entry, write, &malformed))?;
+        }
+        self.conclude(position, entry, vec![(Audience::Store, error)], error)
+    }
+
+    pub fn decided(&mut self, position: Position, entry: &VerifiedEntry, verdicts: &Verdicts) -> Result<()> {
+        let by_name =
+            verdicts.iter().map(|(audience, verdict)| (audience, verdict.err().map(|loss| loss.name())));
+        self.conclude(position, entry, by_name.collect(), verdicts.loss().map(|loss| loss.name()))
+    }
+
+    fn conclude(
+        &mut self,
+        position: Position,
+        entry: &VerifiedEntry,
+        verdicts: Vec<(Audience, Option<&'static str>)>,
+        error: Option<&'static str>,
+    ) -> Result<()> {
+        let (author, id) = (entry.author, entry.stamp.id);
+        let state = match (verdicts.is_empty(), error) {
+            // Its circle is loading, and the replay will tell. It must not hold up the writes behind it meanwhile.
+            (true, _) => ItemState::Saved,
+            (false, None) => ItemState::Applied,
+            (false, Some(_)) => ItemState::Lost,
+        };
+        if !verdicts.is_empty() {
+            self.events.push(Event::Decided { author, id, position, verdicts });
+        }
+        if author == self.identity.id() { self.finish_item(id, state, error) } else { Ok(()) }
+    }
+
+    /// Starts again from the log's first entry, keeping the outbox.
+    pub fn replay_store(&mut self) -> Result<()> {
+        self.take_writes_off()?;
+        let circles: Vec<_> = self.knowledge.held.keys().copied().collect();
+        circles.into_iter().try_for_each(|circle| self.reload(circle, None))?;
+        self.database.rows.purge_all()?;
+        self.database.clear(&["_authors"])?;
+        self.unsaved.numbers.clear();
+        let progress = &mut self.database.progress;
+        (progress.data, progress.chain, progress.missing) = Default::default();
+        self.session.over = true;
+        Ok(())
+    }
+
+    pub fn number_of(&self, device: DeviceId) -> Result<u64> {
+        if let Some(number) = self.unsaved.numbers.get(&device) {
+            return Ok(*number);
+        }
+        let sql = "SELECT number FROM circlestore__authors WHERE device = ?";
+        Ok(self.database.select(sql, [device.0], |row| row.get(0))?.pop().map_or(0, i64::cast_unsigned))
+    }
+
+    pub fn save_numbers(&self) -> Result<()> {
+        for (device, number) in &self.unsaved.numbers {
+            let row = (device.0, number.cast_signed());
+            self.database.run("INSERT OR REPLACE INTO circlestore__authors VALUES (?, ?)", row)?;
+        }
+        Ok(())
+    }
+}

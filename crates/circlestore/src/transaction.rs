@@ -1,0 +1,118 @@
+//! The app's SQL: reading, and turning a transaction into a write.
+
+use circlestore_protocol::{Audience, DeviceId, WriteId, limits};
+use circlestore_rows::{Draft, ResultSet, Rows, Value};
+
+use crate::{
+    AudienceState, Device, Error, Result,
+    database::{Database, Task},
+};
+
+/// An open transaction. It sees its own changes; references are checked, and delete actions run, when it commits.
+pub struct Transaction<'a>(&'a mut Rows);
+
+impl Transaction<'_> {
+    /// Runs one or more statements, and returns the rows of the last that has any columns.
+    pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
+        Ok(self.0.execute(sql, parameters)?)
+    }
+}
+
+/// A transaction that is durable on this device.
+#[derive(Debug, Clone)]
+pub struct Committed<T> {
+    /// What it returned.
+    pub value: T,
+    /// Its id in the outbox, unless it changed no row.
+    pub write: Option<WriteId>,
+}
+
+impl Device {
+    /// Reads the confirmed rows, with this device's undecided writes on top.
+    pub fn query(&self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
+        Ok(self.lock().rows.query(sql, parameters)?)
+    }
+
+    /// Runs one or more statements as one transaction.
+    pub fn execute(&self, sql: &str, parameters: &[Value]) -> Result<Committed<ResultSet>> {
+        if self.lock().rows.is_read_only(sql) {
+            return Ok(Committed { value: self.query(sql, parameters)?, write: None });
+        }
+        self.transaction(|transaction| transaction.execute(sql, parameters))
+    }
+
+    /// Runs `work` as one write, which every reader will see whole or not at all. If it fails, nothing changes.
+    ///
+    /// The device is locked meanwhile, so `work` must use only the transaction.
+    pub fn transaction<T>(
+        &self,
+        work: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
+    ) -> Result<Committed<T>> {
+        self.enqueue(|database, id| database.commit_write(self.id(), id, work))
+    }
+
+    /// Queues a change to the schema, which takes effect on every device, this one too, at its place in the log.
+    pub fn migrate(&self, ddl: &str) -> Result<WriteId> {
+        if ddl.len() > limits::WRITE_BYTES {
+            return Err(Error::WriteTooLarge(ddl.len()));
+        }
+        self.enqueue(|database, id| {
+            database.require_admin()?;
+            let mut schema = database.rows.schema().ok_or(Error::NotJoined)?.clone();
+            let position = database.progress.data.position.next();
+            for item in database.outbox.items() {
+                if let Task::Migrate(earlier) = &item.task
+                    && let Ok((migrated, _)) = schema.migrate(earlier, position)
+                {
+                    schema = migrated;
+                }
+            }
+            schema.migrate(ddl, position)?;
+            database.push(
+                id,
+                Task::Migrate(ddl.to_owned()),
+                &serde_json::json!({ "ddl": ddl }).to_string(),
+            )?;
+            Ok(id)
+        })
+    }
+}
+
+impl Database {
+    pub(crate) fn commit_write<T>(
+        &mut self,
+        device: DeviceId,
+        id: WriteId,
+        work: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
+    ) -> Result<Committed<T>> {
+        self.rows.schema().ok_or(Error::NotJoined)?;
+        self.rows.start_capture()?;
+        let value = work(&mut Transaction(&mut self.rows))?;
+        let mut draft = self.rows.finish_capture()?;
+        if draft.parts.is_empty() {
+            return Ok(Committed { value, write: None });
+        }
+        self.name_dependencies(&mut draft);
+        self.check_audiences(&draft)?;
+        self.push_write(device, id, draft)?;
+        Ok(Committed { value, write: Some(id) })
+    }
+
+    fn check_audiences(&self, draft: &Draft) -> Result<()> {
+        if self.progress.revoked {
+            return Err(Error::NotAMember(Audience::Store));
+        }
+        for circle in draft.parts.keys().filter_map(|audience| audience.circle()) {
+            match self.circle_state(circle)? {
+                Some(AudienceState::Ready) => {}
+                Some(AudienceState::Reloading) => return Err(Error::CircleReloading(circle)),
+                None => return Err(Error::NotAMember(circle.into())),
+            }
+        }
+        match (draft.parts.len(), draft.parts.values().map(|part| part.encode().len()).sum()) {
+            (parts, _) if parts > limits::PARTS => Err(Error::TooManyAudiences(parts)),
+            (_, bytes) if bytes > limits::WRITE_BYTES => Err(Error::WriteTooLarge(bytes)),
+            _ => Ok(()),
+        }
+    }
+}
