@@ -1,6 +1,5 @@
 //! ALTER TABLE ADD COLUMN, whose outcome must be the same whatever rows a device holds.
 
-use rusqlite::types::Value;
 use sqlite3_parser::{
     ast::{ColumnConstraint, ColumnDefinition, Expr, Literal, UnaryOperator},
     lexer::sql::TokenType::TK_COLUMNKW,
@@ -8,13 +7,14 @@ use sqlite3_parser::{
 
 use super::{
     ColumnId,
-    expression::{Facts, bare, column_name},
+    expression::{Facts, bare},
     problem::Problem,
     quote,
     scratch::{Refusal, Scratch},
     source::Statement,
     table::{Places, TableReader},
 };
+use crate::Value;
 
 impl TableReader<'_> {
     /// `rest` is what follows the table's name.
@@ -72,9 +72,9 @@ fn is_literal(expr: &Expr) -> bool {
         Expr::Unary(UnaryOperator::Negative | UnaryOperator::Positive, number) => {
             matches!(number, Expr::Literal(Literal::Numeric(_)))
         }
-        other => {
-            column_name(other).is_some_and(|name| ["true", "false"].contains(&&*name.to_ascii_lowercase()))
-        }
+        // In quotes, these would be strings.
+        Expr::Id(word) => word.0.eq_ignore_ascii_case("true") || word.0.eq_ignore_ascii_case("false"),
+        _ => false,
     }
 }
 
@@ -91,7 +91,9 @@ fn filled_values(name: &str, definition: &str, strict: bool) -> Result<[Value; 2
     scratch.run(&format!("ALTER TABLE probe ADD COLUMN {definition}"))?;
     scratch.run(&format!("INSERT INTO probe ({key}) VALUES (1)"))?;
     let value = |row: i64| {
-        scratch.0.query_one(&format!("SELECT * FROM probe WHERE {key} = ?"), [row], |row| row.get(1))
+        scratch.0.query_one(&format!("SELECT * FROM probe WHERE {key} = ?"), [row], |row| {
+            Ok(Value::from_sql(row.get_ref(1)?).unwrap_or_default())
+        })
     };
     Ok([value(0)?, value(1)?])
 }
