@@ -17,7 +17,8 @@ impl Rows {
     /// False only if, given that the draft holds now, no other write to the circle can make its part lose.
     ///
     /// That is so when the part depends on no undecided write, and only inserts under keys that `uuid7()`
-    /// minted in it, edits unconstrained columns, and deletes rows that nothing can reference.
+    /// minted in it and edits unconstrained columns. Any delete can lose: even if nothing references its table
+    /// now, a migration and a child row may reach the log first.
     pub fn can_lose(&self, draft: &Draft, circle: CircleId) -> bool {
         let audience = Audience::Circle(circle);
         let Some(part) = draft.parts.get(&audience) else { return false };
@@ -32,8 +33,8 @@ impl Rows {
                 Change::Update { values, .. } if values.iter().any(|(id, _)| constrained(*id)) => {
                     return true;
                 }
-                Change::Delete { .. } if !table.referenced_by.is_empty() => return true,
-                Change::Update { .. } | Change::Delete { .. } => {}
+                Change::Delete { .. } => return true,
+                Change::Update { .. } => {}
             }
         }
         let own_keys = inserted.iter().flat_map(|(table, row)| {

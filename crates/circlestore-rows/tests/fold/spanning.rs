@@ -91,7 +91,7 @@ fn only_parts_that_another_circle_write_could_beat_can_lose() {
     for (sql, can_lose) in [
         ("INSERT INTO note (circle, visit, body) VALUES ($A, 'v', 'x')", false),
         ("UPDATE medication SET dosage = '5 mg'", false),
-        ("DELETE FROM note", false),
+        ("DELETE FROM note", true),
         ("INSERT INTO note (circle, id, visit, body) VALUES ($A, 'chosen', 'v', 'x')", true),
         ("INSERT INTO task (audience, id, title) VALUES ($A, '01900000-0000-7000-8000-000000000000', 'x')", true),
         ("INSERT INTO medication (circle, patient, drug) VALUES ($A, 'p', 'insulin')", true),
