@@ -31,11 +31,14 @@ ran past 15 s, 6 took 5 to 12 s (three of them until a 3 GB limit on memory stop
 - A limit on opcodes stopped the generated columns (9 s became 25 ms), but not 2,000 such tables in a row, and a chain of
   45 long formulas still overflowed SQLite's stack.
 
-`expansion.rs` now estimates the growth from tokens before SQLite is asked. The slowest of 38 such schemas now takes 1 to 2 s.
+`expansion.rs` now estimates the growth from tokens before SQLite is asked. The slowest of 36 such schemas now takes 1 to 2 s.
 This closes the cases that I could think of; it is not a proof.
 
-Views and triggers have to be compiled at all because the fold's statements compile the triggers of their table, even
-though the guard keeps them from firing. A trigger that names a missing table would stop every write to its table.
+Views and triggers are compiled at all because SQLite accepts a trigger that names a missing table, and then refuses every
+write to the trigger's table. I first took this check to protect the fold as well, whose statements compile triggers even
+though the guard keeps them from firing. It does not: a trigger can compile here and not on a device whose system tables
+have another column. The fold then called the failure `CheckFailed`, on that device alone. It now tries a failed statement
+again with triggers switched off.
 
 ## Every table is WITHOUT ROWID
 

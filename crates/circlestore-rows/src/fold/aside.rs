@@ -74,7 +74,7 @@ impl Rows {
     pub fn swap_in(&mut self, circle: CircleId, position: Position) -> Result<()> {
         self.follow_deaths_aside(circle, position)?;
         self.aside.forget(circle);
-        let run = |sql: &str| self.connection.prepare_cached(sql)?.execute([circle.to_string()]);
+        let run = |sql: &str| self.tables(Place::Shown).execute(sql, std::iter::once(circle.to_string()));
         for table in self.catalog.schema.tables.iter().filter(|table| table.audience.is_some()) {
             let shown = self.catalog.statements(table.id, Place::Shown);
             let (name, columns, twin, in_circle) =

@@ -1,7 +1,7 @@
 //! Installs the schema in an empty database, and compiles a write to every table.
 //!
 //! SQLite accepts a trigger that names a missing table, and from then on refuses to compile any write to
-//! the trigger's table, the fold's included. Such a schema must never reach the log.
+//! the trigger's table. Such a schema should never reach the log.
 
 use std::collections::BTreeSet;
 
@@ -17,12 +17,17 @@ use super::{
 };
 
 /// What a view or a trigger may read of the system tables.
-const SYSTEM_TABLES: [(&str, &str); 5] = [
-    ("circlestore_circles", "id, name, state"),
+const SYSTEM_TABLES: [(&str, &str); 7] = [
+    ("circlestore_circles", "id, name, state, error"),
     ("circlestore_audiences", "id"),
-    ("circlestore_members", "audience, user, role"),
-    ("circlestore_outbox", "id, kind, state, error, content"),
-    ("circlestore_conflicts", "audience, write, author, error, table_name, content"),
+    ("circlestore_members", "audience, user, role, name"),
+    ("circlestore_outbox", "seq, id, kind, state, error, content"),
+    (
+        "circlestore_conflicts",
+        "audience, position, ordinal, write, author, error, table_name, change, content",
+    ),
+    ("circlestore_users", "id, name, admin"),
+    ("circlestore_devices", "id, user"),
 ];
 
 pub(super) fn rehearse(draft: &Draft, steps: &[Step], report: &mut Report) {

@@ -1,6 +1,5 @@
 //! Writing decided rows to SQLite, which checks what is left to check: CHECK, NOT NULL and UNIQUE.
 
-use rusqlite::params_from_iter;
 use serde::{Deserialize, Serialize};
 
 use super::tables::{Tables, primary_key};
@@ -128,8 +127,13 @@ impl Tables<'_> {
         }
     }
 
-    fn run<'v>(&self, table: &Table, sql: &str, params: impl Iterator<Item = &'v Value>) -> Result<()> {
-        match self.connection.prepare_cached(sql)?.execute(params_from_iter(params)) {
+    fn run<'v>(
+        &self,
+        table: &Table,
+        sql: &str,
+        params: impl Iterator<Item = &'v Value> + Clone,
+    ) -> Result<()> {
+        match self.execute(sql, params) {
             Ok(1) => Ok(()),
             Ok(_) => Err(Error::Damaged("record of its own writes")),
             Err(error) => Err(match Error::broken_rule(&error) {

@@ -1,9 +1,11 @@
 //! Losing access. A purge is not a write: it fires no trigger, follows no reference and leaves no conflict.
 
+use std::iter;
+
 use circlestore_protocol::CircleId;
 
 use super::tables::{Place, in_audience};
-use crate::{Result, Rows};
+use crate::{Result, Rows, Value};
 
 /// This crate's tables that hold something for each audience, and the column that says which.
 const BY_AUDIENCE: [(&str, &str); 5] = [
@@ -21,7 +23,7 @@ impl Rows {
         self.aside.forget(circle);
         let delete = |from: &str, condition: &str| {
             let sql = format!("DELETE FROM {from} WHERE {condition}");
-            self.connection.prepare_cached(&sql)?.execute([circle.to_string()]).map(drop)
+            self.tables(Place::Shown).execute(&sql, iter::once(circle.to_string())).map(drop)
         };
         for table in self.catalog.schema.tables.iter().filter(|table| table.audience.is_some()) {
             for place in Place::all_of(table) {
@@ -35,7 +37,11 @@ impl Rows {
     /// app's queries find empty tables; [`install`](Self::install) replaces it.
     pub fn purge_all(&mut self) -> Result<()> {
         self.drop_caches();
-        let empty = |table: &str| self.connection.execute(&format!("DELETE FROM {table}"), []).map(drop);
+        let empty = |table: &str| {
+            self.tables(Place::Shown)
+                .execute(&format!("DELETE FROM {table}"), iter::empty::<Value>())
+                .map(drop)
+        };
         for table in &self.catalog.schema.tables {
             Place::all_of(table).iter().try_for_each(|place| empty(&place.name_of(table)))?;
         }

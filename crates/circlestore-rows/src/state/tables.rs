@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId};
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{Connection, ToSql, config::DbConfig, params_from_iter};
 
 use super::{
     catalog::Catalog,
@@ -95,6 +95,28 @@ impl<'a> Tables<'a> {
         statement.query_and_then([audience.to_string()], read_row)?.try_for_each(|row| row.map(&mut visit))
     }
 
+    /// Runs one of the library's own changes to an app's table.
+    ///
+    /// SQLite compiles the table's triggers although they never fire here, and one that does not compile on
+    /// this device must decide nothing. Switching them off expires every prepared statement, so that is
+    /// done only after a failure.
+    pub(crate) fn execute(
+        &self,
+        sql: &str,
+        params: impl Iterator<Item: ToSql> + Clone,
+    ) -> rusqlite::Result<usize> {
+        let attempt = || self.connection.prepare_cached(sql)?.execute(params_from_iter(params.clone()));
+        match attempt() {
+            Err(error) if Error::is_the_statements_fault(&error) => {
+                self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+                let outcome = attempt();
+                self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+                outcome
+            }
+            outcome => outcome,
+        }
+    }
+
     fn first_row<'v>(&self, sql: &str, params: impl Iterator<Item = &'v Value>) -> Result<Option<Row>> {
         let mut statement = self.connection.prepare_cached(sql)?;
         statement.query(params_from_iter(params))?.next()?.map(read_row).transpose()
@@ -113,7 +135,7 @@ pub(crate) fn in_audience(table: &Table) -> String {
     }
 }
 
-pub(crate) fn primary_key<'r>(table: &'r Table, row: &'r Row) -> impl Iterator<Item = &'r Value> {
+pub(crate) fn primary_key<'r>(table: &'r Table, row: &'r Row) -> impl Iterator<Item = &'r Value> + Clone {
     table.primary_key.iter().map(|key| &row[key.column])
 }
 

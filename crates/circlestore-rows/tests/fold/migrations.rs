@@ -50,3 +50,74 @@ fn a_late_reader_with_a_newer_schema_judges_each_write_by_the_schema_of_its_time
     joiner.assert_agrees(&member, A);
     joiner.assert_agrees(&member, Audience::Store);
 }
+
+#[test]
+fn a_default_that_the_checker_accepts_reads_the_same_in_older_and_newer_rows() {
+    let defaults = [
+        "-0.0",
+        "1",
+        "- 1.0",
+        "1e400",
+        "0x10",
+        "1_000",
+        "9223372036854775808",
+        "TRUE",
+        "[true]",
+        "\"false\"",
+        "'1'",
+        "x'ff'",
+    ];
+    for (kind, default) in
+        ["", "TEXT", "INT", "REAL"].into_iter().flat_map(|kind| defaults.map(|it| (kind, it)))
+    {
+        let mut device = Device::new("CREATE TABLE t (id INT PRIMARY KEY)", &[]);
+        device.write("INSERT INTO t VALUES (1)");
+        let offline = device.make("INSERT INTO t VALUES (2)");
+        device.position = device.position.next();
+        let ddl = format!("ALTER TABLE t ADD x {kind} DEFAULT {default}");
+        let outcome =
+            device.rows.migrate(device.position, &ddl).unwrap_or_else(|error| panic!("{ddl}: {error}"));
+        if outcome.is_ok() {
+            assert_eq!(device.loss(&offline), None, "{ddl}");
+            device.write("INSERT INTO t (id) VALUES (3)");
+            let rows = device.read("SELECT x FROM t");
+            assert!(rows.iter().all(|row| *row == rows[0]), "{ddl}: {rows:?}");
+            device.assert_agrees(&device, Audience::Store);
+        }
+    }
+}
+
+#[test]
+fn a_trigger_that_does_not_compile_on_one_device_changes_no_verdict() {
+    let (mut member, first) = larkspur(&[A]);
+    let log = [first, member.write(&note("one")), member.write(&note("two"))];
+    let break_triggers = |device: &Device| {
+        let trigger = "CREATE TRIGGER broken AFTER INSERT ON note BEGIN SELECT no_such_function(); END";
+        device.rows.connection().execute(trigger, []).unwrap();
+    };
+
+    let (mut follower, mut joiner) = (Device::new(LARKSPUR, &[A]), Device::new(LARKSPUR, &[]));
+    log[..2].iter().for_each(|entry| drop(follower.fold(entry)));
+    break_triggers(&follower);
+    assert_eq!(follower.loss(&log[2]), None);
+    follower.assert_agrees(&member, A);
+    assert_eq!(follower.refusal(&note("three")), "InvalidSql");
+
+    break_triggers(&joiner);
+    log.iter().for_each(|entry| drop(joiner.fold(entry)));
+    (1..).zip(&log).for_each(|(position, entry)| fold_aside(&mut joiner, position, entry));
+    joiner.rows.swap_in(A, joiner.position).unwrap();
+    joiner.assert_agrees(&member, A);
+}
+
+#[test]
+fn a_delete_is_guarded_because_a_migration_can_give_its_row_a_child_on_the_way() {
+    let schema = "CREATE TABLE t (c TEXT REFERENCES circlestore_circles, id TEXT, PRIMARY KEY (c, id))";
+    let mut device = Device::new(schema, &[A]);
+    device.write("INSERT INTO t VALUES ($A, 'x')");
+    let (draft, entry) = (device.draft("DELETE FROM t").unwrap(), device.make("DELETE FROM t"));
+    let guarded = device.rows.can_lose(&draft, A);
+    device.migrate("CREATE TABLE u (c TEXT PRIMARY KEY REFERENCES circlestore_circles, t TEXT, FOREIGN KEY (c, t) REFERENCES t)");
+    device.write("INSERT INTO u VALUES ($A, 'x')");
+    assert_eq!((device.loss(&entry), guarded), (Some(Loss::RowStillReferenced), true));
+}
