@@ -34,6 +34,17 @@ impl Rosters {
         self.ever_in(user).filter(move |_| self.store.has_user(user, position)).filter(is_in)
     }
 
+    /// The circles that a user is in at any position from `first` to `last`, as the circles' own rosters tell it.
+    pub fn circles_between(
+        &self,
+        user: UserId,
+        first: Position,
+        last: Position,
+    ) -> impl Iterator<Item = CircleId> {
+        let overlaps = move |stay: &Span| stay.from <= last && stay.until.is_none_or(|until| until > first);
+        self.ever_in(user).filter(move |circle| self.circles[circle].stays(user).iter().any(overlaps))
+    }
+
     /// Whether a user is sent the change at `position` of a circle's roster: admins are, and members, from their
     /// own add to their own removal.
     pub fn sees_roster(&self, user: UserId, circle: CircleId, position: Position) -> bool {
@@ -49,20 +60,20 @@ impl Rosters {
         let has_news =
             |visible: &VisibleRoster| self.circles[&visible.circle].record.chain.last() > visible.after;
         if self.store.is_admin(holder.user) {
-            let all =
-                self.circles.keys().map(|&circle| VisibleRoster { circle, after: cursor, through: head });
+            // Until the user joined, its cursor was that of a code, which sees no circle.
+            let after = if self.store.has_user(holder.user, cursor) { cursor } else { Position::START };
+            let all = self.circles.keys().map(|&circle| VisibleRoster { circle, after, through: head });
             return all.filter(has_news).collect();
         }
         let stretch = |circle: CircleId| {
             let roster = &self.circles[&circle];
             let latest = roster.stays(holder.user).iter().rfind(|stay| stay.from <= head)?;
             let through = latest.until.map_or(head, |until| until.min(head));
-            let after = roster.stay_at(holder.user, cursor).map_or(Position::START, |_| cursor);
-            (through > cursor && through >= holder.span.from).then_some(VisibleRoster {
-                circle,
-                after,
-                through,
-            })
+            let was_in = roster.stay_at(holder.user, cursor).is_some();
+            let after = if was_in { cursor } else { Position::START };
+            // A device that goes on from its code's cursor must hear of a removal from before it joined.
+            let is_due = through > cursor && (was_in || through >= holder.span.from);
+            is_due.then_some(VisibleRoster { circle, after, through })
         };
         self.ever_in(holder.user).filter_map(stretch).filter(has_news).collect()
     }
