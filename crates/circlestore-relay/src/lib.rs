@@ -1,6 +1,44 @@
-//! Circlestore's relay: admission, sequencing, fan-out and log engines. It has no way to open a sealed part.
-#![allow(dead_code)]
+//! Circlestore's relay. It orders, keeps and forwards entries, and has no way to open a sealed part.
+//!
+//! ```text
+//! connection ─▶ session ─▶ sequencer ─▶ engine          verify, admit, append on condition
+//! connection ◀─ session ◀─ log ◀─────── engine          follow, check, encode once for each tick
+//! ```
+//!
+//! The [`Hub`] is all of that with no socket, clock or thread. [`Relay`] runs it on Tokio, and [`Stepped`] one
+//! deterministic step at a time. A cluster replaces the [`engine::Engine`] and the [`sequencer::Router`].
+//!
+//! ```
+//! use circlestore_relay::{Config, Relay};
+//!
+//! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let folder = tempfile::tempdir()?;
+//! let relay = Relay::start(Config::new(folder.path(), "127.0.0.1:0".parse()?)).await?;
+//! println!("devices connect to {}", relay.url());
+//! relay.shutdown().await;
+//! # Ok(()) }
+//! ```
 
+mod alarm;
+mod creation;
 pub mod engine;
+mod host;
+mod hub;
+mod limits;
+mod log;
+mod metrics;
 pub mod record;
 pub mod sequencer;
+mod server;
+mod session;
+mod state;
+mod stepped;
+mod store;
+
+pub use alarm::{Alarm, Unserved};
+pub use creation::Creation;
+pub use host::Host;
+pub use hub::Hub;
+pub use limits::Limits;
+pub use server::{AllowCreate, Config, Relay, StartError};
+pub use stepped::{ConnectionId, Stepped};

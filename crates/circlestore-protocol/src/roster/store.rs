@@ -109,6 +109,16 @@ impl StoreRoster {
         self.unused.iter().map(|id| (*id, &self.holders[id]))
     }
 
+    /// The codes that a change would end, whose wraps a relay then deletes.
+    pub fn codes_ended_by(&self, change: &Change) -> Vec<DeviceId> {
+        let ended = match change {
+            Change::Join { invite, .. } => BTreeSet::from([*invite]),
+            Change::Revoke { users, devices } => self.ended_by(users, devices),
+            _ => return Vec::new(),
+        };
+        ended.intersection(&self.unused).copied().collect()
+    }
+
     /// The user for whom a device acts at `position`, unless it has been revoked.
     pub fn acting_user(&self, device: DeviceId, position: Position) -> Result<UserId, Rejection> {
         let holder = self.holder(device).filter(|holder| holder.is_device() && holder.span.holds(position));

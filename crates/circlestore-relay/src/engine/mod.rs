@@ -4,8 +4,10 @@
 //! Every engine passes [`contract::check`].
 
 pub mod contract;
+mod embedded;
 mod memory;
 mod page;
+mod transfer;
 
 use std::sync::Arc;
 
@@ -15,8 +17,10 @@ use circlestore_protocol::{DeviceId, Position, StoreId};
 use futures_util::stream::BoxStream;
 
 pub use self::{
+    embedded::{Embedded, OpenError},
     memory::Memory,
     page::{Page, Stretch},
+    transfer::{TransferError, transfer},
 };
 use crate::record::{FiledWrap, Filing, Record, Tip};
 

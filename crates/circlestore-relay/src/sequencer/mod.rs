@@ -4,6 +4,11 @@
 //! of sequencers may run at once: the engine's conditional append lets only one of them succeed, and none answers
 //! before the log that it judged against is known to be the durable one.
 
+mod admission;
+mod guard_turns;
+mod local;
+mod opening_turn;
+
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -13,6 +18,8 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+
+pub(crate) use self::local::Local;
 
 /// What a session asks of a sequencer, which believes it: only relays may send one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

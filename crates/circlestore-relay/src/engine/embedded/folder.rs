@@ -1,0 +1,140 @@
+//! The files of an embedded engine.
+//!
+//! ```text
+//! log.sqlite     every store's records, streams and wraps, with SQLite's -wal and -shm beside it
+//! witness        locked while a relay runs; holds the number of a commit that was durable
+//! snapshots/ID   each store's latest snapshot
+//! ```
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Read, Seek, Write},
+    path::{Path, PathBuf},
+};
+
+use circlestore_protocol::StoreId;
+use parking_lot::Mutex;
+
+use crate::engine::EngineError;
+
+/// Why a folder cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another relay has it open.
+    #[error("another relay is using {0}; stop it, or choose another folder")]
+    InUse(PathBuf),
+    /// Its log ends before a commit that is known to have been durable.
+    #[error(
+        "the log in {path} ends at commit {found}, but {witnessed} were saved: a file was truncated or replaced; \
+         restore the whole folder, or delete its file `witness` to accept the loss"
+    )]
+    Truncated {
+        /// The folder.
+        path: PathBuf,
+        /// How many commits the log holds.
+        found: u64,
+        /// How many it once held.
+        witnessed: u64,
+    },
+    /// It was written by a later version.
+    #[error("the log in {0} has format {1}, which this version cannot read; upgrade the relay")]
+    UnknownFormat(PathBuf, i64),
+    /// It cannot be read or written, or is damaged.
+    #[error("cannot open {0}: {1}")]
+    Unusable(PathBuf, #[source] EngineError),
+}
+
+impl OpenError {
+    /// The error's public name.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::InUse(_) => "FolderInUse",
+            Self::Truncated { .. } => "LogTruncated",
+            Self::UnknownFormat(..) => "UnknownFormat",
+            Self::Unusable(_, EngineError::Full) => "DiskFull",
+            Self::Unusable(_, EngineError::Corrupt(_)) => "LogDamaged",
+            Self::Unusable(..) => "FolderUnusable",
+        }
+    }
+}
+
+impl From<io::Error> for EngineError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::unavailable(error),
+        }
+    }
+}
+
+pub(super) struct Folder {
+    pub path: PathBuf,
+    witness: File,
+    snapshotting: Mutex<()>,
+}
+
+impl Folder {
+    pub fn lock(path: &Path) -> Result<Self, OpenError> {
+        let unusable = |error: io::Error| OpenError::Unusable(path.into(), error.into());
+        fs::create_dir_all(path.join("snapshots")).map_err(unusable)?;
+        let witness =
+            File::options().read(true).write(true).create(true).truncate(false).open(path.join("witness"));
+        let witness = witness.map_err(unusable)?;
+        match witness.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), witness, snapshotting: Mutex::default() }),
+            Err(TryLockError::WouldBlock) => Err(OpenError::InUse(path.into())),
+            Err(TryLockError::Error(error)) => Err(unusable(error)),
+        }
+    }
+
+    pub fn unlock(&self) {
+        let _ = self.witness.unlock();
+    }
+
+    pub fn database(&self) -> PathBuf {
+        self.path.join("log.sqlite")
+    }
+
+    /// Makes the names of the folder and its files durable.
+    pub fn sync(&self) -> io::Result<()> {
+        #[cfg(unix)]
+        for folder in self.path.canonicalize()?.ancestors().take(2) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// SQLite takes a shortened write-ahead log for an interrupted commit, and drops its end without a word. The
+    /// witness is written after each commit and never synced, so it can lag, but is never ahead of an intact log.
+    pub fn witness(&self, commits: u64) -> io::Result<()> {
+        (&self.witness).rewind()?;
+        (&self.witness).write_all(&commits.to_le_bytes())
+    }
+
+    pub fn witnessed(&self) -> u64 {
+        let mut bytes = [0; 8];
+        (&self.witness).read_exact(&mut bytes).map_or(0, |()| u64::from_le_bytes(bytes))
+    }
+
+    pub fn snapshot(&self, store: StoreId) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.snapshot_path(store)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    /// Snapshots are files of their own, so that writing tens of megabytes holds up no commit.
+    pub fn keep_snapshot(&self, store: StoreId, snapshot: &[u8]) -> io::Result<()> {
+        let _alone = self.snapshotting.lock();
+        let draft = self.path.join("snapshots/draft");
+        let written = File::create(&draft)
+            .and_then(|mut file| file.write_all(snapshot).and_then(|()| file.sync_data()));
+        written
+            .and_then(|()| fs::rename(&draft, self.snapshot_path(store)))
+            .inspect_err(|_| drop(fs::remove_file(&draft)))
+    }
+
+    fn snapshot_path(&self, store: StoreId) -> PathBuf {
+        self.path.join("snapshots").join(store.to_string())
+    }
+}

@@ -1,0 +1,198 @@
+//! The default engine: every store in one SQLite file, with no other service.
+//!
+//! One thread writes, and commits whatever has queued up, from any store, with one `fsync`. Heads are kept in memory
+//! and move only after that, and no read goes past them.
+
+mod folder;
+mod queries;
+mod tables;
+mod writer;
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{DeviceId, Position, StoreId};
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use rusqlite::Connection;
+use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
+
+pub use self::folder::OpenError;
+use self::{
+    folder::Folder,
+    tables::Kept,
+    writer::{Job, Writer},
+};
+use super::{Batch, Engine, EngineError, Page, Stretch};
+use crate::record::{FiledWrap, Record, Tip};
+
+const READERS: usize = 8;
+const QUEUED_APPENDS: usize = 256;
+/// A follower that is further behind than this many batches reads them back from the file.
+const RECENT_BATCHES: usize = 32;
+
+/// What the writer tells everyone else.
+#[derive(Default)]
+struct Durable {
+    stores: BTreeMap<StoreId, Kept>,
+    followers: BTreeMap<StoreId, broadcast::Sender<Batch>>,
+}
+
+struct Shared {
+    folder: Arc<Folder>,
+    durable: Arc<Mutex<Durable>>,
+    jobs: mpsc::Sender<Job>,
+    readers: Mutex<Vec<Connection>>,
+    reading: Arc<Semaphore>,
+}
+
+/// Logs in a folder, which only one relay at a time can open. It needs a Tokio runtime.
+#[derive(Clone)]
+pub struct Embedded(Arc<Shared>);
+
+impl Embedded {
+    /// Opens a folder, creating it if need be.
+    pub fn open(path: &Path) -> Result<Self, OpenError> {
+        let folder = Arc::new(Folder::lock(path)?);
+        let (jobs, queue) = mpsc::channel(QUEUED_APPENDS);
+        let durable = Writer::start(folder.clone(), queue)?;
+        let reading = Semaphore::new(READERS).into();
+        Ok(Self(Arc::new(Shared { folder, durable, jobs, readers: Mutex::default(), reading })))
+    }
+
+    /// Finishes what is under way and releases the folder. Every later call fails.
+    pub async fn close(&self) {
+        let all_readers = self.0.reading.acquire_many(READERS as u32).await;
+        self.0.reading.close();
+        self.0.readers.lock().clear();
+        let (done, closed) = oneshot::channel();
+        let _ = self.0.jobs.send(Job::Close(done)).await;
+        let _ = closed.await;
+        self.0.folder.unlock();
+        drop(all_readers);
+    }
+
+    fn kept(&self, store: StoreId) -> Result<Kept, EngineError> {
+        if self.0.jobs.is_closed() {
+            return Err(EngineError::unavailable("it is closed"));
+        }
+        Ok(self.0.durable.lock().stores.get(&store).copied().unwrap_or_default())
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let permit = self.0.reading.clone().acquire_owned().await.map_err(EngineError::unavailable)?;
+        let shared = self.0.clone();
+        let task = tokio::task::spawn_blocking(move || (work(&shared), permit).0);
+        task.await.map_err(EngineError::unavailable)?
+    }
+
+    async fn query<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Connection) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        self.blocking(|shared| {
+            let idle = shared.readers.lock().pop();
+            let mut connection =
+                idle.map_or_else(|| tables::connect_reader(&shared.folder.database()), Ok)?;
+            let answer = query(&*connection.transaction()?)?;
+            shared.readers.lock().push(connection);
+            Ok(answer)
+        })
+        .await
+    }
+
+    async fn next_batch(
+        &self,
+        store: StoreId,
+        after: Position,
+        recent: &mut broadcast::Receiver<Batch>,
+    ) -> Result<Batch, EngineError> {
+        loop {
+            // The writer moves a head and announces its batch under one lock, so nothing falls between these two.
+            let kept = self.kept(store)?;
+            let announced = match recent.try_recv() {
+                Ok(batch) => Some(batch),
+                Err(_) if kept.tip.position > after => None,
+                Err(_) => recent.recv().await.ok(),
+            };
+            match announced {
+                Some(batch) if batch[0].record.previous.position == after => return Ok(batch),
+                _ if kept.tip.position > after => {
+                    return self.query(move |connection| queries::filings(connection, kept, after)).await;
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Engine for Embedded {
+    async fn stores(&self) -> Result<Vec<StoreId>, EngineError> {
+        Ok(self.0.durable.lock().stores.keys().copied().collect())
+    }
+
+    async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
+        Ok(self.kept(store)?.tip)
+    }
+
+    async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.0.jobs.send(Job::Append(writer::Append { store, batch, done })).await;
+        outcome.await.map_err(EngineError::unavailable)?
+    }
+
+    fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>> {
+        let mut durable = self.0.durable.lock();
+        durable.followers.retain(|_, followers| followers.receiver_count() > 0);
+        let recent = durable
+            .followers
+            .entry(store)
+            .or_insert_with(|| broadcast::Sender::new(RECENT_BATCHES))
+            .subscribe();
+        let step = move |(engine, after, mut recent): (Self, Position, _)| async move {
+            let batch = engine.next_batch(store, after, &mut recent).await?;
+            let after = Position(after.0 + batch.len() as u64);
+            Ok(Some((batch, (engine, after, recent))))
+        };
+        stream::try_unfold((self.clone(), after, recent), step).boxed()
+    }
+
+    async fn read(
+        &self,
+        store: StoreId,
+        stretches: &[Stretch],
+        page_bytes: usize,
+    ) -> Result<Page<Record>, EngineError> {
+        let (kept, stretches) = (self.kept(store)?, stretches.to_vec());
+        self.query(move |connection| queries::records(connection, kept, &stretches, page_bytes)).await
+    }
+
+    async fn wraps(
+        &self,
+        store: StoreId,
+        recipient: DeviceId,
+        after: Position,
+        through: Position,
+        page_bytes: usize,
+    ) -> Result<Page<FiledWrap>, EngineError> {
+        let kept = self.kept(store)?;
+        self.query(move |connection| queries::wraps(connection, kept, recipient, after, through, page_bytes))
+            .await
+    }
+
+    async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        self.blocking(move |shared| Ok(shared.folder.snapshot(store)?.map(Bytes::from))).await
+    }
+
+    async fn keep_snapshot(&self, store: StoreId, _: Position, snapshot: Bytes) -> Result<(), EngineError> {
+        self.blocking(move |shared| Ok(shared.folder.keep_snapshot(store, &snapshot)?)).await
+    }
+}

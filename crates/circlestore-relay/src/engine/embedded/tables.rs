@@ -1,0 +1,128 @@
+//! How logs are laid out in SQLite.
+
+use std::{collections::BTreeMap, path::Path};
+
+use circlestore_protocol::{Position, StoreId, codec::encode};
+use rusqlite::{Connection, ErrorCode, OpenFlags, params};
+
+use crate::{
+    engine::{Batch, EngineError},
+    record::{Stream, Tip},
+};
+
+pub(super) const FORMAT: i64 = 1;
+
+const TABLES: &str = "
+    BEGIN;
+    CREATE TABLE commits (count INTEGER NOT NULL);
+    INSERT INTO commits VALUES (0);
+    CREATE TABLE stores (number INTEGER PRIMARY KEY, id BLOB NOT NULL, position INTEGER NOT NULL, link BLOB NOT NULL);
+    CREATE TABLE records (key INTEGER PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE streams (stream BLOB, key INTEGER, PRIMARY KEY (stream, key)) WITHOUT ROWID;
+    CREATE TABLE wraps (
+        key INTEGER, place INTEGER, recipient BLOB NOT NULL, wrap BLOB NOT NULL, PRIMARY KEY (key, place)
+    ) WITHOUT ROWID;
+    CREATE INDEX wraps_by_recipient ON wraps (recipient, key);
+    PRAGMA user_version = 1;
+    COMMIT;";
+
+/// A key is a store's number and then this many bits of position, so each store's records are side by side.
+const POSITION_BITS: u32 = 40;
+
+/// One store's row. A store that has none has the number 0, under which nothing is filed.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Kept {
+    pub number: i64,
+    pub tip: Tip,
+}
+
+impl Kept {
+    /// Positions past the head have the head's key, so no read sees a commit before it is announced.
+    pub fn key(&self, position: Position) -> i64 {
+        self.number << POSITION_BITS | position.min(self.tip.position).0 as i64
+    }
+}
+
+impl From<rusqlite::Error> for EngineError {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => Self::Full,
+            // Without a code, it is a row that is missing or of the wrong type.
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) | None => Self::corrupt(error),
+            Some(_) => Self::unavailable(error),
+        }
+    }
+}
+
+/// Opens the file for writing, and returns its format.
+pub(super) fn connect_writer(path: &Path) -> Result<(Connection, i64), EngineError> {
+    let connection = Connection::open(path)?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_size = -65536;
+         PRAGMA journal_size_limit = 67108864; PRAGMA secure_delete = FAST;",
+    )?;
+    // After a crash, the last commit may be readable without having reached the disk. A checkpoint syncs it.
+    connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
+    let format = || connection.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0));
+    if format()? == 0 {
+        connection.execute_batch(TABLES)?;
+    }
+    let format = format()?;
+    Ok((connection, format))
+}
+
+pub(super) fn connect_reader(path: &Path) -> Result<Connection, EngineError> {
+    Ok(Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX)?)
+}
+
+/// Every store, and how many commits there have been.
+pub(super) fn load(connection: &Connection) -> Result<(BTreeMap<StoreId, Kept>, u64), EngineError> {
+    let mut stores = connection.prepare("SELECT id, number, position, link FROM stores")?;
+    let stores = stores.query_map([], |row| {
+        let tip = Tip { position: Position(row.get::<_, i64>(2)? as u64), link: row.get(3)? };
+        Ok((StoreId(row.get(0)?), Kept { number: row.get(1)?, tip }))
+    })?;
+    let commits: i64 = connection.query_one("SELECT count FROM commits", [], |row| row.get(0))?;
+    Ok((stores.collect::<Result<_, _>>()?, commits as u64))
+}
+
+pub(super) fn count_commit(connection: &Connection) -> Result<u64, EngineError> {
+    let mut count = connection.prepare_cached("UPDATE commits SET count = count + 1 RETURNING count")?;
+    Ok(count.query_one([], |row| row.get::<_, i64>(0))? as u64)
+}
+
+/// Writes a batch that follows `kept`, and returns the store's new row.
+pub(super) fn insert(
+    connection: &Connection,
+    store: StoreId,
+    mut kept: Kept,
+    batch: &Batch,
+) -> Result<Kept, EngineError> {
+    if kept.number == 0 {
+        kept.number =
+            connection.query_one("SELECT coalesce(max(number), 0) + 1 FROM stores", [], |row| row.get(0))?;
+    }
+    let mut records = connection.prepare_cached("INSERT INTO records VALUES (?, ?)")?;
+    let mut streams = connection.prepare_cached("INSERT INTO streams VALUES (?, ?)")?;
+    let mut wraps = connection.prepare_cached("INSERT INTO wraps VALUES (?, ?, ?, ?)")?;
+    let mut ends =
+        connection.prepare_cached("DELETE FROM wraps WHERE recipient = ? AND key BETWEEN ? AND ?")?;
+    for filing in batch {
+        let record = &filing.record;
+        kept.tip = record.tip();
+        let key = kept.key(record.position());
+        records.execute(params![key, encode(record)])?;
+        for stream in Stream::of(&record.entry) {
+            streams.execute(params![encode(&stream), key])?;
+        }
+        for code in &record.ends {
+            ends.execute(params![code.0, kept.key(Position::START), key])?;
+        }
+        for (place, filed) in (0i64..).zip(&filing.wraps) {
+            wraps.execute(params![key, place, filed.wrap.recipient.0, encode(filed)])?;
+        }
+    }
+    let row = params![kept.number, store.0, kept.tip.position.0 as i64, kept.tip.link];
+    connection.prepare_cached("REPLACE INTO stores VALUES (?, ?, ?, ?)")?.execute(row)?;
+    Ok(kept)
+}

@@ -1,0 +1,112 @@
+//! The one thread that writes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use circlestore_protocol::StoreId;
+use parking_lot::Mutex;
+use rusqlite::{Connection, TransactionBehavior};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    Durable, OpenError,
+    folder::Folder,
+    tables::{self, Kept},
+};
+use crate::engine::{Batch, EngineError};
+
+const APPENDS_IN_A_COMMIT: usize = 64;
+
+pub(super) struct Append {
+    pub store: StoreId,
+    pub batch: Batch,
+    pub done: oneshot::Sender<Result<(), EngineError>>,
+}
+
+pub(super) enum Job {
+    Append(Append),
+    /// The sender is dropped once the file is closed.
+    Close(oneshot::Sender<()>),
+}
+
+pub(super) struct Writer {
+    connection: Connection,
+    folder: Arc<Folder>,
+    durable: Arc<Mutex<Durable>>,
+}
+
+impl Writer {
+    pub fn start(folder: Arc<Folder>, queue: mpsc::Receiver<Job>) -> Result<Arc<Mutex<Durable>>, OpenError> {
+        let path = folder.path.clone();
+        let unusable = |error| OpenError::Unusable(path.clone(), error);
+        let (connection, format) = tables::connect_writer(&folder.database()).map_err(unusable)?;
+        if format != tables::FORMAT {
+            return Err(OpenError::UnknownFormat(path, format));
+        }
+        let ((stores, found), witnessed) = (tables::load(&connection).map_err(unusable)?, folder.witnessed());
+        if found < witnessed {
+            return Err(OpenError::Truncated { path, found, witnessed });
+        }
+        folder.witness(found).and_then(|()| folder.sync()).map_err(|error| unusable(error.into()))?;
+        let durable = Arc::new(Mutex::new(Durable { stores, ..Durable::default() }));
+        let writer = Self { connection, folder, durable: durable.clone() };
+        let thread = std::thread::Builder::new().name("log writer".into()).spawn(|| writer.run(queue));
+        thread.map(|_| durable).map_err(|error| unusable(error.into()))
+    }
+
+    fn run(mut self, mut queue: mpsc::Receiver<Job>) {
+        let (mut jobs, mut closers) = (Vec::new(), Vec::new());
+        while closers.is_empty() && queue.blocking_recv_many(&mut jobs, APPENDS_IN_A_COMMIT) > 0 {
+            let mut appends = Vec::new();
+            for job in jobs.drain(..) {
+                match job {
+                    Job::Append(append) => appends.push(append),
+                    Job::Close(closer) => closers.push(closer),
+                }
+            }
+            self.commit(appends);
+        }
+        drop((queue, self));
+        drop(closers);
+    }
+
+    fn commit(&mut self, appends: Vec<Append>) {
+        match self.write(&appends) {
+            Ok(rows) => appends.into_iter().zip(rows).for_each(|(append, row)| self.announce(append, row)),
+            Err(error) => appends.into_iter().for_each(|append| drop(append.done.send(Err(error.clone())))),
+        }
+    }
+
+    /// Each append's new row, or none if its condition failed.
+    fn write(&mut self, appends: &[Append]) -> Result<Vec<Option<Kept>>, EngineError> {
+        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let (mut moved, mut rows) = (BTreeMap::new(), Vec::new());
+        for Append { store, batch, .. } in appends {
+            let durable = || self.durable.lock().stores.get(store).copied().unwrap_or_default();
+            let kept = moved.entry(*store).or_insert_with(durable);
+            let follows = batch.first().is_some_and(|first| first.record.previous == kept.tip);
+            if follows {
+                *kept = tables::insert(&transaction, *store, *kept, batch)?;
+            }
+            rows.push(follows.then_some(*kept));
+        }
+        if rows.iter().any(Option::is_some) {
+            let commits = tables::count_commit(&transaction)?;
+            transaction.commit()?;
+            if let Err(error) = self.folder.witness(commits) {
+                tracing::warn!(%error, "the witness was not written");
+            }
+        }
+        Ok(rows)
+    }
+
+    fn announce(&self, Append { store, batch, done }: Append, row: Option<Kept>) {
+        if let Some(kept) = row {
+            let mut durable = self.durable.lock();
+            durable.stores.insert(store, kept);
+            if let Some(followers) = durable.followers.get(&store) {
+                let _ = followers.send(batch);
+            }
+        }
+        let _ = done.send(row.map(drop).ok_or(EngineError::Conflict));
+    }
+}

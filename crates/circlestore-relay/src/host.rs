@@ -1,0 +1,43 @@
+//! All that the relay's core needs from the world, other than an engine and sockets.
+
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+
+/// Time, tasks and randomness: Tokio's for a real relay, and a simulation's for [`crate::Stepped`].
+pub trait Host: Send + Sync + 'static {
+    /// The time since some fixed moment. It never goes backwards.
+    fn now(&self) -> Duration;
+
+    /// The time of day, in Unix milliseconds. It decides nothing but whether a code has expired.
+    fn unix_ms(&self) -> u64;
+
+    /// Ends once [`Self::now`] has reached `deadline`.
+    fn sleep_until(&self, deadline: Duration) -> BoxFuture<'static, ()>;
+
+    /// Runs a task beside the others.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Bytes that no device can predict.
+    fn nonce(&self) -> [u8; 16];
+}
+
+impl dyn Host {
+    pub(crate) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_until(self.now() + duration)
+    }
+
+    /// Gives up on `work` after `limit`.
+    pub(crate) async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = self.sleep(limit) => None,
+        }
+    }
+}
+
+/// A duration as the wire counts it: rounded up, so that only no time at all is 0.
+pub(crate) fn millis(duration: Duration) -> u32 {
+    duration.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
+}

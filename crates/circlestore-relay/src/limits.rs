@@ -1,0 +1,83 @@
+//! The bounds and rates that an operator may change.
+
+use std::time::Duration;
+
+/// How much a relay takes on. A device that exceeds a rate is slowed down, and never refused.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::Args), command(next_help_heading = "Limits", about = None, long_about = None))]
+pub struct Limits {
+    /// The most open connections
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().max_connections))]
+    pub max_connections: usize,
+    /// The most sessions of one device; a new one ends the oldest
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().device_sessions))]
+    pub device_sessions: u64,
+    /// The most stores in memory at once
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().open_stores))]
+    pub open_stores: usize,
+    /// How long a new connection may take over each step of saying who it is
+    #[cfg_attr(feature = "clap", arg(long, value_name = "MS", default_value_t = Self::default().handshake_ms))]
+    pub handshake_ms: u64,
+    /// Messages a second from one device, which may save up four seconds' worth
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().device_messages_per_second))]
+    pub device_messages_per_second: u64,
+    /// Bytes a second from one device, which may save up four seconds' worth
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().device_bytes_per_second))]
+    pub device_bytes_per_second: u64,
+    /// Live blocks a second to all of a store's sockets; beyond it, entries wait to share a block
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().blocks_per_second))]
+    pub blocks_per_second: u64,
+    /// The time between heartbeats to an idle device
+    #[cfg_attr(feature = "clap", arg(long, value_name = "MS", default_value_t = Self::default().heartbeat_ms))]
+    pub heartbeat_ms: u64,
+    /// The size of a page of catch-up
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().page_bytes))]
+    pub page_bytes: usize,
+    /// How much of each open store's log is served from memory
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().tail_bytes))]
+    pub tail_bytes: usize,
+    /// How much log passes between snapshots, unless twice the last snapshot's size is more
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().snapshot_bytes))]
+    pub snapshot_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+        Self {
+            max_connections: 100_000,
+            device_sessions: 8,
+            open_stores: 1024,
+            handshake_ms: 10_000,
+            device_messages_per_second: 20_000,
+            device_bytes_per_second: 32 << 20,
+            blocks_per_second: 100_000 * cores,
+            heartbeat_ms: 500,
+            page_bytes: 256 << 10,
+            tail_bytes: 16 << 20,
+            snapshot_bytes: 16 << 20,
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn handshake(&self) -> Duration {
+        Duration::from_millis(self.handshake_ms)
+    }
+
+    /// How often a quiet store checks that it is in touch with its log, and wakes its sessions.
+    pub(crate) fn beat(&self) -> Duration {
+        Duration::from_millis(self.heartbeat_ms.max(2) / 2)
+    }
+
+    /// The least time between ticks that keeps so many sessions within [`Self::blocks_per_second`].
+    pub(crate) fn tick_gap(&self, sessions: usize) -> Duration {
+        // Timers count whole milliseconds, so rounding down leaves a small store with no delay at all.
+        Duration::from_millis(sessions as u64 * 1000 / self.blocks_per_second.max(1))
+    }
+
+    /// A page and one more entry must fit in a message, in both their store's and their circles' form.
+    pub(crate) fn page(&self) -> usize {
+        self.page_bytes.clamp(1, 1 << 20)
+    }
+}

@@ -1,0 +1,117 @@
+//! One relay's view of one store's durable log: its state, its recent tail, and checked reads of the rest.
+
+mod follower;
+mod reading;
+mod tail;
+mod tick;
+
+use std::{sync::Arc, time::Duration};
+
+use circlestore_protocol::{Position, StoreId};
+use parking_lot::{RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+
+pub(crate) use self::{
+    follower::Follower,
+    tail::Tail,
+    tick::{Shown, Tick},
+};
+use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState};
+
+/// How long a store waits for a log that does not answer before it sends its devices elsewhere.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(10);
+
+/// What sessions wait on. It changes with each tick, and with each beat of a quiet store that is in touch.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Pulse {
+    pub head: Position,
+    pub at: Duration,
+    pub is_serving: bool,
+}
+
+/// The state and the tail always end at the same position, which is durable.
+pub(crate) struct View {
+    pub state: LogState,
+    pub tail: Tail,
+}
+
+pub(crate) struct Log {
+    pub id: StoreId,
+    pub site: Arc<Site>,
+    view: RwLock<View>,
+    pulse: watch::Sender<Pulse>,
+    alarm: std::sync::OnceLock<Alarm>,
+}
+
+impl Log {
+    fn new(site: Arc<Site>, state: LogState) -> Self {
+        let pulse = Pulse { head: state.tip().position, at: site.host.now(), is_serving: true };
+        let tail = Tail::new(state.tip(), site.limits.tail_bytes);
+        let id = state.rosters().id();
+        Self {
+            id,
+            site,
+            view: View { state, tail }.into(),
+            pulse: watch::Sender::new(pulse),
+            alarm: Default::default(),
+        }
+    }
+
+    pub fn view(&self) -> RwLockReadGuard<'_, View> {
+        self.view.read()
+    }
+
+    pub fn head(&self) -> Tip {
+        self.view().state.tip()
+    }
+
+    pub fn pulse(&self) -> watch::Receiver<Pulse> {
+        self.pulse.subscribe()
+    }
+
+    /// The end of the log, at or after everything that any relay had saved before the call.
+    pub async fn true_head(&self) -> Result<Tip, Unserved> {
+        self.check_serving()?;
+        let seen = self.head();
+        let head = self.site.engine.head(self.id).await.map_err(|error| self.note(error.into()))?;
+        if head.position <= seen.position && head != seen {
+            return Err(self.note(Alarm::RolledBack { seen: seen.position, head: head.position }.into()));
+        }
+        Ok(head)
+    }
+
+    /// Waits until the view has all that was saved before the call.
+    pub async fn catch_up(&self) -> Result<(), Unserved> {
+        let head = self.true_head().await?.position;
+        let _ = self.pulse().wait_for(|pulse| pulse.head >= head || !pulse.is_serving).await;
+        self.check_serving()?;
+        if self.head().position >= head { Ok(()) } else { Err(Unserved::Closed) }
+    }
+
+    pub fn check_serving(&self) -> Result<(), Unserved> {
+        self.alarm.get().map_or(Ok(()), |alarm| Err(alarm.clone().into()))
+    }
+
+    /// Stops the store if the error calls for that, and hands it back.
+    pub fn note(&self, error: Unserved) -> Unserved {
+        if let Unserved::Stopped(alarm) = &error
+            && self.alarm.set(alarm.clone()).is_ok()
+        {
+            self.site.raise(self.id, alarm);
+            self.dismiss();
+        }
+        error
+    }
+
+    /// Sends every session away.
+    pub fn dismiss(&self) {
+        self.pulse.send_modify(|pulse| pulse.is_serving = false);
+    }
+
+    fn beat(&self) {
+        let (head, at) = (self.head().position, self.site.host.now());
+        self.pulse.send_modify(|pulse| {
+            *pulse = Pulse { head, at, is_serving: self.alarm.get().is_none() && !self.site.is_draining() };
+        });
+    }
+}

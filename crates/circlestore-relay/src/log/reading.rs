@@ -1,0 +1,113 @@
+//! Reads of a log: from the tail if they fit in it, and otherwise from the engine, checked.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{DeviceId, Position, message::Mark};
+
+use super::{Log, Tick};
+use crate::{
+    Alarm, Unserved,
+    engine::{Page, Stretch},
+    record::{FiledWrap, Record, Stream},
+};
+
+impl Log {
+    /// As [`crate::engine::Engine::read`], for stretches within the view.
+    pub async fn read(&self, stretches: &[Stretch]) -> Result<Page<Record>, Unserved> {
+        self.check_serving()?;
+        let page_bytes = self.site.limits.page();
+        let (stretches, ends): (Vec<_>, Vec<_>) = {
+            let view = self.view();
+            let with_ends = stretches.iter().map(|stretch| (*stretch, view.state.end_of(stretch.stream)));
+            with_ends.filter(|(stretch, end)| stretch.after < stretch.through.min(*end)).unzip()
+        };
+        let Some(start) = stretches.iter().map(|stretch| stretch.after).min() else {
+            return Ok(Page { items: Vec::new(), is_last: true });
+        };
+        let only_rosters = stretches.iter().all(|stretch| matches!(stretch.stream, Stream::Roster(_)));
+        let wanted = |tick: &Tick| !only_rosters || !tick.rosters.is_empty();
+        if let Some(filings) = self.view().tail.filings_after(start, wanted) {
+            return Ok(Page::of_records(filings.map(|filing| &filing.record), &stretches, page_bytes));
+        }
+        self.site.metrics.engine_reads.inc();
+        let page = self
+            .site
+            .engine
+            .read(self.id, &stretches, page_bytes)
+            .await
+            .map_err(|error| self.note(error.into()))?;
+        self.check_page(&stretches, &ends, &page).map_err(|at| self.note(Alarm::Damaged(at).into()))?;
+        Ok(page)
+    }
+
+    /// As [`crate::engine::Engine::wraps`].
+    pub async fn wraps(
+        &self,
+        recipient: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Result<Page<FiledWrap>, Unserved> {
+        let page_bytes = self.site.limits.page();
+        if let Some(filings) = self.view().tail.filings_after(after, |tick| !tick.rosters.is_empty()) {
+            let filings = filings.take_while(|filing| filing.record.position() <= through);
+            return Ok(Page::of_wraps(filings.flat_map(|filing| filing.wraps_for(recipient)), page_bytes));
+        }
+        self.site.metrics.engine_reads.inc();
+        let page = self.site.engine.wraps(self.id, recipient, after, through, page_bytes).await;
+        let page = page.map_err(|error| self.note(error.into()))?;
+        let is_sound = |filed: &&FiledWrap| {
+            filed.is_intact()
+                && filed.wrap.recipient == recipient
+                && after < filed.position
+                && filed.position <= through
+        };
+        match page.items.iter().find(|filed| !is_sound(filed)) {
+            Some(damaged) => Err(self.note(Alarm::Damaged(damaged.position).into())),
+            None => Ok(page),
+        }
+    }
+
+    /// The mark of a position within the view.
+    pub async fn mark_at(&self, position: Position) -> Result<Mark, Unserved> {
+        let Some(after) = position.0.checked_sub(1).map(Position) else { return Ok(Mark::default()) };
+        if let Some(mark) = self.view().tail.mark_at(position) {
+            return Ok(mark);
+        }
+        let page = self.read(&[Stretch { stream: Stream::Log, after, through: position }]).await?;
+        page.items
+            .first()
+            .map(|record| record.tip().mark())
+            .ok_or_else(|| self.note(Alarm::Damaged(position).into()))
+    }
+
+    /// Checks that each record is intact, was asked for, and follows the one before it in each stream, and that
+    /// no stream stops short of its known end. Fails with the first position in doubt.
+    fn check_page(
+        &self,
+        stretches: &[Stretch],
+        ends: &[Position],
+        page: &Page<Record>,
+    ) -> Result<(), Position> {
+        let mut reached: BTreeMap<_, _> = stretches.iter().map(|it| (it.stream, *it)).collect();
+        let mut last = Position::START;
+        for record in &page.items {
+            let (position, mut was_asked_for) = (record.position(), false);
+            for (stream, prior) in record.streams() {
+                if let Some(rest) = reached.get_mut(&stream).filter(|rest| rest.covers(position)) {
+                    if prior > rest.after {
+                        return Err(prior);
+                    }
+                    (rest.after, was_asked_for) = (position, true);
+                }
+            }
+            if !was_asked_for || position <= last || !record.is_intact(self.id) {
+                return Err(position);
+            }
+            last = position;
+        }
+        let is_due = |end: Position| page.is_last || page.items.is_empty() || end <= last;
+        let mut missing =
+            stretches.iter().zip(ends).filter(|(it, end)| reached[&it.stream].covers(**end) && is_due(**end));
+        missing.next().map_or(Ok(()), |(_, end)| Err(*end))
+    }
+}

@@ -1,0 +1,106 @@
+//! What a relay counts. No metric names a store, a circle or a device.
+
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::{Metric, Registry},
+};
+
+type ByReason = Family<[(&'static str, String); 1], Counter>;
+
+pub(crate) struct Metrics {
+    registry: parking_lot::Mutex<Registry>,
+    pub connections: Gauge,
+    pub open_stores: Gauge,
+    pub stopped_stores: Gauge,
+    pub saved: Counter,
+    pub throttled: Counter,
+    pub failed_appends: Counter,
+    pub ticks: Counter,
+    pub engine_reads: Counter,
+    pub sent_bytes: Counter,
+    pub append_seconds: Histogram,
+    pub batch_entries: Histogram,
+    refused: ByReason,
+    farewells: ByReason,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("circlestore");
+        let r = &mut registry;
+        let seconds = Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
+        let entries = Histogram::new(exponential_buckets(1.0, 2.0, 13));
+        Self {
+            connections: new(r, "connections", "Open WebSocket connections"),
+            open_stores: new(r, "open_stores", "Stores in memory"),
+            stopped_stores: new(r, "stopped_stores", "Stores stopped by a damaged or rolled-back log"),
+            saved: new(r, "saved_entries", "Entries that this relay appended"),
+            refused: new(r, "refused_entries", "Entries that this relay's sequencers refused"),
+            throttled: new(r, "throttled_messages", "Messages delayed by their device's rate"),
+            failed_appends: new(r, "failed_appends", "Batches whose outcome is unknown or a conflict"),
+            ticks: new(r, "ticks", "Stretches of log published to sessions"),
+            engine_reads: new(r, "engine_reads", "Pages that were not in memory"),
+            sent_bytes: new(r, "sent_bytes", "Bytes of messages to devices"),
+            farewells: new(r, "farewells", "Sessions that this relay ended"),
+            append_seconds: register(r, "append_seconds", "Time to make a batch durable", seconds),
+            batch_entries: register(r, "batch_entries", "Entries in a batch", entries),
+            registry: registry.into(),
+        }
+    }
+
+    pub fn count_refusal(&self, refusal: circlestore_protocol::message::Refusal) {
+        use circlestore_protocol::{Denial, message::Refusal};
+        let reason = match refusal {
+            Refusal::Denied(Denial::Rejected(rejection)) => rejection.name().into(),
+            Refusal::Denied(denial) => format!("{denial:?}"),
+            Refusal::Busy { .. } => "Busy".into(),
+            other => format!("{other:?}"),
+        };
+        self.refused.get_or_create(&[("reason", reason)]).inc();
+    }
+
+    pub fn count_farewell(&self, farewell: circlestore_protocol::message::Farewell) {
+        self.farewells.get_or_create(&[("reason", format!("{farewell:?}"))]).inc();
+    }
+
+    pub fn register(&self, name: &str, help: &str, metric: impl Metric) {
+        self.registry.lock().register(name, help, metric);
+    }
+
+    pub fn render(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry.lock()).expect("a string takes any text");
+        text
+    }
+}
+
+fn new<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    register(registry, name, help, M::default())
+}
+
+fn register<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// Counts itself in a gauge for as long as it lives.
+pub(crate) struct Counted(Gauge);
+
+impl Counted {
+    pub fn new(gauge: &Gauge) -> Self {
+        gauge.inc();
+        Self(gauge.clone())
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

@@ -1,0 +1,131 @@
+//! Turns for devices whose guards keep failing, so that a busy circle cannot starve a spanning write.
+//!
+//! A turn ends with its holder's next write, or when its time is up. The circles then rest for as long as it took,
+//! and the holder for three times that, so no set of devices can close a circle for more than half of the time, and
+//! no single one for more than a quarter. Roster changes never come here.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use circlestore_protocol::{CircleId, DeviceId};
+
+const FAILURES_FOR_A_TURN: u32 = 2;
+/// A first turn. It doubles with each that lapses, for devices on slow links.
+const SHORTEST: Duration = Duration::from_millis(250);
+const LONGEST: Duration = Duration::from_secs(2);
+/// A turn is usually over long before its time is up, so those who wait ask again soon.
+const RETRY: Duration = Duration::from_millis(25);
+/// A device that has not tried for this long loses its place.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Beyond this many, a device has to wait for a place in the queue.
+const MOST_WAITING: usize = 1024;
+
+#[derive(Debug)]
+struct Contender {
+    device: DeviceId,
+    circles: Vec<CircleId>,
+    failures: u32,
+    next_length: Duration,
+    tried: Duration,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Turn {
+    holder: DeviceId,
+    from: Duration,
+    until: Duration,
+}
+
+impl Turn {
+    fn rested(&self, times: u32) -> Duration {
+        self.until + (self.until - self.from) * times
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct GuardTurns {
+    /// Whoever has waited longest is first.
+    queue: Vec<Contender>,
+    /// The latest turn on each circle, and of each device, until it has rested.
+    circles: BTreeMap<CircleId, Turn>,
+    devices: BTreeMap<DeviceId, Turn>,
+}
+
+impl GuardTurns {
+    /// How long a device's write to these circles must wait for another device's turn.
+    pub fn wait(
+        &mut self,
+        device: DeviceId,
+        circles: impl Iterator<Item = CircleId>,
+        now: Duration,
+    ) -> Option<Duration> {
+        let turns = circles.filter_map(|circle| self.circles.get(&circle));
+        let until =
+            turns.filter(|turn| turn.holder != device && now < turn.until).map(|turn| turn.until).max()?;
+        if let Some(place) = self.place_of(device) {
+            self.queue[place].tried = now;
+        }
+        Some(RETRY.min(until - now))
+    }
+
+    /// A device's write was admitted: its turn, or its wait for one, is over.
+    pub fn admitted(&mut self, device: DeviceId, now: Duration) {
+        if let Some(place) = self.place_of(device) {
+            self.queue.remove(place);
+        }
+        if let Some(own) = self.devices.get_mut(&device).filter(|turn| now < turn.until) {
+            for turn in self.circles.values_mut().chain([own]).filter(|turn| turn.holder == device) {
+                turn.until = turn.until.min(now);
+            }
+        }
+    }
+
+    /// A device's guard on these circles, which are in order, failed.
+    pub fn failed(&mut self, device: DeviceId, circles: Vec<CircleId>, now: Duration) {
+        self.forget(now);
+        let Some(place) = self.place_of(device).or_else(|| self.enqueue(device)) else { return };
+        let contender = &mut self.queue[place];
+        (contender.circles, contender.tried) = (circles, now);
+        contender.failures = contender.failures.saturating_add(1);
+
+        let (ahead, contender) = (&self.queue[..place], &self.queue[place]);
+        let overlaps =
+            |other: &Contender| other.circles.iter().any(|it| contender.circles.binary_search(it).is_ok());
+        let is_free = !contender.circles.iter().any(|circle| self.circles.contains_key(circle));
+        if is_free
+            && self.is_due(contender)
+            && !ahead.iter().any(|other| self.is_due(other) && overlaps(other))
+        {
+            self.grant(place, now);
+        }
+    }
+
+    fn is_due(&self, contender: &Contender) -> bool {
+        contender.failures >= FAILURES_FOR_A_TURN && !self.devices.contains_key(&contender.device)
+    }
+
+    fn grant(&mut self, place: usize, now: Duration) {
+        let mut contender = self.queue.remove(place);
+        let turn = Turn { holder: contender.device, from: now, until: now + contender.next_length };
+        self.circles.extend(contender.circles.iter().map(|circle| (*circle, turn)));
+        self.devices.insert(turn.holder, turn);
+        contender.next_length = LONGEST.min(contender.next_length * 2);
+        self.queue.push(contender);
+    }
+
+    fn enqueue(&mut self, device: DeviceId) -> Option<usize> {
+        let place = Some(self.queue.len()).filter(|length| *length < MOST_WAITING)?;
+        let (circles, failures, tried) = Default::default();
+        self.queue.push(Contender { device, circles, failures, next_length: SHORTEST, tried });
+        Some(place)
+    }
+
+    fn place_of(&self, device: DeviceId) -> Option<usize> {
+        self.queue.iter().position(|contender| contender.device == device)
+    }
+
+    fn forget(&mut self, now: Duration) {
+        self.queue.retain(|contender| now < contender.tried + PATIENCE);
+        self.circles.retain(|_, turn| now < turn.rested(1));
+        self.devices.retain(|_, turn| now < turn.rested(3));
+    }
+}

@@ -1,0 +1,173 @@
+//! This relay's sequencer for one store: group commit around [`Admission`].
+//!
+//! While one batch is being made durable the next is admitted, so a batch is as large as the load makes it, and a
+//! lone entry waits for nothing.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures_util::{FutureExt, future::BoxFuture};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use super::{
+    Answer, Request, Sequencer, Ticket,
+    admission::{Admission, Moment},
+};
+use crate::{
+    Unserved,
+    engine::{Batch, EngineError},
+    log::Log,
+    record::{Tip, encoded_len},
+};
+
+const QUEUE_REQUESTS: usize = 8192;
+const QUEUE_BYTES: usize = 32 << 20;
+const BATCH_REQUESTS: usize = 4096;
+const BATCH_BYTES: usize = 1 << 20;
+
+struct Queued {
+    request: Request,
+    answer: oneshot::Sender<Answer>,
+    room: OwnedSemaphorePermit,
+}
+
+pub(crate) struct Local {
+    queue: mpsc::Sender<Queued>,
+    room: Arc<Semaphore>,
+}
+
+impl Local {
+    /// Starts a sequencer, which ends when this is dropped.
+    pub fn start(log: Arc<Log>) -> Self {
+        let (queue, requests) = mpsc::channel(QUEUE_REQUESTS);
+        log.site.host.clone().spawn(Committer { log, requests }.run().boxed());
+        Self { queue, room: Arc::new(Semaphore::new(QUEUE_BYTES)) }
+    }
+}
+
+#[async_trait]
+impl Sequencer for Local {
+    async fn ask(&self, request: Request) -> Ticket {
+        let (answer, ticket) = oneshot::channel();
+        let bytes = encoded_len(&request).min(QUEUE_BYTES) as u32;
+        if let Ok(room) = self.room.clone().acquire_many_owned(bytes).await {
+            let _ = self.queue.send(Queued { request, answer, room }).await;
+        }
+        ticket
+    }
+}
+
+/// Requests that have been judged, and whose answers wait for one append.
+#[derive(Default)]
+struct Group {
+    batch: Batch,
+    bytes: usize,
+    answers: Vec<(oneshot::Sender<Answer>, Answer)>,
+}
+
+impl Group {
+    fn has_room(&self) -> bool {
+        self.bytes < BATCH_BYTES && self.answers.len() < BATCH_REQUESTS
+    }
+}
+
+struct Committer {
+    log: Arc<Log>,
+    requests: mpsc::Receiver<Queued>,
+}
+
+impl Committer {
+    async fn run(mut self) {
+        let mut kept = None;
+        while let Some(first) = self.requests.recv().await {
+            match self.serve(first, kept.take()).await {
+                Ok(admission) => kept = Some(admission),
+                // What was admitted on top of the failed batch goes with it, unanswered.
+                Err(error) => {
+                    self.log.site.metrics.failed_appends.inc();
+                    tracing::warn!(store = %self.log.id, %error, "a batch was not saved");
+                    self.log.note(error);
+                }
+            }
+        }
+    }
+
+    /// Commits group after group, until no request is waiting.
+    async fn serve(&mut self, first: Queued, kept: Option<Admission>) -> Result<Admission, Unserved> {
+        let mut admission = match kept.filter(|kept| kept.tip().position >= self.log.head().position) {
+            Some(admission) => admission,
+            None => self.take_over().await?,
+        };
+        let mut group = Group::default();
+        self.judge(&mut admission, &mut group, first);
+        while !group.answers.is_empty() {
+            while group.has_room()
+                && let Ok(queued) = self.requests.try_recv()
+            {
+                self.judge(&mut admission, &mut group, queued);
+            }
+            let mut commit = self.commit(std::mem::take(&mut group), admission.tip());
+            loop {
+                tokio::select! {
+                    biased;
+                    outcome = &mut commit => break outcome?,
+                    Some(queued) = self.requests.recv(), if group.has_room() => {
+                        self.judge(&mut admission, &mut group, queued);
+                    }
+                }
+            }
+        }
+        Ok(admission)
+    }
+
+    async fn take_over(&self) -> Result<Admission, Unserved> {
+        self.log.catch_up().await?;
+        Ok(Admission::new(self.log.view().state.clone()))
+    }
+
+    fn judge(&self, admission: &mut Admission, group: &mut Group, queued: Queued) {
+        let site = &self.log.site;
+        let moment = Moment { now: site.host.now(), unix_ms: site.host.unix_ms() };
+        let (answer, filing) = admission.handle(queued.request, moment);
+        if let Answer::Refused { refusal, .. } = answer {
+            site.metrics.count_refusal(refusal);
+        }
+        if let Some(filing) = filing {
+            group.bytes += filing.bytes();
+            group.batch.push(Arc::new(filing));
+        }
+        group.answers.push((queued.answer, answer));
+        drop(queued.room);
+    }
+
+    fn commit(
+        &self,
+        Group { batch, answers, .. }: Group,
+        tip: Tip,
+    ) -> BoxFuture<'static, Result<(), Unserved>> {
+        let log = self.log.clone();
+        Box::pin(async move {
+            log.check_serving()?;
+            if !batch.is_empty() {
+                append(&log, batch).await?;
+            } else if log.site.engine.head(log.id).await? != tip {
+                // With nothing to append, only this shows that no other sequencer has overtaken the refusals.
+                return Err(EngineError::Conflict.into());
+            }
+            for (asker, answer) in answers {
+                let _ = asker.send(answer);
+            }
+            Ok(())
+        })
+    }
+}
+
+async fn append(log: &Log, batch: Batch) -> Result<(), EngineError> {
+    let (site, entries) = (&log.site, batch.len());
+    let started = site.host.now();
+    site.engine.append(log.id, batch).await?;
+    site.metrics.append_seconds.observe((site.host.now() - started).as_secs_f64());
+    site.metrics.batch_entries.observe(entries as f64);
+    site.metrics.saved.inc_by(entries as u64);
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! What an operator says when starting a relay.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::ring,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+use super::StartError;
+use crate::{Creation, Limits};
+
+/// Who may create stores without a token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
+pub enum AllowCreate {
+    /// Whoever can connect
+    Anyone,
+    /// Nobody
+    Nobody,
+}
+
+/// How to run a relay.
+#[derive(Debug, Clone)]
+#[cfg_attr(feature = "clap", derive(clap::Args), command(about = None, long_about = None))]
+pub struct Config {
+    /// The folder that holds the stores
+    #[cfg_attr(feature = "clap", arg(long, value_name = "DIR"))]
+    pub data: PathBuf,
+    /// The address for devices, /healthz, /readyz and /metrics
+    #[cfg_attr(feature = "clap", arg(long, value_name = "ADDR", default_value = "127.0.0.1:7420"))]
+    pub listen: SocketAddr,
+    /// Serve TLS with this PEM certificate chain
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", requires = "tls_key"))]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", requires = "tls_cert"))]
+    pub tls_key: Option<PathBuf>,
+    /// Who may create stores; by default anyone on a loopback address, and otherwise nobody
+    #[cfg_attr(feature = "clap", arg(long, value_name = "WHO", conflicts_with = "create_token_file"))]
+    pub allow_create: Option<AllowCreate>,
+    /// Let only those who know the token in this file create stores
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE"))]
+    pub create_token_file: Option<PathBuf>,
+    /// Its bounds and rates.
+    #[cfg_attr(feature = "clap", command(flatten))]
+    pub limits: Limits,
+}
+
+impl Config {
+    /// A relay without TLS, and with the default limits.
+    pub fn new(data: impl Into<PathBuf>, listen: SocketAddr) -> Self {
+        let (tls_cert, tls_key, allow_create, create_token_file, limits) = Default::default();
+        Self { data: data.into(), listen, tls_cert, tls_key, allow_create, create_token_file, limits }
+    }
+
+    pub(super) fn creation(&self) -> Result<Creation, StartError> {
+        Ok(match (&self.create_token_file, self.allow_create) {
+            (Some(path), _) => {
+                Creation::Token(read_token(path).map_err(|error| StartError::Token(path.clone(), error))?)
+            }
+            (None, Some(AllowCreate::Anyone)) => Creation::Anyone,
+            (None, None) if self.listen.ip().is_loopback() => Creation::Anyone,
+            (None, _) => Creation::Nobody,
+        })
+    }
+
+    pub(super) fn tls(&self) -> Result<Option<TlsAcceptor>, StartError> {
+        match (&self.tls_cert, &self.tls_key) {
+            (None, None) => Ok(None),
+            (Some(chain), Some(key)) => acceptor(chain, key).map(Some).map_err(StartError::Tls),
+            _ => Err(StartError::Tls("only one of the two was given".into())),
+        }
+    }
+}
+
+fn read_token(path: &Path) -> io::Result<String> {
+    let token = std::fs::read_to_string(path)?.trim().to_owned();
+    if token.is_empty() { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(token) }
+}
+
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but builds with nothing but a C compiler"
+)]
+fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Box<dyn std::error::Error + Send + Sync>> {
+    let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<_, _>>()?;
+    let config = ServerConfig::builder_with_provider(ring::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,102 @@
+//! Accepting connections, and taking each through TLS and HTTP to a session.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use futures_util::{SinkExt, StreamExt};
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use super::{http, intake::LargeMessages, socket::Socket, tokio_host::TokioHost};
+use crate::Hub;
+
+/// Connections that the kernel holds until they are accepted, if its own limit allows: a fleet can return at once.
+const BACKLOG: u32 = 16_384;
+/// The kernel drops a peer that has taken nothing for this long.
+#[cfg(target_os = "linux")]
+const STALLED: Duration = Duration::from_secs(60);
+/// Unsent bytes beyond this make a session wait, so that a slow reader does not fill the kernel's memory instead.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 128 << 10;
+/// How long a device has to close its side. Closing ours first could destroy a farewell that it has yet to read.
+const LINGER: Duration = Duration::from_secs(2);
+
+pub(super) fn bind(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let address = socket.local_addr()?;
+    Ok((socket.listen(BACKLOG)?, address))
+}
+
+pub(super) struct Listener {
+    hub: Arc<Hub>,
+    host: Arc<TokioHost>,
+    tls: Option<TlsAcceptor>,
+    large: LargeMessages,
+    pub serving: TaskTracker,
+    pub closing: CancellationToken,
+}
+
+impl Listener {
+    pub fn new(hub: Arc<Hub>, host: Arc<TokioHost>, tls: Option<TlsAcceptor>) -> Arc<Self> {
+        let (large, serving, closing) = Default::default();
+        Arc::new(Self { hub, host, tls, large, serving, closing })
+    }
+
+    pub async fn accept(self: Arc<Self>, port: TcpListener) {
+        let places =
+            Arc::new(Semaphore::new(self.hub.site.limits.max_connections.min(Semaphore::MAX_PERMITS)));
+        while let Some(accepted) = self.closing.run_until_cancelled(port.accept()).await {
+            match (accepted, places.clone().try_acquire_owned()) {
+                (Ok((stream, peer)), Ok(place)) => {
+                    let listener = self.clone();
+                    self.host.run(async move {
+                        if let Err(error) = listener.secure(stream).await {
+                            tracing::debug!(%peer, %error, "a connection failed before its session");
+                        }
+                        drop(place);
+                    });
+                }
+                (Ok((_, peer)), Err(_)) => tracing::debug!(%peer, "a connection is over the limit"),
+                (Err(error), _) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn secure(&self, stream: TcpStream) -> io::Result<()> {
+        tune(SockRef::from(&stream))?;
+        let Some(tls) = &self.tls else { return Box::pin(self.serve(stream)).await };
+        let stream = Box::pin(timeout(self.hub.site.limits.handshake(), tls.accept(stream))).await??;
+        Box::pin(self.serve(Box::new(stream))).await
+    }
+
+    async fn serve(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        if Box::pin(timeout(self.hub.site.limits.handshake(), http::answer(&mut stream, &self.hub))).await?? {
+            let _serving = self.serving.token();
+            let (mut outgoing, incoming) = Socket::new(stream, self.large.clone()).split();
+            self.hub.serve(incoming, &mut outgoing).await;
+            let _ = timeout(LINGER, outgoing.close()).await;
+        }
+        Ok(())
+    }
+}
+
+fn tune(socket: SockRef) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        // Some sandboxes lack these, and a relay works without them.
+        let _ = socket.set_tcp_user_timeout(Some(STALLED));
+        let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
+    }
+    socket.set_tcp_nodelay(true)
+}

@@ -1,0 +1,146 @@
+//! A relay on Tokio: one port for WebSocket, health and metrics.
+
+mod config;
+mod http;
+mod intake;
+mod listener;
+mod socket;
+mod tokio_host;
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+pub use self::config::{AllowCreate, Config};
+use self::{listener::Listener, tokio_host::TokioHost};
+use crate::{
+    Hub,
+    engine::{Embedded, Engine, OpenError},
+    sequencer::{Alone, Router},
+};
+
+/// How long a relay that is shutting down waits for its devices to take their last messages.
+const DRAIN: Duration = Duration::from_secs(5);
+
+/// How long a relay waits for one that was just killed to let go of the folder.
+const HANDOVER: Duration = Duration::from_secs(2);
+
+/// Why a relay did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its folder cannot be used.
+    #[error(transparent)]
+    Data(#[from] OpenError),
+    /// Its address cannot be used.
+    #[error("cannot listen on {0}: {1}; choose another address with --listen")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// The certificate or its key is missing, unreadable or unusable.
+    #[error("cannot serve TLS: {0}; give a certificate chain and its key, both as PEM")]
+    Tls(#[source] Box<dyn std::error::Error + Send + Sync>),
+    /// The file with the token for creating stores is unreadable or empty.
+    #[error("cannot read a token from {0}: {1}")]
+    Token(PathBuf, #[source] io::Error),
+}
+
+impl StartError {
+    /// The error's public name.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Data(error) => error.name(),
+            Self::Listen(..) => "CannotListen",
+            Self::Tls(_) => "BadCertificate",
+            Self::Token(..) => "BadTokenFile",
+        }
+    }
+}
+
+/// A running relay. Dropping it cuts every connection at once; [`Self::shutdown`] is the gentle way.
+pub struct Relay {
+    hub: Arc<Hub>,
+    host: Arc<TokioHost>,
+    address: SocketAddr,
+    is_tls: bool,
+    serving: tokio_util::task::TaskTracker,
+    closing: tokio_util::sync::CancellationToken,
+    embedded: Option<Embedded>,
+}
+
+impl Relay {
+    /// Starts a relay that keeps its stores in `config.data`.
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        let embedded = open_when_free(&config.data).await?;
+        let mut relay = Self::start_with(config, Arc::new(embedded.clone()), Arc::new(Alone)).await?;
+        relay.embedded = Some(embedded);
+        Ok(relay)
+    }
+
+    /// Starts a relay on any engine. It does not use `config.data`.
+    pub async fn start_with(
+        config: Config,
+        engine: Arc<dyn Engine>,
+        router: Arc<dyn Router>,
+    ) -> Result<Self, StartError> {
+        let (tls, creation) = (config.tls()?, config.creation()?);
+        let (port, address) =
+            listener::bind(config.listen).map_err(|error| StartError::Listen(config.listen, error))?;
+        let host = Arc::new(TokioHost::new());
+        let hub = Hub::new(engine, router, host.clone(), config.limits, creation);
+        let is_tls = tls.is_some();
+        let listener = Listener::new(hub.clone(), host.clone(), tls);
+        let (serving, closing) = (listener.serving.clone(), listener.closing.clone());
+        host.run(listener.accept(port));
+        tracing::info!(%address, tls = is_tls, "listening");
+        Ok(Self { hub, host, address, is_tls, serving, closing, embedded: None })
+    }
+
+    /// The address that it listens on, with the port that it was given if it asked for 0.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// What a device on this machine connects to.
+    pub fn url(&self) -> String {
+        format!("{}://{}", if self.is_tls { "wss" } else { "ws" }, self.address)
+    }
+
+    /// Its core.
+    pub fn hub(&self) -> &Arc<Hub> {
+        &self.hub
+    }
+
+    /// Answers the requests that it has taken, sends its devices elsewhere, and releases its port and its folder.
+    pub async fn shutdown(self) {
+        self.hub.drain();
+        self.closing.cancel();
+        self.serving.close();
+        let _ = tokio::time::timeout(DRAIN, self.serving.wait()).await;
+        self.host.stop();
+        self.host.stopped().await;
+        if let Some(embedded) = &self.embedded {
+            embedded.close().await;
+        }
+        tracing::info!(address = %self.address, "stopped");
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.host.stop();
+    }
+}
+
+async fn open_when_free(folder: &Path) -> Result<Embedded, OpenError> {
+    let started = std::time::Instant::now();
+    loop {
+        match Embedded::open(folder) {
+            Err(OpenError::InUse(_)) if started.elapsed() < HANDOVER => {
+                tokio::time::sleep(HANDOVER / 100).await
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The sending half of a live session: replies, and blocks from the device's data cursor on.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Position,
+    message::{Farewell, Hello, Mark, ToDevice},
+};
+use futures_util::{FutureExt, Sink};
+
+use super::{
+    Allowance, End, Outlet, Reader,
+    requests::{Replies, Reply},
+    rosters::send_rosters,
+    writes::{Delivery, history, revocation},
+};
+use crate::{
+    host::millis,
+    log::{Log, Pulse, Shown},
+};
+
+/// The most replies between two blocks.
+const REPLIES_AT_ONCE: usize = 256;
+
+pub(super) struct Feed {
+    log: Arc<Log>,
+    reader: Reader,
+    allowance: Arc<Allowance>,
+    number: u64,
+    cadence: Duration,
+    /// The device has been sent every roster change up to here.
+    roster: Position,
+    /// Where its last block ended, and when that was.
+    sent: Position,
+    sent_at: Option<Duration>,
+    /// Nothing between `sent` and here is for this device.
+    scanned: Mark,
+    /// Blocks up to here go out at once, whatever the cadence, and even if empty.
+    owed: Position,
+}
+
+impl Feed {
+    pub fn new(
+        log: Arc<Log>,
+        reader: Reader,
+        allowance: Arc<Allowance>,
+        hello: &Hello,
+        head: Position,
+    ) -> Self {
+        Self {
+            log,
+            reader,
+            number: allowance.connect(),
+            allowance,
+            cadence: Duration::from_millis(hello.cadence_ms.into()),
+            roster: head,
+            sent: hello.data.position,
+            sent_at: None,
+            scanned: hello.data,
+            owed: head,
+        }
+    }
+
+    /// A session has no timer, and looks at the time when its store beats, so a heartbeat can be one beat late.
+    pub fn longest_silence_ms(&self) -> u32 {
+        let beat = self.log.site.limits.beat();
+        millis(self.cadence.max(2 * beat) + beat)
+    }
+
+    pub async fn run(
+        mut self,
+        mut replies: Replies,
+        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    ) -> Result<Infallible, End> {
+        let mut pulses = self.log.pulse();
+        self.check_not_revoked()?;
+        loop {
+            let pulse = *pulses.borrow_and_update();
+            if !pulse.is_serving || self.allowance.has_replaced(self.number, &self.log.site.limits) {
+                return Err(Box::pin(self.finish(replies, outlet)).await);
+            }
+            for _ in 0..REPLIES_AT_ONCE {
+                let Some(Some(reply)) = replies.next().now_or_never() else { break };
+                self.reply(reply?, outlet).await?;
+            }
+            let has_more = self.advance(pulse, outlet).await?;
+            outlet.flush().await?;
+            if has_more {
+                tokio::task::coop::consume_budget().await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some(reply) = replies.next() => self.reply(reply?, outlet).await?,
+                _ = pulses.changed() => {}
+            }
+        }
+    }
+
+    /// Answers the requests that were taken, so that a relay that drains leaves no device in doubt.
+    async fn finish(
+        mut self,
+        mut replies: Replies,
+        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    ) -> End {
+        replies.close();
+        let site = self.log.site.clone();
+        let answer_all = async {
+            while let Some(Ok(reply)) = replies.next().await
+                && self.reply(reply, outlet).await.is_ok()
+            {}
+        };
+        site.host.within(site.limits.handshake() / 2, answer_all).await;
+        Farewell::Unavailable.into()
+    }
+
+    async fn reply(
+        &mut self,
+        reply: Reply,
+        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    ) -> Result<(), End> {
+        let message = match reply {
+            Reply::Send(message) => message,
+            Reply::Fetch { circle, after } => {
+                ToDevice::History(Box::pin(history(&self.log, self.reader, circle, after, self.sent)).await?)
+                    .into()
+            }
+        };
+        self.owed = self.owed.max(match *message {
+            ToDevice::Saved(receipt) => receipt.position,
+            ToDevice::Refused { at, .. } => at,
+            ToDevice::Pong { head, .. } => head,
+            _ => Position::START,
+        });
+        outlet.send(&message).await
+    }
+
+    /// Sends at most one block, and returns whether another may be due at once.
+    async fn advance(
+        &mut self,
+        pulse: Pulse,
+        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    ) -> Result<bool, End> {
+        let silence = self.sent_at.map_or(Duration::MAX, |sent_at| pulse.at.saturating_sub(sent_at));
+        if self.sent >= self.owed && silence < self.cadence {
+            return Ok(false);
+        }
+        if !self.cadence.is_zero() && self.sent >= self.owed {
+            self.owed = pulse.head;
+        }
+        let mut delivery = self.next_delivery(pulse.head).await?;
+        let starts_at_sent = self.scanned.position == self.sent;
+        self.scanned = delivery.through;
+        let through = delivery.through.position;
+        let has_rosters = delivery.may_have_rosters
+            && Box::pin(send_rosters(&self.log, self.reader, self.roster, through, outlet)).await?;
+        self.roster = self.roster.max(through);
+
+        let has_news = has_rosters || !delivery.shown.is_empty() || !delivery.private.is_empty();
+        let is_owed = self.sent < self.owed && self.sent < through;
+        if has_news || is_owed || silence >= self.log.site.limits.beat() * 3 / 2 {
+            if !delivery.private.is_empty() {
+                outlet.send(&ToDevice::Private(std::mem::take(&mut delivery.private))).await?;
+            }
+            let shared = delivery.shared.filter(|_| starts_at_sent);
+            outlet
+                .send_encoded(shared.unwrap_or_else(|| delivery.shown.block(self.sent, delivery.through)))
+                .await?;
+            (self.sent, self.sent_at) = (through, Some(self.log.site.host.now()));
+        }
+        if delivery.may_have_rosters {
+            self.check_not_revoked()?;
+        }
+        Ok(through < pulse.head)
+    }
+
+    async fn next_delivery(&self, head: Position) -> Result<Delivery, End> {
+        let cursor = self.scanned.position;
+        if cursor >= head {
+            let (shown, private) = (Shown::default(), Vec::new());
+            return Ok(Delivery {
+                through: self.scanned,
+                shown,
+                private,
+                may_have_rosters: false,
+                shared: None,
+            });
+        }
+        match Delivery::from_ticks(&self.log, self.reader, cursor) {
+            Some(delivery) => Ok(delivery),
+            None => Ok(Box::pin(Delivery::from_records(&self.log, self.reader, cursor)).await?),
+        }
+    }
+
+    fn check_not_revoked(&self) -> Result<(), Farewell> {
+        let revoked = revocation(self.log.view().state.rosters(), self.reader);
+        if revoked.is_some_and(|at| at <= self.sent) { Err(Farewell::Revoked) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,95 @@
+//! From `Hello` to `Welcome`: who the device is, whether it followed this log, and the keys that it lacks.
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Position,
+    message::{Farewell, Hello, Mark, ToDevice},
+};
+use futures_util::Sink;
+
+use super::{
+    End, Outlet, Reader,
+    feed::Feed,
+    requests::{Replies, Requests},
+    rosters::send_rosters,
+};
+use crate::{
+    Hub,
+    engine::Stretch,
+    log::Log,
+    record::{Record, Stream},
+};
+
+/// The halves of a live session, unless the greeting was a code's.
+pub(super) async fn greet(
+    hub: &Hub,
+    hello: Box<Hello>,
+    nonce: [u8; 16],
+    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+) -> Result<Option<(Feed, Requests, Replies)>, End> {
+    if !hello.keys.signed(Hello::proof(hello.store, &nonce), hello.signature) {
+        return Err(Farewell::UnknownDevice.into());
+    }
+    let store = hub.find(hello.store).await?.ok_or(Farewell::UnknownStore)?;
+    let log = &store.log;
+    // An old backup may not know the device at all, and that it is old is what the device must hear.
+    if hello.roster.position.max(hello.data.position) > log.head().position {
+        return Err(Farewell::RolledBack.into());
+    }
+    let identified = identify(log, &hello);
+    check_mark(log, hello.roster).await?;
+    if hello.data != hello.roster {
+        check_mark(log, hello.data).await?;
+    }
+    let Identified { reader, is_device, head } = identified?;
+    let allowance = store.allowance(reader.id);
+    let head = log.mark_at(head).await?;
+
+    send_rosters(log, reader, hello.roster.position, head.position, outlet).await?;
+    send_own(log, reader, hello.data.position, head.position, outlet).await?;
+    let feed = Feed::new(log.clone(), reader, allowance.clone(), &hello, head.position);
+    outlet.send(&ToDevice::Welcome { head, heartbeat_ms: feed.longest_silence_ms() }).await?;
+    outlet.flush().await?;
+    tracing::debug!(store = %log.id, device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
+    let (requests, replies) = Requests::new(store, hello.keys, allowance);
+    Ok(is_device.then_some((feed, requests, replies)))
+}
+
+struct Identified {
+    reader: Reader,
+    is_device: bool,
+    /// As far as it may read.
+    head: Position,
+}
+
+fn identify(log: &Log, hello: &Hello) -> Result<Identified, Farewell> {
+    let view = log.view();
+    let (roster, id) = (view.state.rosters().store(), hello.keys.id());
+    let holder =
+        roster.holder(id).filter(|holder| holder.keys == hello.keys).ok_or(Farewell::UnknownDevice)?;
+    if !holder.is_device() && (holder.span.until.is_some() || holder.has_expired(log.site.host.unix_ms())) {
+        return Err(Farewell::InviteEnded);
+    }
+    let reader = Reader { id, user: holder.user, is_admin: roster.is_admin(holder.user) };
+    let head = holder.span.until.unwrap_or(view.state.tip().position);
+    Ok(Identified { reader, is_device: holder.is_device(), head })
+}
+
+async fn check_mark(log: &Log, mark: Mark) -> Result<(), End> {
+    if log.mark_at(mark.position).await? == mark { Ok(()) } else { Err(Farewell::RolledBack.into()) }
+}
+
+async fn send_own(
+    log: &Log,
+    reader: Reader,
+    mut after: Position,
+    through: Position,
+    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+) -> Result<(), End> {
+    loop {
+        let page = log.read(&[Stretch { stream: Stream::Author(reader.id), after, through }]).await?;
+        let Some(last) = page.items.last() else { return Ok(()) };
+        after = if page.is_last { through } else { last.position() };
+        outlet.send(&ToDevice::Own(page.items.iter().map(Record::receipt).collect())).await?;
+    }
+}

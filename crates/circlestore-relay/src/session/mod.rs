@@ -1,0 +1,101 @@
+//! One connection, from the challenge to the farewell, as [`circlestore_protocol::message`] describes it.
+//!
+//! A session holds no queue of what it has yet to send, only cursors into the log. A slow reader therefore costs one
+//! page of memory, and when the tail has moved on without it, it reads from the engine.
+
+mod allowance;
+mod enrolment;
+mod feed;
+mod greeting;
+mod outlet;
+mod requests;
+mod rosters;
+mod writes;
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    DeviceId, UserId,
+    codec::decode,
+    message::{Farewell, ToDevice, ToRelay, VERSION},
+};
+use futures_util::{Sink, Stream, StreamExt};
+
+pub(crate) use self::allowance::Allowance;
+use self::outlet::Outlet;
+use crate::{Hub, Unserved};
+
+/// Why a session is over.
+#[derive(Debug, Clone, Copy)]
+enum End {
+    /// There is nothing more to say, or nobody to say it to.
+    Silent,
+    Bye(Farewell),
+}
+
+impl From<Farewell> for End {
+    fn from(farewell: Farewell) -> Self {
+        Self::Bye(farewell)
+    }
+}
+
+impl From<Unserved> for End {
+    fn from(error: Unserved) -> Self {
+        tracing::debug!(%error, "a session cannot be served");
+        Self::Bye(Farewell::Unavailable)
+    }
+}
+
+/// The device or code at the other end.
+#[derive(Debug, Clone, Copy)]
+struct Reader {
+    id: DeviceId,
+    user: UserId,
+    is_admin: bool,
+}
+
+pub(crate) async fn serve(
+    hub: &Hub,
+    incoming: impl Stream<Item = Bytes> + Unpin,
+    outgoing: impl Sink<Bytes> + Unpin,
+) {
+    let site = &hub.site;
+    let mut outlet = Outlet::new(outgoing, &site.metrics);
+    let end = converse(hub, incoming, &mut outlet).await.err().unwrap_or(End::Silent);
+    let last_words = async {
+        if let End::Bye(farewell) = end {
+            site.metrics.count_farewell(farewell);
+            outlet.send(&ToDevice::Bye(farewell)).await?;
+        }
+        outlet.flush().await
+    };
+    site.host.within(site.limits.handshake(), last_words).await;
+}
+
+async fn converse(
+    hub: &Hub,
+    mut incoming: impl Stream<Item = Bytes> + Unpin,
+    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+) -> Result<(), End> {
+    let site = &hub.site;
+    let nonce = site.host.nonce();
+    outlet.send(&ToDevice::Challenge { version: VERSION, nonce }).await?;
+    outlet.flush().await?;
+    let first = site.host.within(site.limits.handshake(), incoming.next()).await;
+    let first = decode(&first.ok_or(Farewell::Unavailable)?.ok_or(End::Silent)?);
+    // The steps before a session is live are boxed, so that a live one does not keep room for them.
+    let greeted = match first.or(Err(Farewell::BadMessage))? {
+        ToRelay::Hello(hello) => Box::pin(greeting::greet(hub, hello, nonce, outlet)).await?,
+        ToRelay::Enrol { store, token, submission } => {
+            let answer = Box::pin(enrolment::enrol(hub, store, token, submission)).await?;
+            return outlet.send(&answer).await;
+        }
+        _ => return Err(Farewell::BadMessage.into()),
+    };
+    let Some((feed, requests, replies)) = greeted else { return Ok(()) };
+    let end = tokio::select! {
+        biased;
+        end = requests.run(incoming) => end,
+        Err(end) = feed.run(replies, outlet) => end,
+    };
+    Err(end)
+}

@@ -1,0 +1,60 @@
+//! Moving a device's roster cursor, at `Hello` and while live alike.
+
+use bytes::Bytes;
+use circlestore_protocol::{Audience, CircleId, Epoch, Position, Rosters, message::ToDevice};
+use futures_util::Sink;
+
+use super::{End, Outlet, Reader};
+use crate::{engine::Stretch, log::Log, record::Stream};
+
+/// Sends the roster changes that take a reader from `cursor` to `head`, then its wraps. Returns whether there were any.
+pub(super) async fn send_rosters(
+    log: &Log,
+    reader: Reader,
+    cursor: Position,
+    head: Position,
+    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+) -> Result<bool, End> {
+    if head <= cursor {
+        return Ok(false);
+    }
+    let mut stretches = visible(log.view().state.rosters(), reader, cursor, head);
+    let (mut entries, mut has_news) = (Vec::new(), false);
+    loop {
+        let page = log.read(&stretches).await?;
+        let Some(last) = page.items.last().map(|record| record.position()) else { break };
+        has_news = true;
+        entries = page.items.into_iter().map(|record| record.showing(|_| true)).collect();
+        if page.is_last {
+            break;
+        }
+        outlet.send(&ToDevice::Rosters { entries: std::mem::take(&mut entries), wraps: Vec::new() }).await?;
+        stretches.iter_mut().for_each(|stretch| stretch.after = stretch.after.max(last));
+    }
+    // A wrap only ever comes with a change that its recipient sees.
+    let mut wraps_after = Some(cursor).filter(|_| has_news);
+    while let Some(after) = wraps_after {
+        let page = log.wraps(reader.id, after, head).await?;
+        wraps_after = page.items.last().map(|filed| filed.position).filter(|_| !page.is_last);
+        let wraps = page.items.into_iter().map(|filed| filed.wrap).collect();
+        outlet.send(&ToDevice::Rosters { entries: std::mem::take(&mut entries), wraps }).await?;
+    }
+    Ok(has_news)
+}
+
+fn visible(rosters: &Rosters, reader: Reader, cursor: Position, head: Position) -> Vec<Stretch> {
+    let circles = rosters.visible_rosters(reader.id, cursor, head).into_iter().map(|visible| Stretch {
+        stream: Stream::Roster(visible.circle.into()),
+        after: visible.after.max(before_creation(rosters, visible.circle)),
+        through: visible.through,
+    });
+    circles
+        .chain([Stretch { stream: Stream::Roster(Audience::Store), after: cursor, through: head }])
+        .collect()
+}
+
+/// Reading a young circle from here, and not from the log's start, keeps the read within the tail.
+pub(super) fn before_creation(rosters: &Rosters, circle: CircleId) -> Position {
+    let first = rosters.epochs(circle.into()).and_then(|epochs| epochs.get(Epoch(0)));
+    Position(first.map_or(0, |epoch| epoch.span.from.0.saturating_sub(1)))
+}

@@ -1,0 +1,147 @@
+//! What a log implies: all that admission and sessions ask about, rebuilt from records alone.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, Chain, Denial, DeviceId, Position, Rosters, StoreId, VerifiedEntry, WriteId,
+    codec::{decode, encode},
+    message::Receipt,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Alarm,
+    record::{Record, Stream, Tip},
+};
+
+/// How many of a store's latest entries a retry is recognised among, beside each device's last.
+const REMEMBERED: usize = 32_768;
+
+/// The state of one store after some prefix of its log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct LogState {
+    tip: Tip,
+    rosters: Rosters,
+    chains: BTreeMap<Audience, Chain>,
+    last: BTreeMap<DeviceId, Receipt>,
+    #[serde(skip)]
+    recent: Recent,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Recent {
+    receipts: HashMap<(DeviceId, WriteId), Receipt>,
+    order: VecDeque<(DeviceId, WriteId)>,
+}
+
+impl LogState {
+    pub fn new(store: StoreId) -> Self {
+        let (chains, last, recent) = Default::default();
+        Self { tip: Tip::default(), rosters: Rosters::new(store), chains, last, recent }
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    pub fn rosters(&self) -> &Rosters {
+        &self.rosters
+    }
+
+    /// An audience's chain of writes, once it has had one.
+    pub fn chain(&self, audience: Audience) -> Option<&Chain> {
+        self.chains.get(&audience)
+    }
+
+    /// A device's latest entry.
+    pub fn last(&self, device: DeviceId) -> Option<Receipt> {
+        self.last.get(&device).copied()
+    }
+
+    /// An entry that is in the log, if it is still remembered.
+    pub fn receipt(&self, device: DeviceId, id: WriteId) -> Option<Receipt> {
+        let last = self.last(device).filter(|last| last.stamp.id == id);
+        last.or_else(|| self.recent.receipts.get(&(device, id)).copied())
+    }
+
+    /// The position of a stream's latest record.
+    pub fn end_of(&self, stream: Stream) -> Position {
+        let end = match stream {
+            Stream::Log => Some(self.tip.position),
+            Stream::Writes(audience) => self.chain(audience).map(Chain::last),
+            Stream::Roster(audience) => self.rosters.chain(audience).map(Chain::last),
+            Stream::Author(device) => self.last(device).map(|last| last.position),
+        };
+        end.unwrap_or_default()
+    }
+
+    /// Makes an admitted entry the next record.
+    pub fn append(&mut self, entry: VerifiedEntry) -> Result<Record, Denial> {
+        let priors = Stream::of(&entry).map(|stream| self.end_of(stream)).collect();
+        let ends = entry.roster().map(|roster| self.rosters.store().codes_ended_by(&roster.change));
+        self.apply(&entry)?;
+        let record =
+            Record::new(self.rosters.id(), self.tip, priors, ends.unwrap_or_default(), entry.into_entry());
+        self.tip = record.tip();
+        Ok(record)
+    }
+
+    /// Takes the next record from an engine. Its signature was verified before it was admitted.
+    pub fn follow(&mut self, record: &Record) -> Result<(), Alarm> {
+        let (store, damaged) = (self.rosters.id(), Alarm::Damaged(self.tip.position.next()));
+        if record.previous != self.tip || !record.is_intact(store) {
+            return Err(damaged);
+        }
+        let signer = self.rosters.signer(&record.entry);
+        signer.and_then(|signer| self.apply(&record.entry.clone().trust(store, signer))).or(Err(damaged))?;
+        self.tip = record.tip();
+        Ok(())
+    }
+
+    fn apply(&mut self, entry: &VerifiedEntry) -> Result<(), Denial> {
+        let position = self.tip.position.next();
+        match entry.write() {
+            Some(write) => {
+                write
+                    .parts()
+                    .for_each(|part| self.chains.entry(part.audience).or_default().extend(entry, position));
+            }
+            None => self.rosters.apply(entry, position)?,
+        }
+        let receipt = Receipt { stamp: entry.stamp, position };
+        self.last.insert(entry.author, receipt);
+        self.recent.remember(entry.author, receipt);
+        Ok(())
+    }
+
+    /// The state's encoding, followed by its hash.
+    pub fn snapshot(&self) -> Bytes {
+        let mut bytes = encode(self);
+        bytes.extend(Self::seal(&bytes).as_bytes());
+        bytes.into()
+    }
+
+    /// The state in a snapshot of this store, unless that is damaged or in another version's form.
+    pub fn restore(store: StoreId, snapshot: &[u8]) -> Option<Self> {
+        let (bytes, hash) = snapshot.split_last_chunk::<32>()?;
+        let state: Self = (Self::seal(bytes) == *hash).then(|| decode(bytes).ok())??;
+        (state.rosters.id() == store).then_some(state)
+    }
+
+    fn seal(bytes: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new_derive_key("circlestore 1 relay snapshot").update(bytes).finalize()
+    }
+}
+
+impl Recent {
+    fn remember(&mut self, device: DeviceId, receipt: Receipt) {
+        if self.order.len() == REMEMBERED
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.receipts.remove(&oldest);
+        }
+        self.order.push_back((device, receipt.stamp.id));
+        self.receipts.insert((device, receipt.stamp.id), receipt);
+    }
+}

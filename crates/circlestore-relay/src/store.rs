@@ -1,0 +1,61 @@
+//! An open store: its log, the way to its sequencer, and its devices' allowances.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use circlestore_protocol::{DeviceId, StoreId};
+use futures_util::{
+    FutureExt,
+    future::{AbortHandle, abortable},
+};
+use parking_lot::Mutex;
+
+use crate::{
+    Unserved,
+    hub::Site,
+    log::{Follower, Log},
+    metrics::Counted,
+    sequencer::{Local, Request, Router, Sequencer, Ticket},
+    session::Allowance,
+};
+
+/// Its tasks end when it is dropped.
+pub(crate) struct Store {
+    pub log: Arc<Log>,
+    pub sequencer: Arc<dyn Sequencer>,
+    local: Arc<Local>,
+    allowances: Mutex<BTreeMap<DeviceId, Arc<Allowance>>>,
+    follower: AbortHandle,
+    _counted: Counted,
+}
+
+impl Store {
+    pub async fn open(site: Arc<Site>, router: &dyn Router, id: StoreId) -> Result<Arc<Self>, Unserved> {
+        let follower = Follower::open(site.clone(), id).await?;
+        let log = follower.log().clone();
+        let (following, follower) = abortable(follower.run());
+        site.host.spawn(following.map(drop).boxed());
+        let local = Arc::new(Local::start(log.clone()));
+        let sequencer = router.route(id, local.clone());
+        let _counted = Counted::new(&site.metrics.open_stores);
+        Ok(Arc::new(Self { log, sequencer, local, allowances: Mutex::default(), follower, _counted }))
+    }
+
+    /// What all the sessions of a device in the roster share, so that connecting again gains it nothing.
+    pub fn allowance(&self, device: DeviceId) -> Arc<Allowance> {
+        self.allowances.lock().entry(device).or_default().clone()
+    }
+}
+
+#[async_trait]
+impl Sequencer for Store {
+    async fn ask(&self, request: Request) -> Ticket {
+        self.local.ask(request).await
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.follower.abort();
+    }
+}

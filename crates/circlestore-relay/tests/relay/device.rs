@@ -1,0 +1,176 @@
+//! A device with keys and rosters but no rows, which checks all that a relay promises it about a session.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use circlestore_protocol::{message::*, *};
+
+#[derive(Clone)]
+pub struct Device {
+    pub identity: Identity,
+    pub rosters: Rosters,
+    pub keyring: Keyring,
+    pub roster: Mark,
+    pub data: Mark,
+    /// The last entry that it built.
+    pub stamp: Stamp,
+    pub cadence_ms: u32,
+    /// Every write that came in a block.
+    pub writes: BTreeMap<Position, Entry>,
+    /// Every message but rosters and blocks.
+    pub inbox: VecDeque<ToDevice>,
+    pub blocks: usize,
+    private: Vec<Placed>,
+}
+
+impl Device {
+    pub fn new(identity: Identity, store: StoreId) -> Self {
+        let (keyring, roster, data, stamp, cadence_ms, writes, inbox, blocks, private) = Default::default();
+        let rosters = Rosters::new(store);
+        Self { identity, rosters, keyring, roster, data, stamp, cadence_ms, writes, inbox, blocks, private }
+    }
+
+    pub fn founder() -> (Self, Submission) {
+        let identity = Identity::generate(&mut rand::rng());
+        let mut device = Self::new(identity.clone(), identity.keys().store());
+        let found = device.change(Intent::Found { name: "Ada".into(), schema: String::new() });
+        (device, found)
+    }
+
+    /// The device that takes the place of this code, and its entry.
+    pub fn successor(&self) -> (Self, Submission) {
+        let identity = Identity::generate(&mut rand::rng());
+        let proof = self.identity.sign(Change::join_proof(self.store(), &identity.keys()));
+        let mut device = Self { identity, inbox: VecDeque::new(), ..self.clone() };
+        let join = device.change(Intent::Join { invite: self.id(), proof });
+        (device, join)
+    }
+
+    pub fn id(&self) -> DeviceId {
+        self.identity.id()
+    }
+
+    pub fn store(&self) -> StoreId {
+        self.rosters.id()
+    }
+
+    pub fn user(&self) -> UserId {
+        self.rosters.store().holder(self.id()).unwrap().user
+    }
+
+    pub fn hello(&self, nonce: &[u8; 16]) -> ToRelay {
+        let Self { roster, data, cadence_ms, .. } = *self;
+        let signature = self.identity.sign(Hello::proof(self.store(), nonce));
+        ToRelay::Hello(
+            Hello { store: self.store(), keys: self.identity.keys(), signature, roster, data, cadence_ms }
+                .into(),
+        )
+    }
+
+    pub fn change(&mut self, intent: Intent) -> Submission {
+        self.try_change(intent).unwrap()
+    }
+
+    pub fn try_change(&mut self, intent: Intent) -> Result<Submission, Unready> {
+        self.build(|composer, stamp| composer.change(stamp, &intent, &mut rand::rng()))
+    }
+
+    pub fn write(&mut self, audiences: &[Audience]) -> Submission {
+        self.try_write(audiences, None, 20).unwrap()
+    }
+
+    /// A write to the store and a circle, which holds only if the circle is as this device has seen it.
+    pub fn guarded(&mut self, circle: CircleId) -> Submission {
+        self.try_write(&[Audience::Store, circle.into()], Some(self.data.position), 20).unwrap()
+    }
+
+    pub fn try_write(
+        &mut self,
+        audiences: &[Audience],
+        guard: Option<Position>,
+        bytes: usize,
+    ) -> Result<Submission, Unready> {
+        let plain = |&audience: &Audience| Plain {
+            audience,
+            guard: audience.circle().and(guard),
+            seen: Head::default(),
+            body: vec![1; bytes],
+        };
+        let parts: Vec<_> = audiences.iter().map(plain).collect();
+        self.build(|composer, stamp| composer.write(stamp, false, &parts, &mut rand::rng()))
+    }
+
+    /// Signs an entry again, after changing it as no honest device would.
+    pub fn forge(&self, mut submission: Submission, change: impl FnOnce(&mut Entry)) -> Submission {
+        change(&mut submission.entry);
+        let Entry { stamp, body, .. } = submission.entry;
+        Submission { entry: Entry::sign(self.store(), &self.identity, stamp, body), ..submission }
+    }
+
+    fn build(
+        &mut self,
+        build: impl FnOnce(Composer, Stamp) -> Result<Submission, Unready>,
+    ) -> Result<Submission, Unready> {
+        let composer = Composer { identity: &self.identity, rosters: &self.rosters, keyring: &self.keyring };
+        let submission = build(composer, self.stamp.followed_by(WriteId(rand::random())))?;
+        self.stamp = submission.entry.stamp;
+        Ok(submission)
+    }
+
+    pub fn reconnecting(&mut self) {
+        self.inbox.clear();
+        self.private.clear();
+    }
+
+    pub fn handle(&mut self, message: ToDevice) {
+        match message {
+            ToDevice::Rosters { entries, wraps } => {
+                entries.into_iter().for_each(|placed| self.take_change(placed));
+                for wrap in wraps {
+                    assert_eq!(wrap.recipient, self.id());
+                    assert!(self.rosters.epochs(wrap.audience).unwrap().get(wrap.epoch).is_some());
+                    self.keyring.accept(&self.identity, &self.rosters, &wrap);
+                }
+            }
+            ToDevice::Private(private) => assert!(std::mem::replace(&mut self.private, private).is_empty()),
+            ToDevice::Block(block) => self.take_block(block),
+            other => {
+                if let ToDevice::Welcome { head, .. } = other {
+                    self.roster = head;
+                }
+                self.inbox.push_back(other);
+            }
+        }
+    }
+
+    fn take_change(&mut self, Placed { position, entry }: Placed) {
+        let known = self.rosters.chain(entry.roster().unwrap().audience).map(Chain::last);
+        if known.is_none_or(|known| known < position) {
+            self.rosters.apply(&self.rosters.verify(entry).unwrap(), position).unwrap();
+        }
+    }
+
+    fn take_block(&mut self, Block { after, through, entries }: Block) {
+        assert_eq!(after, self.data.position);
+        assert!(after <= through.position && entries.is_sorted_by(|a, b| a.position < b.position));
+        for Placed { position, entry } in entries.into_iter().chain(std::mem::take(&mut self.private)) {
+            assert!(after < position && position <= through.position);
+            let entry = self.rosters.verify(entry).unwrap();
+            for part in entry.write().unwrap().parts() {
+                self.rosters.check_part(&entry, part, position).unwrap();
+                assert!(entry.open(part, self.keyring.get(part.audience, part.epoch).unwrap()).is_some());
+            }
+            self.writes.insert(position, entry.into_entry());
+        }
+        self.data = through;
+        if through.position > self.roster.position {
+            self.roster = through;
+        }
+        self.blocks += 1;
+    }
+
+    /// The audiences that it was shown of the write at a position.
+    pub fn shown(&self, position: Position) -> Vec<Audience> {
+        let parts = self.writes.get(&position).into_iter().flat_map(|entry| entry.write().unwrap().parts());
+        parts.map(|part| part.audience).collect()
+    }
+}

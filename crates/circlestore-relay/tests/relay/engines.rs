@@ -1,0 +1,96 @@
+use std::{fs, path::Path};
+
+use circlestore_protocol::{Position, message::*};
+use circlestore_relay::{
+    Limits,
+    engine::{Embedded, Engine, Memory, TransferError, contract, transfer},
+};
+use tempfile::{TempDir, tempdir};
+
+use crate::world::*;
+
+async fn embedded_copy(world: &World) -> (TempDir, Embedded) {
+    let folder = tempdir().unwrap();
+    let embedded = Embedded::open(folder.path()).unwrap();
+    transfer(world[ADA].store(), &world.engine, &embedded).await.unwrap();
+    (folder, embedded)
+}
+
+/// What a crash would leave of an open folder.
+fn crash_image(folder: &Path) -> TempDir {
+    let image = tempdir().unwrap();
+    for file in ["log.sqlite", "log.sqlite-wal", "witness"] {
+        fs::copy(folder.join(file), image.path().join(file)).unwrap();
+    }
+    image
+}
+
+fn halve(file: &Path) {
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+}
+
+#[tokio::test]
+async fn the_engine_in_memory_keeps_the_contract() {
+    contract::check(&Memory::default()).await;
+}
+
+#[tokio::test]
+async fn the_embedded_engine_keeps_the_contract() {
+    let folder = tempdir().unwrap();
+    contract::check(&Embedded::open(folder.path()).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_store_moves_between_engines_in_steps_and_its_devices_carry_on() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits { snapshot_bytes: 1, ..Limits::default() });
+    let (store, (_folder, embedded)) = (world[ADA].store(), embedded_copy(&world).await);
+    let position = world.write(bob, &[circle.into()]);
+    transfer(store, &world.engine, &embedded).await.unwrap();
+
+    world.engine = Memory::default();
+    assert_eq!(transfer(store, &embedded, &world.engine).await.unwrap().position, position);
+    world.restart();
+    assert!(matches!(world.reconnect(cy).pop(), Some(ToDevice::Welcome { .. })));
+    assert_eq!(world[cy].shown(position), [circle.into()]);
+    assert_eq!(world.write(cy, &[circle.into()]), position.next());
+}
+
+#[tokio::test]
+async fn a_store_is_not_moved_onto_another_log() {
+    let mut world = World::new();
+    let (store, backup) = (world[ADA].store(), world.engine.backup());
+    let ada = world[ADA].clone();
+    world.write(ADA, &[STORE]);
+    let (_folder, embedded) = embedded_copy(&world).await;
+    (world.engine, world[ADA]) = (backup, ada);
+    world.restart();
+    world.reconnect(ADA);
+    for _shorter_then_level_then_longer in 0..3 {
+        assert!(matches!(transfer(store, &world.engine, &embedded).await, Err(TransferError::Diverged)));
+        world.write(ADA, &[STORE]);
+    }
+}
+
+#[tokio::test]
+async fn a_crash_loses_nothing_and_a_truncated_file_is_refused_by_name() {
+    let mut world = World::new();
+    let (store, (folder, embedded)) = (world[ADA].store(), embedded_copy(&world).await);
+    for _ in 0..20 {
+        world.write(ADA, &[STORE]);
+        transfer(store, &world.engine, &embedded).await.unwrap();
+    }
+    let image = crash_image(folder.path());
+    assert_eq!(Embedded::open(image.path()).unwrap().head(store).await.unwrap().position, Position(21));
+
+    let image = crash_image(folder.path());
+    halve(&image.path().join("log.sqlite-wal"));
+    for _each_try in 0..2 {
+        assert_eq!(Embedded::open(image.path()).err().unwrap().name(), "LogTruncated");
+    }
+    embedded.close().await;
+    halve(&folder.path().join("log.sqlite"));
+    assert_eq!(Embedded::open(folder.path()).err().unwrap().name(), "LogDamaged");
+    fs::remove_file(folder.path().join("log.sqlite")).unwrap();
+    assert_eq!(Embedded::open(folder.path()).err().unwrap().name(), "LogTruncated");
+}

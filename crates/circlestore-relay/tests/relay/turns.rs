@@ -1,0 +1,85 @@
+use circlestore_protocol::{message::*, *};
+use circlestore_relay::Limits;
+
+use crate::world::*;
+
+/// Has a device build a guarded write, and another try to write to the circle before it arrives.
+fn race(world: &mut World, guarded: usize, busy: usize, circle: CircleId) -> (bool, bool) {
+    world.read_all();
+    let (spanning, plain) = (world[guarded].guarded(circle), world[busy].write(&[circle.into()]));
+    let plain = world.submit(busy, &plain).is_ok();
+    (world.submit(guarded, &spanning).is_ok(), plain)
+}
+
+fn ask_turn(world: &mut World, who: usize) -> u32 {
+    let ToDevice::Turn { retry_ms } = world.ask(who, &ToRelay::AskTurn) else { panic!() };
+    retry_ms
+}
+
+#[test]
+fn a_guard_that_keeps_failing_gets_a_turn_which_ends_with_its_write() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    let rounds = [(); 4].map(|()| race(&mut world, cy, bob, circle));
+    assert_eq!(rounds, [(false, true), (false, true), (true, false), (false, true)]);
+}
+
+#[test]
+fn a_turn_delays_neither_a_removal_nor_writes_elsewhere() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    (0..2).for_each(|_| _ = race(&mut world, cy, bob, circle));
+    let write = world[bob].write(&[circle.into()]);
+    assert!(matches!(world.submit(bob, &write), Err(Refusal::Busy { retry_ms: 1.. })));
+    world.write(bob, &[STORE]);
+    world.remove(bob, circle, cy);
+}
+
+#[test]
+fn a_device_that_fails_on_purpose_holds_a_circle_for_about_a_quarter_of_the_time() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    world.write(bob, &[circle.into()]);
+    world.read(cy);
+    let doomed = world[cy].try_write(&[circle.into()], Some(Position::START), 1).unwrap();
+    let mut waits = 0;
+    for _ in 0..600 {
+        assert_eq!(world.submit(cy, &doomed), denied(Denial::GuardFailed));
+        let write = world[bob].write(&[circle.into()]);
+        waits += usize::from(world.submit(bob, &write).is_err());
+        world.pass(50);
+    }
+    assert!((100..=180).contains(&waits), "{waits}");
+}
+
+#[test]
+fn every_slow_contender_for_a_busy_circle_gets_through() {
+    let (mut world, bob, _, circle) = World::with_circle(Limits::default());
+    let mut waiting: Vec<_> = (0..5).map(|_| world.user()).collect();
+    waiting.iter().for_each(|who| _ = world.add(bob, circle, *who));
+    for _round_trip in 0..60 {
+        world.read_all();
+        let writes: Vec<_> = waiting.iter().map(|who| world[*who].guarded(circle)).collect();
+        for _ in 0..8 {
+            world.pass(50);
+            let write = world[bob].write(&[circle.into()]);
+            let _ = world.submit(bob, &write);
+        }
+        let mut writes = writes.iter();
+        waiting.retain(|who| world.submit(*who, writes.next().unwrap()).is_err());
+    }
+    assert!(waiting.is_empty());
+}
+
+#[test]
+fn the_remover_has_the_first_turn_to_open_the_store_and_then_one_other_device_at_a_time() {
+    let mut world = World::new();
+    let (bob, cy, dee) = (world.user(), world.user(), world.user());
+    world.revoke(dee);
+    assert!(ask_turn(&mut world, bob) > 0);
+    world.pass(900);
+    assert_eq!(ask_turn(&mut world, ADA), 0);
+    world.pass(200);
+    assert!(ask_turn(&mut world, ADA) > 0, "asking does not prolong a turn");
+    assert_eq!(ask_turn(&mut world, bob), 0);
+    assert!(ask_turn(&mut world, cy) > 0);
+    world.open(cy, STORE);
+    assert!(ask_turn(&mut world, bob) > 0, "the opening is on its way to it");
+}

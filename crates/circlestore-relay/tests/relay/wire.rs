@@ -1,0 +1,73 @@
+//! A device's end of a real WebSocket.
+
+use circlestore_protocol::{
+    Submission,
+    codec::{decode, encode},
+    message::*,
+};
+use futures_util::{SinkExt, StreamExt};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
+
+use crate::device::Device;
+
+pub struct Wire<S = tokio::net::TcpStream> {
+    pub socket: WebSocketStream<S>,
+    nonce: [u8; 16],
+}
+
+impl Wire {
+    pub async fn connect(address: std::net::SocketAddr) -> Self {
+        let stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        Self::over(stream).await
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
+    pub async fn over(stream: S) -> Self {
+        let (socket, _) =
+            ClientBuilder::new().uri("ws://localhost/").unwrap().connect_on(stream).await.unwrap();
+        let mut wire = Self { socket, nonce: [0; 16] };
+        let Some(ToDevice::Challenge { nonce, .. }) = wire.receive().await else { panic!("no challenge") };
+        Self { nonce, ..wire }
+    }
+
+    pub async fn send(&mut self, message: &ToRelay) {
+        self.socket.send(Message::binary(encode(message))).await.unwrap();
+    }
+
+    pub async fn receive(&mut self) -> Option<ToDevice> {
+        let message = self.socket.next().await?.ok().filter(Message::is_binary)?;
+        Some(decode(message.as_payload()).unwrap())
+    }
+
+    pub async fn enrol(mut self, device: &Device, submission: Submission) -> Option<ToDevice> {
+        self.send(&ToRelay::Enrol { store: device.store(), token: None, submission }).await;
+        self.receive().await
+    }
+
+    /// Says hello, and waits until the device is current.
+    pub async fn greet(mut self, device: &mut Device) -> Self {
+        device.reconnecting();
+        self.send(&device.hello(&self.nonce)).await;
+        while !matches!(self.answer(device).await.unwrap(), ToDevice::Welcome { .. }) {}
+        while device.data != device.roster {
+            device.handle(self.receive().await.unwrap());
+        }
+        self
+    }
+
+    /// The next message that is neither rosters nor blocks.
+    pub async fn answer(&mut self, device: &mut Device) -> Option<ToDevice> {
+        while device.inbox.is_empty() {
+            device.handle(self.receive().await?);
+        }
+        device.inbox.pop_front()
+    }
+
+    pub async fn submit(&mut self, device: &mut Device, submission: Submission) -> Option<ToDevice> {
+        self.send(&ToRelay::Submit { attempt: 1, submission }).await;
+        self.answer(device).await
+    }
+}
