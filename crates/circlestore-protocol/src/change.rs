@@ -140,6 +140,13 @@ pub enum Change {
     AskKey(Epoch),
     /// Wraps an epoch's key again, for devices that asked.
     Rewrap(Epoch, Vec<DeviceId>),
+    /// Lets a user's devices publish the store's checkpoints, as an admin's may, or stops them.
+    Keeper {
+        /// Whom.
+        user: UserId,
+        /// Which of the two.
+        trusted: bool,
+    },
 }
 
 impl Change {

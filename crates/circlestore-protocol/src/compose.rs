@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AudienceKey, Body, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Head, Identity,
-    Invitee, Keyring, Opening, Part, Position, PublicKeys, Purpose, Rejection, RequiredWrap, RosterChange,
-    Rosters, Signature, Slot, Stamp, Submission, UserId, Wrap, Write,
+    Invitee, Keyring, Kind, Opening, Part, Position, PublicKeys, Purpose, Rejection, RequiredWrap,
+    RosterChange, Rosters, Signature, Slot, Stamp, Submission, UserId, Wrap, Write,
 };
 
 /// A roster change as its author means it, with no key or epoch in it. The fields are those of [`Change`].
@@ -24,6 +24,7 @@ pub enum Intent {
     Open { audience: Audience, void: Vec<Epoch> },
     AskKey { audience: Audience, epoch: Epoch },
     Rewrap { audience: Audience, epoch: Epoch, devices: Vec<DeviceId> },
+    Keeper { user: UserId, trusted: bool },
 }
 
 /// A part before it is sealed.
@@ -70,6 +71,17 @@ impl Composer<'_> {
         parts: &[Plain],
         rng: &mut impl CryptoRng,
     ) -> Result<Submission, Unready> {
+        self.write_as(stamp, if withdrawn { Kind::Withdrawn } else { Kind::Changes }, parts, rng)
+    }
+
+    /// Seals and signs a write of any kind.
+    pub fn write_as(
+        &self,
+        stamp: Stamp,
+        kind: Kind,
+        parts: &[Plain],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, Unready> {
         let author = self.identity.id();
         if parts.iter().any(|part| self.rosters.access(author, part.audience, Rosters::NOW).is_none()) {
             return Err(Denial::from(Rejection::AccessLost).into());
@@ -81,7 +93,7 @@ impl Composer<'_> {
             slots.push(Slot::Shown(Part { audience, epoch, guard, seen, sealed }));
         }
         let in_store = parts.first().is_some_and(|part| part.audience == Audience::Store);
-        Ok(self.sign(stamp, Body::Write(Write { withdrawn, in_store, slots }), Vec::new()))
+        Ok(self.sign(stamp, Body::Write(Write { kind, in_store, slots }), Vec::new()))
     }
 
     /// Builds, decides and signs a roster change, with its wraps.
@@ -139,6 +151,7 @@ impl Composer<'_> {
                 (store, Change::Join { invite, keys: self.identity.keys(), proof })
             }
             Intent::Revoke { users, devices } => (store, Change::Revoke { users, devices }),
+            Intent::Keeper { user, trusted } => (store, Change::Keeper { user, trusted }),
             Intent::Create { name } => {
                 let circle = CircleId::created_by(self.identity.id(), stamp.id).into();
                 let name = minted.seal(Purpose::Name, name.as_bytes(), rng);

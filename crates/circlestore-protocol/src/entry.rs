@@ -5,8 +5,8 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Denial, DeviceId, Epoch, Hash, Head, Identity, Position, PublicKeys, Purpose,
-    RosterChange, Sealed, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require, limits,
+    Audience, AudienceKey, Denial, DeviceId, Epoch, Hash, Head, Identity, Manifest, Position, PublicKeys,
+    Purpose, RosterChange, Sealed, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require, limits,
 };
 
 /// Where an entry stands among those of its device.
@@ -72,11 +72,26 @@ impl Slot {
     }
 }
 
-/// One transaction.
+/// What a write is for. Any but the first two has one part, and changes no row.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Changes to rows, or to the schema.
+    Changes,
+    /// Changes that their writer found no longer hold: they are saved, and lose for everyone.
+    Withdrawn,
+    /// Where its author's next checkpoint will end.
+    Pin,
+    /// A checkpoint.
+    Manifest(Box<Manifest>),
+    /// Its author found that the manifest at this position is false.
+    Dispute(Position),
+}
+
+/// One transaction, or a step in publishing a checkpoint.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
-    /// Its writer found that it no longer holds: it is saved, and loses for everyone.
-    pub withdrawn: bool,
+    /// What it is for.
+    pub kind: Kind,
     /// Whether the first slot is the store's, so that a relay cannot pass it off as some circle's.
     pub in_store: bool,
     /// One slot for each audience, in the audiences' order.
@@ -92,6 +107,16 @@ impl Write {
     /// The part for an audience, if this copy shows one.
     pub fn part(&self, audience: Audience) -> Option<&Part> {
         self.parts().find(|part| part.audience == audience)
+    }
+
+    /// Whether it is for the fold, and not about a checkpoint.
+    pub fn has_changes(&self) -> bool {
+        matches!(self.kind, Kind::Changes | Kind::Withdrawn)
+    }
+
+    /// The manifest, if it is one.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        if let Kind::Manifest(manifest) = &self.kind { Some(manifest) } else { None }
     }
 
     /// Whether it has several parts, shown or not.
@@ -112,7 +137,8 @@ impl Write {
         let holds = (1..=limits::PARTS).contains(&self.slots.len())
             && self.slots.iter().enumerate().all(in_place)
             && self.parts().is_sorted_by(|a, b| a.audience < b.audience);
-        require(holds, Denial::Invalid)
+        require(holds && (self.has_changes() || !self.is_spanning()), Denial::Invalid)?;
+        self.manifest().map_or(Ok(()), Manifest::check_shape)
     }
 }
 
@@ -181,7 +207,11 @@ impl Entry {
             Some(part) if reads(part.audience) => slot.clone(),
             _ => Slot::Hidden(slot.hash()),
         };
-        Self { body: Body::Write(Write { slots: write.slots.iter().map(show).collect(), ..*write }), ..*self }
+        let slots = write.slots.iter().map(show).collect();
+        Self {
+            body: Body::Write(Write { kind: write.kind.clone(), in_store: write.in_store, slots }),
+            ..*self
+        }
     }
 
     fn signed_digest(&self, store: StoreId) -> Hash {
@@ -189,7 +219,7 @@ impl Entry {
         match &self.body {
             Body::Write(write) => {
                 let parts: Vec<_> = write.slots.iter().map(Slot::hash).collect();
-                digest("write", &(header, write.withdrawn, write.in_store, parts))
+                digest("write", &(header, &write.kind, write.in_store, parts))
             }
             Body::Roster(change) => digest("roster change", &(header, change)),
         }

@@ -27,6 +27,8 @@ pub enum Purpose {
     Schema,
     /// An earlier epoch's key.
     BackChain,
+    /// A chunk of a checkpoint, under that checkpoint's own key.
+    Chunk,
 }
 
 /// Bytes sealed with ChaCha20-Poly1305.

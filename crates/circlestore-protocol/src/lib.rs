@@ -30,6 +30,7 @@
 
 mod chain;
 mod change;
+mod checkpoint;
 mod code;
 pub mod codec;
 mod compose;
@@ -45,10 +46,11 @@ mod roster;
 
 pub use chain::{Chain, Head};
 pub use change::{Change, Invitee, Opening, Role, RosterChange};
+pub use checkpoint::{Chunk, Manifest, Offer, Terms};
 pub use code::{BadCode, Code};
 pub use compose::{Composer, Intent, Plain, Unready};
 pub use denial::{Denial, Rejection};
-pub use entry::{Body, Entry, Part, Slot, Stamp, Submission, VerifiedEntry, Write};
+pub use entry::{Body, Entry, Kind, Part, Slot, Stamp, Submission, VerifiedEntry, Write};
 pub use id::*;
 pub use identity::{Identity, PublicKeys, Signature};
 pub use key::{AudienceKey, Purpose, Sealed, Wrap};

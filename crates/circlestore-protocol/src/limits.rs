@@ -20,3 +20,15 @@ pub const IN_FLIGHT_ENTRIES: usize = 512;
 
 /// A device sends no further entry while this many bytes are unanswered.
 pub const IN_FLIGHT_BYTES: usize = 1 << 20;
+
+/// The most bytes in one sealed chunk of a checkpoint.
+pub const CHUNK_BYTES: usize = 4 << 20;
+
+/// The most chunks in one checkpoint.
+pub const CHUNKS: usize = 32_768;
+
+/// How many levels of tiers there can be.
+pub const LEVELS: u8 = 8;
+
+/// The most manifests that a reader may refuse at once.
+pub const REFUSED: usize = 64;

@@ -10,12 +10,17 @@
 //! A device has two cursors. Its **roster** cursor jumps to the head at `Welcome`, so that it can seal and send
 //! before it has caught up. Its **data** cursor follows in blocks. Roster changes are never in a block, and always
 //! arrive before the block that covers their position.
+//!
+//! A device that is far behind, and gives its terms in `Hello`, is sent an `Offer` just before `Welcome`. Blocks then
+//! start at the head, to keep its rosters current, and it passes over their writes. It fetches the offer's chunks and
+//! its circles' share of the gap, jumps, and connects again.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CircleId, Denial, Entry, Hash, Position, PublicKeys, Signature, Stamp, StoreId, Submission, Wrap,
-    WriteId, codec::digest,
+    Audience, CircleId, Denial, Entry, Hash, Offer, Position, PublicKeys, Signature, Stamp, StoreId,
+    Submission, Terms, Wrap, WriteId, codec::digest,
 };
 
 /// The version of these messages.
@@ -66,6 +71,8 @@ pub struct Hello {
     pub data: Mark,
     /// The least time between live blocks, in milliseconds. 0 asks for each as soon as there is one.
     pub cadence_ms: u32,
+    /// `None` asks for a replay from `data`, and is sent an `Offer` only if the log has been trimmed past it.
+    pub terms: Option<Terms>,
 }
 
 impl Hello {
@@ -107,6 +114,31 @@ pub enum ToRelay {
     AskTurn,
     /// Asks where the log ends. Answered by `Pong`.
     Ping(u64),
+    /// Asks how best to load an audience from nothing, up to the session's latest block at most. Answered by `Offer`.
+    Survey {
+        /// The audience.
+        audience: Audience,
+        /// What the device will take.
+        terms: Terms,
+    },
+    /// As `Fetch`, but no further than `through`, where the device must have been in the circle.
+    FetchBetween {
+        /// The circle.
+        circle: CircleId,
+        /// The device has its writes up to here.
+        after: Position,
+        /// Where the last page ends.
+        through: Position,
+    },
+    /// Uploads a sealed chunk, which a manifest is soon to name. Answered by `ChunkKept`.
+    PutChunk(Bytes),
+    /// Asks for a chunk that a manifest of one of the device's audiences names. Answered by `Chunk`.
+    GetChunk {
+        /// The audience.
+        audience: Audience,
+        /// The chunk.
+        hash: Hash,
+    },
 }
 
 /// The store's writes in a stretch of the log. While live, the same bytes go to every device.
@@ -237,4 +269,22 @@ pub enum ToDevice {
     },
     /// The last message.
     Bye(Farewell),
+    /// Answers `Survey`, or comes just before `Welcome` and says that blocks will start at its head.
+    Offer(Box<Offer>),
+    /// Answers a fetch whose writes the relay no longer has. A `Survey` finds a checkpoint instead.
+    Trimmed(CircleId),
+    /// Answers `PutChunk`.
+    ChunkKept {
+        /// The chunk.
+        hash: Hash,
+        /// Whether it is now as durable as the log. If not, the device is over its allowance or the disk is full.
+        kept: bool,
+    },
+    /// Answers `GetChunk`.
+    Chunk {
+        /// As asked.
+        hash: Hash,
+        /// `None` if the relay does not have it.
+        bytes: Option<Bytes>,
+    },
 }

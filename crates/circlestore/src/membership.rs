@@ -92,6 +92,13 @@ impl Device {
         })
     }
 
+    /// Lets a user's devices publish the store's checkpoints, or stops them. Only an admin may.
+    ///
+    /// A device that loads a checkpoint believes its rows until another disputes them.
+    pub fn trust_keeper(&self, user: UserId, trusted: bool) -> Result<WriteId> {
+        self.enqueue(|database, id| database.push_change(id, Intent::Keeper { user, trusted }))
+    }
+
     /// The user with this id or name.
     pub fn find_user(&self, id_or_name: &str) -> Result<UserId> {
         let found = self.find("SELECT id FROM circlestore_users WHERE id = ?1 OR name = ?1", id_or_name)?;
@@ -171,6 +178,7 @@ fn describe(intent: &Intent) -> serde_json::Value {
             json!({ "circle": circle.to_string(), "users": texts(users) })
         }
         Intent::Open { audience, void } => json!({ "audience": audience.to_string(), "epochs": void }),
+        Intent::Keeper { user, trusted } => json!({ "user": user.to_string(), "trusted": trusted }),
         Intent::Found { .. } | Intent::Join { .. } | Intent::AskKey { .. } | Intent::Rewrap { .. } => {
             json!({})
         }

@@ -23,8 +23,8 @@ pub use self::{
     wraps::RequiredWrap,
 };
 use crate::{
-    Audience, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Part, Position, PublicKeys, Rejection,
-    Role, RosterChange, StoreId, UserId, VerifiedEntry, denial::require,
+    Audience, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Kind, Part, Position, PublicKeys,
+    Rejection, Role, RosterChange, StoreId, UserId, VerifiedEntry, denial::require,
 };
 
 /// The positions at which something held: from one entry, until another.
@@ -133,7 +133,15 @@ impl Rosters {
     /// Whether a write's author may put this part at `position`: it is a member, and the epoch is open.
     pub fn check_part(&self, entry: &VerifiedEntry, part: &Part, position: Position) -> Result<(), Denial> {
         require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
-        self.store.acting_user(entry.author, position)?;
+        let user = self.store.acting_user(entry.author, position)?;
+        let publishes =
+            entry.write().is_some_and(|write| matches!(write.kind, Kind::Pin | Kind::Manifest(_)));
+        if publishes && part.audience == Audience::Store {
+            require(
+                self.store.user(user).is_some_and(|user| user.may_keep(position)),
+                Rejection::NotPermitted,
+            )?;
+        }
         require(self.access(entry.author, part.audience, position).is_some(), Rejection::AccessLost)?;
         require(self.open_epoch(part.audience, position) == Some(part.epoch), Denial::Stale)
     }

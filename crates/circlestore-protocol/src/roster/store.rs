@@ -23,9 +23,16 @@ pub struct User {
     pub holders: Vec<DeviceId>,
     /// When each holder of their circles' keys was revoked, in order.
     pub(super) losses: Vec<Position>,
+    /// Each time that an admin trusted them as a keeper, or stopped.
+    keeper: Vec<(Position, bool)>,
 }
 
 impl User {
+    /// Whether their devices may publish the store's checkpoints at a position.
+    pub fn may_keep(&self, position: Position) -> bool {
+        self.admin || self.keeper.iter().rfind(|(at, _)| *at <= position).is_some_and(|(_, trusted)| *trusted)
+    }
+
     /// Their role in the store.
     pub fn role(&self) -> Role {
         if self.admin { Role::Admin } else { Role::Member }
@@ -162,6 +169,10 @@ impl StoreRoster {
                 )
             }
             Change::Revoke { users, devices } => self.decide_revocation(acting_user()?, users, devices),
+            Change::Keeper { user, .. } => {
+                require(self.is_admin(acting_user()?), Rejection::NotPermitted)?;
+                require(self.has_user(*user, super::Rosters::NOW), Rejection::UnknownUser)
+            }
             _ => Err(Denial::Invalid),
         }
     }
@@ -236,13 +247,22 @@ impl StoreRoster {
                     self.revoke(holder, position);
                 }
             }
+            Change::Keeper { user, trusted } => {
+                self.users.entry(*user).and_modify(|user| user.keeper.push((position, *trusted)));
+            }
             _ => {}
         }
     }
 
     fn enrol_user(&mut self, id: UserId, admin: bool, name: (Epoch, Sealed), position: Position) {
-        let user =
-            User { span: Span::starting(position), admin, name, holders: Vec::new(), losses: Vec::new() };
+        let user = User {
+            span: Span::starting(position),
+            admin,
+            name,
+            holders: Vec::new(),
+            losses: Vec::new(),
+            keeper: Vec::new(),
+        };
         self.users.insert(id, user);
     }
 

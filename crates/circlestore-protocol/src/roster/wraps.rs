@@ -70,7 +70,9 @@ impl Rosters {
             }
             Change::Open(opening) => one_key(Some(opening.epoch), &self.recipients(audience, Self::NOW)),
             Change::Rewrap(epoch, devices) => one_key(Some(*epoch), devices),
-            Change::Revoke { .. } | Change::Remove { .. } | Change::AskKey(_) => Vec::new(),
+            Change::Revoke { .. } | Change::Remove { .. } | Change::AskKey(_) | Change::Keeper { .. } => {
+                Vec::new()
+            }
         }
     }
 

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Body, Change, CircleId, DeviceId, Entry, Epoch, Head, Part, Position, RosterChange, Sealed,
-    Signature, Slot, Stamp, StoreId, Wrap, Write,
+    Audience, Body, Change, CircleId, DeviceId, Entry, Epoch, Head, Kind, Part, Position, RosterChange,
+    Sealed, Signature, Slot, Stamp, StoreId, Wrap, Write,
 };
 use futures_util::{StreamExt, future::join_all};
 
@@ -65,7 +65,7 @@ impl Sample<'_> {
             })
         };
         let slots = audiences.iter().map(part).collect();
-        let write = Write { withdrawn: false, in_store: audiences.contains(&STORE), slots };
+        let write = Write { kind: Kind::Changes, in_store: audiences.contains(&STORE), slots };
         self.file(author, Body::Write(write), &[], Vec::new())
     }
 

@@ -93,7 +93,7 @@ impl Requests {
                 }
                 .boxed()
             }
-            ToRelay::Hello(_) | ToRelay::Enrol { .. } => return Err(Farewell::BadMessage),
+            _ => return Err(Farewell::BadMessage),
         })
     }
 

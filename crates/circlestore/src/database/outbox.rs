@@ -38,6 +38,7 @@ impl Task {
             Self::Change(Intent::Add { .. }) => "add",
             Self::Change(Intent::Remove { .. }) => "remove",
             Self::Change(Intent::Revoke { .. }) => "revoke",
+            Self::Change(Intent::Keeper { .. }) => "keeper",
             Self::Change(_) => "reset",
         }
     }

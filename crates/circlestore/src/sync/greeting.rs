@@ -107,7 +107,10 @@ impl Syncer {
         let (store, cadence_ms) = (self.device.store(), self.cadence_ms);
         let hello = |identity: &Identity, (roster, data): (Mark, Mark)| {
             let signature = identity.sign(Hello::proof(store, &nonce));
-            ToRelay::Hello(Hello { store, keys: identity.keys(), signature, roster, data, cadence_ms }.into())
+            ToRelay::Hello(
+                Hello { store, keys: identity.keys(), signature, roster, data, cadence_ms, terms: None }
+                    .into(),
+            )
         };
         let message = match &self.greeting.role {
             Role::Device => {

@@ -1,7 +1,7 @@
 //! Reading blocks: each write is checked as the relay should have checked it, then opened and folded.
 
 use circlestore_protocol::{
-    Audience, Chain, Denial, DeviceId, Epoch, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
+    Audience, Chain, Denial, DeviceId, Epoch, Kind, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
     message::{Mark, Receipt},
 };
 use circlestore_rows::Verdicts;
@@ -57,7 +57,7 @@ impl Knowledge {
             id: entry.stamp.id,
             device: entry.author,
             author: self.rosters.store().holder(entry.author).map(|holder| holder.user).unwrap_or_default(),
-            withdrawn: write.withdrawn,
+            withdrawn: write.kind == Kind::Withdrawn,
             spanning: write.is_spanning(),
             parts: opened.iter().map(|(audience, body)| (*audience, body.changes())).collect(),
         }
@@ -160,7 +160,7 @@ impl Batch<'_> {
     fn may_migrate(&self, entry: &VerifiedEntry, write: &Write) -> bool {
         let store = self.knowledge.rosters.store();
         let by_admin = store.holder(entry.author).is_some_and(|holder| store.is_admin(holder.user));
-        by_admin && !write.is_spanning() && !write.withdrawn
+        by_admin && !write.is_spanning() && write.kind == Kind::Changes
     }
 
     fn migrate(&mut self, position: Position, entry: &VerifiedEntry, write: &Write, ddl: &str) -> Result<()> {

@@ -1,0 +1,104 @@
+//! Checkpoints, as far as a relay can see them.
+//!
+//! A publisher uploads sealed chunks while the log goes on, then logs a **pin**, at which every reader notes its own
+//! digest. It closes the checkpoint at that position and logs a **manifest**, which states the digest. A reader that
+//! noted another logs a **dispute**. All three are writes of the audience: chained, fenced and trimmed like any other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Audience, Denial, Hash, Position,
+    denial::require,
+    limits,
+    message::{Mark, Placed},
+};
+
+/// A sealed chunk, by the hash of its bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// See [`Chunk::of`].
+    pub hash: Hash,
+    /// Its length.
+    pub bytes: u32,
+}
+
+impl Chunk {
+    /// Names these sealed bytes.
+    pub fn of(sealed: &[u8]) -> Self {
+        Self {
+            hash: Hash(*blake3::hash(sealed).as_bytes()),
+            bytes: sealed.len().try_into().unwrap_or(u32::MAX),
+        }
+    }
+}
+
+/// The clear half of a manifest. The digest and the chunks' key are in the sealed part.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// `None` for a base. A tier applies to the audience's state at any position from here to `through`.
+    pub from: Option<Position>,
+    /// The position of its author's latest pin in the audience.
+    pub through: Position,
+    /// The length of the audience's chain of writes there, the pin included.
+    pub length: u64,
+    /// Tiers of one level follow each other, and each level spans more writes than the one below. 0 for a base.
+    pub level: u8,
+    /// The store's ledger that it carries starts after this position.
+    pub ledger_after: Position,
+    /// Its chunks, run by run.
+    pub runs: Vec<Vec<Chunk>>,
+}
+
+impl Manifest {
+    /// Every chunk.
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.runs.iter().flatten()
+    }
+
+    /// What it takes to download.
+    pub fn bytes(&self) -> u64 {
+        self.chunks().map(|chunk| u64::from(chunk.bytes)).sum()
+    }
+
+    /// Whether it takes a reader at `position`, or one with nothing at [`Position::START`], any further.
+    pub fn continues(&self, position: Position) -> bool {
+        self.from.is_none_or(|from| from <= position && position > Position::START) && position < self.through
+    }
+
+    pub(crate) fn check_shape(&self) -> Result<(), Denial> {
+        let holds = self.from.is_none_or(|from| from < self.through)
+            && self.ledger_after <= self.from.unwrap_or(self.through)
+            && self.level < limits::LEVELS
+            && self.runs.len() <= 2
+            && self.chunks().count() <= limits::CHUNKS
+            && self.chunks().all(|chunk| chunk.bytes as usize <= limits::CHUNK_BYTES);
+        require(holds, Denial::Invalid)
+    }
+}
+
+/// What a reader has, and what it will take.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The length of its chain of the audience's writes, from which a relay tells what a replay would cost.
+    pub length: u64,
+    /// For a circle: where the reader's ledger starts. It cannot take a circle on from any earlier position.
+    pub ledger_after: Position,
+    /// The positions of manifests that it has found bad. At most [`limits::REFUSED`].
+    pub refused: Vec<Position>,
+}
+
+/// The cheapest way that a relay knows for a reader to catch up in one audience.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The audience.
+    pub audience: Audience,
+    /// Undisputed manifests, each of which [continues](Manifest::continues) from the one before. Only the first can
+    /// be a base. None at all means replay, or if `trimmed` is past the reader, that there is no way for now.
+    pub cover: Vec<Placed>,
+    /// Where the cover leads.
+    pub through: Mark,
+    /// The relay may no longer have the audience's writes up to here.
+    pub trimmed: Position,
+    /// No circle's reader will need the store's ledger up to here.
+    pub horizon: Position,
+}
