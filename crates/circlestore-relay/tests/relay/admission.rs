@@ -69,7 +69,7 @@ fn a_bad_signature_or_another_devices_entry_is_refused_and_the_session_goes_on()
     let mut world = World::new();
     let bob = world.user();
     let mut altered = world[ADA].write(&[STORE]);
-    write_of(&mut altered.entry).withdrawn = true;
+    write_of(&mut altered.entry).kind = circlestore_protocol::Kind::Withdrawn;
     assert_eq!(world.submit(ADA, &altered), denied(Denial::BadSignature));
     let bobs = world[bob].write(&[STORE]);
     assert_eq!(world.submit(ADA, &bobs), denied(Denial::BadSignature));

@@ -61,8 +61,16 @@ impl Device {
         let Self { roster, data, cadence_ms, .. } = *self;
         let signature = self.identity.sign(Hello::proof(self.store(), nonce));
         ToRelay::Hello(
-            Hello { store: self.store(), keys: self.identity.keys(), signature, roster, data, cadence_ms }
-                .into(),
+            Hello {
+                store: self.store(),
+                keys: self.identity.keys(),
+                signature,
+                roster,
+                data,
+                cadence_ms,
+                terms: None,
+            }
+            .into(),
         )
     }
 
