@@ -66,6 +66,15 @@ pub enum Error {
     /// The schema to install breaks a rule.
     #[error(transparent)]
     Schema(#[from] SchemaErrors),
+    /// A checkpoint does not parse, breaks a rule, or does not lead to the digest that it states.
+    #[error("the checkpoint is not valid: {0}; load another, or replay the log")]
+    BadCheckpoint(&'static str),
+    /// What an export began with no longer holds: the schema changed, or changes were not tracked throughout.
+    #[error("the checkpoint being written is out of date; start it again")]
+    ExportOvertaken,
+    /// The store is being installed from a checkpoint, and has no tables yet.
+    #[error("the store is still loading; wait until it is ready")]
+    StoreReloading,
     /// The device's own records contradict each other.
     #[error("this device's {0} is damaged; join the store again in a new folder")]
     Damaged(&'static str),
@@ -87,6 +96,9 @@ impl Error {
             Self::SqlNotAllowed(_) => "SqlNotAllowed",
             Self::RolledBack => "RolledBack",
             Self::Schema(errors) => errors.name(),
+            Self::BadCheckpoint(_) => "BadCheckpoint",
+            Self::ExportOvertaken => "ExportOvertaken",
+            Self::StoreReloading => "StoreReloading",
             Self::Damaged(_) => "DatabaseDamaged",
             Self::Storage(error) => storage_name_and_advice(error).0,
         }

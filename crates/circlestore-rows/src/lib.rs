@@ -9,6 +9,7 @@
 //! - `state` is what both keep in SQLite.
 
 mod app;
+mod checkpoint;
 mod error;
 mod fold;
 mod key;
@@ -20,6 +21,7 @@ mod value;
 mod verdict;
 
 pub use app::{Dependencies, Draft, Entropy, Refusal, ResultSet};
+pub use checkpoint::{Chunks, Export, Import, ImportMode, Step};
 pub use error::{Error, Result};
 pub use fold::Write;
 pub use part::{BadPart, Change, Part};
