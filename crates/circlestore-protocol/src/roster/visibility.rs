@@ -69,10 +69,8 @@ impl Rosters {
             let roster = &self.circles[&circle];
             let latest = roster.stays(holder.user).iter().rfind(|stay| stay.from <= head)?;
             let through = latest.until.map_or(head, |until| until.min(head));
-            let was_in = roster.stay_at(holder.user, cursor).is_some();
-            let after = if was_in { cursor } else { Position::START };
-            // A device that goes on from its code's cursor must hear of a removal from before it joined.
-            let is_due = through > cursor && (was_in || through >= holder.span.from);
+            let after = roster.stay_at(holder.user, cursor).map_or(Position::START, |_| cursor);
+            let is_due = through > cursor && through >= holder.span.from;
             is_due.then_some(VisibleRoster { circle, after, through })
         };
         self.ever_in(holder.user).filter_map(stretch).filter(has_news).collect()

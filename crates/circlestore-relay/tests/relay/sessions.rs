@@ -100,10 +100,13 @@ fn a_new_admin_gets_every_circles_roster_although_its_code_did_not() {
 }
 
 #[test]
-fn a_new_phone_hears_of_a_removal_that_came_after_its_codes_session() {
+fn a_new_phone_cannot_join_without_hearing_of_a_removal_since_its_codes_session() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
-    let code = world.code(cy, |keys| Intent::Link { keys, expires: u64::MAX });
+    let mut code = world.code(cy, |keys| Intent::Link { keys, expires: u64::MAX });
     world.remove(bob, circle, cy);
+    let answer = world.enrol(code.store(), code.successor().1);
+    assert!(matches!(answer, ToDevice::Refused { refusal: Refusal::Denied(Denial::Stale), .. }));
+    world.greet(&mut code);
     let phone = world.join(&code);
     assert_eq!(world[phone].rosters.circle(circle), world[bob].rosters.circle(circle));
 }
