@@ -28,10 +28,10 @@ func (n *Node) Inspect(ctx context.Context) (gate.Position, error) {
 	if err := n.writeAccessRules(); err != nil {
 		return gate.Position{}, err
 	}
+	n.freeLeaderKey(ctx, n.self)
 	if files, _ := os.ReadDir(dir); len(files) == 0 {
 		return gate.Position{}, nil
 	}
-	n.giveUpLead(ctx)
 	err := errors.Join(os.Chmod(dir, 0o700), n.removeStaleLock(), os.WriteFile(filepath.Join(dir, "standby.signal"), nil, 0o600))
 	if err != nil {
 		return gate.Position{}, err

@@ -47,6 +47,7 @@ func (n *Node) Run(ctx context.Context, _ bool, caughtUp func()) error {
 	}
 	go func() { stop(n.watch(ctx, caughtUp)) }()
 	go n.scrub(ctx)
+	go n.hastenFailover(ctx)
 	stop(errors.Join(errors.New("Patroni stopped"), patroni.Run()))
 	return context.Cause(ctx)
 }

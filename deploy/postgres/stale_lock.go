@@ -1,19 +1,13 @@
 package postgres
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"syscall"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
-
 	"circlestore/deploy/process"
-	"circlestore/deploy/topology"
 )
 
 // removeStaleLock clears postmaster.pid, whose process id may be anyone's by now. If it is a server
@@ -32,21 +26,4 @@ func (n *Node) removeStaleLock() error {
 		}
 	}
 	return os.RemoveAll(file)
-}
-
-// giveUpLead frees Patroni's leader key if this node died holding it. That only spares the others the
-// wait for it to expire, so a failure does not matter.
-func (n *Node) giveUpLead(ctx context.Context) {
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints: n.identity.Addresses("https://", topology.Etcd, topology.EtcdClients),
-		TLS:       n.identity.TLS(), Logger: zap.NewNop(),
-	})
-	if err != nil {
-		return
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	key := path.Join(namespace, scope, "leader")
-	_, _ = client.Txn(ctx).If(clientv3.Compare(clientv3.Value(key), "=", n.self.Name)).Then(clientv3.OpDelete(key)).Commit()
 }
