@@ -71,16 +71,16 @@ func awaitFailure(running *embed.Etcd) error {
 }
 
 // Observe gives what this member has applied, and whom it takes for the leader.
-func (m *Member) Observe(context.Context) (gate.Position, string) {
+func (m *Member) Observe(context.Context) (now gate.Replication) {
 	server := m.server.Load()
 	if server == nil {
-		return gate.Position{}, ""
+		return now
 	}
-	position := gate.Position{Term: server.Term(), Index: server.AppliedIndex()}
+	now.Position = gate.Position{Term: server.Term(), Index: server.AppliedIndex()}
 	if leader := server.Cluster().Member(server.Leader()); leader != nil {
-		return position, leader.Name
+		now.Leader = leader.Name
 	}
-	return position, ""
+	return now
 }
 
 // commit passes an entry through Raft and returns the revision after it. The entry deletes a key that

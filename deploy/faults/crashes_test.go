@@ -34,6 +34,18 @@ func TestALeaderThatWasPausedAcknowledgesNothingWrong(t *testing.T) {
 	})
 }
 
+func TestTheNextLeaderCanBeLostAsSoonAsAllServeAgain(t *testing.T) {
+	onBothEngines(t, func(r *rig) {
+		for range 3 {
+			leader, _, _ := r.awaitHealth()
+			r.Signal(syscall.SIGSTOP, leader)
+			r.awaitWrites()
+			r.Signal(syscall.SIGCONT, leader)
+		}
+		r.assertNothingLost()
+	})
+}
+
 func TestKillingAllNodesAtOnceLosesNothing(t *testing.T) {
 	onBothEngines(t, func(r *rig) {
 		all := append(r.Nodes(topology.Etcd), r.nodes...)

@@ -28,7 +28,7 @@ type Engine interface {
 	// Run runs the engine until ctx ends or it fails, and calls caughtUp once it is current.
 	Run(ctx context.Context, founding bool, caughtUp func()) error
 	// Observe gives the running engine's position and leader.
-	Observe(ctx context.Context) (position Position, leader string)
+	Observe(ctx context.Context) Replication
 	// Vouch, on the leader, commits a write on two disks and readies the engine for a node's return.
 	Vouch(ctx context.Context, newcomer Report) error
 }
@@ -167,7 +167,7 @@ func (g *Gate) Report(ctx context.Context) Report {
 	report := g.report
 	g.mutex.Unlock()
 	if report.State.IsRunning() {
-		report.Position, report.Leader = g.engine.Observe(ctx)
+		report.Replication = g.engine.Observe(ctx)
 	}
 	return report
 }
@@ -175,7 +175,7 @@ func (g *Gate) Report(ctx context.Context) Report {
 func (g *Gate) enter(state State, position Position) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.report = Report{Name: g.self.Name, State: state, Position: position}
+	g.report = Report{Name: g.self.Name, State: state, Replication: Replication{Position: position}}
 	slog.Info("gate", "state", state, "position", position.String())
 }
 

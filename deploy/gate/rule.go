@@ -19,59 +19,6 @@ import (
 	"fmt"
 )
 
-// Position is the end of a log: Raft's term and index, or PostgreSQL's timeline and WAL offset.
-// The zero Position is a disk that holds nothing usable.
-type Position struct {
-	Term  uint64 `json:"term"`
-	Index uint64 `json:"index"`
-}
-
-// Compare orders logs so that the greater holds every acknowledged write of the lesser.
-func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
-}
-
-// IsBlank tells whether the disk is empty or damaged.
-func (p Position) IsBlank() bool { return p == Position{} }
-
-func (p Position) String() string { return fmt.Sprintf("%d/%d", p.Term, p.Index) }
-
-// State is how far a node has come since its process started.
-type State string
-
-const (
-	// Unreachable stands in for the report of a node that gave none.
-	Unreachable State = "unreachable"
-	// Inspecting nodes are reading or replacing their disk, and do not know their position.
-	Inspecting State = "inspecting"
-	// Waiting nodes are behind the gate. Their position cannot change.
-	Waiting State = "waiting"
-	// CatchingUp nodes have passed the gate.
-	CatchingUp State = "catching-up"
-	// Serving nodes have caught up since they passed it.
-	Serving State = "serving"
-)
-
-// IsRunning tells whether the node takes part in replication.
-func (s State) IsRunning() bool { return s == CatchingUp || s == Serving }
-
-// Report is what a node says of itself.
-type Report struct {
-	Name  string `json:"name"`
-	State State  `json:"state"`
-	// Position is blank for a running node that cannot give it exactly.
-	Position Position `json:"position"`
-	// Leader is the node that this one replicates from, or its own name when it leads.
-	Leader string `json:"leader,omitempty"`
-	// Alone is set when an operator has said that this node holds the only copy left.
-	Alone bool `json:"alone,omitempty"`
-	// Obstacle tells an operator what the node is waiting for.
-	Obstacle string `json:"obstacle,omitempty"`
-}
-
-// Leads tells whether the node is etcd's leader or PostgreSQL's primary.
-func (r Report) Leads() bool { return r.Leader == r.Name }
-
 // obstacleToColdStart says why a waiting node is not first in line, or nothing if it is.
 func obstacleToColdStart(self Report, peers []Report) string {
 	running := 0
@@ -96,17 +43,4 @@ func obstacleToColdStart(self Report, peers []Report) string {
 
 func goesBefore(a, b Report) bool {
 	return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(b.Name, a.Name)) > 0
-}
-
-// AllServe fails unless the nodes of one kind have all caught up, and follow one of themselves.
-func AllServe(reports []Report) error {
-	for _, report := range reports {
-		if report.State != Serving {
-			return fmt.Errorf("%s is %s %s", report.Name, report.State, report.Obstacle)
-		}
-		if report.Leader == "" || report.Leader != reports[0].Leader {
-			return fmt.Errorf("%s and its peers do not follow one leader", report.Name)
-		}
-	}
-	return nil
 }

@@ -7,7 +7,7 @@ func TestNoColdStartLeavesTheBestLogOutOfTheFirstPair(t *testing.T) {
 	var reports []Report
 	for _, state := range []State{Unreachable, Inspecting, Waiting, CatchingUp, Serving} {
 		for _, position := range []Position{{}, {2, 9}, {3, 5}, {3, 6}} {
-			reports = append(reports, Report{State: state, Position: position})
+			reports = append(reports, Report{State: state, Replication: Replication{Position: position}})
 		}
 	}
 	for _, a := range reports {

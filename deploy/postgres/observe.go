@@ -66,24 +66,19 @@ func (n *Node) observe(ctx context.Context, port topology.Port) (observation, er
 	return seen, err
 }
 
-// Observe gives a position only when it is exact, and a leader only when no other node can still feed
-// this one. AwaitWitness relies on both.
-func (n *Node) Observe(ctx context.Context) (gate.Position, string) {
+// Observe names a leader only when no other node can still feed this one, which AwaitWitness relies on.
+func (n *Node) Observe(ctx context.Context) (now gate.Replication) {
 	seen, err := n.observe(ctx, topology.PostgresClients)
-	switch {
-	case err != nil:
-		return gate.Position{}, ""
-	case seen.primary:
-		return seen.position, n.self.Name
-	case !seen.settled:
-		seen.position = gate.Position{}
+	if err != nil {
+		return now
 	}
-	for _, peer := range n.identity.Peers(n.self) {
-		if seen.follows(peer) {
-			return seen.position, peer.Name
+	now.Position, now.Replaying = seen.position, !seen.primary && !seen.settled
+	for _, node := range n.identity.Nodes(topology.Postgres) {
+		if seen.primary && node == n.self || !seen.primary && seen.follows(node) {
+			now.Leader = node.Name
 		}
 	}
-	return seen.position, ""
+	return now
 }
 
 func (seen observation) follows(node topology.Node) bool {

@@ -31,12 +31,12 @@ func AwaitWitness(ctx context.Context, identity *topology.Identity, self topolog
 }
 
 func judge(own gate.Report, peers []gate.Report) (witnessed bool, err error) {
-	if own.Position.IsBlank() {
+	if !isExact(own) {
 		return false, nil
 	}
 	for _, peer := range peers {
 		switch {
-		case !peer.State.IsRunning() || peer.Position.IsBlank():
+		case !isExact(peer):
 		case peer.Position.Compare(own.Position) > 0:
 			err = fmt.Errorf("%s is at %s, ahead of this node at %s", peer.Name, peer.Position, own.Position)
 		case peer.Leader == own.Name:
@@ -44,4 +44,8 @@ func judge(own gate.Report, peers []gate.Report) (witnessed bool, err error) {
 		}
 	}
 	return own.Alone && err == nil, err
+}
+
+func isExact(report gate.Report) bool {
+	return report.State.IsRunning() && !report.Position.IsBlank() && !report.Replaying
 }

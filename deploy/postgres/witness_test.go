@@ -8,8 +8,11 @@ import (
 
 func TestAPromotionNeedsARunningFollowerThatIsNotAhead(t *testing.T) {
 	peer := func(state gate.State, term, index uint64, leader string) gate.Report {
-		return gate.Report{Name: "peer", State: state, Position: gate.Position{Term: term, Index: index}, Leader: leader}
+		position := gate.Position{Term: term, Index: index}
+		return gate.Report{Name: "peer", State: state, Replication: gate.Replication{Position: position, Leader: leader}}
 	}
+	replaying := peer(gate.Serving, 2, 40, "own")
+	replaying.Replaying = true
 	for name, c := range map[string]struct {
 		peer                      gate.Report
 		alone, witnessed, refused bool
@@ -18,12 +21,14 @@ func TestAPromotionNeedsARunningFollowerThatIsNotAhead(t *testing.T) {
 		"longer, on an older timeline": {peer: peer(gate.CatchingUp, 1, 90, "own"), witnessed: true},
 		"ahead":                        {peer: peer(gate.Serving, 2, 51, "own"), refused: true},
 		"still fed by the old primary": {peer: peer(gate.Serving, 2, 40, "old")},
-		"still replaying":              {peer: peer(gate.Serving, 0, 0, "own")},
+		"still replaying":              {peer: replaying},
+		"not answering":                {peer: peer(gate.Serving, 0, 0, "own")},
 		"behind its gate":              {peer: peer(gate.Waiting, 2, 40, "own")},
 		"gone, says the operator":      {peer: peer(gate.Unreachable, 0, 0, ""), alone: true, witnessed: true},
 		"ahead, despite the operator":  {peer: peer(gate.Serving, 3, 60, ""), alone: true, refused: true},
 	} {
-		own := gate.Report{Name: "own", State: gate.Serving, Position: gate.Position{Term: 2, Index: 50}, Alone: c.alone}
+		own := peer(gate.Serving, 2, 50, "")
+		own.Name, own.Alone = "own", c.alone
 		witnessed, err := judge(own, []gate.Report{{State: gate.Unreachable}, c.peer})
 		if witnessed != c.witnessed || (err != nil) != c.refused {
 			t.Errorf("a peer that is %s: witnessed %v, error %v", name, witnessed, err)
