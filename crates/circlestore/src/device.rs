@@ -71,6 +71,8 @@ impl Device {
 
     /// Replaces the relays, from the next sync on.
     pub fn set_relays(&self, relays: &[String]) -> Result<()> {
+        #[cfg(feature = "native")]
+        self.check_relays(relays)?;
         let settings = Settings { relays: relays.to_vec(), ..self.settings()? };
         self.lock().write(Durability::Durable, |database| database.put_settings(&settings))
     }

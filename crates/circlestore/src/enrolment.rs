@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use circlestore_protocol::{Code, Identity, limits};
+use circlestore_protocol::{Code, DeviceId, Identity, limits};
 use circlestore_rows::{Entropy, schema::Schema};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,11 @@ use crate::{
     entropy::Random,
     membership::check_name,
 };
+
+/// Kept under these names: the id of the code that a device joined with, and how many outbox items a founder had
+/// before its app could add any.
+const CODE: &str = "code";
+const FIRST_ITEMS: &str = "first items";
 
 /// What it takes to create a store.
 #[derive(Debug, Clone)]
@@ -49,36 +54,48 @@ impl Device {
         let (store, seed) = (identity.keys().store(), *identity.seed());
         let settings = Settings { store, seed, relays: new.relays.clone(), enrolment: Some(found) };
 
-        let device = Self::new(vacant(connection, &entropy)?, &settings, entropy);
+        let device = Self::new(Database::open(connection, entropy.clone())?, &settings, entropy);
         device.enqueue(|database, id| {
+            require_vacant(database)?;
             database.start_afresh(&settings)?;
             database.progress.user = Some(circlestore_protocol::UserId::enrolled_by(identity.id()));
             database.rows.install(&schema)?;
-            database.commit_write(identity.id(), id, |transaction| transaction.execute(&first_rows, &[]))
+            database.commit_write(identity.id(), id, |transaction| transaction.execute(&first_rows, &[]))?;
+            database.put(CODE, &None::<DeviceId>)?;
+            database.put(FIRST_ITEMS, &database.outbox.items().len())
         })?;
         Ok(device)
     }
 
-    /// Makes a device that will use `code` when it syncs, or goes on with one that was cut short in doing so.
+    /// Makes a device that will use `code` when it syncs, or goes on with the one that began to use it here.
     pub fn join_in(connection: Connection, entropy: Arc<dyn Entropy>, code: &Code) -> Result<Self> {
-        let mut database = vacant(connection, &entropy)?;
-        let unfinished = database.settings()?.filter(|settings| settings.store == code.store);
-        let settings = Settings {
-            store: code.store,
-            seed: unfinished.map_or_else(|| Random(&*entropy).bytes(), |settings| settings.seed),
-            relays: code.relays.clone(),
-            enrolment: Some(Enrolment::Join { code_seed: code.seed }),
-        };
-        database.write(Durability::Durable, |database| database.start_afresh(&settings))?;
+        let invite = Some(Identity::from_seed(code.seed).id());
+        let mut database = Database::open(connection, entropy.clone())?;
+        let settings = database.write(Durability::Durable, |database| {
+            let earlier = database.settings()?.filter(|settings| settings.store == code.store);
+            if let Some(joined @ Settings { enrolment: None, .. }) = &earlier
+                && database.get(CODE)? == Some(invite)
+            {
+                let settings = Settings { relays: code.relays.clone(), ..joined.clone() };
+                return database.put_settings(&settings).map(|()| settings);
+            }
+            require_vacant(database)?;
+            let settings = Settings {
+                store: code.store,
+                seed: earlier.map_or_else(|| Random(&*entropy).bytes(), |settings| settings.seed),
+                relays: code.relays.clone(),
+                enrolment: Some(Enrolment::Join { code_seed: code.seed }),
+            };
+            database.start_afresh(&settings)?;
+            database.put(CODE, &invite).map(|()| settings)
+        })?;
         Ok(Self::new(database, &settings, entropy))
     }
 }
 
-/// Opens a database that holds no device, or only one that no relay has welcomed.
-fn vacant(connection: Connection, entropy: &Arc<dyn Entropy>) -> Result<Database> {
-    let database = Database::open(connection, entropy.clone())?;
-    match database.settings()? {
-        Some(Settings { enrolment: None, .. }) => Err(Error::DeviceExists),
-        _ => Ok(database),
-    }
+/// Passes if the database holds no device, or only one that no relay has welcomed and that its app has not used.
+fn require_vacant(database: &Database) -> Result<()> {
+    let is_welcomed = matches!(database.settings()?, Some(Settings { enrolment: None, .. }));
+    let is_used = database.outbox.items().len() > database.get(FIRST_ITEMS)?.unwrap_or(0);
+    if is_welcomed || is_used { Err(Error::DeviceExists) } else { Ok(()) }
 }

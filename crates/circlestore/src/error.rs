@@ -42,7 +42,7 @@ pub enum Error {
 
     #[error("{} holds no device; create a store there, or join one with a code", .0.display())]
     NoDevice(PathBuf),
-    #[error("this folder already holds a device; use an empty folder")]
+    #[error("this folder already holds a device; sync to go on with it, or use an empty folder")]
     DeviceExists,
     #[error("this device has not finished joining its store; sync, or join again")]
     NotJoined,

@@ -31,6 +31,13 @@ pub struct Following {
     thread: Option<JoinHandle<()>>,
 }
 
+impl Following {
+    /// Whether it has stopped by itself: the device was revoked, or could not begin, as the last event then says.
+    pub fn has_ended(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+}
+
 impl Drop for Following {
     fn drop(&mut self) {
         self.stop.notify_one();
@@ -103,6 +110,11 @@ impl Device {
             }
         });
         Following { stop, thread: Some(thread) }
+    }
+
+    /// Refuses relays that the next sync could not dial.
+    pub(crate) fn check_relays(&self, relays: &[String]) -> Result<()> {
+        self.0.folder.get().map_or(Ok(()), |folder| Dialer::new(relays, &folder.options).map(drop))
     }
 
     fn synced(self) -> Result<Self> {

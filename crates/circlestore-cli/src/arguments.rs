@@ -1,0 +1,146 @@
+//! The commands and their flags. The comments here are the text of `--help`.
+
+use std::{path::PathBuf, time::Duration};
+
+use circlestore::{DeviceId, WriteId};
+use clap::{ArgGroup, Args, Parser, Subcommand};
+
+use crate::{circle, demo, enrolment, folder::Folder, relay};
+
+/// One SQL database on all of a group's devices, with rows that only a circle's members can read
+#[derive(Parser)]
+#[command(name = "circlestore", version, after_help = "To see it work: circlestore demo")]
+pub struct Arguments {
+    #[command(flatten)]
+    pub folder: Folder,
+    /// Print one JSON value on stdout, for a failure too
+    #[arg(long, global = true, overrides_with = "json", help_heading = "Options of every command")]
+    json: bool,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a relay and a small home-care agency, and check each promise on it
+    Demo(demo::Arguments),
+    /// Order, keep and forward the history of stores, without being able to read it
+    Relay(Box<relay::Arguments>),
+    /// Work with a schema file
+    #[command(subcommand)]
+    Schema(SchemaCommand),
+    /// Create a store, with this device as its first admin
+    Init(enrolment::Init),
+    /// Make a one-time code for a new user
+    Invite {
+        /// The new user's name
+        name: String,
+        /// Let them invite and revoke users, and migrate the schema
+        #[arg(long)]
+        admin: bool,
+        #[command(flatten)]
+        expiry: Expiry,
+    },
+    /// Make a one-time code for another device of this user
+    Link {
+        #[command(flatten)]
+        expiry: Expiry,
+    },
+    /// Enrol this device with a code, and load what it may read
+    Join(enrolment::Join),
+    /// List the users and their devices
+    Users,
+    /// Create circles, and change or list their members
+    #[command(subcommand)]
+    Circle(circle::Command),
+    /// End the access of users or devices to everything, in one change
+    #[command(group(ArgGroup::new("whom").required(true).multiple(true)))]
+    Revoke {
+        /// Users, by id or name
+        #[arg(value_name = "USER", group = "whom")]
+        users: Vec<String>,
+        /// One device; its user keeps the others
+        #[arg(long = "device", value_name = "ID", group = "whom")]
+        devices: Vec<DeviceId>,
+    },
+    /// Run statements as one transaction, with no network
+    Sql {
+        /// Without it: the SQL on stdin, or a shell at a terminal
+        #[arg(allow_hyphen_values = true, value_parser = sql_text)]
+        sql: Option<String>,
+    },
+    /// Send and receive until nothing is pending and every audience is current
+    Sync {
+        /// Stay on, and print what happens
+        #[arg(long)]
+        follow: bool,
+        /// Give up after this long; with --follow, stop after this long
+        #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+        timeout: Option<Duration>,
+    },
+    /// Change the schema on every device
+    Migrate {
+        /// The DDL statements
+        file: PathBuf,
+    },
+    /// Show where this device stands, with no network
+    Status,
+    /// List this device's writes and changes that are undecided, lost or rejected
+    Outbox {
+        /// List the applied ones too
+        #[arg(long)]
+        all: bool,
+    },
+    /// List the rows that lost or were set aside, in every audience that this device reads
+    Conflicts,
+    /// Take finished items out of the outbox
+    Dismiss {
+        /// The items
+        #[arg(value_name = "ID", required_unless_present = "all")]
+        ids: Vec<WriteId>,
+        /// Every lost or rejected item
+        #[arg(long, conflicts_with = "ids")]
+        all: bool,
+    },
+    /// Give up an audience's missing keys, and what they sealed: the last resort after BadKey
+    Reset {
+        /// `store`, or a circle's id or name
+        audience: String,
+    },
+    /// List this device's relays, or replace them
+    Relays {
+        /// The new relays
+        #[arg(value_name = "URL", value_delimiter = ',')]
+        urls: Vec<String>,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum SchemaCommand {
+    /// Show every rule that a schema breaks, with its place and its fix
+    Check {
+        /// SQLite DDL
+        file: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Expiry {
+    /// How long the code is good for; the default is a week
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "604800")]
+    pub expires_in: Duration,
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    duration.ok_or("give a number of seconds, such as 30 or 0.5")
+}
+
+/// SQL may open with a comment, but a mistyped flag must not pass for one.
+fn sql_text(text: &str) -> Result<String, &'static str> {
+    if text.starts_with('-') && !text.contains('\n') {
+        Err("there is no such flag")
+    } else {
+        Ok(text.to_owned())
+    }
+}

@@ -1,0 +1,114 @@
+//! `circle`: each change is queued like a write, and needs no network.
+
+use std::collections::BTreeMap;
+
+use circlestore::{Audience, Device};
+use serde_json::json;
+
+use crate::{
+    Output, Result,
+    membership::find_users,
+    output::{counted, printable},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a circle, which you manage and can write to at once
+    Create {
+        /// Its name, which only its members see
+        name: String,
+    },
+    /// Add users, who then read the circle's whole history
+    Add {
+        #[command(flatten)]
+        whom: Members,
+        /// Let them add and remove members
+        #[arg(long)]
+        manager: bool,
+    },
+    /// Remove users, whose devices then hide the circle's rows
+    Remove(Members),
+    /// Leave a circle, with all of your devices
+    Leave {
+        /// An id or a name
+        circle: String,
+    },
+    /// List your circles; an admin also sees the ids of all others
+    List,
+    /// List a circle's members
+    Members {
+        /// An id or a name
+        circle: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Members {
+    /// An id or a name
+    circle: String,
+    /// Ids or names
+    #[arg(value_name = "USER", required = true)]
+    users: Vec<String>,
+}
+
+const LIST: &str = "
+    SELECT id, name, coalesce(state, 'outside') AS state,
+           (SELECT role FROM circlestore_members WHERE audience = id AND user = ?) AS role,
+           (SELECT count(*) FROM circlestore_members WHERE audience = id) AS members
+    FROM (SELECT id FROM circlestore_circles UNION SELECT audience FROM circlestore_members WHERE audience != 'store')
+    LEFT JOIN circlestore_circles USING (id)
+    ORDER BY name NULLS LAST, id";
+
+pub fn run(device: &Device, command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Create { name } => {
+            let id = device.create_circle(&name)?;
+            output.reply(json!({ "id": id.to_string() }), format_args!("Created the circle {id}: {name}."))
+        }
+        Command::Add { whom: Members { circle, users }, manager } => {
+            let id =
+                device.add_members(device.find_circle(&circle)?, &find_users(device, &users)?, manager)?;
+            let whom = counted(users.len(), if manager { "manager" } else { "member" });
+            output.queued(id, format_args!("add {whom} to {circle}"))
+        }
+        Command::Remove(Members { circle, users }) => {
+            let id = device.remove_members(device.find_circle(&circle)?, &find_users(device, &users)?)?;
+            output.queued(id, format_args!("remove {} from {circle}", counted(users.len(), "member")))
+        }
+        Command::Leave { circle } => {
+            output.queued(device.leave_circle(device.find_circle(&circle)?)?, format_args!("leave {circle}"))
+        }
+        Command::List => output.list("circles", &device.query(LIST, &[device.user()?.to_string().into()])?),
+        Command::Members { circle } => {
+            let sql =
+                "SELECT user, name, role FROM circlestore_members WHERE audience = ? ORDER BY name, user";
+            output.list("members", &device.query(sql, &[device.find_circle(&circle)?.to_string().into()])?)
+        }
+    }
+}
+
+/// What to call the audiences that a device is in.
+#[derive(Default)]
+pub struct Names(BTreeMap<String, String>);
+
+impl Names {
+    pub fn of(device: &Device) -> Result<Self> {
+        let mut names = Self::default();
+        names.learn(device).map(|()| names)
+    }
+
+    /// Adds the circles that the device is in now. Those that it has lost keep their names.
+    pub fn learn(&mut self, device: &Device) -> Result<()> {
+        let circles = device.query("SELECT id, name FROM circlestore_circles", &[])?.rows;
+        let named =
+            circles.iter().filter_map(|row| Some((row[0].as_text()?.into(), printable(row[1].as_text()?))));
+        self.0.extend(named);
+        Ok(())
+    }
+
+    /// Fit to print: the name, or else the id.
+    pub fn get(&self, audience: Audience) -> String {
+        let id = audience.to_string();
+        self.0.get(&id).cloned().unwrap_or(id)
+    }
+}

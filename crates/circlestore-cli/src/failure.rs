@@ -1,0 +1,70 @@
+//! Why a command failed, by name.
+
+use std::{io, path::PathBuf, process::ExitCode};
+
+use circlestore::Error;
+use serde_json::json;
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Device(#[from] Error),
+    #[error("in the statement at line {line}: {source}")]
+    Statement { line: usize, source: Error },
+    #[error("line {line}: {problem}; nothing was written")]
+    Unbalanced { line: usize, problem: &'static str },
+    #[error(transparent)]
+    Relay(#[from] circlestore_relay::StartError),
+    #[error(transparent)]
+    Demo(#[from] crate::demo::Mishap),
+    /// What the argument parser said.
+    #[error("{0}")]
+    Usage(String),
+    #[error("cannot read {}: {source}; give UTF-8 text that this user may read", path.display())]
+    Unreadable { path: PathBuf, source: io::Error },
+    #[error("the outbox has no finished item {0}; `circlestore outbox --all` lists what it has")]
+    UnknownItem(circlestore::WriteId),
+    /// A change that had to be saved before the command returned, with the name of its rejection.
+    #[error("the change was rejected: {}", crate::sync::advice(.0))]
+    Rejected(String),
+    #[error("cannot {doing}: {source}")]
+    System { doing: &'static str, source: io::Error },
+    /// Whoever was reading stdout has had enough. The command stops, and has not failed.
+    #[error("stdout is closed")]
+    ClosedPipe,
+}
+
+impl Failure {
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Device(error) | Self::Statement { source: error, .. } => error.name(),
+            Self::Unbalanced { .. } => "InvalidSql",
+            Self::Relay(error) => error.name(),
+            Self::Demo(_) => "DemoFailed",
+            Self::Usage(_) => "BadUsage",
+            Self::Unreadable { .. } => "UnreadableFile",
+            Self::UnknownItem(_) => "UnknownItem",
+            Self::Rejected(name) => name,
+            Self::System { .. } | Self::ClosedPipe => "SystemFailed",
+        }
+    }
+
+    pub fn to_json(&self) -> serde_json::Value {
+        let mut value = json!({ "error": self.name(), "message": self.to_string() });
+        if let Self::Device(Error::Schema(errors)) = self {
+            value["errors"] = json!(errors);
+        }
+        value
+    }
+
+    pub fn exit_code(&self) -> ExitCode {
+        ExitCode::from(if matches!(self, Self::Usage(_)) { 2 } else { 1 })
+    }
+
+    /// For `map_err`.
+    pub fn system(doing: &'static str) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::System { doing, source }
+    }
+}

@@ -1,0 +1,64 @@
+//! The device's folder, and the ways of connecting that it remembers, each as one file that a person can delete.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use circlestore::{Device, Error, Options};
+
+use crate::Result;
+
+const ALLOW_PLAIN: &str = "allow-plain";
+const AUTHORITY: &str = "ca.pem";
+
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Folder {
+    /// The device's folder
+    #[arg(short = 'C', value_name = "DIR", default_value = ".", global = true)]
+    #[arg(help_heading = "Options of every command")]
+    pub path: PathBuf,
+    /// Allow ws:// to a relay on another machine; init, join and relays remember it
+    #[arg(long, global = true, help_heading = "Options of every command")]
+    allow_plain: bool,
+    /// Also trust these PEM root certificates; init, join and relays remember them
+    #[arg(long, value_name = "FILE", global = true, help_heading = "Options of every command")]
+    ca: Option<PathBuf>,
+}
+
+impl Folder {
+    pub fn open(&self) -> Result<Device> {
+        Ok(Device::open(&self.path, self.options())?)
+    }
+
+    /// This command's flags, or else those that were remembered.
+    pub fn options(&self) -> Options {
+        let remembered = |name| Some(self.path.join(name)).filter(|file| file.exists());
+        Options {
+            allow_plain: self.allow_plain || remembered(ALLOW_PLAIN).is_some(),
+            root_certificates: self.ca.clone().or_else(|| remembered(AUTHORITY)),
+            ..Options::default()
+        }
+    }
+
+    /// Keeps this command's flags for later ones. The certificates are copied, so that the folder can move.
+    pub fn remember(&self) -> Result<()> {
+        let failed = |source| Error::Io { path: self.path.clone(), source };
+        if self.allow_plain {
+            self.keep(ALLOW_PLAIN, b"Delete this file to refuse ws:// to other machines.\n")
+                .map_err(failed)?;
+        }
+        if let Some(file) = &self.ca {
+            self.keep(AUTHORITY, crate::schema::read(file)?.as_bytes()).map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    fn keep(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(&self.path)?;
+        draft.write_all(content)?;
+        draft.persist(self.path.join(name))?.sync_all()?;
+        std::fs::File::open(&self.path)?.sync_all()
+    }
+}

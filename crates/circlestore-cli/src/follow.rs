@@ -1,0 +1,149 @@
+//! `sync --follow`: one line for each event, until a signal or a revocation.
+
+use std::{
+    sync::mpsc::{self, Receiver},
+    time::{Duration, Instant},
+};
+
+use circlestore::{AudienceState, Device, Error, Event, Following, ItemState};
+use serde_json::json;
+
+use crate::{
+    Output, Result,
+    circle::Names,
+    output::{printable, to_stderr},
+    signals, sync,
+};
+
+/// Syncing never waits for a reader of the lines: with this many unread, further events are not printed.
+const UNREAD_EVENTS: usize = 65_536;
+const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
+
+pub fn run(device: &Device, timeout: Option<Duration>, output: Output) -> Result<()> {
+    let mut stop = signals::catch_stop()?;
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let (sender, events) = mpsc::sync_channel(UNREAD_EVENTS);
+    let _subscription = device.subscribe(move |event| drop(sender.try_send(event.clone())));
+    let mut printer = Printer { device, output, names: Names::of(device)?, trouble: None };
+
+    let following = device.follow();
+    let has_ended = printer.print_until(&events, &following, || {
+        stop.pending().next().is_some() || deadline.is_some_and(|deadline| deadline <= Instant::now())
+    })?;
+    drop(following);
+    events.try_iter().try_for_each(|event| printer.print(&event))?;
+
+    let status = device.status()?;
+    if let Some((name, message)) = printer.trouble.filter(|_| has_ended && !status.revoked) {
+        return Err(Error::InFollower { name, message }.into());
+    }
+    let why = if status.revoked { "This device has been revoked. " } else { "" };
+    output.reply(
+        json!({ "position": status.position.0, "pending": status.pending, "revoked": status.revoked }),
+        format_args!("{why}Stopped at position {}, with {} pending.", status.position, status.pending),
+    )
+}
+
+struct Printer<'a> {
+    device: &'a Device,
+    output: Output,
+    names: Names,
+    /// Why the device is not connected, so that each retry does not say it again.
+    trouble: Option<(&'static str, String)>,
+}
+
+impl Printer<'_> {
+    /// Returns whether the following ended by itself.
+    fn print_until(
+        &mut self,
+        events: &Receiver<Event>,
+        following: &Following,
+        mut should_stop: impl FnMut() -> bool,
+    ) -> Result<bool> {
+        while !should_stop() {
+            match events.recv_timeout(LOOK_FOR_STOP) {
+                Ok(event) => self.print(&event)?,
+                Err(_) if following.has_ended() => return Ok(true),
+                Err(_) => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Under `--json`, stdout is kept for the one final value.
+    fn print(&mut self, event: &Event) -> Result<()> {
+        match event {
+            Event::Connected => self.trouble = None,
+            Event::Circle { .. } => self.names.learn(self.device)?,
+            Event::Disconnected(error) => {
+                let before = self.trouble.replace((error.name(), error.to_string()));
+                if before.is_some_and(|(name, _)| name == error.name()) {
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        if self.output.json {
+            to_json(event).into_iter().for_each(to_stderr);
+            return Ok(());
+        }
+        self.describe(event).map_or(Ok(()), |line| self.output.text(line))
+    }
+
+    fn describe(&self, event: &Event) -> Option<String> {
+        Some(match event {
+            Event::Connected => "Connected.".into(),
+            Event::Disconnected(error) => format!("{}: {}", error.name(), printable(&error.to_string())),
+            Event::Outbox { id, state, error: Some(error) } => {
+                format!("Your {id} is {}, {error}: {}.", state.name(), sync::advice(error))
+            }
+            Event::Outbox { state: ItemState::Pending, .. } => return None,
+            Event::Outbox { id, state, .. } => format!("Your {id} is {}.", state.name()),
+            Event::Decided { author, id, position, verdicts } if *author != self.device.id() => {
+                let verdicts =
+                    verdicts.iter().map(|(audience, loss)| match (self.names.get(*audience), loss) {
+                        (audience, None) => format!("applied in {audience}"),
+                        (audience, Some(loss)) => format!("lost in {audience} ({loss})"),
+                    });
+                format!(
+                    "Position {position}: {id} from {author} {}.",
+                    verdicts.collect::<Vec<_>>().join(", ")
+                )
+            }
+            Event::Circle { id, state: AudienceState::Ready } => {
+                format!("The circle {} is ready.", self.names.get((*id).into()))
+            }
+            Event::Circle { id, .. } => format!("The circle {} is loading.", self.names.get((*id).into())),
+            Event::AccessLost(audience) => sync::hidden(&self.names, *audience),
+            _ => return None,
+        })
+    }
+}
+
+fn to_json(event: &Event) -> Option<serde_json::Value> {
+    Some(match event {
+        Event::Connected => json!({ "event": "connected" }),
+        Event::Disconnected(error) => {
+            json!({ "event": "disconnected", "error": error.name(), "message": error.to_string() })
+        }
+        Event::Outbox { id, state, error } => {
+            json!({ "event": "outbox", "id": id.to_string(), "state": state.name(), "error": error })
+        }
+        Event::Decided { author, id, position, verdicts } => {
+            let verdicts =
+                verdicts.iter().map(|(audience, loss)| (audience.to_string(), loss.unwrap_or("applied")));
+            json!({
+                "event": "decided",
+                "position": position.0,
+                "author": author.to_string(),
+                "id": id.to_string(),
+                "verdicts": verdicts.collect::<serde_json::Value>(),
+            })
+        }
+        Event::Circle { id, state } => {
+            json!({ "event": "circle", "id": id.to_string(), "state": state.name() })
+        }
+        Event::AccessLost(audience) => json!({ "event": "hidden", "audience": audience.to_string() }),
+        _ => return None,
+    })
+}

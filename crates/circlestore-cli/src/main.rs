@@ -1,0 +1,85 @@
+//! The `circlestore` command. `arguments` is its whole surface, and each command's work is in the file of its name.
+
+mod arguments;
+mod circle;
+mod demo;
+mod enrolment;
+mod failure;
+mod folder;
+mod follow;
+mod membership;
+mod output;
+mod progress;
+mod relay;
+mod schema;
+mod signals;
+mod sql;
+mod status;
+mod sync;
+mod table;
+
+use std::process::ExitCode;
+
+use clap::{Parser, error::ErrorKind};
+use serde_json::json;
+
+use crate::{
+    arguments::{Arguments, Command, SchemaCommand},
+    failure::{Failure, Result},
+    output::Output,
+};
+
+fn main() -> ExitCode {
+    signals::survive_file_size_limit();
+    // A line that does not parse must still fail as JSON.
+    let output =
+        Output { json: std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json") };
+    let result = match Arguments::try_parse() {
+        Ok(arguments) => run(arguments, output),
+        Err(error) => explain_usage(error, output),
+    };
+    match result {
+        Ok(()) | Err(Failure::ClosedPipe) => ExitCode::SUCCESS,
+        Err(failure) => {
+            output.failure(&failure);
+            failure.exit_code()
+        }
+    }
+}
+
+fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<()> {
+    match command {
+        Command::Demo(arguments) => demo::run(&arguments, output),
+        Command::Relay(arguments) => relay::run(*arguments, output),
+        Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),
+        Command::Init(arguments) => enrolment::init(&folder, arguments, output),
+        Command::Join(arguments) => enrolment::join(&folder, arguments, output),
+        Command::Relays { urls } => enrolment::relays(&folder, &urls, output),
+        Command::Invite { name, admin, expiry } => {
+            membership::invite(&folder.open()?, &name, admin, expiry.expires_in, output)
+        }
+        Command::Link { expiry } => membership::link(&folder.open()?, expiry.expires_in, output),
+        Command::Revoke { users, devices } => membership::revoke(&folder.open()?, &users, &devices, output),
+        Command::Reset { audience } => membership::reset(&folder.open()?, &audience, output),
+        Command::Users => membership::users(&folder.open()?, output),
+        Command::Circle(command) => circle::run(&folder.open()?, command, output),
+        Command::Sql { sql } => sql::run(&folder.open()?, sql, output),
+        Command::Migrate { file } => schema::migrate(&folder.open()?, &file, output),
+        Command::Sync { follow: true, timeout } => follow::run(&folder.open()?, timeout, output),
+        Command::Sync { follow: false, timeout } => sync::run(&folder.open()?, timeout, output),
+        Command::Status => status::status(&folder.open()?, output),
+        Command::Outbox { all } => status::outbox(&folder.open()?, all, output),
+        Command::Conflicts => status::conflicts(&folder.open()?, output),
+        Command::Dismiss { ids, all } => status::dismiss(&folder.open()?, ids, all, output),
+    }
+}
+
+fn explain_usage(error: clap::Error, output: Output) -> Result<()> {
+    let text = error.to_string();
+    match error.kind() {
+        _ if !output.json => error.exit(),
+        ErrorKind::DisplayHelp => output.json(&json!({ "help": text })),
+        ErrorKind::DisplayVersion => output.json(&json!({ "version": env!("CARGO_PKG_VERSION") })),
+        _ => Err(Failure::Usage(text.trim_start_matches("error: ").trim_end().to_owned())),
+    }
+}

@@ -1,0 +1,75 @@
+//! `invite`, `link`, `revoke`, `users` and `reset`: who is in the store.
+
+use std::time::Duration;
+
+use circlestore::{Audience, Device, DeviceId, Invitation, ItemState, UserId};
+use serde_json::json;
+
+use crate::{
+    Failure, Output, Result,
+    output::{counted, printable},
+    progress,
+};
+
+pub fn invite(device: &Device, name: &str, admin: bool, valid_for: Duration, output: Output) -> Result<()> {
+    hand_over(device, || device.invite(name, admin, valid_for), output)
+}
+
+pub fn link(device: &Device, valid_for: Duration, output: Output) -> Result<()> {
+    hand_over(device, || device.link(valid_for), output)
+}
+
+/// Prints a code only once it works.
+fn hand_over(
+    device: &Device,
+    make: impl FnOnce() -> circlestore::Result<Invitation>,
+    output: Output,
+) -> Result<()> {
+    // Syncing first leaves nothing in the outbox when no relay answers. A circle without its key stops no code.
+    progress::sync(device, None)
+        .or_else(|error| if error.name() == "BadKey" { Ok(()) } else { Err(error) })?;
+    let Invitation { code, id } = make()?;
+    let synced = progress::sync(device, None);
+    match device.outbox_item(id)?.map(|item| (item.state, item.error)) {
+        Some((_, Some(rejection))) => return Err(Failure::Rejected(rejection)),
+        Some((ItemState::Saved | ItemState::Applied, None)) => {}
+        _ => synced?,
+    }
+    output.reply(json!({ "code": code.to_string() }), &code)?;
+    output.hint("It works once, and is a secret until then. On the new device: circlestore -C DIR join CODE");
+    Ok(())
+}
+
+pub fn revoke(device: &Device, users: &[String], devices: &[DeviceId], output: Output) -> Result<()> {
+    let id = device.revoke(&find_users(device, users)?, devices)?;
+    let whom = [(users.len(), "user"), (devices.len(), "device")].into_iter().filter(|(count, _)| *count > 0);
+    let whom: Vec<_> = whom.map(|(count, noun)| counted(count, noun)).collect();
+    output.queued(id, format_args!("revoke {}", whom.join(" and ")))
+}
+
+pub fn reset(device: &Device, name: &str, output: Output) -> Result<()> {
+    output.queued(device.reset(find_audience(device, name)?)?, format_args!("reset {name}"))
+}
+
+pub fn users(device: &Device, output: Output) -> Result<()> {
+    let sql = "SELECT member.user AS id, name, role, group_concat(device.id, ' ') AS devices
+               FROM circlestore_members AS member LEFT JOIN circlestore_devices AS device USING (user)
+               WHERE audience = 'store' GROUP BY member.user ORDER BY name, member.user";
+    output.list("users", &device.query(sql, &[])?)
+}
+
+pub fn find_users(device: &Device, names: &[String]) -> circlestore::Result<Vec<UserId>> {
+    names.iter().map(|name| device.find_user(name)).collect()
+}
+
+fn find_audience(device: &Device, name: &str) -> circlestore::Result<Audience> {
+    name.parse().or_else(|_| device.find_circle(name).map(Audience::from))
+}
+
+/// Fit to print: the user's name, or their id where this device has none.
+pub fn user_name(device: &Device, user: UserId) -> Result<String> {
+    let found =
+        device.query("SELECT name FROM circlestore_users WHERE id = ?", &[user.to_string().into()])?;
+    let name = found.rows.first().and_then(|row| row[0].as_text());
+    Ok(name.map_or_else(|| user.to_string(), printable))
+}

@@ -1,0 +1,77 @@
+//! A bar on stderr for a sync that takes a while. Only a terminal gets one.
+
+use std::{
+    sync::{
+        atomic::{AtomicU64, Ordering},
+        mpsc::{self, RecvTimeoutError},
+    },
+    time::Duration,
+};
+
+use circlestore::{Audience, Device, Event, ItemState};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+
+/// Work that ends sooner shows nothing.
+const QUIET: Duration = Duration::from_millis(300);
+const FRAME: Duration = Duration::from_millis(80);
+const WAITING: &str = "{spinner} {msg} {elapsed}";
+const WORKING: &str = "{spinner} {msg} {wide_bar:.cyan/dim} {human_pos}/{human_len} {elapsed}";
+
+/// [`Device::sync`], with its progress shown.
+pub fn sync(device: &Device, timeout: Option<Duration>) -> circlestore::Result<()> {
+    if !console::Term::stderr().is_term() {
+        return device.sync(timeout);
+    }
+    let bar = ProgressBar::hidden().with_message("waiting for a relay").with_style(style(WAITING));
+    let meter = Meter { bar: bar.clone(), to_send: device.status()?.pending as u64, sent: AtomicU64::new(0) };
+    let _subscription = device.subscribe(move |event| meter.note(event));
+
+    let (working, done) = mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            if done.recv_timeout(QUIET) == Err(RecvTimeoutError::Timeout) {
+                bar.set_draw_target(ProgressDrawTarget::stderr());
+                while done.recv_timeout(FRAME) == Err(RecvTimeoutError::Timeout) {
+                    bar.tick();
+                }
+                bar.finish_and_clear();
+            }
+        });
+        let _working = working;
+        device.sync(timeout)
+    })
+}
+
+struct Meter {
+    bar: ProgressBar,
+    to_send: u64,
+    sent: AtomicU64,
+}
+
+impl Meter {
+    fn note(&self, event: &Event) {
+        match *event {
+            Event::Connected => self.bar.set_style(style(WORKING)),
+            Event::Outbox { state: ItemState::Saved | ItemState::Rejected, .. } => {
+                self.show("sending", self.sent.fetch_add(1, Ordering::Relaxed) + 1, self.to_send);
+            }
+            Event::Progress { audience, position, head }
+                if self.sent.load(Ordering::Relaxed) >= self.to_send =>
+            {
+                let what = if audience == Audience::Store { "catching up" } else { "loading a circle" };
+                self.show(what, position.0, head.0);
+            }
+            _ => {}
+        }
+    }
+
+    fn show(&self, what: &'static str, done: u64, all: u64) {
+        self.bar.set_message(what);
+        self.bar.set_length(all.max(done));
+        self.bar.set_position(done);
+    }
+}
+
+fn style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("the templates above are well formed")
+}

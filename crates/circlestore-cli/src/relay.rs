@@ -1,0 +1,49 @@
+//! `relay`: serves until it is told to stop, and then drains.
+
+use std::io::IsTerminal;
+
+use circlestore_relay::{Config, Relay};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+use crate::{Failure, Output, Result, signals};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: Config,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<()> {
+    log_to_stderr();
+    allow_many_sockets();
+    let mut stop = signals::catch_stop()?;
+    let runtime = tokio::runtime::Runtime::new().map_err(Failure::system("start the relay's threads"))?;
+    let relay = runtime.block_on(Relay::start(arguments.config))?;
+
+    let (url, address) = (relay.url(), relay.local_addr());
+    // Devices are served whether or not anyone reads this.
+    let _ = output.reply(json!({ "url": url, "address": address }), format_args!("Listening on {url}"));
+    stop.forever().next();
+    runtime.block_on(relay.shutdown());
+    Ok(())
+}
+
+fn log_to_stderr() {
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
+        )
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+}
+
+/// The usual soft limit is 1,024 files, and each device takes one.
+fn allow_many_sockets() {
+    let limit = getrlimit(Resource::Nofile);
+    // Where the system refuses, the relay serves as many as the old limit lets it.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}

@@ -1,0 +1,66 @@
+//! `sql`: a script is one transaction, and the shell makes one of each statement. Neither uses the network.
+
+mod script;
+mod shell;
+
+use std::io::IsTerminal;
+
+use circlestore::{Committed, Device, ResultSet, WriteId};
+use serde_json::json;
+
+use self::script::{Script, Statement};
+use crate::{
+    Failure, Output, Result,
+    output::{counted, objects},
+    table,
+};
+
+pub fn run(device: &Device, sql: Option<String>, output: Output) -> Result<()> {
+    let sql = match sql {
+        Some(sql) => sql,
+        None if std::io::stdin().is_terminal() && !output.json => return shell::run(device, output),
+        None => std::io::read_to_string(std::io::stdin())
+            .map_err(|source| Failure::Unreadable { path: "stdin".into(), source })?,
+    };
+    let Committed { value: results, write } = execute(device, &Script::read(&sql).in_one_transaction()?)?;
+    let mut tables = results.iter().filter(|result| !result.columns.is_empty());
+    if output.json {
+        let rows = tables.next_back().map_or(json!([]), objects);
+        return output.json(&json!({ "rows": rows, "write": write.map(|id| id.to_string()) }));
+    }
+    tables.clone().try_for_each(|rows| show_rows(rows, output))?;
+    match write {
+        Some(id) => show_write(id, results.iter().map(|result| result.changes).sum(), output),
+        None if tables.next().is_none() => output.text("No row changed."),
+        None => Ok(()),
+    }
+}
+
+fn execute(device: &Device, statements: &[Statement<'_>]) -> Result<Committed<Vec<ResultSet>>> {
+    // A lone query takes no write lock.
+    if let [only] = statements {
+        let Committed { value, write } = device.execute(only.text, &[])?;
+        return Ok(Committed { value: vec![value], write });
+    }
+    let mut failed_line = None;
+    let committed = device.transaction(|transaction| {
+        let results = statements.iter().map(|statement| {
+            transaction.execute(statement.text, &[]).inspect_err(|_| failed_line = Some(statement.line))
+        });
+        results.collect()
+    });
+    committed.map_err(|source| match failed_line {
+        Some(line) => Failure::Statement { line, source },
+        None => source.into(),
+    })
+}
+
+fn show_rows(rows: &ResultSet, output: Output) -> Result<()> {
+    if rows.rows.is_empty() { output.text("No rows.") } else { output.text(table::draw(rows)) }
+}
+
+fn show_write(id: WriteId, changes: u64, output: Output) -> Result<()> {
+    // SQLite counts no change that a trigger makes, and so none for a write through a view.
+    let rows = if changes == 0 { "rows".into() } else { counted(changes as usize, "row") };
+    output.text(format_args!("Changed {rows} on this device: write {id} is pending."))
+}

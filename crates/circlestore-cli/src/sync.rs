@@ -1,0 +1,131 @@
+//! `sync`, and its account of what changed. The account compares the device before and after, since another
+//! process may be the one that does the work and hears the events.
+
+use std::time::Duration;
+
+use circlestore::{Audience, Device, ResultSet, Status, Value};
+use circlestore_protocol::Rejection;
+use circlestore_rows::Loss;
+use console::style;
+use serde_json::json;
+
+use crate::{
+    Output, Result,
+    circle::Names,
+    output::{counted, objects},
+    progress,
+};
+
+/// Beyond this many failed items, a person is sent to `outbox`.
+const LISTED: usize = 10;
+
+struct Account {
+    before: Status,
+    after: Status,
+    names: Names,
+    lost: ResultSet,
+    rejected: ResultSet,
+    new_conflicts: usize,
+}
+
+pub fn run(device: &Device, timeout: Option<Duration>, output: Output) -> Result<()> {
+    let account = Account::of_sync(device, timeout)?;
+    output.reply(account.to_json(), account.lines().join("\n"))
+}
+
+impl Account {
+    fn of_sync(device: &Device, timeout: Option<Duration>) -> Result<Self> {
+        let undecided = "SELECT min(seq) FROM circlestore_outbox WHERE state IN ('pending', 'saved')";
+        let first = single(device.query(undecided, &[])?);
+        let (before, mut names) = (device.status()?, Names::of(device)?);
+        progress::sync(device, timeout)?;
+        names.learn(device)?;
+
+        let after = device.status()?;
+        let ended = "SELECT id, kind, error FROM circlestore_outbox WHERE seq >= ? AND state = ?";
+        let conflicts = "SELECT count(*) FROM circlestore_conflicts
+                         WHERE audience IN (SELECT id FROM circlestore_audiences) AND position > ?";
+        let new_conflicts = single(device.query(conflicts, &[(before.position.0 as i64).into()])?);
+        Ok(Self {
+            lost: device.query(ended, &[first.clone(), "lost".into()])?,
+            rejected: device.query(ended, &[first, "rejected".into()])?,
+            new_conflicts: if let Value::Integer(count) = new_conflicts { count as usize } else { 0 },
+            before,
+            after,
+            names,
+        })
+    }
+
+    fn to_json(&self) -> serde_json::Value {
+        let ids = |audiences: Vec<Audience>| audiences.iter().map(ToString::to_string).collect::<Vec<_>>();
+        json!({
+            "position": self.after.position.0,
+            "pending": self.after.pending,
+            "lost": objects(&self.lost),
+            "rejected": objects(&self.rejected),
+            "conflicts": self.new_conflicts,
+            "joined": ids(only_in(&self.after, &self.before)),
+            "hidden": ids(only_in(&self.before, &self.after)),
+            "revoked": self.after.revoked,
+        })
+    }
+
+    fn lines(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (state, items) in [("Lost:", &self.lost.rows), ("Rejected:", &self.rejected.rows)] {
+            for item in items.iter().take(LISTED) {
+                let [id, kind, error] = [0, 1, 2].map(|column| item[column].as_text().unwrap_or_default());
+                lines.push(format!("{} {kind} {id}, {error}: {}.", style(state).red().bold(), advice(error)));
+            }
+            if items.len() > LISTED {
+                lines.push(format!(
+                    "{state} {} more; `circlestore outbox` has them all.",
+                    items.len() - LISTED
+                ));
+            }
+        }
+        if self.new_conflicts > 0 {
+            let rows = counted(self.new_conflicts, "row");
+            lines.push(format!("{rows} lost or set aside; `circlestore conflicts` has the content."));
+        }
+        for audience in only_in(&self.after, &self.before) {
+            lines.push(format!("{} {}.", style("Joined:").green().bold(), self.names.get(audience)));
+        }
+        lines.extend(only_in(&self.before, &self.after).into_iter().map(|lost| hidden(&self.names, lost)));
+        lines.push(self.conclusion());
+        lines
+    }
+
+    fn conclusion(&self) -> String {
+        let failed = self.lost.rows.len() + self.rejected.rows.len();
+        match (self.after.position, self.before.pending.saturating_sub(failed)) {
+            _ if self.after.revoked => "This device has been revoked, and holds no rows.".into(),
+            (position, 0) => format!("Current at position {position}."),
+            (position, applied) => format!("Current at position {position}; {applied} of yours applied."),
+        }
+    }
+}
+
+pub fn hidden(names: &Names, audience: Audience) -> String {
+    let (word, name) = (style("Hidden:").yellow().bold(), names.get(audience));
+    format!("{word} {name}. This device has lost access; nothing was deleted for others.")
+}
+
+/// What to do about a loss or a rejection, given its name.
+pub fn advice(name: &str) -> String {
+    use {Loss::*, Rejection::*};
+    let rejections = [AccessLost, NotPermitted, UnknownUser, Superseded, LastAdmin, InviteEnded];
+    let rules = [DuplicateKey, UniqueTaken, ParentMissing, RowStillReferenced, CheckFailed];
+    let mut losses = rules.into_iter().chain([DependsOnLostWrite, AnotherPartLost, Malformed]);
+    let rejection = rejections.iter().find(|rejection| rejection.name() == name).map(ToString::to_string);
+    let loss = losses.find(|loss| loss.name() == name).map(Loss::advice);
+    rejection.unwrap_or_else(|| loss.unwrap_or("`circlestore outbox` has its content").to_owned())
+}
+
+fn only_in(these: &Status, not_those: &Status) -> Vec<Audience> {
+    these.audiences.keys().copied().filter(|audience| !not_those.audiences.contains_key(audience)).collect()
+}
+
+fn single(result: ResultSet) -> Value {
+    result.rows.into_iter().flatten().next().unwrap_or_default()
+}
