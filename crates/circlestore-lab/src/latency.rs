@@ -1,0 +1,40 @@
+//! Percentiles of waits, some of which never end.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+
+#[derive(Debug, Clone)]
+pub struct Latency {
+    micros: Histogram<u64>,
+    missing: u64,
+}
+
+impl Default for Latency {
+    fn default() -> Self {
+        Self { micros: Histogram::new(3).expect("three digits are allowed"), missing: 0 }
+    }
+}
+
+impl Latency {
+    pub fn record(&mut self, wait: Duration) {
+        self.record_micros(wait.as_micros() as u64, 1);
+    }
+
+    pub fn record_micros(&mut self, micros: u64, count: u64) {
+        self.micros.record_n(micros, count).expect("the histogram grows as it needs");
+    }
+
+    pub fn count(&self) -> u64 {
+        self.micros.len() + self.missing
+    }
+
+    /// The wait that this share of all did not exceed: infinite if one of them never ended, and 0 if there are none.
+    pub fn quantile_ms(&self, share: f64) -> f64 {
+        let (rank, ended) = ((share * self.count() as f64).ceil(), self.micros.len() as f64);
+        if rank > ended {
+            return f64::INFINITY;
+        }
+        self.micros.value_at_quantile((rank - 0.5).max(0.0) / ended.max(1.0)) as f64 / 1000.0
+    }
+}

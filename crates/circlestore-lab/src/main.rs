@@ -1,0 +1,52 @@
+//! Measures Circlestore from outside, with real processes, sockets and disks.
+//!
+//! - [`bench`] times the main job on a few devices, beside plain SQLite.
+//! - [`data`] draws the rows and writes of a [`workload`] file from its seed.
+
+mod bench;
+mod contents;
+mod data;
+mod latency;
+mod link;
+mod relay_process;
+mod usage;
+mod workload;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::Parser;
+
+/// Benchmarks and load tests for Circlestore
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Times the main job beside plain SQLite, and checks every answer
+    Bench(bench::Arguments),
+    /// The relay that a run starts for itself
+    #[command(hide = true)]
+    Relay(circlestore_relay::Config),
+    /// One timed catch-up of the benchmark, in a process whose memory is its own
+    #[command(hide = true)]
+    CatchUp {
+        database: PathBuf,
+        #[arg(long)]
+        plain: Option<PathBuf>,
+    },
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Bench(arguments) => bench::run(&arguments)?,
+        Command::Relay(config) => relay_process::serve(config)?,
+        Command::CatchUp { database, plain } => bench::catch_up::child(&database, plain.as_deref())?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
