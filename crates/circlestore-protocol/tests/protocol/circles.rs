@@ -1,0 +1,115 @@
+use circlestore_protocol::{Rejection::*, *};
+
+use crate::log::*;
+
+#[test]
+fn only_a_manager_adds_and_an_admin_removes_but_cannot_get_in() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    for (who, whom) in [(cy, dee), (dee, dee), (ADA, ADA)] {
+        assert_eq!(log.change(who, log.add(circle, whom, false)), rejected(NotPermitted));
+    }
+    assert_eq!(log.change(cy, log.remove(circle, bob)), rejected(NotPermitted));
+    assert_eq!(log.change(ADA, log.remove(circle, cy)), Ok(()));
+    assert_eq!(log.change(ADA, open(circle)), rejected(AccessLost));
+}
+
+#[test]
+fn someone_who_has_not_joined_cannot_be_added() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let code = log.invite(ADA, false).unwrap();
+    assert_eq!(log.change(bob, log.add(circle, code, false)), rejected(UnknownUser));
+}
+
+#[test]
+fn an_add_that_had_not_seen_a_removal_is_superseded() {
+    let (mut log, [bob, _, dee], circle) = Log::with_circle();
+    let unaware = log.add(circle, dee, false);
+    log.change(ADA, log.remove(circle, dee)).unwrap();
+    assert_eq!(log.change(bob, unaware), rejected(Superseded));
+    assert_eq!(log.change(bob, log.add(circle, dee, false)), Ok(()));
+}
+
+#[test]
+fn a_removed_managers_change_stays_dead_when_it_comes_back() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let add = log.compose(bob, log.add(circle, dee, false)).unwrap();
+    log.change(ADA, log.remove(circle, bob)).unwrap();
+    assert_eq!(log.admit(add.clone()), rejected(AccessLost));
+    log.change(cy, log.add(circle, bob, true)).unwrap();
+    assert_eq!(log.admit(add), rejected(AccessLost));
+}
+
+#[test]
+fn a_circle_with_no_manager_promotes_its_longest_standing_member_for_good() {
+    for by_revocation in [false, true] {
+        let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+        log.change(bob, log.add(circle, dee, false)).unwrap();
+        log.change(bob, if by_revocation { log.revoke(bob) } else { log.remove(circle, bob) }).unwrap();
+        assert_eq!(
+            [bob, cy, dee].map(|who| log.role(who, circle)),
+            [None, Some(Role::Manager), Some(Role::Member)]
+        );
+        log.change(cy, log.add(circle, dee, true)).unwrap();
+        assert_eq!([cy, dee].map(|who| log.role(who, circle)), [Some(Role::Manager); 2]);
+    }
+}
+
+#[test]
+fn nobody_creates_a_circle_under_an_id_of_their_choosing() {
+    let (mut log, [_, _, dee], circle) = Log::with_circle();
+    let create = log.compose(dee, Intent::Create { name: "Mine".into() }).unwrap();
+    for audience in [circle.into(), CircleId([1; 12]).into(), STORE] {
+        let forged = log.forge(dee, &create, |roster| roster.audience = audience);
+        assert_eq!(log.admit(forged), Err(Denial::Invalid));
+    }
+}
+
+#[test]
+fn a_relay_can_neither_play_a_change_twice_nor_drop_one() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let (add, before) = (log.entries.last().unwrap().clone(), log.rosters.clone());
+    log.change(bob, log.remove(circle, cy)).unwrap();
+    assert_eq!(log.admit(add), Err(Denial::OutOfOrder));
+    let next = log.compose(bob, log.add(circle, dee, false)).unwrap();
+    log.rosters = before;
+    assert_eq!(log.admit(next), Err(Denial::Forked));
+}
+
+#[test]
+fn a_roster_is_visible_from_its_start_to_the_users_removal() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let added = log.head();
+    log.change(bob, log.remove(circle, cy)).unwrap();
+    let removed = log.head();
+    log.change(bob, open(circle)).unwrap();
+    let visible = |who, cursor| {
+        let visible = log.rosters.visible_rosters(log.id(who), cursor, log.head());
+        visible.first().map(|it| (it.after, it.through))
+    };
+    assert_eq!(visible(cy, Position(1)), Some((Position::START, removed)));
+    assert_eq!(visible(cy, added), Some((added, removed)));
+    assert_eq!([visible(cy, removed), visible(dee, Position::START)], [None; 2]);
+    assert_eq!(visible(ADA, removed), Some((removed, log.head())));
+    assert_eq!(
+        [cy, dee, ADA].map(|who| log.rosters.sees_roster(log.user(who), circle, removed)),
+        [true, false, true]
+    );
+}
+
+#[test]
+fn a_circle_replays_the_same_against_a_store_roster_that_is_far_ahead() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(bob, log.add(circle, dee, false)).unwrap();
+    log.change(ADA, log.revoke(bob)).unwrap();
+    log.change(cy, open(circle)).unwrap();
+    log.change(cy, log.remove(circle, dee)).unwrap();
+    log.change(ADA, log.revoke(cy)).unwrap();
+
+    let mut placed: Vec<_> = (1..).map(Position).zip(&log.entries).collect();
+    placed.sort_by_key(|(_, submission)| submission.entry.roster().unwrap().audience);
+    let mut late = Rosters::new(log.rosters.id());
+    for (position, submission) in placed {
+        late.apply(&late.verify(submission.entry.clone()).unwrap(), position).unwrap();
+    }
+    assert_eq!(late, log.rosters);
+}

@@ -1,0 +1,83 @@
+use circlestore_protocol::{codec::*, *};
+
+use crate::log::*;
+
+fn write_of(entry: &mut Entry) -> &mut Write {
+    let Body::Write(write) = &mut entry.body else { panic!("not a write") };
+    write
+}
+
+#[test]
+fn every_readers_copy_verifies_to_one_digest_and_an_outsiders_does_not_name_the_circle() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let whole = log.write(bob, &[STORE, circle.into()]);
+    let outsiders = whole.showing(|audience| audience == STORE);
+    assert!(!encode(&outsiders).windows(12).any(|bytes| bytes == circle.0));
+    let copies = [outsiders, whole.showing(|audience| audience != STORE), whole];
+    let digests = copies.map(|copy| log.rosters.verify(copy).unwrap().digest());
+    assert_eq!(digests, [digests[0]; 3]);
+}
+
+#[test]
+fn no_flipped_bit_of_an_entry_verifies_and_none_panics() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    for entry in [log.write(bob, &[STORE, circle.into()]), log.entries.last().unwrap().entry.clone()] {
+        let bytes = encode(&entry);
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(
+                decode::<Entry>(&flipped).map_or(true, |entry| log.rosters.verify(entry).is_err()),
+                "bit {bit}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_signed_write_of_an_impossible_shape_is_invalid() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let whole = log.write(bob, &[STORE, circle.into()]);
+    let shapes: [fn(&mut Write); 5] = [
+        |write| write.slots.clear(),
+        |write| write.slots.reverse(),
+        |write| write.in_store = false,
+        |write| write.slots.push(write.slots[1].clone()),
+        |write| write.slots.resize(limits::PARTS + 1, Slot::Hidden(Hash::default())),
+    ];
+    for shape in shapes {
+        let mut entry = whole.clone();
+        shape(write_of(&mut entry));
+        let signed = Entry::sign(log.rosters.id(), &log.parties[bob].identity, entry.stamp, entry.body);
+        assert_eq!(log.rosters.verify(signed).err(), Some(Denial::Invalid));
+    }
+}
+
+#[test]
+fn an_entry_belongs_to_one_store_and_a_sealed_part_to_one_write() {
+    let (mut log, [bob, cy, _], _) = Log::with_circle();
+    let (bobs, cys) = (log.write(bob, &[STORE]), log.write(cy, &[STORE]));
+    assert_eq!(bobs.clone().verify(StoreId([1; 16]), log.keys(bob)).err(), Some(Denial::BadSignature));
+    let (part, key) =
+        (bobs.write().unwrap().part(STORE).unwrap().clone(), log.parties[ADA].keyring.get(STORE, Epoch(0)));
+    let opened = [bobs, cys].map(|entry| log.rosters.verify(entry).unwrap().open(&part, key.unwrap()));
+    assert_eq!(opened, [Some(b"a row".to_vec()), None]);
+}
+
+#[test]
+fn a_chain_accepts_the_heads_that_it_had_and_no_other() {
+    let mut log = Log::new();
+    let write = log.write(ADA, &[STORE]);
+    let write = log.rosters.verify(write).unwrap();
+    let (mut chain, mut moved) = (Chain::default(), Chain::default());
+    chain.extend(&write, Position(5));
+    moved.extend(&write, Position(6));
+    let early = chain.head();
+    chain.extend(&write, Position(7));
+    assert_eq!([Head::default(), early, chain.head()].map(|head| chain.check_seen(head)), [Ok(()); 3]);
+    assert_eq!([chain.check_seen(moved.head()), moved.check_seen(chain.head())], [Err(Denial::Forked); 2]);
+
+    let guarded =
+        |at| Part { guard: Some(Position(at)), ..write.write().unwrap().part(STORE).unwrap().clone() };
+    assert_eq!([7, 6].map(|at| chain.check_part(&guarded(at))), [Ok(()), Err(Denial::GuardFailed)]);
+}

@@ -1,0 +1,119 @@
+//! `golden.txt` holds one of each message and change, as this version of the protocol encodes it.
+//!
+//! A difference means that deployed devices and stored logs would no longer be understood. If that is meant, raise
+//! `message::VERSION` and run the tests with `UPDATE_GOLDEN=1`. New variants go last, and get a new line.
+
+use circlestore_protocol::{codec::*, message::*, *};
+use data_encoding::HEXLOWER;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::log::*;
+
+fn line<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value: T) -> String {
+    let bytes = encode(&value);
+    assert_eq!(decode::<T>(&bytes).as_ref(), Ok(&value));
+    assert!((0..bytes.len()).all(|length| decode::<T>(&bytes[..length]).is_err()));
+    assert!(decode::<T>(&[&bytes[..], &[0]].concat()).is_err());
+    let name: String = format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+    format!("{name} {}\n", HEXLOWER.encode(&bytes))
+}
+
+fn vectors() -> String {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let (audience, epoch) = (circle.into(), Epoch(0));
+    let write = log.write(bob, &[STORE, audience]);
+    log.link(cy);
+    log.change(cy, Intent::AskKey { audience, epoch }).unwrap();
+    log.change(bob, Intent::Rewrap { audience, epoch, devices: vec![log.id(cy)] }).unwrap();
+    log.change(bob, log.remove(circle, cy)).unwrap();
+    log.change(bob, open(circle)).unwrap();
+    log.change(ADA, log.revoke(dee)).unwrap();
+    log.change(ADA, Intent::Keeper { user: log.user(bob), trusted: true }).unwrap();
+
+    let (store, position, stamp) = (log.rosters.id(), Position(300), write.stamp);
+    let (mark, receipt) = (Mark { position, link: [1; 8] }, Receipt { stamp, position });
+    let signature = log.parties[bob].identity.sign(Hello::proof(store, &[2; 16]));
+    let hello = Hello {
+        store,
+        keys: log.keys(bob),
+        signature,
+        roster: mark,
+        data: Mark::default(),
+        cadence_ms: 200,
+        terms: None,
+    };
+    let shown = |audience| vec![Placed { position, entry: write.showing(|it| it == audience) }];
+    let Submission { entry, wraps } = log.entries[0].clone();
+    let refused = |refusal| ToDevice::Refused { attempt: 3, id: stamp.id, refusal, at: position };
+
+    let to_relay = [
+        ToRelay::Hello(hello.into()),
+        ToRelay::Enrol { store, token: Some("token".into()), submission: log.entries[0].clone() },
+        ToRelay::Submit { attempt: 3, submission: Submission { entry: write.clone(), wraps: Vec::new() } },
+        ToRelay::Fetch { circle, after: position },
+        ToRelay::AskTurn,
+        ToRelay::Ping(4),
+    ];
+    let to_device = [
+        ToDevice::Challenge { version: VERSION, nonce: [2; 16] },
+        ToDevice::Rosters { entries: vec![Placed { position, entry }], wraps },
+        ToDevice::Own(vec![receipt]),
+        ToDevice::Welcome { head: mark, heartbeat_ms: 750 },
+        ToDevice::Private(shown(audience)),
+        ToDevice::Block(Block { after: Position(1), through: mark, entries: shown(STORE) }),
+        ToDevice::Saved(receipt),
+        refused(Denial::from(Rejection::InviteEnded).into()),
+        refused(Denial::Invalid.into()),
+        refused(Refusal::Busy { retry_ms: 25 }),
+        refused(Refusal::MayNotCreate),
+        ToDevice::History(History {
+            circle,
+            after: Position(1),
+            through: position,
+            entries: shown(audience),
+        }),
+        ToDevice::Turn { retry_ms: 0 },
+        ToDevice::Pong { token: 4, head: position },
+        ToDevice::Bye(Farewell::Unavailable),
+    ];
+    let code = Code { store, seed: [5; 32], relays: vec!["wss://relay.example".into()] };
+    let messages = to_relay.map(line).into_iter().chain(to_device.map(line));
+    messages.chain(log.entries.into_iter().map(line)).chain([format!("Code {code}\n")]).collect()
+}
+
+fn checkpoint_vectors() -> String {
+    let (circle, after, through) = (CircleId([1; 12]), Position(2), Position(300));
+    let (audience, chunk) = (circle.into(), Chunk::of(b"sealed"));
+    let (hash, runs) = (chunk.hash, vec![vec![chunk]]);
+    let manifest =
+        Manifest { from: Some(after), through, length: 7, level: 1, ledger_after: Position(1), runs };
+    let terms = Terms { length: 7, ledger_after: after, refused: vec![through] };
+    let offer =
+        Offer { audience, cover: Vec::new(), through: Mark::default(), trimmed: after, horizon: through };
+    let kinds = [Kind::Withdrawn, Kind::Pin, Kind::Manifest(manifest.into()), Kind::Dispute(through)];
+    let to_relay = [
+        ToRelay::Survey { audience, terms },
+        ToRelay::FetchBetween { circle, after, through },
+        ToRelay::PutChunk("sealed".into()),
+        ToRelay::GetChunk { audience, hash },
+    ];
+    let to_device = [
+        ToDevice::Offer(offer.into()),
+        ToDevice::Trimmed(circle),
+        ToDevice::ChunkKept { hash, kept: true },
+        ToDevice::Chunk { hash, bytes: Some("sealed".into()) },
+    ];
+    [kinds.map(line), to_relay.map(line), to_device.map(line)].concat().concat()
+}
+
+#[test]
+fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
+    let now = vectors() + &checkpoint_vectors();
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(path, &now).unwrap();
+    }
+    let golden = std::fs::read_to_string(path).unwrap();
+    golden.lines().zip(now.lines()).for_each(|(golden, now)| assert_eq!(golden, now));
+    assert_eq!(golden.lines().count(), now.lines().count());
+}

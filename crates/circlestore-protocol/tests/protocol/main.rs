@@ -1,0 +1,8 @@
+//! The rules and the wire format, tested as an adversary would.
+
+mod circles;
+mod entries;
+mod golden;
+mod keys;
+mod log;
+mod store;
