@@ -81,7 +81,6 @@ async fn a_relay_that_is_not_on_loopback_lets_nobody_create_stores_unless_told()
 }
 
 #[tokio::test]
-#[allow(deprecated, reason = "the relay's own provider")]
 async fn a_store_is_founded_over_tls() {
     let folder = tempdir().unwrap();
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
@@ -94,7 +93,8 @@ async fn a_store_is_founded_over_tls() {
 
     let mut roots = rustls::RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
-    let client = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let client =
+        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let client = client
         .with_safe_default_protocol_versions()
         .unwrap()
