@@ -3,11 +3,13 @@
 //! An engine knows no rule of admission, and is not believed: a relay checks every record that it reads back.
 //! Every engine passes [`contract::check`].
 
+mod chunks;
 pub mod contract;
 mod embedded;
 mod memory;
 mod page;
 mod transfer;
+mod trimming;
 
 use std::sync::Arc;
 
@@ -17,10 +19,12 @@ use circlestore_protocol::{DeviceId, Position, StoreId};
 use futures_util::stream::BoxStream;
 
 pub use self::{
+    chunks::{Chunks, Upload},
     embedded::{Embedded, OpenError},
     memory::Memory,
     page::{Page, Stretch},
     transfer::{TransferError, transfer},
+    trimming::{RECEIPTS, Trimming},
 };
 use crate::record::{FiledWrap, Filing, Record, Tip};
 
@@ -33,7 +37,7 @@ pub type Cause = Arc<dyn std::error::Error + Send + Sync>;
 /// Why an engine did not do what it was asked.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum EngineError {
-    /// The log does not end where an append expected. Nothing was appended.
+    /// The log does not end where an append expected, or the floors have another version. Nothing was changed.
     #[error("the log has moved on: another relay is its sequencer")]
     Conflict,
     /// There is no room. Nothing that was acknowledged is lost.
@@ -62,9 +66,10 @@ impl EngineError {
 /// The durable logs of many stores.
 ///
 /// No method shows a record that is not durable. Once any method has shown a position, or `append` has returned
-/// for it, every later call sees everything up to it. Each call ends in bounded time, and may be dropped midway.
+/// for it, every later call sees everything up to it that has not been trimmed.
+/// Each call ends in bounded time, and may be dropped midway.
 #[async_trait]
-pub trait Engine: Send + Sync + 'static {
+pub trait Engine: Chunks + Trimming {
     /// The stores with at least one record, in order.
     async fn stores(&self) -> Result<Vec<StoreId>, EngineError>;
 

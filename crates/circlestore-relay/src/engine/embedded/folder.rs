@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! log.sqlite     every store's records, streams and wraps, with SQLite's -wal and -shm beside it
+//! shelf.sqlite   checkpoints' chunks, and what stands in for trimmed records
 //! witness        locked while a relay runs; holds the number of a commit that was durable
 //! snapshots/ID   each store's latest snapshot
 //! ```
@@ -93,6 +94,10 @@ impl Folder {
 
     pub fn database(&self) -> PathBuf {
         self.path.join("log.sqlite")
+    }
+
+    pub fn shelf(&self) -> PathBuf {
+        self.path.join("shelf.sqlite")
     }
 
     /// Makes the names of the folder and its files durable.

@@ -1,10 +1,11 @@
-//! The default engine: every store in one SQLite file, with no other service.
+//! The default engine: every store's log in one SQLite file, with no other service.
 //!
 //! One thread writes, and commits whatever has queued up, from any store, with one `fsync`. Heads are kept in memory
 //! and move only after that, and no read goes past them.
 
 mod folder;
 mod queries;
+mod shelf;
 mod tables;
 mod writer;
 
@@ -24,8 +25,9 @@ use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 pub use self::folder::OpenError;
 use self::{
     folder::Folder,
+    shelf::Shelf,
     tables::Kept,
-    writer::{Job, Writer},
+    writer::{Edit, Job, Writer},
 };
 use super::{Batch, Engine, EngineError, Page, Stretch};
 use crate::record::{FiledWrap, Record, Tip};
@@ -48,6 +50,8 @@ struct Shared {
     jobs: mpsc::Sender<Job>,
     readers: Mutex<Vec<Connection>>,
     reading: Arc<Semaphore>,
+    shelf: Shelf,
+    shelving: tokio::sync::Mutex<()>,
 }
 
 /// Logs in a folder, which only one relay at a time can open. It needs a Tokio runtime.
@@ -59,9 +63,11 @@ impl Embedded {
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         let folder = Arc::new(Folder::lock(path)?);
         let (jobs, queue) = mpsc::channel(QUEUED_APPENDS);
+        let shelf = Shelf::open(&folder.shelf()).map_err(|error| OpenError::Unusable(path.into(), error))?;
         let durable = Writer::start(folder.clone(), queue)?;
         let reading = Semaphore::new(READERS).into();
-        Ok(Self(Arc::new(Shared { folder, durable, jobs, readers: Mutex::default(), reading })))
+        let (readers, shelving) = Default::default();
+        Ok(Self(Arc::new(Shared { folder, durable, jobs, readers, reading, shelf, shelving })))
     }
 
     /// Finishes what is under way and releases the folder. Every later call fails.
@@ -69,6 +75,7 @@ impl Embedded {
         let all_readers = self.0.reading.acquire_many(READERS as u32).await;
         self.0.reading.close();
         self.0.readers.lock().clear();
+        self.0.shelf.close();
         let (done, closed) = oneshot::channel();
         let _ = self.0.jobs.send(Job::Close(done)).await;
         let _ = closed.await;
@@ -81,6 +88,12 @@ impl Embedded {
             return Err(EngineError::unavailable("it is closed"));
         }
         Ok(self.0.durable.lock().stores.get(&store).copied().unwrap_or_default())
+    }
+
+    async fn edit(&self, store: StoreId, edit: Edit) -> Result<(), EngineError> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.0.jobs.send(Job::Edit(writer::Queued { store, edit, done })).await;
+        outcome.await.map_err(EngineError::unavailable)?
     }
 
     async fn blocking<T: Send + 'static>(
@@ -144,9 +157,7 @@ impl Engine for Embedded {
     }
 
     async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
-        let (done, outcome) = oneshot::channel();
-        let _ = self.0.jobs.send(Job::Append(writer::Append { store, batch, done })).await;
-        outcome.await.map_err(EngineError::unavailable)?
+        self.edit(store, Edit::Append(batch)).await
     }
 
     fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>> {
@@ -159,7 +170,7 @@ impl Engine for Embedded {
             .subscribe();
         let step = move |(engine, after, mut recent): (Self, Position, _)| async move {
             let batch = engine.next_batch(store, after, &mut recent).await?;
-            let after = Position(after.0 + batch.len() as u64);
+            let after = batch.last().map_or(after, |last| last.record.position());
             Ok(Some((batch, (engine, after, recent))))
         };
         stream::try_unfold((self.clone(), after, recent), step).boxed()

@@ -37,7 +37,11 @@ impl Keys {
     fn next(&mut self, connection: &Connection) -> Result<Option<i64>, EngineError> {
         if self.at_hand.len() == 0 && self.after < self.through {
             let keys: Vec<i64> = match &self.stream {
-                None => (self.after + 1..=self.through.min(self.after + self.step)).collect(),
+                None => connection
+                    .prepare_cached("SELECT key FROM records WHERE key > ? AND key <= ? ORDER BY key")?
+                    .query_map([self.after, self.through], |row| row.get(0))?
+                    .take(self.step as usize)
+                    .collect::<Result<_, _>>()?,
                 Some(stream) => connection
                     .prepare_cached(
                         "SELECT key FROM streams WHERE stream = ? AND key > ? AND key <= ? ORDER BY key",
@@ -120,7 +124,7 @@ pub(super) fn filings(connection: &Connection, kept: Kept, after: Position) -> R
             break;
         }
     }
-    Ok(batch)
+    if batch.is_empty() { Err(EngineError::corrupt("the log's last record is missing")) } else { Ok(batch) }
 }
 
 /// The value in a row's first column, and its size.

@@ -7,7 +7,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 
 use crate::{
     engine::{Batch, EngineError},
-    record::{Stream, Tip},
+    record::{Record, Stream, Tip},
 };
 
 pub(super) const FORMAT: i64 = 1;
@@ -125,4 +125,18 @@ pub(super) fn insert(
     let row = params![kept.number, store.0, kept.tip.position.0 as i64, kept.tip.link];
     connection.prepare_cached("REPLACE INTO stores VALUES (?, ?, ?, ?)")?.execute(row)?;
     Ok(kept)
+}
+
+/// Deletes records that have no wraps.
+pub(super) fn delete(connection: &Connection, kept: Kept, gone: &[Record]) -> Result<(), EngineError> {
+    let mut records = connection.prepare_cached("DELETE FROM records WHERE key = ?")?;
+    let mut streams = connection.prepare_cached("DELETE FROM streams WHERE stream = ? AND key = ?")?;
+    for record in gone {
+        let key = kept.key(record.position());
+        records.execute([key])?;
+        for stream in Stream::of(&record.entry) {
+            streams.execute(params![encode(&stream), key])?;
+        }
+    }
+    Ok(())
 }

@@ -12,18 +12,37 @@ use super::{
     folder::Folder,
     tables::{self, Kept},
 };
-use crate::engine::{Batch, EngineError};
+use crate::{
+    engine::{Batch, EngineError},
+    record::{Record, Tip},
+};
 
-const APPENDS_IN_A_COMMIT: usize = 64;
+const EDITS_IN_A_COMMIT: usize = 64;
 
-pub(super) struct Append {
+pub(super) enum Edit {
+    Append(Batch),
+    Import(Batch),
+    Trim(Vec<Record>),
+}
+
+impl Edit {
+    fn may_follow(&self, tip: Tip) -> bool {
+        match self {
+            Self::Append(batch) => batch.first().is_some_and(|first| first.record.previous == tip),
+            Self::Import(batch) => batch.first().is_some_and(|first| first.record.position() > tip.position),
+            Self::Trim(records) => records.iter().all(|record| record.position() < tip.position),
+        }
+    }
+}
+
+pub(super) struct Queued {
     pub store: StoreId,
-    pub batch: Batch,
+    pub edit: Edit,
     pub done: oneshot::Sender<Result<(), EngineError>>,
 }
 
 pub(super) enum Job {
-    Append(Append),
+    Edit(Queued),
     /// The sender is dropped once the file is closed.
     Close(oneshot::Sender<()>),
 }
@@ -55,39 +74,43 @@ impl Writer {
 
     fn run(mut self, mut queue: mpsc::Receiver<Job>) {
         let (mut jobs, mut closers) = (Vec::new(), Vec::new());
-        while closers.is_empty() && queue.blocking_recv_many(&mut jobs, APPENDS_IN_A_COMMIT) > 0 {
-            let mut appends = Vec::new();
+        while closers.is_empty() && queue.blocking_recv_many(&mut jobs, EDITS_IN_A_COMMIT) > 0 {
+            let mut edits = Vec::new();
             for job in jobs.drain(..) {
                 match job {
-                    Job::Append(append) => appends.push(append),
+                    Job::Edit(edit) => edits.push(edit),
                     Job::Close(closer) => closers.push(closer),
                 }
             }
-            self.commit(appends);
+            self.commit(edits);
         }
         drop((queue, self));
         drop(closers);
     }
 
-    fn commit(&mut self, appends: Vec<Append>) {
-        match self.write(&appends) {
-            Ok(rows) => appends.into_iter().zip(rows).for_each(|(append, row)| self.announce(append, row)),
-            Err(error) => appends.into_iter().for_each(|append| drop(append.done.send(Err(error.clone())))),
+    fn commit(&mut self, edits: Vec<Queued>) {
+        match self.write(&edits) {
+            Ok(rows) => edits.into_iter().zip(rows).for_each(|(edit, row)| self.announce(edit, row)),
+            Err(error) => edits.into_iter().for_each(|edit| drop(edit.done.send(Err(error.clone())))),
         }
     }
 
-    /// Each append's new row, or none if its condition failed.
-    fn write(&mut self, appends: &[Append]) -> Result<Vec<Option<Kept>>, EngineError> {
+    /// Each edit's new row, or none if its condition failed.
+    fn write(&mut self, edits: &[Queued]) -> Result<Vec<Option<Kept>>, EngineError> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let (mut moved, mut rows) = (BTreeMap::new(), Vec::new());
-        for Append { store, batch, .. } in appends {
+        for Queued { store, edit, .. } in edits {
             let durable = || self.durable.lock().stores.get(store).copied().unwrap_or_default();
             let kept = moved.entry(*store).or_insert_with(durable);
-            let follows = batch.first().is_some_and(|first| first.record.previous == kept.tip);
-            if follows {
-                *kept = tables::insert(&transaction, *store, *kept, batch)?;
+            let holds = edit.may_follow(kept.tip);
+            match edit {
+                _ if !holds => {}
+                Edit::Append(batch) | Edit::Import(batch) => {
+                    *kept = tables::insert(&transaction, *store, *kept, batch)?;
+                }
+                Edit::Trim(records) => tables::delete(&transaction, *kept, records)?,
             }
-            rows.push(follows.then_some(*kept));
+            rows.push(holds.then_some(*kept));
         }
         if rows.iter().any(Option::is_some) {
             let commits = tables::count_commit(&transaction)?;
@@ -99,8 +122,8 @@ impl Writer {
         Ok(rows)
     }
 
-    fn announce(&self, Append { store, batch, done }: Append, row: Option<Kept>) {
-        if let Some(kept) = row {
+    fn announce(&self, Queued { store, edit, done }: Queued, row: Option<Kept>) {
+        if let (Some(kept), Edit::Append(batch) | Edit::Import(batch)) = (row, edit) {
             let mut durable = self.durable.lock();
             durable.stores.insert(store, kept);
             if let Some(followers) = durable.followers.get(&store) {

@@ -7,6 +7,8 @@
 //! # });
 //! ```
 
+mod shelf;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -41,6 +43,12 @@ pub async fn check(engine: &dyn Engine) {
     wraps_are_kept_by_recipient_until_a_code_ends(sample(8)).await;
     the_largest_filing_is_kept(sample(9)).await;
     the_latest_snapshot_comes_back(sample(10)).await;
+    shelf::chunks_are_kept_by_store_and_publisher(sample(11), sample(12)).await;
+    shelf::a_chunk_held_or_uploaded_since_it_was_listed_is_not_dropped(sample(13)).await;
+    shelf::one_of_many_racing_floors_wins(sample(14)).await;
+    shelf::each_device_keeps_its_latest_receipts(sample(15)).await;
+    shelf::trimmed_records_are_passed_over(sample(16)).await;
+    shelf::an_imported_log_has_gaps_and_goes_on(sample(17)).await;
 }
 
 /// A log under construction. Engines check no signature, so its entries have none.
@@ -135,8 +143,8 @@ impl Sample<'_> {
 
     async fn followed(&self, after: usize) -> Batch {
         let mut batches = self.engine.follow(self.store, Position(after as u64));
-        let mut followed = Vec::new();
-        while after + followed.len() < self.filings.len() {
+        let mut followed = Batch::new();
+        while followed.last().is_none_or(|last| last.record.tip() != self.tip) {
             followed.extend(batches.next().await.expect("no end").expect("a batch"));
         }
         followed

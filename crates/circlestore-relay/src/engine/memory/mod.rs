@@ -1,5 +1,7 @@
 //! An engine in memory, whose caller can decide when each append becomes durable.
 
+mod shelf;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -24,6 +26,7 @@ const FOLLOW_RECORDS: usize = 256;
 struct Kept {
     filings: Batch,
     snapshot: Option<(Position, Bytes)>,
+    shelf: shelf::Shelf,
 }
 
 impl Kept {
@@ -32,13 +35,18 @@ impl Kept {
     }
 
     fn after(&self, position: Position) -> &[Arc<Filing>] {
-        self.filings.get(position.0 as usize..).unwrap_or_default()
+        &self.filings[self.filings.partition_point(|filing| filing.record.position() <= position)..]
     }
 
     fn append(&mut self, batch: Batch) -> Result<(), EngineError> {
         if batch.first().is_some_and(|first| first.record.previous != self.head()) {
             return Err(EngineError::Conflict);
         }
+        self.extend(batch);
+        Ok(())
+    }
+
+    fn extend(&mut self, batch: Batch) {
         for filing in batch {
             for &code in &filing.record.ends {
                 for held in self.filings.iter_mut().filter(|held| held.wraps_for(code).next().is_some()) {
@@ -47,7 +55,6 @@ impl Kept {
             }
             self.filings.push(filing);
         }
-        Ok(())
     }
 }
 
@@ -169,7 +176,7 @@ impl Engine for Memory {
     fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>> {
         let step = move |(engine, after): (Self, Position)| async move {
             let batch = engine.next_batch(store, after).await;
-            let after = Position(after.0 + batch.len() as u64);
+            let after = batch.last().map_or(after, |last| last.record.position());
             Some((Ok(batch), (engine, after)))
         };
         stream::unfold((self.clone(), after), step).boxed()

@@ -1,0 +1,292 @@
+//! Chunks, floors and receipts, in a file of their own so that writing megabytes holds up no commit of the log.
+
+use std::{collections::BTreeMap, path::Path};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{
+    Chunk, DeviceId, Hash, Position, StoreId,
+    codec::{decode, encode},
+    message::Receipt,
+};
+use parking_lot::Mutex;
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::{Embedded, Shared, tables, writer::Edit};
+use crate::{
+    engine::{Batch, Chunks, EngineError, RECEIPTS, Trimming, Upload},
+    record::Record,
+};
+
+/// A chunk's bytes are apart from its row, since SQLite writes a whole row again to change one column.
+const TABLES: &str = "
+    PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+    PRAGMA journal_size_limit = 67108864; PRAGMA secure_delete = FAST; PRAGMA wal_checkpoint(FULL);
+    CREATE TABLE IF NOT EXISTS uploads (
+        id INTEGER PRIMARY KEY, store BLOB NOT NULL, publisher BLOB NOT NULL, hash BLOB NOT NULL,
+        length INTEGER NOT NULL, at_ms INTEGER NOT NULL, held_for INTEGER NOT NULL, UNIQUE (store, publisher, hash)
+    );
+    CREATE TABLE IF NOT EXISTS chunks (id INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS floors (store BLOB PRIMARY KEY, version INTEGER NOT NULL, bytes BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS anchors (store BLOB PRIMARY KEY, bytes BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS receipts (
+        store BLOB, device BLOB, number INTEGER, position INTEGER NOT NULL, receipt BLOB NOT NULL,
+        PRIMARY KEY (store, device, number)
+    ) WITHOUT ROWID;";
+
+pub(super) struct Shelf {
+    writer: Mutex<Option<Connection>>,
+    readers: Mutex<Vec<Connection>>,
+    /// Never lower than in the file, so that "no change" takes no query.
+    versions: Mutex<BTreeMap<StoreId, u64>>,
+}
+
+impl Shelf {
+    pub fn open(path: &Path) -> Result<Self, EngineError> {
+        let writer = Connection::open(path)?;
+        writer.execute_batch(TABLES)?;
+        let versions = writer
+            .prepare("SELECT store, version FROM floors")?
+            .query_map([], |row| Ok((StoreId(row.get(0)?), row.get::<_, i64>(1)? as u64)))?
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            writer: Mutex::new(Some(writer)),
+            readers: Mutex::default(),
+            versions: Mutex::new(versions),
+        })
+    }
+
+    pub fn close(&self) {
+        self.readers.lock().clear();
+        self.writer.lock().take();
+    }
+}
+
+impl Embedded {
+    async fn look<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        self.blocking(|Shared { shelf, folder, .. }| {
+            let idle = shelf.readers.lock().pop();
+            let connection = idle.map_or_else(|| tables::connect_reader(&folder.shelf()), Ok)?;
+            let answer = query(&connection)?;
+            shelf.readers.lock().push(connection);
+            Ok(answer)
+        })
+        .await
+    }
+
+    /// Changes wait their turn before they take a thread, so that they leave the others to readers.
+    async fn change<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&Connection) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let _turn = self.0.shelving.lock().await;
+        self.blocking(|shared| {
+            let mut writer = shared.shelf.writer.lock();
+            let transaction =
+                writer.as_mut().ok_or(EngineError::unavailable("it is closed"))?.transaction()?;
+            let answer = change(&transaction)?;
+            transaction.commit()?;
+            Ok(answer)
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl Chunks for Embedded {
+    async fn put_chunk(&self, store: StoreId, upload: Upload, bytes: Bytes) -> Result<(), EngineError> {
+        let Upload { publisher, chunk, at_ms, held_for } = upload;
+        self.change(move |connection| {
+            let id: i64 = connection.query_one(
+                "INSERT INTO uploads VALUES (NULL, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+                 SET at_ms = excluded.at_ms, held_for = max(held_for, excluded.held_for) RETURNING id",
+                params![store.0, publisher.0, chunk.hash.0, chunk.bytes, at_ms as i64, held_for as i64],
+                |row| row.get(0),
+            )?;
+            connection.execute("REPLACE INTO chunks VALUES (?, ?)", params![id, &bytes[..]])?;
+            Ok(())
+        })
+        .await
+    }
+
+    async fn chunk(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        hash: Hash,
+    ) -> Result<Option<Bytes>, EngineError> {
+        self.look(move |connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT bytes FROM uploads JOIN chunks USING (id) WHERE store = ? AND publisher = ? AND hash = ?",
+            )?;
+            query.query_one(params![store.0, publisher.0, hash.0], |row| blob(row, 0)).optional()
+        })
+        .await
+    }
+
+    async fn hold_chunks(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        chunks: &[Chunk],
+        number: u64,
+    ) -> Result<bool, EngineError> {
+        let chunks = chunks.to_vec();
+        self.change(move |connection| {
+            let mut hold = connection.prepare_cached(
+                "UPDATE uploads SET held_for = max(held_for, ?)
+                 WHERE store = ? AND publisher = ? AND hash = ? AND length = ?",
+            )?;
+            for chunk in chunks {
+                if hold.execute(params![number as i64, store.0, publisher.0, chunk.hash.0, chunk.bytes])? == 0
+                {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+        .await
+    }
+
+    async fn uploads(&self, store: StoreId, publisher: Option<DeviceId>) -> Result<Vec<Upload>, EngineError> {
+        let (first, last) = publisher.map_or(([0; 8], [0xff; 8]), |only| (only.0, only.0));
+        self.look(move |connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT publisher, hash, length, at_ms, held_for FROM uploads
+                 WHERE store = ? AND publisher BETWEEN ? AND ? ORDER BY publisher, hash",
+            )?;
+            let rows = query.query_map(params![store.0, first, last], |row| {
+                Ok(Upload {
+                    publisher: DeviceId(row.get(0)?),
+                    chunk: Chunk { hash: Hash(row.get(1)?), bytes: row.get(2)? },
+                    at_ms: row.get::<_, i64>(3)? as u64,
+                    held_for: row.get::<_, i64>(4)? as u64,
+                })
+            });
+            rows?.collect()
+        })
+        .await
+    }
+
+    async fn drop_chunks(&self, store: StoreId, uploads: &[Upload]) -> Result<(), EngineError> {
+        let uploads = uploads.to_vec();
+        self.change(move |connection| {
+            let mut delete = connection.prepare_cached(
+                "DELETE FROM uploads WHERE store = ? AND publisher = ? AND hash = ? AND at_ms = ? AND held_for = ?
+                 RETURNING id",
+            )?;
+            for Upload { publisher, chunk, at_ms, held_for } in uploads {
+                let row = params![store.0, publisher.0, chunk.hash.0, at_ms as i64, held_for as i64];
+                if let Some(id) = delete.query_one(row, |row| row.get::<_, i64>(0)).optional()? {
+                    connection.execute("DELETE FROM chunks WHERE id = ?", [id])?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl Trimming for Embedded {
+    async fn floors(&self, store: StoreId, known: u64) -> Result<Option<(u64, Bytes)>, EngineError> {
+        if self.0.shelf.versions.lock().get(&store).is_none_or(|version| *version <= known) {
+            return Ok(None);
+        }
+        self.look(move |connection| {
+            let query = "SELECT version, bytes FROM floors WHERE store = ? AND version > ?";
+            let floors = |row: &rusqlite::Row| Ok((row.get::<_, i64>(0)? as u64, blob(row, 1)?));
+            connection.query_one(query, params![store.0, known as i64], floors).optional()
+        })
+        .await
+    }
+
+    async fn raise_floors(
+        &self,
+        store: StoreId,
+        known: u64,
+        floors: Bytes,
+        anchor: Option<Bytes>,
+    ) -> Result<(), EngineError> {
+        let shared = self.0.clone();
+        self.change(move |connection| {
+            let query = "SELECT coalesce(max(version), 0) FROM floors WHERE store = ?";
+            if connection.query_one(query, [store.0], |row| row.get::<_, i64>(0))? as u64 != known {
+                return Err(EngineError::Conflict);
+            }
+            shared.shelf.versions.lock().insert(store, known + 1);
+            let row = params![store.0, known as i64 + 1, &floors[..]];
+            connection.execute("REPLACE INTO floors VALUES (?, ?, ?)", row)?;
+            if let Some(anchor) = anchor {
+                connection.execute("REPLACE INTO anchors VALUES (?, ?)", params![store.0, &anchor[..]])?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn anchor(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        let query = "SELECT bytes FROM anchors WHERE store = ?";
+        self.look(move |connection| connection.query_one(query, [store.0], |row| blob(row, 0)).optional())
+            .await
+    }
+
+    async fn keep_receipts(
+        &self,
+        store: StoreId,
+        receipts: &[(DeviceId, Receipt)],
+    ) -> Result<(), EngineError> {
+        let receipts = receipts.to_vec();
+        self.change(move |connection| {
+            let mut file = connection.prepare_cached("REPLACE INTO receipts VALUES (?, ?, ?, ?, ?)")?;
+            let mut forget = connection
+                .prepare_cached("DELETE FROM receipts WHERE store = ? AND device = ? AND number <= ?")?;
+            for (device, receipt) in receipts {
+                let number = receipt.stamp.number as i64;
+                file.execute(params![
+                    store.0,
+                    device.0,
+                    number,
+                    receipt.position.0 as i64,
+                    encode(&receipt)
+                ])?;
+                forget.execute(params![store.0, device.0, number - RECEIPTS as i64])?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn receipts(
+        &self,
+        store: StoreId,
+        device: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<Receipt>, EngineError> {
+        let found = self.look(move |connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT receipt FROM receipts WHERE store = ? AND device = ? AND position > ? AND position <= ?
+                 ORDER BY number",
+            )?;
+            let bounds = params![store.0, device.0, after.0 as i64, through.0 as i64];
+            query.query_map(bounds, |row| blob(row, 0))?.collect::<Result<Vec<_>, _>>()
+        });
+        found.await?.iter().map(|bytes| decode(bytes).map_err(EngineError::corrupt)).collect()
+    }
+
+    async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError> {
+        self.edit(store, Edit::Trim(records.to_vec())).await
+    }
+
+    async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        self.edit(store, Edit::Import(batch)).await
+    }
+}
+
+fn blob(row: &rusqlite::Row, column: usize) -> rusqlite::Result<Bytes> {
+    row.get::<_, Vec<u8>>(column).map(Bytes::from)
+}

@@ -1,0 +1,154 @@
+//! Chunks, floors and receipts in memory.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, message::Receipt};
+
+use super::{Kept, Memory};
+use crate::{
+    engine::{Batch, Chunks, EngineError, RECEIPTS, Trimming, Upload},
+    record::Record,
+};
+
+#[derive(Clone, Default)]
+pub(super) struct Shelf {
+    chunks: BTreeMap<(DeviceId, Hash), (Upload, Bytes)>,
+    version: u64,
+    floors: Bytes,
+    anchor: Option<Bytes>,
+    receipts: BTreeMap<DeviceId, BTreeMap<u64, Receipt>>,
+}
+
+impl Memory {
+    /// Changes each of a store's chunks behind the back of every relay, as a bad disk would. `None` loses it.
+    pub fn damage_chunks(&self, store: StoreId, mut damage: impl FnMut(&Upload, &Bytes) -> Option<Bytes>) {
+        let mut disk = self.disk.lock();
+        let chunks = &mut disk.stores.entry(store).or_default().shelf.chunks;
+        chunks.retain(|_, (upload, bytes)| damage(upload, bytes).map(|damaged| *bytes = damaged).is_some());
+    }
+
+    fn change<T>(&self, store: StoreId, change: impl FnOnce(&mut Kept) -> T) -> Result<T, EngineError> {
+        self.reach()?;
+        Ok(change(self.disk.lock().stores.entry(store).or_default()))
+    }
+}
+
+#[async_trait]
+impl Chunks for Memory {
+    async fn put_chunk(&self, store: StoreId, upload: Upload, bytes: Bytes) -> Result<(), EngineError> {
+        self.change(store, |Kept { shelf, .. }| {
+            let key = (upload.publisher, upload.chunk.hash);
+            let held_for = shelf.chunks.get(&key).map_or(0, |(old, _)| old.held_for).max(upload.held_for);
+            shelf.chunks.insert(key, (Upload { held_for, ..upload }, bytes));
+        })
+    }
+
+    async fn chunk(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        hash: Hash,
+    ) -> Result<Option<Bytes>, EngineError> {
+        self.look(store, |kept| kept.shelf.chunks.get(&(publisher, hash)).map(|(_, bytes)| bytes.clone()))
+    }
+
+    async fn hold_chunks(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        chunks: &[Chunk],
+        number: u64,
+    ) -> Result<bool, EngineError> {
+        self.change(store, |Kept { shelf, .. }| {
+            chunks.iter().all(|chunk| {
+                let found =
+                    shelf.chunks.get_mut(&(publisher, chunk.hash)).filter(|(it, _)| it.chunk == *chunk);
+                found.map(|(upload, _)| upload.held_for = upload.held_for.max(number)).is_some()
+            })
+        })
+    }
+
+    async fn uploads(&self, store: StoreId, publisher: Option<DeviceId>) -> Result<Vec<Upload>, EngineError> {
+        let is_asked_for = |upload: &Upload| publisher.is_none_or(|it| it == upload.publisher);
+        self.look(store, |kept| kept.shelf.chunks.values().map(|(it, _)| *it).filter(is_asked_for).collect())
+    }
+
+    async fn drop_chunks(&self, store: StoreId, uploads: &[Upload]) -> Result<(), EngineError> {
+        self.change(store, |kept| kept.shelf.chunks.retain(|_, (upload, _)| !uploads.contains(upload)))
+    }
+}
+
+#[async_trait]
+impl Trimming for Memory {
+    async fn floors(&self, store: StoreId, known: u64) -> Result<Option<(u64, Bytes)>, EngineError> {
+        self.look(store, |Kept { shelf, .. }| {
+            (shelf.version > known).then(|| (shelf.version, shelf.floors.clone()))
+        })
+    }
+
+    async fn raise_floors(
+        &self,
+        store: StoreId,
+        known: u64,
+        floors: Bytes,
+        anchor: Option<Bytes>,
+    ) -> Result<(), EngineError> {
+        self.change(store, |Kept { shelf, .. }| {
+            if shelf.version != known {
+                return Err(EngineError::Conflict);
+            }
+            (shelf.version, shelf.floors, shelf.anchor) = (known + 1, floors, anchor.or(shelf.anchor.take()));
+            Ok(())
+        })?
+    }
+
+    async fn anchor(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        self.look(store, |kept| kept.shelf.anchor.clone())
+    }
+
+    async fn keep_receipts(
+        &self,
+        store: StoreId,
+        receipts: &[(DeviceId, Receipt)],
+    ) -> Result<(), EngineError> {
+        self.change(store, |Kept { shelf, .. }| {
+            for &(device, receipt) in receipts {
+                let filed = shelf.receipts.entry(device).or_default();
+                filed.insert(receipt.stamp.number, receipt);
+                *filed = filed.split_off(&receipt.stamp.number.saturating_sub(RECEIPTS - 1));
+            }
+        })
+    }
+
+    async fn receipts(
+        &self,
+        store: StoreId,
+        device: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<Receipt>, EngineError> {
+        self.look(store, |kept| {
+            let filed = kept.shelf.receipts.get(&device).into_iter().flat_map(BTreeMap::values);
+            filed.filter(|receipt| after < receipt.position && receipt.position <= through).copied().collect()
+        })
+    }
+
+    async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError> {
+        let gone: std::collections::BTreeSet<_> = records.iter().map(Record::position).collect();
+        self.change(store, |kept| kept.filings.retain(|filing| !gone.contains(&filing.record.position())))
+    }
+
+    async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        self.change(store, |kept| {
+            if batch.first().is_some_and(|first| first.record.position() <= kept.head().position) {
+                return Err(EngineError::Conflict);
+            }
+            kept.extend(batch);
+            Ok(())
+        })??;
+        self.changed.send_replace(());
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! Deleting old records, and keeping what stands in for them.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{DeviceId, Position, StoreId, message::Receipt};
+
+use super::{Batch, EngineError};
+use crate::record::Record;
+
+/// How many receipts of trimmed entries are kept for each device.
+pub const RECEIPTS: u64 = 4096;
+
+/// The half of an [`super::Engine`] that lets a log be trimmed. Each change is as durable as the log when its call
+/// returns, and every later call sees it.
+///
+/// A relay decides what goes. It first raises the store's floors, then keeps the receipts, and only then trims. A
+/// reader that asks for the floors after reading therefore knows whether anything can be missing.
+#[async_trait]
+pub trait Trimming: Send + Sync + 'static {
+    /// A store's floors and their version, if that is higher than `known`. With none yet, the version is 0.
+    ///
+    /// They take up to a few megabytes. Relays ask after most reads, so saying "no change" must be cheap.
+    async fn floors(&self, store: StoreId, known: u64) -> Result<Option<(u64, Bytes)>, EngineError>;
+
+    /// Replaces the floors of version `known` by version `known + 1`, and the anchor too if one is given: both or
+    /// neither. Fails with [`EngineError::Conflict`] if the version is any other.
+    async fn raise_floors(
+        &self,
+        store: StoreId,
+        known: u64,
+        floors: Bytes,
+        anchor: Option<Bytes>,
+    ) -> Result<(), EngineError>;
+
+    /// A snapshot from after all that has been trimmed. Unlike the latest snapshot, it must not be lost.
+    async fn anchor(&self, store: StoreId) -> Result<Option<Bytes>, EngineError>;
+
+    /// Files receipts under their devices, by number. Filing one deletes those [`RECEIPTS`] or more numbers before it.
+    async fn keep_receipts(
+        &self,
+        store: StoreId,
+        receipts: &[(DeviceId, Receipt)],
+    ) -> Result<(), EngineError>;
+
+    /// A device's filed receipts with positions after `after` and up to `through`, in order.
+    async fn receipts(
+        &self,
+        store: StoreId,
+        device: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<Receipt>, EngineError>;
+
+    /// Deletes some writes, at most a megabyte's worth and one more, which `read` and `follow` then pass over.
+    /// None is the log's last record or has wraps. Some may be gone already.
+    async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError>;
+
+    /// As `append`, for copying a trimmed log that no relay serves yet: there may be gaps before and between the
+    /// records. The only condition is that the first is after the head.
+    async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError>;
+}
