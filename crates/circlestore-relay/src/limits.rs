@@ -51,7 +51,7 @@ impl Default for Limits {
             handshake_ms: 10_000,
             device_messages_per_second: 20_000,
             device_bytes_per_second: 32 << 20,
-            blocks_per_second: 100_000 * cores,
+            blocks_per_second: 70_000 * cores,
             heartbeat_ms: 500,
             page_bytes: 256 << 10,
             tail_bytes: 16 << 20,
@@ -70,10 +70,9 @@ impl Limits {
         Duration::from_millis(self.heartbeat_ms.max(2) / 2)
     }
 
-    /// The least time between ticks that keeps so many sessions within [`Self::blocks_per_second`].
-    pub(crate) fn tick_gap(&self, sessions: usize) -> Duration {
-        // Timers count whole milliseconds, so rounding down leaves a small store with no delay at all.
-        Duration::from_millis(sessions as u64 * 1000 / self.blocks_per_second.max(1))
+    /// How long it takes to wake so many sessions, at [`Self::blocks_per_second`].
+    pub(crate) fn time_to_wake(&self, sessions: usize) -> Duration {
+        Duration::from_nanos(sessions as u64 * 1_000_000_000 / self.blocks_per_second.max(1))
     }
 
     /// A page and one more entry must fit in a message, in both their store's and their circles' form.

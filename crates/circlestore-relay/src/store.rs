@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use circlestore_protocol::{DeviceId, StoreId};
 use futures_util::{
     FutureExt,
-    future::{AbortHandle, abortable},
+    future::{AbortHandle, abortable, join},
 };
 use parking_lot::Mutex;
 
@@ -25,7 +25,7 @@ pub(crate) struct Store {
     pub sequencer: Arc<dyn Sequencer>,
     local: Arc<Local>,
     allowances: Mutex<BTreeMap<DeviceId, Arc<Allowance>>>,
-    follower: AbortHandle,
+    tasks: AbortHandle,
     _counted: Counted,
 }
 
@@ -33,12 +33,12 @@ impl Store {
     pub async fn open(site: Arc<Site>, router: &dyn Router, id: StoreId) -> Result<Arc<Self>, Unserved> {
         let follower = Follower::open(site.clone(), id).await?;
         let log = follower.log().clone();
-        let (following, follower) = abortable(follower.run());
+        let (following, tasks) = abortable(join(follower.run(), log.clone().make_waves()));
         site.host.spawn(following.map(drop).boxed());
         let local = Arc::new(Local::start(log.clone()));
         let sequencer = router.route(id, local.clone());
         let _counted = Counted::new(&site.metrics.open_stores);
-        Ok(Arc::new(Self { log, sequencer, local, allowances: Mutex::default(), follower, _counted }))
+        Ok(Arc::new(Self { log, sequencer, local, allowances: Mutex::default(), tasks, _counted }))
     }
 
     /// What all the sessions of a device in the roster share, so that connecting again gains it nothing.
@@ -56,6 +56,6 @@ impl Sequencer for Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.follower.abort();
+        self.tasks.abort();
     }
 }

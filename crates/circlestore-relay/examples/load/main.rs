@@ -40,7 +40,7 @@ fn main() {
     let number = |index: usize| arguments.get(index).map(|text| text.parse::<usize>().expect("a number"));
     let runtime = |threads| Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
     let [connected, rate, threads] = [1, 2, 3].map(|index| number(index).expect("four arguments"));
-    let blocks = number(4).unwrap_or(100_000 * threads);
+    let blocks = number(4).unwrap_or(70_000 * threads);
     match std::env::var("SERVE") {
         Ok(folder) => runtime(threads).block_on(serve(folder, blocks)),
         Err(_) => runtime(6).block_on(measure(number(0).unwrap(), connected, rate)),

@@ -5,14 +5,14 @@
 use std::{sync::Arc, time::Duration};
 
 use circlestore_protocol::StoreId;
-use futures_util::{FutureExt, StreamExt, stream::BoxStream};
+use futures_util::StreamExt;
 
 use super::{Log, OUT_OF_TOUCH, Tick};
 use crate::{
     Alarm, Unserved,
-    engine::{Batch, EngineError, Stretch},
+    engine::{Batch, Stretch},
     hub::Site,
-    record::{Filing, Stream},
+    record::Stream,
     state::LogState,
 };
 
@@ -22,7 +22,6 @@ pub(crate) struct Follower {
     log: Arc<Log>,
     /// When the log was last known to be level with the engine, or moving.
     in_touch: Duration,
-    last_tick: Duration,
     unsnapshotted_bytes: usize,
     snapshot_bytes: usize,
 }
@@ -40,13 +39,7 @@ impl Follower {
         let unsnapshotted_bytes = replay(&site, &mut state).await?;
         tracing::info!(%store, head = %state.tip().position, replayed_bytes = unsnapshotted_bytes, "store opened");
         let (in_touch, log) = (site.host.now(), Arc::new(Log::new(site, state)));
-        Ok(Self {
-            log,
-            in_touch,
-            last_tick: Duration::ZERO,
-            unsnapshotted_bytes,
-            snapshot_bytes: snapshot.len(),
-        })
+        Ok(Self { log, in_touch, unsnapshotted_bytes, snapshot_bytes: snapshot.len() })
     }
 
     pub fn log(&self) -> &Arc<Log> {
@@ -85,9 +78,7 @@ impl Follower {
                     continue;
                 }
             };
-            let mut batch = next.ok_or(Unserved::Closed)??;
-            self.gather(&mut batches, &mut batch).await?;
-            self.publish(batch)?;
+            self.publish(next.ok_or(Unserved::Closed)??)?;
             is_behind = false;
         }
     }
@@ -105,30 +96,6 @@ impl Follower {
         Ok(head.position > self.log.head().position)
     }
 
-    /// Waits out the gap that so many sockets need between ticks, and adds what has arrived by then.
-    async fn gather(
-        &self,
-        batches: &mut BoxStream<'static, Result<Batch, EngineError>>,
-        batch: &mut Batch,
-    ) -> Result<(), Unserved> {
-        let site = &self.log.site;
-        let due = self.last_tick + site.limits.tick_gap(self.log.pulse.receiver_count());
-        let mut gap = if due > site.host.now() { site.host.sleep_until(due) } else { async {}.boxed() };
-        let mut bytes = size(batch);
-        while bytes < site.limits.page() {
-            tokio::select! {
-                biased;
-                Some(more) = batches.next() => {
-                    let more = more?;
-                    bytes += size(&more);
-                    batch.extend(more);
-                }
-                () = &mut gap => break,
-            }
-        }
-        Ok(())
-    }
-
     fn publish(&mut self, batch: Batch) -> Result<(), Alarm> {
         let (mut filings, mut bytes) = (Vec::new(), 0);
         for filing in batch {
@@ -142,7 +109,6 @@ impl Follower {
             self.tick(filings, bytes)?;
         }
         self.beat();
-        self.last_tick = self.in_touch;
         self.snapshot_if_due();
         Ok(())
     }
@@ -184,10 +150,6 @@ impl Follower {
             }
         }));
     }
-}
-
-fn size(batch: &[Arc<Filing>]) -> usize {
-    batch.iter().map(|filing| filing.bytes()).sum()
 }
 
 /// Brings a state up to the engine's head, and returns how many bytes that took.

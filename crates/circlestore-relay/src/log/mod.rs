@@ -1,9 +1,11 @@
 //! One relay's view of one store's durable log: its state, its recent tail, and checked reads of the rest.
 
+mod blocks;
 mod follower;
 mod reading;
 mod tail;
 mod tick;
+mod waves;
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,10 +13,12 @@ use circlestore_protocol::{Position, StoreId};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
+use self::{blocks::SharedBlocks, waves::Waves};
 pub(crate) use self::{
+    blocks::{Shown, encode_block},
     follower::Follower,
     tail::Tail,
-    tick::{Shown, Tick},
+    tick::Tick,
 };
 use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState};
 
@@ -22,7 +26,7 @@ use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState};
 const OUT_OF_TOUCH: Duration = Duration::from_secs(10);
 
 /// What sessions wait on. It changes with each tick, and with each beat of a quiet store that is in touch.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Pulse {
     pub head: Position,
     pub at: Duration,
@@ -38,6 +42,8 @@ pub(crate) struct View {
 pub(crate) struct Log {
     pub id: StoreId,
     pub site: Arc<Site>,
+    pub waves: Waves,
+    pub blocks: SharedBlocks,
     view: RwLock<View>,
     pulse: watch::Sender<Pulse>,
     alarm: std::sync::OnceLock<Alarm>,
@@ -51,6 +57,8 @@ impl Log {
         Self {
             id,
             site,
+            waves: Waves::new(pulse),
+            blocks: SharedBlocks::default(),
             view: View { state, tail }.into(),
             pulse: watch::Sender::new(pulse),
             alarm: Default::default(),
@@ -65,8 +73,19 @@ impl Log {
         self.view().state.tip()
     }
 
-    pub fn pulse(&self) -> watch::Receiver<Pulse> {
-        self.pulse.subscribe()
+    pub fn pulse(&self) -> Pulse {
+        *self.pulse.borrow()
+    }
+
+    /// Waits until the view reaches a position, or the store stops serving.
+    pub async fn reach(&self, position: Position) {
+        let _ = self.pulse.subscribe().wait_for(|pulse| pulse.head >= position || !pulse.is_serving).await;
+    }
+
+    /// Passes each pulse from now on to the sessions.
+    pub fn make_waves(self: Arc<Self>) -> impl Future<Output = ()> {
+        let pulses = self.pulse.subscribe();
+        async move { self.waves.run(&self.site, pulses).await }
     }
 
     /// The end of the log, at or after everything that any relay had saved before the call.
@@ -83,7 +102,7 @@ impl Log {
     /// Waits until the view has all that was saved before the call.
     pub async fn catch_up(&self) -> Result<(), Unserved> {
         let head = self.true_head().await?.position;
-        let _ = self.pulse().wait_for(|pulse| pulse.head >= head || !pulse.is_serving).await;
+        self.reach(head).await;
         self.check_serving()?;
         if self.head().position >= head { Ok(()) } else { Err(Unserved::Closed) }
     }

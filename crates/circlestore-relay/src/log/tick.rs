@@ -2,58 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use bytes::Bytes;
-use circlestore_protocol::{
-    Audience, CircleId, Position, Rosters, UserId,
-    codec::encode,
-    message::{Block, Mark, ToDevice},
-};
+use circlestore_protocol::{Audience, CircleId, Position, Rosters, UserId, message::Mark};
 
+use super::Shown;
 use crate::{engine::Batch, record::Record};
-
-/// The encodings of writes as every device sees them, back to back.
-#[derive(Debug, Default)]
-pub(crate) struct Shown {
-    count: usize,
-    bytes: Vec<Bytes>,
-}
-
-impl Shown {
-    /// The store parts of those records that have one.
-    pub fn of<'a>(records: impl Iterator<Item = &'a Record>) -> Self {
-        let (mut count, mut bytes) = (0, Vec::new());
-        for record in records.filter(|record| record.entry.write().is_some_and(|write| write.in_store)) {
-            let placed = record.showing(|audience| audience == Audience::Store);
-            bytes = postcard::to_extend(&placed, bytes).expect("every sequence has a known length");
-            count += 1;
-        }
-        Self { count, bytes: vec![bytes.into()] }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
-    }
-
-    pub fn extend(&mut self, more: &Self) {
-        self.count += more.count;
-        self.bytes.extend_from_slice(&more.bytes);
-    }
-
-    /// The encoding of a [`ToDevice::Block`] of these entries, without encoding them again.
-    pub fn block(&self, after: Position, through: Mark) -> Bytes {
-        // The entries come last, as their count and then each in turn.
-        let mut message = encode(&ToDevice::Block(Block { after, through, entries: Vec::new() }));
-        message.pop();
-        message.extend(encode(&self.count));
-        message.reserve_exact(self.len());
-        self.bytes.iter().for_each(|bytes| message.extend_from_slice(bytes));
-        message.into()
-    }
-
-    fn len(&self) -> usize {
-        self.bytes.iter().map(Bytes::len).sum()
-    }
-}
 
 pub(crate) struct Tick {
     pub after: Position,
@@ -61,8 +13,6 @@ pub(crate) struct Tick {
     pub filings: Batch,
     pub bytes: usize,
     pub shown: Shown,
-    /// The message for every session whose last block ended where this tick starts.
-    pub block: Bytes,
     /// Whose rosters change.
     pub rosters: BTreeSet<Audience>,
     /// The indexes of each circle's writes.
@@ -77,10 +27,7 @@ impl Tick {
         let records = || filings.iter().map(|filing| &filing.record);
         let after = filings[0].record.previous.position;
         let through = filings[filings.len() - 1].record.tip().mark();
-        let mut shown = Shown::of(records());
-        let block = shown.block(after, through);
-        shown.bytes = vec![block.slice(block.len() - shown.len()..)];
-
+        let shown = Shown::of(records());
         let rosters = records().filter_map(|record| Some(record.entry.roster()?.audience)).collect();
         let mut writes = BTreeMap::<_, Vec<_>>::new();
         for (index, record) in records().enumerate() {
@@ -89,7 +36,7 @@ impl Tick {
                 .filter_map(|part| part.audience.circle())
                 .for_each(|it| writes.entry(it).or_default().push(index));
         }
-        Self { after, through, filings, bytes, shown, block, rosters, writes, readers: HashMap::new() }
+        Self { after, through, filings, bytes, shown, rosters, writes, readers: HashMap::new() }
     }
 
     /// Works out whom it concerns, from rosters that include it.
@@ -135,7 +82,7 @@ impl Tick {
 
     /// About how much memory it takes.
     pub fn weight(&self) -> usize {
-        512 + self.bytes + self.block.len() + 400 * self.filings.len() + 96 * self.readers.len()
+        512 + self.bytes + self.shown.bytes() + 400 * self.filings.len() + 96 * self.readers.len()
     }
 
     fn circles_of(&self, user: UserId) -> &[CircleId] {

@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use circlestore_protocol::{
     Position,
-    message::{Farewell, Hello, Mark, ToDevice},
+    message::{Farewell, Hello, ToDevice},
 };
 use futures_util::{FutureExt, Sink};
 
@@ -13,11 +13,11 @@ use super::{
     Allowance, End, Outlet, Reader,
     requests::{Replies, Reply},
     rosters::send_rosters,
-    writes::{Delivery, history, revocation},
+    writes::{Cursor, Delivery, history, revocation},
 };
 use crate::{
     host::millis,
-    log::{Log, Pulse, Shown},
+    log::{Log, Pulse},
 };
 
 /// The most replies between two blocks.
@@ -31,11 +31,9 @@ pub(super) struct Feed {
     cadence: Duration,
     /// The device has been sent every roster change up to here.
     roster: Position,
-    /// Where its last block ended, and when that was.
-    sent: Position,
+    data: Cursor,
+    /// When its last block was sent.
     sent_at: Option<Duration>,
-    /// Nothing between `sent` and here is for this device.
-    scanned: Mark,
     /// Blocks up to here go out at once, whatever the cadence, and even if empty.
     owed: Position,
 }
@@ -55,9 +53,8 @@ impl Feed {
             allowance,
             cadence: Duration::from_millis(hello.cadence_ms.into()),
             roster: head,
-            sent: hello.data.position,
+            data: Cursor { sent: hello.data.position, scanned: hello.data },
             sent_at: None,
-            scanned: hello.data,
             owed: head,
         }
     }
@@ -73,10 +70,10 @@ impl Feed {
         mut replies: Replies,
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
     ) -> Result<Infallible, End> {
-        let mut pulses = self.log.pulse();
+        let mut waves = self.log.waves.join();
+        let mut pulse = self.log.pulse();
         self.check_not_revoked()?;
         loop {
-            let pulse = *pulses.borrow_and_update();
             if !pulse.is_serving || self.allowance.has_replaced(self.number, &self.log.site.limits) {
                 return Err(Box::pin(self.finish(replies, outlet)).await);
             }
@@ -88,13 +85,16 @@ impl Feed {
             outlet.flush().await?;
             if has_more {
                 tokio::task::coop::consume_budget().await;
+                pulse = self.log.pulse();
                 continue;
             }
-            tokio::select! {
+            // A device that waits for a verdict does not wait for its wave.
+            pulse = tokio::select! {
                 biased;
-                Some(reply) = replies.next() => self.reply(reply?, outlet).await?,
-                _ = pulses.changed() => {}
-            }
+                Some(reply) = replies.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
+                () = self.log.reach(self.owed), if self.is_owed() => self.log.pulse(),
+                _ = waves.changed() => *waves.borrow_and_update(),
+            };
         }
     }
 
@@ -122,10 +122,10 @@ impl Feed {
     ) -> Result<(), End> {
         let message = match reply {
             Reply::Send(message) => message,
-            Reply::Fetch { circle, after } => {
-                ToDevice::History(Box::pin(history(&self.log, self.reader, circle, after, self.sent)).await?)
-                    .into()
-            }
+            Reply::Fetch { circle, after } => ToDevice::History(
+                Box::pin(history(&self.log, self.reader, circle, after, self.data.sent)).await?,
+            )
+            .into(),
         };
         self.owed = self.owed.max(match *message {
             ToDevice::Saved(receipt) => receipt.position,
@@ -143,31 +143,30 @@ impl Feed {
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
     ) -> Result<bool, End> {
         let silence = self.sent_at.map_or(Duration::MAX, |sent_at| pulse.at.saturating_sub(sent_at));
-        if self.sent >= self.owed && silence < self.cadence {
-            return Ok(false);
-        }
-        if !self.cadence.is_zero() && self.sent >= self.owed {
+        if !self.is_owed() && !self.cadence.is_zero() {
+            if silence < self.cadence {
+                return Ok(false);
+            }
             self.owed = pulse.head;
         }
-        let mut delivery = self.next_delivery(pulse.head).await?;
-        let starts_at_sent = self.scanned.position == self.sent;
-        self.scanned = delivery.through;
+        let delivery = match Delivery::from_ticks(&self.log, self.reader, self.data, pulse.head) {
+            Some(delivery) => delivery,
+            None => Box::pin(Delivery::from_records(&self.log, self.reader, self.data)).await?,
+        };
+        self.data.scanned = delivery.through;
         let through = delivery.through.position;
         let has_rosters = delivery.may_have_rosters
             && Box::pin(send_rosters(&self.log, self.reader, self.roster, through, outlet)).await?;
         self.roster = self.roster.max(through);
 
-        let has_news = has_rosters || !delivery.shown.is_empty() || !delivery.private.is_empty();
-        let is_owed = self.sent < self.owed && self.sent < through;
+        let has_news = has_rosters || delivery.has_store_writes || !delivery.private.is_empty();
+        let is_owed = self.is_owed() && self.data.sent < through;
         if has_news || is_owed || silence >= self.log.site.limits.beat() * 3 / 2 {
             if !delivery.private.is_empty() {
-                outlet.send(&ToDevice::Private(std::mem::take(&mut delivery.private))).await?;
+                outlet.send(&ToDevice::Private(delivery.private)).await?;
             }
-            let shared = delivery.shared.filter(|_| starts_at_sent);
-            outlet
-                .send_encoded(shared.unwrap_or_else(|| delivery.shown.block(self.sent, delivery.through)))
-                .await?;
-            (self.sent, self.sent_at) = (through, Some(self.log.site.host.now()));
+            outlet.send_encoded(delivery.block).await?;
+            (self.data.sent, self.sent_at) = (through, Some(self.log.site.host.now()));
         }
         if delivery.may_have_rosters {
             self.check_not_revoked()?;
@@ -175,26 +174,12 @@ impl Feed {
         Ok(through < pulse.head)
     }
 
-    async fn next_delivery(&self, head: Position) -> Result<Delivery, End> {
-        let cursor = self.scanned.position;
-        if cursor >= head {
-            let (shown, private) = (Shown::default(), Vec::new());
-            return Ok(Delivery {
-                through: self.scanned,
-                shown,
-                private,
-                may_have_rosters: false,
-                shared: None,
-            });
-        }
-        match Delivery::from_ticks(&self.log, self.reader, cursor) {
-            Some(delivery) => Ok(delivery),
-            None => Ok(Box::pin(Delivery::from_records(&self.log, self.reader, cursor)).await?),
-        }
+    fn is_owed(&self) -> bool {
+        self.data.sent < self.owed
     }
 
     fn check_not_revoked(&self) -> Result<(), Farewell> {
         let revoked = revocation(self.log.view().state.rosters(), self.reader);
-        if revoked.is_some_and(|at| at <= self.sent) { Err(Farewell::Revoked) } else { Ok(()) }
+        if revoked.is_some_and(|at| at <= self.data.sent) { Err(Farewell::Revoked) } else { Ok(()) }
     }
 }

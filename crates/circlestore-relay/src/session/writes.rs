@@ -10,49 +10,58 @@ use super::{Reader, rosters::before_creation};
 use crate::{
     Unserved,
     engine::Stretch,
-    log::{Log, Shown},
+    log::{Log, Shown, encode_block},
     record::{Record, Stream},
 };
+
+/// Where a session stands in the writes.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Cursor {
+    /// Where its last block ended.
+    pub sent: Position,
+    /// Nothing between there and here is for its reader.
+    pub scanned: Mark,
+}
 
 /// The next page of the log, as one reader may see it.
 pub(super) struct Delivery {
     pub through: Mark,
-    pub shown: Shown,
+    /// The encoded block, from the end of the last.
+    pub block: Bytes,
+    pub has_store_writes: bool,
     pub private: Vec<Placed>,
     /// If not, it is certain that the page changes no roster that the reader sees.
     pub may_have_rosters: bool,
-    /// If the page is exactly one tick, the block that all sessions share.
-    pub shared: Option<Bytes>,
 }
 
 impl Delivery {
-    /// The ticks after `cursor`, if one starts there and none revokes the reader.
-    pub fn from_ticks(log: &Log, reader: Reader, cursor: Position) -> Option<Self> {
+    /// The ticks from the cursor to `head`, unless it is not at the start of one, or one of them revokes the reader.
+    pub fn from_ticks(log: &Log, reader: Reader, cursor: Cursor, head: Position) -> Option<Self> {
+        let (mut through, mut bytes) = (cursor.scanned, 0);
+        let (mut shown, mut private, mut may_have_rosters) = (Vec::new(), Vec::new(), false);
         let view = log.view();
-        let rosters = view.state.rosters();
-        let mut ticks = view.tail.ticks_after(cursor)?.peekable();
-        let first = ticks.peek().filter(|first| first.after == cursor)?;
-        let (shown, private, shared) = (Shown::default(), Vec::new(), Some(first.block.clone()));
-        let mut delivery = Self { through: first.through, shown, private, may_have_rosters: false, shared };
-        let mut bytes = 0;
-        while let Some(tick) = ticks.next_if(|_| bytes < log.site.limits.page()) {
+        let (rosters, mut ticks) = (view.state.rosters(), view.tail.ticks_after(through.position));
+        while through.position < head && bytes < log.site.limits.page() {
+            let tick = ticks.as_mut()?.next().filter(|tick| tick.after == through.position)?;
+            (through, bytes) = (tick.through, bytes + tick.bytes);
             let changes_store = tick.rosters.contains(&Audience::Store);
-            if changes_store && revocation(rosters, reader).is_some_and(|at| at <= tick.through.position) {
+            if changes_store && revocation(rosters, reader).is_some_and(|at| at <= through.position) {
                 return None;
             }
-            delivery.shared.take_if(|_| tick.after != cursor);
-            delivery.through = tick.through;
-            delivery.shown.extend(&tick.shown);
+            shown.extend(Some(&tick.shown).filter(|shown| !shown.is_empty()));
             let writes = tick.circle_writes_for(reader.user);
-            delivery.private.extend(writes.filter_map(|record| private_copy(rosters, reader, record)));
-            delivery.may_have_rosters |= tick.has_rosters_for(reader.user, reader.is_admin);
-            bytes += tick.bytes;
+            private.extend(writes.filter_map(|record| private_copy(rosters, reader, record)));
+            may_have_rosters |= tick.has_rosters_for(reader.user, reader.is_admin);
         }
-        Some(delivery)
+        let block = log
+            .blocks
+            .get_or_encode(cursor.sent, through.position, || encode_block(cursor.sent, through, &shown));
+        Some(Self { through, block, has_store_writes: !shown.is_empty(), private, may_have_rosters })
     }
 
     /// A page after `cursor`, from anywhere in the log. The last ends where a tick does, or at the reader's revocation.
-    pub async fn from_records(log: &Log, reader: Reader, cursor: Position) -> Result<Self, Unserved> {
+    pub async fn from_records(log: &Log, reader: Reader, cursor: Cursor) -> Result<Self, Unserved> {
+        let (sent, cursor) = (cursor.sent, cursor.scanned.position);
         let (stretches, end) = {
             let view = log.view();
             let end = revocation(view.state.rosters(), reader).unwrap_or(view.state.tip().position);
@@ -71,7 +80,8 @@ impl Delivery {
         let view = log.view();
         let private =
             page.items.iter().filter_map(|it| private_copy(view.state.rosters(), reader, it)).collect();
-        Ok(Self { through, shown, private, may_have_rosters: true, shared: None })
+        let (block, has_store_writes) = (encode_block(sent, through, &[&shown]), !shown.is_empty());
+        Ok(Self { through, block, has_store_writes, private, may_have_rosters: true })
     }
 }
 

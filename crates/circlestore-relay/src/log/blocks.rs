@@ -1,0 +1,72 @@
+//! Encoding the store's writes once, however many sockets they go to.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, Position,
+    codec::encode,
+    message::{Block, Mark, ToDevice},
+};
+use parking_lot::RwLock;
+
+use crate::record::Record;
+
+/// Sessions that are woken together mostly need the same block, so a few of the latest are enough.
+const SHARED_BLOCKS: usize = 16;
+
+/// The encodings of writes as every device sees them, back to back.
+#[derive(Debug)]
+pub(crate) struct Shown {
+    count: usize,
+    bytes: Box<[u8]>,
+}
+
+impl Shown {
+    /// The store parts of those records that have one.
+    pub fn of<'a>(records: impl Iterator<Item = &'a Record>) -> Self {
+        let (mut count, mut bytes) = (0, Vec::new());
+        for record in records.filter(|record| record.entry.write().is_some_and(|write| write.in_store)) {
+            let placed = record.showing(|audience| audience == Audience::Store);
+            bytes = postcard::to_extend(&placed, bytes).expect("every sequence has a known length");
+            count += 1;
+        }
+        Self { count, bytes: bytes.into() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+/// The encoding of a [`ToDevice::Block`] of these entries, without encoding them again.
+pub(crate) fn encode_block(after: Position, through: Mark, entries: &[&Shown]) -> Bytes {
+    // The entries come last, as their count and then each in turn.
+    let mut message = encode(&ToDevice::Block(Block { after, through, entries: Vec::new() }));
+    message.pop();
+    message.extend(encode(&entries.iter().map(|shown| shown.count).sum::<usize>()));
+    message.reserve_exact(entries.iter().map(|shown| shown.bytes()).sum());
+    entries.iter().for_each(|shown| message.extend_from_slice(&shown.bytes));
+    message.into()
+}
+
+/// The latest live blocks. Two positions decide a block's bytes, whoever it is for.
+#[derive(Default)]
+pub(crate) struct SharedBlocks(RwLock<VecDeque<((Position, Position), Bytes)>>);
+
+impl SharedBlocks {
+    pub fn get_or_encode(&self, after: Position, through: Position, encode: impl FnOnce() -> Bytes) -> Bytes {
+        if let Some((_, block)) = self.0.read().iter().find(|(ends, _)| *ends == (after, through)) {
+            return block.clone();
+        }
+        let block = encode();
+        let mut latest = self.0.write();
+        latest.truncate(SHARED_BLOCKS - 1);
+        latest.push_front(((after, through), block.clone()));
+        block
+    }
+}
