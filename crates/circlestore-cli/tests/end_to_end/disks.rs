@@ -1,0 +1,215 @@
+//! Disks that fill up, files that are cut short, and folders that come back from a backup.
+
+use std::{fs::File, path::Path};
+
+use crate::{
+    NOTES, item, many_items, note,
+    rig::{Site, assert_agree, copy_folder},
+};
+
+const ITEM_IDS: &str = "SELECT id FROM item ORDER BY id";
+
+fn cut(file: &Path, keep: impl Fn(u64) -> u64) {
+    let file = File::options().write(true).open(file).unwrap();
+    file.set_len(keep(file.metadata().unwrap().len())).unwrap();
+}
+
+/// A limit on the size of files fails writes as a full disk does, and needs no privilege.
+#[cfg(target_os = "linux")]
+mod full {
+    use std::process::Command;
+
+    use rustix::process::{Resource, Rlimit, prlimit};
+
+    use super::*;
+    use crate::rig::{Device, Process, Ran};
+
+    const ROOM: u64 = 1 << 20;
+
+    fn cramped(device: &Device, words: &[&str]) -> Ran {
+        let command = device.command(words);
+        let limited = format!("ulimit -f {}; exec \"$@\"", ROOM / 512);
+        Ran::of(
+            Command::new("sh")
+                .args(["-c", &limited, "sh"])
+                .arg(command.get_program())
+                .args(command.get_args()),
+        )
+    }
+
+    fn set_room(process: &Process, bytes: Option<u64>) {
+        prlimit(Some(process.pid()), Resource::Fsize, Rlimit { current: bytes, maximum: None }).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_out_of_room(ran: &Ran) {
+        assert!(["DiskFull", "StorageFailed"].contains(&ran.error().as_str()), "{ran:#?}");
+    }
+
+    #[test]
+    fn a_device_keeps_every_write_that_it_took_and_none_that_it_refused() {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let attempts =
+            (0..200).map(|number| cramped(&ada, &["sql", &many_items(&number.to_string(), 10, 2000)]));
+        let (taken, refused) = attempts.enumerate().find(|(_, ran)| !ran.status.success()).unwrap();
+        assert_out_of_room(&refused);
+        assert!(taken > 0);
+        assert_eq!((ada.count("item"), ada.count("circlestore_outbox")), (taken * 10, taken));
+        assert_eq!(ada.invite("ben").count("item"), taken * 10);
+    }
+
+    #[test]
+    fn a_join_or_a_sync_that_runs_out_of_room_goes_on_once_there_is_some() {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let (ben, cleo) = (ada.invite("ben"), site.device("cleo"));
+        ben.write(&item("his own"));
+        for number in 0..20 {
+            ada.write(&many_items(&number.to_string(), 100, 2000));
+        }
+        let code = ada.field(&["invite", "cleo"], "code");
+        assert_out_of_room(&cramped(&ben, &["sync"]));
+        assert_out_of_room(&cramped(&cleo, &["join", &code]));
+        cleo.ok(&["join", &code]);
+        assert_agree(&[&ada, &ben, &cleo]);
+        assert_eq!((cleo.count("item"), cleo.count("circlestore_conflicts")), (2001, 0));
+    }
+
+    #[test]
+    fn a_relay_acknowledges_only_what_it_could_keep_and_resumes_by_itself() {
+        let site = Site::new();
+        let mut relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let ben = ada.invite("ben");
+        set_room(relay.process.as_ref().unwrap(), Some(ROOM));
+        let fill = |from: usize| {
+            let tries = |number: &usize| {
+                ada.write(&many_items(&number.to_string(), 100, 2000));
+                let ran = ada.run(&["sync", "--timeout", "5"]);
+                assert!(
+                    ran.status.success() || ["RelayUnreachable", "SyncTimeout"].contains(&&*ran.error()),
+                    "{ran:#?}"
+                );
+                !ran.status.success()
+            };
+            (from..from + 50).find(tries).unwrap() + 1
+        };
+        let written = fill(0);
+        let saved = ada.count("circlestore_outbox WHERE kind = 'write' AND state != 'pending'");
+        assert!(saved < written);
+
+        relay.kill();
+        relay.start();
+        ben.sync();
+        assert!(ben.count("item") >= saved * 100);
+        set_room(relay.process.as_ref().unwrap(), Some(ROOM));
+        let written = fill(written);
+        set_room(relay.process.as_ref().unwrap(), None);
+        assert_agree(&[&ada, &ben]);
+        assert_eq!((ben.count("item"), ben.count("circlestore_conflicts")), (written * 100, 0));
+    }
+}
+
+#[test]
+fn a_truncated_device_is_named_and_takes_nothing_from_others() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&many_items("a", 500, 1000));
+    let (ben, broken) = (ada.invite("ben"), site.device("broken"));
+    let cuts: [fn(u64) -> u64; 5] = [|size| size - 4096, |size| size / 2, |_| 4096, |_| 50, |_| 0];
+    for keep in cuts {
+        copy_folder(&ben.folder, &broken.folder);
+        cut(&broken.folder.join("circlestore.db"), keep);
+        for words in [&["status"][..], &["sync"], &["sql", "DELETE FROM item"]] {
+            let expected = if keep(1 << 20) == 0 { "NotJoined" } else { "DatabaseDamaged" };
+            assert_eq!(broken.error(words), expected, "{words:?}");
+        }
+    }
+    assert_agree(&[&ada, &ben]);
+    assert_eq!(ada.count("item"), 500);
+}
+
+#[test]
+fn a_relay_refuses_to_serve_a_truncated_log() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    for number in 0..5 {
+        ada.write(&many_items(&number.to_string(), 100, 1000));
+        ada.sync();
+    }
+    relay.kill();
+    copy_folder(&relay.data, &site.path("intact"));
+    cut(&relay.data.join("log.sqlite-wal"), |size| size / 2);
+    assert_eq!(relay.try_start().unwrap_err(), "LogTruncated");
+
+    copy_folder(&site.path("intact"), &relay.data);
+    relay.start();
+    assert_eq!(ada.invite("ben").count("item"), 500);
+    relay.stop();
+    cut(&relay.data.join("log.sqlite"), |size| size / 2);
+    assert_eq!(relay.try_start().unwrap_err(), "LogDamaged");
+}
+
+#[test]
+fn a_device_restored_from_a_backup_applies_nothing_twice_and_goes_on() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    let circle = ben.circle("team", &["ada"]);
+    let both = |id| format!("{}; {}", item(id), note(&circle, id));
+    let in_backup = ben.write(&both("1 pending in the backup"));
+    copy_folder(&ben.folder, &site.path("backup"));
+    ben.write(&both("2 after the backup"));
+    ben.sync();
+
+    copy_folder(&site.path("backup"), &ben.folder);
+    let after_restoring = ben.write(&both("3 after restoring"));
+    assert_agree(&[&ben, &ada]);
+    assert_eq!([ben.outcome(&in_backup), ben.outcome(&after_restoring)], ["applied"; 2]);
+    for device in [&ada, &ben] {
+        assert_eq!(
+            device.rows(ITEM_IDS),
+            ["1 pending in the backup", "2 after the backup", "3 after restoring"]
+        );
+        assert_eq!((device.count("note"), device.count("circlestore_conflicts")), (3, 0));
+    }
+}
+
+#[test]
+fn a_relay_restored_from_an_old_backup_is_caught_even_once_its_log_has_grown_again() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    relay.stop();
+    copy_folder(&relay.data, &site.path("old"));
+    relay.start();
+    ada.write(&item("saved"));
+    ada.sync();
+    relay.stop();
+    copy_folder(&relay.data, &site.path("newest"));
+    copy_folder(&site.path("old"), &relay.data);
+    relay.start();
+
+    let pending = ada.write(&item("pending"));
+    assert_eq!(ada.error(&["sync"]), "RelayRolledBack");
+    for id in ["x", "y", "z"] {
+        ben.write(&item(id));
+    }
+    // He has seen nothing that the relay lacks, and so takes its log past her position.
+    ben.sync();
+    assert_eq!(ada.error(&["sync"]), "RelayRolledBack");
+    assert_eq!(ada.rows(ITEM_IDS), ["pending", "saved"]);
+
+    relay.stop();
+    copy_folder(&site.path("newest"), &relay.data);
+    relay.start();
+    ada.sync();
+    assert_eq!(ada.outcome(&pending), "applied");
+}

@@ -1,0 +1,37 @@
+//! The binary, tested from outside: real processes, folders, sockets and signals.
+
+#[path = "../rig/mod.rs"]
+mod rig;
+
+mod bad_input;
+mod chinook;
+mod connecting;
+mod demo;
+mod disks;
+mod following;
+mod interface;
+mod kills;
+mod membership;
+mod shell;
+mod sql;
+
+/// Rows of every kind of audience, with little else.
+const NOTES: &str = "
+    CREATE TABLE item (id TEXT PRIMARY KEY, code TEXT UNIQUE, body);
+    CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, body, PRIMARY KEY (circle, id));";
+
+fn item(id: &str) -> String {
+    format!("INSERT INTO item (id) VALUES ('{id}')")
+}
+
+fn note(circle: &str, id: &str) -> String {
+    format!("INSERT INTO note (circle, id) VALUES ('{circle}', '{id}')")
+}
+
+/// One write of so many items, each with that many random bytes.
+fn many_items(prefix: &str, count: usize, bytes: usize) -> String {
+    format!(
+        "WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < {count})
+         INSERT INTO item (id, body) SELECT '{prefix} ' || n, randomblob({bytes}) FROM n"
+    )
+}

@@ -1,0 +1,82 @@
+//! Real processes of the `circlestore` binary, for any of this crate's test programs:
+//! `#[path = "../rig/mod.rs"] mod rig;`.
+//!
+//! Every command runs with `--json`, and fails its test if it panics, hangs or prints anything but one JSON value.
+//! A device needs only a URL, so the relays may be anybody's.
+
+#![allow(dead_code, unused_imports, reason = "each test program uses some of it")]
+
+mod device;
+mod process;
+mod relay;
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use tempfile::TempDir;
+
+pub use self::{
+    device::{Device, assert_agree},
+    process::{Process, Ran, circlestore},
+    relay::Relay,
+};
+
+pub const LARKSPUR: &str = include_str!("../../../../examples/larkspur/schema.sql");
+
+/// Far longer than anything takes on a busy machine. Only a hang reaches it.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+/// One test's folders.
+pub struct Site(TempDir);
+
+impl Site {
+    pub fn new() -> Self {
+        Self(TempDir::with_prefix("circlestore-").unwrap())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Writes a file, and returns its path.
+    pub fn file(&self, name: &str, content: impl AsRef<[u8]>) -> String {
+        std::fs::write(self.path(name), content).unwrap();
+        self.path(name).to_str().unwrap().into()
+    }
+
+    /// An embedded relay, running.
+    pub fn relay(&self) -> Relay {
+        Relay::new(self.path("relay")).started()
+    }
+
+    /// A folder that holds no device yet.
+    pub fn device(&self, name: &str) -> Device {
+        Device { folder: self.path(name) }
+    }
+
+    /// A new store, and the device of its admin `ada`.
+    pub fn store(&self, urls: &str, schema: &str) -> Device {
+        let (ada, schema) = (self.device("ada"), self.file("schema.sql", schema));
+        ada.ok(&["init", "--relay", urls, "--schema", &schema, "--user", "ada"]);
+        ada
+    }
+}
+
+/// Waits until something holds.
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let (started, mut pause) = (Instant::now(), Duration::from_micros(200));
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "never: {what}");
+        std::thread::sleep(pause);
+        pause = (pause * 5 / 4).min(Duration::from_millis(50));
+    }
+}
+
+/// Makes `to` a copy of a folder that no process is using.
+pub fn copy_folder(from: &Path, to: &Path) {
+    let _ = std::fs::remove_dir_all(to);
+    assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}

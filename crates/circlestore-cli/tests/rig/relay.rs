@@ -1,0 +1,77 @@
+//! A relay process that can be killed, and started again at the same address.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    process::Command,
+};
+
+use rustix::process::Signal;
+
+use super::{Process, circlestore, eventually};
+
+pub struct Relay {
+    pub data: PathBuf,
+    pub address: SocketAddr,
+    /// Any flags beside `--data` and `--listen`.
+    pub flags: Vec<String>,
+    pub url: String,
+    pub process: Option<Process>,
+}
+
+impl Relay {
+    /// Not started yet. Where the system has many loopback addresses it takes one of its own, so that no other test
+    /// is given its port while it is down.
+    pub fn new(data: PathBuf) -> Self {
+        let own = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(2..255));
+        let host = if cfg!(target_os = "linux") { own } else { Ipv4Addr::LOCALHOST };
+        Self { data, address: (host, 0).into(), flags: Vec::new(), url: String::new(), process: None }
+    }
+
+    pub fn with(mut self, flags: &[&str]) -> Self {
+        self.flags.extend(flags.iter().map(|flag| flag.to_string()));
+        self
+    }
+
+    #[track_caller]
+    pub fn started(mut self) -> Self {
+        self.start();
+        self
+    }
+
+    pub fn command(&self) -> Command {
+        let mut command = circlestore(&["relay", "--json", "--listen", &self.address.to_string(), "--data"]);
+        command.arg(&self.data).args(&self.flags);
+        command
+    }
+
+    #[track_caller]
+    pub fn start(&mut self) {
+        self.try_start().unwrap();
+    }
+
+    /// Fails with the name of the relay's error.
+    pub fn try_start(&mut self) -> Result<(), String> {
+        let mut process = Process::spawn(&mut self.command());
+        eventually("the relay listens", || process.has_ended() || process.stdout().ends_with('\n'));
+        let said: serde_json::Value = serde_json::from_str(&process.stdout()).unwrap_or_default();
+        let Some(url) = said["url"].as_str() else { return Err(process.wait().error()) };
+        (self.url, self.address) = (url.into(), said["address"].as_str().unwrap().parse().unwrap());
+        self.process = Some(process);
+        Ok(())
+    }
+
+    /// `kill -9`, of a relay that must have been running until now.
+    #[track_caller]
+    pub fn kill(&mut self) {
+        let mut process = self.process.take().unwrap();
+        assert!(!process.has_ended(), "the relay had ended by itself");
+        process.kill();
+    }
+
+    /// SIGTERM, after which it must end well.
+    #[track_caller]
+    pub fn stop(&mut self) {
+        self.process.take().unwrap().stop(Signal::TERM).ok();
+    }
+}
