@@ -74,6 +74,10 @@ impl Rows {
         sql: &str,
         mut visit: impl FnMut(&mut Statement<'_>, bool) -> Result<()>,
     ) -> Result<()> {
+        // SQLite takes a NUL for the end of the text, and would run a DELETE without the WHERE behind one.
+        if sql.contains('\0') {
+            std::ffi::CString::new(sql).map_err(|nul| Error::InvalidSql(nul.into()))?;
+        }
         let _entered = self.sandbox.enter(caller);
         let mut visit = |statement: &mut Statement<'_>, alone| {
             // VACUUM is the one statement that never asks the authorizer.

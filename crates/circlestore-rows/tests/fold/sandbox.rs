@@ -139,3 +139,9 @@ fn a_commit_does_not_keep_an_unfinished_capture() {
     device.commit();
     assert!(device.read("SELECT * FROM t").is_empty());
 }
+
+#[test]
+fn a_statement_with_a_nul_in_it_is_refused_and_not_cut_short() {
+    let (mut device, _) = crate::device::larkspur(&[]);
+    assert_eq!(device.refusal("DELETE FROM patient\0 WHERE 0"), "InvalidSql");
+}
