@@ -28,7 +28,7 @@ fn chinook_loads_unchanged_and_reads_back_identical_on_a_second_device() {
     let Ok(file) = std::env::var("CHINOOK_SQL") else {
         // Not `eprintln!`, which the test runner would hide.
         let notice =
-            b"\n*** SKIPPED: the Chinook test. Set CHINOOK_SQL to the path of Chinook_Sqlite.sql. ***\n";
+            b"\n*** SKIPPED: the Chinook test. Set CHINOOK_SQL to the path of its SQLite script. ***\n";
         return std::io::stderr().write_all(notice).unwrap();
     };
     let plain = Connection::open_in_memory().unwrap();
