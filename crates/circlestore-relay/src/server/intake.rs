@@ -1,4 +1,4 @@
-//! Bounds the memory of messages that are still arriving.
+//! Bounds the memory of messages that are arriving, or waiting to be served.
 //!
 //! Any connection may send a small message. Reading further into a large one takes one of a few places, and has a
 //! deadline. Connections that have not yet said who they are have places of their own, so they cannot hold up devices.
@@ -55,9 +55,10 @@ impl<S> Intake<S> {
         Self { stream, large, is_stranger: true, read: 0, waiting: None, place: None }
     }
 
-    /// A connection that outlives its first message has proved who it is.
-    pub fn message_arrived(&mut self) {
-        (self.is_stranger, self.read, self.waiting, self.place) = (false, 0, None, None);
+    /// Hands over the message's place, if it took one. A connection that outlives its first message is no stranger.
+    pub fn message_arrived(&mut self) -> Option<OwnedSemaphorePermit> {
+        (self.is_stranger, self.read, self.waiting) = (false, 0, None);
+        self.place.take().map(|(permit, _)| permit)
     }
 
     /// Whether more may be read now.

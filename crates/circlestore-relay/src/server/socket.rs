@@ -8,7 +8,10 @@ use std::{
 use bytes::Bytes;
 use circlestore_protocol::limits::{ENTRY_BYTES, MESSAGE_BYTES};
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::OwnedSemaphorePermit,
+};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
 use super::intake::{Intake, LargeMessages};
@@ -16,12 +19,31 @@ use super::intake::{Intake, LargeMessages};
 /// An `Enrol` may carry a whole schema, or a wrap for each of thousands of circles.
 const FIRST_MESSAGE_BYTES: usize = ENTRY_BYTES + (4 << 10);
 
-pub(super) struct Socket<S>(WebSocketStream<Intake<S>>);
+pub(super) struct Socket<S> {
+    socket: WebSocketStream<Intake<S>>,
+    /// The read buffer would take over a large message's memory, for good, if it were its only owner at the next read.
+    last_large: Option<Bytes>,
+}
+
+/// A large message keeps its place until the session has done with it.
+struct Large {
+    payload: Bytes,
+    _place: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Large {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
+    }
+}
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Socket<S> {
     pub fn new(stream: S, large: LargeMessages) -> Self {
         let limits = Limits::default().max_payload_len(Some(FIRST_MESSAGE_BYTES));
-        Self(ServerBuilder::new().limits(limits).serve(Intake::new(stream, large)))
+        Self {
+            socket: ServerBuilder::new().limits(limits).serve(Intake::new(stream, large)),
+            last_large: None,
+        }
     }
 }
 
@@ -29,7 +51,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for Socket<S> {
     type Item = Bytes;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Bytes>> {
-        let socket = &mut self.0;
+        let Self { socket, last_large } = &mut *self;
+        let _until_after_the_read = last_large.take();
         loop {
             let message = match ready!(socket.poll_next_unpin(cx)) {
                 Some(Ok(message)) if message.is_binary() => message,
@@ -39,9 +62,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for Socket<S> {
                 Some(Ok(_)) => continue,
                 Some(Err(_)) | None => return Poll::Ready(None),
             };
-            socket.get_mut().message_arrived();
             socket.limits_mut().set_max_payload_len(Some(MESSAGE_BYTES));
-            return Poll::Ready(Some(message.into_payload().into()));
+            let payload = Bytes::from(message.into_payload());
+            let Some(_place) = socket.get_mut().message_arrived() else { return Poll::Ready(Some(payload)) };
+            *last_large = Some(payload.clone());
+            return Poll::Ready(Some(Bytes::from_owner(Large { payload, _place })));
         }
     }
 }
@@ -50,18 +75,37 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Sink<Bytes> for Socket<S> {
     type Error = Error;
 
     fn poll_ready(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), Error>> {
-        self.0.poll_ready_unpin(cx)
+        self.socket.poll_ready_unpin(cx)
     }
 
     fn start_send(mut self: Pin<&mut Self>, message: Bytes) -> Result<(), Error> {
-        self.0.start_send_unpin(Message::binary(message))
+        self.socket.start_send_unpin(Message::binary(message))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), Error>> {
-        self.0.poll_flush_unpin(cx)
+        self.socket.poll_flush_unpin(cx)
     }
 
     fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), Error>> {
-        self.0.poll_close_unpin(cx)
+        self.socket.poll_close_unpin(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_does_not_keep_the_memory_of_a_large_message() {
+        let (mut device, relay) = duplex(2 << 20);
+        let frame = [&[0x82, 0xff][..], &1_000_000u64.to_be_bytes(), &[0; 1_000_004]].concat();
+        device.write_all(&frame).await.unwrap();
+        let mut socket = Socket::new(relay, LargeMessages::default());
+        assert_eq!(socket.next().await.unwrap().len(), 1_000_000);
+        let payload = socket.last_large.clone().unwrap();
+        assert!(socket.next().now_or_never().is_none() && payload.is_unique());
     }
 }

@@ -72,6 +72,8 @@ impl Requests {
                 Ok(reply) => place.send(reply),
                 Err(farewell) => return farewell.into(),
             }
+            // No message is read only to be held.
+            drop(self.replies.reserve().await);
         }
         End::Silent
     }

@@ -201,3 +201,25 @@ fn a_relay_restored_from_a_backup_says_so_even_once_its_log_is_long_again() {
     }
     assert!(alarm(&world).is_none(), "a device's word stops no store");
 }
+
+#[test]
+fn the_same_steps_give_the_same_bytes() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    world.read_all();
+    let writes: Vec<_> =
+        [bob, cy].repeat(20).into_iter().map(|who| (who, world[who].guarded(circle))).collect();
+    let (engine, devices) = (world.engine.backup(), world.devices.clone());
+    let mut transcript = || {
+        (world.engine, world.devices) = (engine.backup(), devices.clone());
+        world.restart();
+        [ADA, bob, cy].iter().for_each(|who| _ = world.reconnect(*who));
+        world.engine.hold_appends(true);
+        writes.iter().for_each(|(who, write)| world.post(*who, write));
+        world.engine.commit();
+        world.pass(2_000);
+        let connections = [ADA, bob, cy].map(|who| world.devices[who].1);
+        connections.map(|it| std::iter::from_fn(|| world.relay.receive(it)).collect::<Vec<_>>())
+    };
+    let first = transcript();
+    assert!(first[bob].len() > 20 && (0..10).all(|_| transcript() == first));
+}

@@ -94,3 +94,30 @@ async fn a_crash_loses_nothing_and_a_truncated_file_is_refused_by_name() {
     fs::remove_file(folder.path().join("log.sqlite")).unwrap();
     assert_eq!(Embedded::open(folder.path()).err().unwrap().name(), "LogTruncated");
 }
+
+#[tokio::test]
+#[ignore = "fills the disk that holds the folder SMALL_DISK, such as a tmpfs of 6 MB"]
+async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room() {
+    let folder = tempfile::tempdir_in(std::env::var("SMALL_DISK").unwrap()).unwrap();
+    let (mut world, ballast) = (World::new(), folder.path().join("ballast"));
+    let (store, embedded) = (world[ADA].store(), Embedded::open(folder.path()).unwrap());
+    fs::write(&ballast, vec![1; 3 << 20]).unwrap();
+    let error = loop {
+        world.write(ADA, &[STORE]);
+        if let Err(error) = transfer(store, &world.engine, &embedded).await {
+            break error;
+        }
+    };
+    assert!(
+        matches!(error, TransferError::Destination(circlestore_relay::engine::EngineError::Full)),
+        "{error}"
+    );
+    assert_eq!(embedded.head(store).await.unwrap().position.next(), world.head());
+    fs::remove_file(ballast).unwrap();
+    let end = transfer(store, &world.engine, &embedded).await.unwrap();
+    embedded.close().await;
+    assert_eq!(
+        transfer(store, &Embedded::open(folder.path()).unwrap(), &Memory::default()).await.unwrap(),
+        end
+    );
+}
