@@ -32,6 +32,7 @@ const READY_WITHIN: Duration = Duration::from_secs(2);
 /// What all of a relay's stores share.
 pub(crate) struct Site {
     pub engine: Arc<dyn Engine>,
+    pub router: Arc<dyn Router>,
     pub host: Arc<dyn Host>,
     pub limits: Limits,
     pub metrics: Metrics,
@@ -63,7 +64,6 @@ struct Slot {
 pub struct Hub {
     pub(crate) site: Arc<Site>,
     pub(crate) creation: Creation,
-    router: Arc<dyn Router>,
     slots: Mutex<BTreeMap<StoreId, Arc<Slot>>>,
 }
 
@@ -77,9 +77,16 @@ impl Hub {
         creation: Creation,
     ) -> Arc<Self> {
         let (alarms, draining, slots) = Default::default();
-        let site =
-            Arc::new(Site { engine, host: host.clone(), limits, metrics: Metrics::new(), alarms, draining });
-        let hub = Arc::new(Self { site, creation, router, slots });
+        let site = Arc::new(Site {
+            engine,
+            router,
+            host: host.clone(),
+            limits,
+            metrics: Metrics::new(),
+            alarms,
+            draining,
+        });
+        let hub = Arc::new(Self { site, creation, slots });
         host.spawn(Box::pin(close_idle_stores(Arc::downgrade(&hub), host.clone())));
         hub
     }
@@ -128,6 +135,9 @@ impl Hub {
 
     /// A store that has a log. Asking for any other takes no memory.
     pub(crate) async fn find(&self, id: StoreId) -> Result<Option<Arc<Store>>, Unserved> {
+        if !self.site.router.is_in_touch(id) {
+            return Err(Unserved::Closed);
+        }
         let is_open = self.slots.lock().contains_key(&id);
         let is_empty = async || Ok::<_, Unserved>(self.site.engine.head(id).await?.position.0 == 0);
         if !is_open && is_empty().await? && self.site.engine.snapshot(id).await?.is_none() {
@@ -143,7 +153,7 @@ impl Hub {
             return Err(alarm.clone().into());
         }
         let slot = self.slot(id)?;
-        let opened = slot.store.get_or_try_init(|| Store::open(self.site.clone(), &*self.router, id)).await;
+        let opened = slot.store.get_or_try_init(|| Store::open(self.site.clone(), id)).await;
         if let Err(Unserved::Stopped(alarm)) = &opened {
             self.site.raise(id, alarm);
         }

@@ -15,7 +15,7 @@ use crate::{
     hub::Site,
     log::{Follower, Log},
     metrics::Counted,
-    sequencer::{Local, Request, Router, Sequencer, Ticket},
+    sequencer::{Local, Request, Sequencer, Ticket},
     session::Allowance,
 };
 
@@ -30,13 +30,13 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub async fn open(site: Arc<Site>, router: &dyn Router, id: StoreId) -> Result<Arc<Self>, Unserved> {
+    pub async fn open(site: Arc<Site>, id: StoreId) -> Result<Arc<Self>, Unserved> {
         let follower = Follower::open(site.clone(), id).await?;
         let log = follower.log().clone();
         let (following, tasks) = abortable(join(follower.run(), log.clone().make_waves()));
         site.host.spawn(following.map(drop).boxed());
         let local = Arc::new(Local::start(log.clone()));
-        let sequencer = router.route(id, local.clone());
+        let sequencer = site.router.route(id, local.clone());
         let _counted = Counted::new(&site.metrics.open_stores);
         Ok(Arc::new(Self { log, sequencer, local, allowances: Mutex::default(), tasks, _counted }))
     }

@@ -129,8 +129,10 @@ impl Log {
 
     fn beat(&self) {
         let (head, at) = (self.head().position, self.site.host.now());
+        let is_in_touch = self.site.router.is_in_touch(self.id);
         self.pulse.send_modify(|pulse| {
-            *pulse = Pulse { head, at, is_serving: self.alarm.get().is_none() && !self.site.is_draining() };
+            let is_serving = is_in_touch && self.alarm.get().is_none() && !self.site.is_draining();
+            *pulse = Pulse { head, at, is_serving };
         });
     }
 }

@@ -70,6 +70,11 @@ pub trait Router: Send + Sync + 'static {
     /// Called when a relay opens a store. `local` is this relay's own sequencer, which does nothing until it is
     /// asked. The result is dropped when the store is closed.
     fn route(&self, store: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer>;
+
+    /// Whether a store's requests have a way to its sequencer. While they have none, its devices are sent away.
+    fn is_in_touch(&self, _store: StoreId) -> bool {
+        true
+    }
 }
 
 /// The router of a relay that is every store's sequencer.
