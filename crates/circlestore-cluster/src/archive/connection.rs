@@ -1,0 +1,109 @@
+//! Pooled connections to one PostgreSQL node.
+
+use std::{sync::Arc, time::Duration};
+
+use deadpool_postgres::{Manager, Object, Pool};
+use tokio_postgres::{
+    Config, NoTls, Row,
+    config::{Host, TargetSessionAttrs},
+    types::ToSql,
+};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::{StartError, fault::Fault, tls::Credentials};
+
+const CONNECTIONS: usize = 12;
+/// A frozen relay must not keep a store's row locked. A young table's statistics favour scans that cost dearly
+/// once it has grown, and every query here has an index.
+const SETTINGS: &str =
+    "-c idle_in_transaction_session_timeout=5s -c enable_seqscan=off -c enable_bitmapscan=off";
+
+/// A pool for each host in a URL. The archive chooses among them itself, since a standby can answer reads.
+pub(super) fn pools(url: &str, credentials: Option<&Credentials>) -> Result<Vec<Pool>, StartError> {
+    let whole: Config = url.parse().map_err(StartError::PostgresUrl)?;
+    let pool = |(index, host)| {
+        let port = whole.get_ports().get(index).or(whole.get_ports().first());
+        let config = one_node(&whole, host, port.copied().unwrap_or(5432));
+        let manager = match credentials {
+            Some(credentials) => Manager::new(config, MakeRustlsConnect::new(credentials.anonymous.clone())),
+            None => Manager::new(config, NoTls),
+        };
+        Pool::builder(manager)
+            .max_size(CONNECTIONS)
+            .build()
+            .expect("a pool without timeouts needs no runtime")
+    };
+    let pools: Vec<_> = whole.get_hosts().iter().enumerate().map(pool).collect();
+    if pools.is_empty() { Err(StartError::Incomplete) } else { Ok(pools) }
+}
+
+fn one_node(whole: &Config, host: &Host, port: u16) -> Config {
+    let mut config = Config::new();
+    match host {
+        Host::Tcp(name) => config.host(name),
+        #[cfg(unix)]
+        Host::Unix(path) => config.host_path(path),
+    };
+    whole.get_user().map(|user| config.user(user));
+    whole.get_password().map(|password| config.password(password));
+    whole.get_dbname().map(|name| config.dbname(name));
+    config
+        .port(port)
+        .ssl_mode(whole.get_ssl_mode())
+        .target_session_attrs(TargetSessionAttrs::Any)
+        .application_name("circlestore relay")
+        .options(format!("{SETTINGS} {}", whole.get_options().unwrap_or_default()))
+        .connect_timeout(Duration::from_secs(2))
+        .keepalives_idle(Duration::from_secs(5));
+    config
+}
+
+/// Lends a connection to `work`. If that fails or is abandoned midway, the connection is closed and never used
+/// again. Its statement is not cancelled: a cancelled COMMIT reports success from one disk.
+pub(super) async fn lend<T, F>(pool: &Pool, work: impl Fn(Connection) -> F) -> Result<T, Fault>
+where
+    F: Future<Output = Result<T, Fault>>,
+{
+    let loan = Arc::new(Loan { client: Some(pool.get().await?), is_clean: false });
+    let outcome = work(Connection(loan.clone())).await;
+    if let Some(mut loan) = Arc::into_inner(loan) {
+        loan.is_clean = matches!(outcome, Ok(_) | Err(Fault::NotPrimary | Fault::Behind(_) | Fault::Stale));
+    }
+    outcome
+}
+
+struct Loan {
+    client: Option<Object>,
+    is_clean: bool,
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        drop(self.client.take_if(|_| !self.is_clean).map(Object::take));
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Connection(Arc<Loan>);
+
+impl Connection {
+    pub async fn query(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>, Fault> {
+        Ok(self.client().query(&self.client().prepare_cached(sql).await?, parameters).await?)
+    }
+
+    pub async fn one(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Fault> {
+        Ok(self.client().query_one(&self.client().prepare_cached(sql).await?, parameters).await?)
+    }
+
+    pub async fn script(&self, sql: &str) -> Result<(), Fault> {
+        Ok(self.client().batch_execute(sql).await?)
+    }
+
+    pub async fn is_primary(&self) -> Result<bool, Fault> {
+        Ok(self.one("SELECT NOT pg_is_in_recovery()", &[]).await?.try_get(0)?)
+    }
+
+    fn client(&self) -> &Object {
+        self.0.client.as_ref().expect("only dropping the loan takes it")
+    }
+}

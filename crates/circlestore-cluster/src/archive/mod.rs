@@ -1,0 +1,125 @@
+//! History, in PostgreSQL.
+//!
+//! The archive holds a prefix of each log, and says in every answer how long that prefix is. Any node can therefore
+//! answer a read, however far behind it is, and reads go on while a new primary is being chosen.
+
+mod chunks;
+mod connection;
+mod edition;
+mod reading;
+mod trimming;
+mod writing;
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Position,
+    codec::{decode, encode},
+};
+use circlestore_relay::record::{Record, Stream, Tip};
+use deadpool_postgres::Pool;
+use serde::de::DeserializeOwned;
+use tokio_postgres::Row;
+
+use self::connection::Connection;
+pub(crate) use self::{
+    edition::{AtLeast, Edition},
+    reading::Prefix,
+};
+use crate::{
+    StartError,
+    fault::Fault,
+    replicas::{Pace, Replicas},
+    tls::Credentials,
+};
+
+const PACE: Pace =
+    Pace { hedge_after: Duration::from_millis(250), limit: Duration::from_secs(10), overlaps: false };
+/// For a value of many megabytes.
+const BULK_PACE: Pace = Pace { hedge_after: Duration::from_secs(1), limit: Duration::from_secs(60), ..PACE };
+
+pub(crate) struct Archive {
+    readers: Replicas<Pool>,
+    /// The same nodes, with connections that a flood of reads cannot use up.
+    writers: Replicas<Pool>,
+    has_tables: AtomicBool,
+}
+
+impl Archive {
+    /// Nothing is dialled until the first request.
+    pub fn new(url: &str, credentials: Option<&Credentials>) -> Result<Self, StartError> {
+        let replicas = || connection::pools(url, credentials).map(Replicas::new);
+        Ok(Self { readers: replicas()?, writers: replicas()?, has_tables: false.into() })
+    }
+
+    /// Fails unless the primary answers. The first call that succeeds has made the tables.
+    pub async fn reach_primary(&self) -> Result<(), Fault> {
+        self.on_primary(PACE, |_| async { Ok(()) }).await
+    }
+
+    /// Fails unless some node answers, which is then the first to be asked for a read.
+    pub async fn reach_any(&self) -> Result<(), Fault> {
+        self.on_any(PACE, |node| async move { node.is_primary().await.map(drop) }).await
+    }
+
+    async fn on_any<T, F>(&self, pace: Pace, work: impl Fn(Connection) -> F) -> Result<T, Fault>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let work = &work;
+        self.readers.ask(pace, |pool| connection::lend(pool, work)).await
+    }
+
+    async fn on_primary<T, F>(&self, pace: Pace, work: impl Fn(Connection) -> F) -> Result<T, Fault>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let work = &work;
+        let if_primary = &|node: Connection| async move {
+            if !node.is_primary().await? {
+                return Err(Fault::NotPrimary);
+            }
+            if !self.has_tables.load(Ordering::Relaxed) {
+                node.script(include_str!("tables.sql")).await?;
+                self.has_tables.store(true, Ordering::Relaxed);
+            }
+            work(node).await
+        };
+        self.writers.ask(pace, |pool| connection::lend(pool, if_primary)).await
+    }
+}
+
+fn number(position: Position) -> i64 {
+    position.0.try_into().unwrap_or(i64::MAX)
+}
+
+/// The rows of `streams` for some records, column by column, and in the order of its index.
+fn index_rows<'a>(records: impl Iterator<Item = &'a Record>) -> (Vec<Vec<u8>>, Vec<i64>) {
+    let rows =
+        |record: &'a Record| Stream::of(&record.entry).map(|it| (encode(&it), number(record.position())));
+    let mut rows: Vec<_> = records.flat_map(rows).collect();
+    rows.sort_unstable();
+    rows.into_iter().unzip()
+}
+
+/// From a row that starts with a position and a link.
+fn tip_in(row: &Row) -> Result<Tip, Fault> {
+    Ok(Tip { position: Position(row.try_get::<_, i64>(0)? as u64), link: array_in(row, 1)? })
+}
+
+fn array_in<const N: usize>(row: &Row, column: usize) -> Result<[u8; N], Fault> {
+    row.try_get::<_, &[u8]>(column)?.try_into().or(Err(Fault::DamagedCopy))
+}
+
+fn bytes_in(row: &Row, column: usize) -> Result<Bytes, Fault> {
+    Ok(row.try_get::<_, Vec<u8>>(column)?.into())
+}
+
+/// From a row's first column.
+fn value_in<T: DeserializeOwned>(row: &Row, is_intact: impl Fn(&T) -> bool) -> Result<T, Fault> {
+    decode(row.try_get(0)?).ok().filter(is_intact).ok_or(Fault::DamagedCopy)
+}

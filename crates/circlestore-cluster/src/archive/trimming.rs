@@ -1,0 +1,104 @@
+//! Deleting old records, and keeping the floors, the anchor and the receipts that stand in for them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode, message::Receipt};
+use circlestore_relay::{engine::RECEIPTS, record::Record};
+
+use super::{Archive, AtLeast, Connection, Edition, bytes_in, index_rows, number, value_in};
+use crate::fault::Fault;
+
+const FLOORS: &str =
+    "SELECT editions.floors, floors.floors FROM editions JOIN floors USING (store) WHERE store = $1";
+const ANCHOR: &str = "SELECT anchor FROM floors WHERE store = $1 AND anchor IS NOT NULL";
+const NEXT_VERSION: &str =
+    "UPDATE editions SET floors = floors + 1 WHERE store = $1 AND floors = $2 RETURNING 1";
+const RAISE: &str = "INSERT INTO floors VALUES ($1, $2, $3)
+    ON CONFLICT (store) DO UPDATE SET floors = $2, anchor = coalesce($3, floors.anchor)";
+const FILE: &str =
+    "INSERT INTO receipts SELECT $1, * FROM unnest($2::bytea[], $3::bigint[], $4::bigint[], $5::bytea[])
+    ON CONFLICT DO NOTHING";
+const FORGET: &str = "DELETE FROM receipts WHERE ctid = ANY(ARRAY(
+    SELECT old.ctid FROM unnest($2::bytea[], $3::bigint[]) AS forgotten (device, through), LATERAL (
+        SELECT ctid FROM receipts WHERE store = $1 AND device = forgotten.device AND number <= through OFFSET 0) AS old))";
+const FILED: &str = "SELECT receipt FROM receipts WHERE store = $1 AND device = $2 AND position > $3 AND position <= $4 ORDER BY number";
+const TRIM_RECORDS: &str = "DELETE FROM records WHERE store = $1 AND position = ANY($2)";
+/// Row by row through the index, whatever the statistics say: a store's index can have a billion rows.
+const TRIM_STREAMS: &str = "DELETE FROM streams WHERE ctid = ANY(ARRAY(
+    SELECT old.ctid FROM unnest($2::bytea[], $3::bigint[]) AS gone (stream, position), LATERAL (
+        SELECT ctid FROM streams WHERE store = $1 AND stream = gone.stream AND position = gone.position LIMIT 1) AS old))";
+
+impl Archive {
+    pub async fn floors(&self, at_least: AtLeast) -> Result<Option<(u64, Bytes)>, Fault> {
+        let rows = self.look(at_least, FLOORS, &[&&at_least.store.0[..]]).await?;
+        rows.first().map(|row| Ok((row.try_get::<_, i64>(0)? as u64, bytes_in(row, 1)?))).transpose()
+    }
+
+    pub async fn anchor(&self, at_least: AtLeast) -> Result<Option<Bytes>, Fault> {
+        let rows = self.look(at_least, ANCHOR, &[&&at_least.store.0[..]]).await?;
+        rows.first().map(|row| bytes_in(row, 0)).transpose()
+    }
+
+    /// Returns whether the version was `known`.
+    pub async fn raise_floors(
+        &self,
+        store: StoreId,
+        known: u64,
+        floors: &[u8],
+        anchor: Option<&[u8]>,
+    ) -> Result<(bool, Edition), Fault> {
+        let change = |node: Connection| async move {
+            let was_known = !node.query(NEXT_VERSION, &[&&store.0[..], &(known as i64)]).await?.is_empty();
+            if was_known {
+                node.query(RAISE, &[&&store.0[..], &floors, &anchor]).await?;
+            }
+            Ok(was_known)
+        };
+        self.edit(store, change).await
+    }
+
+    pub async fn keep_receipts(
+        &self,
+        store: StoreId,
+        receipts: &[(DeviceId, Receipt)],
+    ) -> Result<((), Edition), Fault> {
+        let (devices, numbers, positions, encoded): &(Vec<_>, Vec<_>, Vec<_>, Vec<_>) = &receipts
+            .iter()
+            .map(|(device, it)| (&device.0[..], it.stamp.number as i64, number(it.position), encode(it)))
+            .collect();
+        let mut latest = BTreeMap::new();
+        for (device, number) in devices.iter().zip(numbers) {
+            latest.entry(*device).and_modify(|it: &mut i64| *it = *number.max(it)).or_insert(*number);
+        }
+        let (forgetful, through): &(Vec<_>, Vec<_>) =
+            &latest.into_iter().map(|(device, number)| (device, number - RECEIPTS as i64)).unzip();
+        let change = |node: Connection| async move {
+            node.query(FILE, &[&&store.0[..], devices, numbers, positions, encoded]).await?;
+            node.query(FORGET, &[&&store.0[..], forgetful, through]).await.map(drop)
+        };
+        self.edit(store, change).await
+    }
+
+    pub async fn receipts(
+        &self,
+        at_least: AtLeast,
+        device: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<Receipt>, Fault> {
+        let (store, after, through) = (&at_least.store.0[..], number(after), number(through));
+        let rows = self.look(at_least, FILED, &[&store, &&device.0[..], &after, &through]).await?;
+        rows.iter().map(|row| value_in(row, |_| true)).collect()
+    }
+
+    pub async fn trim(&self, store: StoreId, records: &[Record]) -> Result<((), Edition), Fault> {
+        let positions: &Vec<_> = &records.iter().map(|record| number(record.position())).collect();
+        let (streams, in_streams) = &index_rows(records.iter());
+        let change = |node: Connection| async move {
+            node.query(TRIM_RECORDS, &[&&store.0[..], positions]).await?;
+            node.query(TRIM_STREAMS, &[&&store.0[..], streams, in_streams]).await.map(drop)
+        };
+        self.edit(store, change).await
+    }
+}

@@ -1,0 +1,124 @@
+//! What an operator says when starting a relay in a cluster.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+const ETCD_LIMIT_BYTES: u64 = 2 << 30;
+const ETCD_RETENTION_MS: u64 = 60_000;
+
+/// Where a cluster keeps its logs. It has no `Debug`, since a URL may hold a password.
+#[derive(Clone)]
+#[cfg_attr(feature = "clap", derive(clap::Args), command(next_help_heading = "Cluster", about = None, long_about = None))]
+pub struct Storage {
+    /// The members of the cluster's etcd
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, value_name = "URL,…", value_delimiter = ',', requires = "postgres")
+    )]
+    pub etcd: Vec<String>,
+    /// The cluster's PostgreSQL, with every node as a host
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, value_name = "URL", env = "CIRCLESTORE_POSTGRES", hide_env_values = true)
+    )]
+    pub postgres: Option<String>,
+    /// The PEM certificate of the authority that etcd, PostgreSQL and the relays are certified by
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", requires_all = ["cluster_cert", "cluster_key"]))]
+    pub cluster_ca: Option<PathBuf>,
+    /// A PEM certificate from that authority
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", requires = "cluster_ca"))]
+    pub cluster_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", requires = "cluster_ca"))]
+    pub cluster_key: Option<PathBuf>,
+    /// Writes wait while etcd holds this much; keep it well under etcd's own quota
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = ETCD_LIMIT_BYTES))]
+    pub etcd_limit_bytes: u64,
+    /// How long etcd keeps an entry after PostgreSQL has it on two disks
+    #[cfg_attr(feature = "clap", arg(long, value_name = "MS", default_value_t = ETCD_RETENTION_MS))]
+    pub etcd_retention_ms: u64,
+}
+
+impl Storage {
+    /// Without TLS, and with the default bounds.
+    pub fn new(etcd: Vec<String>, postgres: String) -> Self {
+        Self {
+            etcd,
+            postgres: Some(postgres),
+            cluster_ca: None,
+            cluster_cert: None,
+            cluster_key: None,
+            etcd_limit_bytes: ETCD_LIMIT_BYTES,
+            etcd_retention_ms: ETCD_RETENTION_MS,
+        }
+    }
+
+    /// Whether the operator asked for a cluster at all. Half of one is a mistake, and not an embedded relay.
+    pub fn is_named(&self) -> bool {
+        !self.etcd.is_empty() || self.postgres.is_some()
+    }
+}
+
+/// How the other relays reach this one.
+#[derive(Debug, Clone)]
+#[cfg_attr(feature = "clap", derive(clap::Args), command(next_help_heading = "Cluster", about = None, long_about = None))]
+pub struct Peering {
+    /// The address for other relays; any but a loopback address needs --cluster-ca
+    #[cfg_attr(feature = "clap", arg(long, value_name = "ADDR", default_value_t = Self::default().peer_listen))]
+    pub peer_listen: SocketAddr,
+    /// What other relays dial, if not that address; the certificate must name its host
+    #[cfg_attr(feature = "clap", arg(long, value_name = "HOST:PORT"))]
+    pub peer_advertise: Option<String>,
+}
+
+impl Default for Peering {
+    fn default() -> Self {
+        Self { peer_listen: ([127, 0, 0, 1], 0).into(), peer_advertise: None }
+    }
+}
+
+/// Why a relay did not join its cluster.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Either etcd or PostgreSQL was not named.
+    #[error("a cluster needs both --etcd and --postgres, each with at least one host")]
+    Incomplete,
+    /// One of etcd's URLs is unusable.
+    #[error("cannot use etcd at {0}: {1}; give https:// with --cluster-ca, and http:// without")]
+    EtcdUrl(String, #[source] Box<etcd_client::Error>),
+    /// PostgreSQL's URL does not parse.
+    #[error(
+        "cannot use --postgres: {0}; write it as postgresql://USER:PASSWORD@HOST:PORT,HOST:PORT/DATABASE"
+    )]
+    PostgresUrl(#[source] tokio_postgres::Error),
+    /// A certificate or a key is missing, unreadable or unusable.
+    #[error(
+        "cannot use the cluster's certificates: {0}; give the authority, a certificate and its key, all as PEM"
+    )]
+    Tls(#[source] Box<dyn std::error::Error + Send + Sync>),
+    /// Relays believe each other, so the way between them must be authenticated.
+    #[error("anyone could pose as a relay at {0}; give --cluster-ca, --cluster-cert and --cluster-key")]
+    Unprotected(SocketAddr),
+    /// Other relays cannot dial a wildcard.
+    #[error("other relays cannot dial {0}; name this machine with --peer-advertise")]
+    Unadvertised(SocketAddr),
+    /// The address for other relays cannot be used.
+    #[error("cannot listen on {0}: {1}; choose another address with --peer-listen")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// What would stop any relay.
+    #[error(transparent)]
+    Relay(#[from] circlestore_relay::StartError),
+}
+
+impl StartError {
+    /// The error's public name.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Incomplete | Self::EtcdUrl(..) | Self::PostgresUrl(_) | Self::Unadvertised(_) => {
+                "BadCluster"
+            }
+            Self::Tls(_) | Self::Unprotected(_) => "BadCertificate",
+            Self::Listen(..) => "CannotListen",
+            Self::Relay(error) => error.name(),
+        }
+    }
+}

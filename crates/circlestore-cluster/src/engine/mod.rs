@@ -1,0 +1,241 @@
+//! The clustered engine: etcd orders each log and holds its tail, and PostgreSQL holds its history.
+
+mod archiver;
+mod follow;
+mod merge;
+mod shelf;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{DeviceId, Position, StoreId};
+use circlestore_relay::{
+    engine::{Batch, Engine, EngineError, Page, Stretch},
+    record::{FiledWrap, Record, Tip},
+};
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+pub(crate) use self::archiver::Archiver;
+use self::follow::Following;
+use crate::{
+    StartError, Storage, archive::Archive, etcd::Etcd, fault::Fault, metrics::Metrics, tail::Tail,
+    tls::Credentials,
+};
+
+const SURVEY_EVERY: Duration = Duration::from_millis(500);
+/// How long an append waits for room in the tail before it says that there is none.
+const ROOM_WITHIN: Duration = Duration::from_secs(1);
+
+/// The logs of a cluster. Clones share their connections.
+///
+/// It archives nothing of its own accord: a [`crate::ClusteredRelay`] does that, or [`Self::archive`].
+#[derive(Clone)]
+pub struct Clustered {
+    pub(crate) logs: Arc<Logs>,
+    _surveys: Arc<AbortOnDropHandle<()>>,
+}
+
+pub(crate) struct Logs {
+    pub etcd: Arc<Etcd>,
+    pub tail: Tail,
+    pub archive: Archive,
+    pub metrics: Metrics,
+    tail_limit: u64,
+    retention: Duration,
+    is_full: AtomicBool,
+    /// The stores whose archive their log does not lead to, and where each then ended.
+    stopped: Mutex<BTreeMap<StoreId, (Position, Position)>>,
+}
+
+impl Clustered {
+    /// Checks the settings. It does not wait for etcd or PostgreSQL, either of which may be down.
+    pub async fn connect(storage: &Storage) -> Result<Self, StartError> {
+        let credentials = Credentials::load(storage)?;
+        let etcd = Arc::new(Etcd::new(&storage.etcd, credentials.as_ref()).await?);
+        let logs = Arc::new(Logs {
+            tail: Tail::new(etcd.clone()),
+            etcd,
+            archive: Archive::new(
+                storage.postgres.as_ref().ok_or(StartError::Incomplete)?,
+                credentials.as_ref(),
+            )?,
+            metrics: Metrics::default(),
+            tail_limit: storage.etcd_limit_bytes,
+            retention: Duration::from_millis(storage.etcd_retention_ms),
+            is_full: AtomicBool::new(false),
+            stopped: Mutex::default(),
+        });
+        let surveyed = logs.clone();
+        let surveys = tokio::spawn(async move {
+            tokio::join!(surveyed.survey_etcd(), surveyed.survey_primary(), surveyed.survey_readers());
+        });
+        Ok(Self { logs, _surveys: Arc::new(AbortOnDropHandle::new(surveys)) })
+    }
+
+    /// Brings a store's archive level with its log. It trims the tail only if the retention is zero.
+    pub async fn archive(&self, store: StoreId) -> Result<(), EngineError> {
+        let mut archiver = Archiver::new(store);
+        while archiver.round(&self.logs).await? {}
+        Ok(())
+    }
+
+    /// After the loss of all of etcd, has each store go on from the end of its archive, and returns those ends.
+    /// Whatever was saved but not yet archived is lost. A store that etcd knows is left alone.
+    pub async fn resume_from_archive(&self) -> Result<Vec<(StoreId, Tip)>, EngineError> {
+        let mut resumed = Vec::new();
+        for (store, tip) in self.logs.archive.tips().await? {
+            self.logs.announce(store, self.logs.archive.confirm_edition(store).await?).await?;
+            if self.logs.tail.head(store).await? == Tip::default()
+                && self.logs.tail.move_head(store, Tip::default(), tip).await?
+            {
+                resumed.push((store, tip));
+            }
+        }
+        Ok(resumed)
+    }
+}
+
+impl Logs {
+    /// How long the tail keeps what is archived. Keeping it is a precaution, and not worth stopping writes for.
+    fn retention(&self) -> Duration {
+        if self.is_full() { Duration::ZERO } else { self.retention }
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_full.load(Ordering::Relaxed)
+    }
+
+    /// Stops a store whose log does not lead to the end of its archive.
+    async fn stop(&self, store: StoreId, archived: Tip) -> Fault {
+        let (archived, head) = (archived.position, self.tail.head(store).await.unwrap_or_default().position);
+        self.stopped.lock().insert(store, (archived, head));
+        Fault::RolledBack { archived, head }
+    }
+
+    fn check_not_stopped(&self, store: StoreId) -> Result<(), Fault> {
+        self.stopped
+            .lock()
+            .get(&store)
+            .map_or(Ok(()), |&(archived, head)| Err(Fault::RolledBack { archived, head }))
+    }
+
+    async fn survey_etcd(&self) {
+        loop {
+            let survey = self.etcd.survey().await;
+            self.metrics.etcd_members.set(survey.answering as i64);
+            if let Some(bytes) = survey.bytes_in_use {
+                let is_full = bytes >= self.tail_limit;
+                if self.is_full.swap(is_full, Ordering::Relaxed) != is_full {
+                    tracing::warn!(
+                        bytes,
+                        limit = self.tail_limit,
+                        writes_wait = is_full,
+                        "etcd crossed its limit"
+                    );
+                }
+                self.metrics.etcd_bytes.set(bytes as i64);
+                self.metrics.writes_wait.set(is_full.into());
+            }
+            sleep(SURVEY_EVERY).await;
+        }
+    }
+
+    async fn survey_primary(&self) {
+        loop {
+            self.metrics.archive_writable.set(self.archive.reach_primary().await.is_ok().into());
+            sleep(SURVEY_EVERY).await;
+        }
+    }
+
+    async fn survey_readers(&self) {
+        loop {
+            self.metrics.archive_readable.set(self.archive.reach_any().await.is_ok().into());
+            sleep(SURVEY_EVERY).await;
+        }
+    }
+
+    /// A store is opened from its snapshot, which makes this the moment to compare its archive with its head.
+    async fn checked_snapshot(&self, store: StoreId) -> Result<Option<Bytes>, Fault> {
+        let (archived, snapshot) = self.archive.snapshot(self.latest(store).await?).await?;
+        let head = self.tail.head(store).await?;
+        if head.position <= archived.position && head != archived {
+            return Err(self.stop(store, archived).await);
+        }
+        Ok(snapshot)
+    }
+}
+
+#[async_trait]
+impl Engine for Clustered {
+    async fn stores(&self) -> Result<Vec<StoreId>, EngineError> {
+        Ok(self.logs.tail.stores().await?)
+    }
+
+    async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {
+        self.logs.check_not_stopped(store)?;
+        Ok(self.logs.tail.head(store).await?)
+    }
+
+    async fn append(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        self.logs.check_not_stopped(store)?;
+        let room = async {
+            while self.logs.is_full() {
+                sleep(SURVEY_EVERY / 5).await;
+            }
+        };
+        timeout(ROOM_WITHIN, room).await.or(Err(Fault::Full))?;
+        if self.logs.tail.append(store, &batch).await? { Ok(()) } else { Err(EngineError::Conflict) }
+    }
+
+    fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>> {
+        let step = |mut following: Following| async move { Ok(Some((following.next().await?, following))) };
+        stream::try_unfold(Following::new(self.logs.clone(), store, after), step).boxed()
+    }
+
+    async fn read(
+        &self,
+        store: StoreId,
+        stretches: &[Stretch],
+        page_bytes: usize,
+    ) -> Result<Page<Record>, EngineError> {
+        Ok(self.logs.search(store, merge::Records { stretches, page_bytes }).await?)
+    }
+
+    async fn wraps(
+        &self,
+        store: StoreId,
+        recipient: DeviceId,
+        after: Position,
+        through: Position,
+        page_bytes: usize,
+    ) -> Result<Page<FiledWrap>, EngineError> {
+        Ok(self.logs.search(store, merge::Wraps { recipient, after, through, page_bytes }).await?)
+    }
+
+    async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        match self.logs.checked_snapshot(store).await {
+            Err(fault @ Fault::RolledBack { .. }) => Err(fault.into()),
+            // Without the archive, a store can still be opened if its whole log is in the tail.
+            Err(_) if self.logs.tail.start(store).await? == Position::START => Ok(None),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    async fn keep_snapshot(&self, store: StoreId, at: Position, snapshot: Bytes) -> Result<(), EngineError> {
+        Ok(self.logs.archive.keep_snapshot(store, at, &snapshot).await?)
+    }
+}

@@ -1,0 +1,148 @@
+//! Checkpoints and trimming, which live in the archive alone.
+//!
+//! A change is made on the primary, and its edition is announced in etcd before it returns. A read asks etcd for the
+//! edition, and then any node that has it. So every read sees every change, with or without a primary.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId, message::Receipt};
+use circlestore_relay::{
+    engine::{Batch, Chunks, EngineError, Trimming, Upload},
+    record::Record,
+};
+
+use super::{Archiver, Clustered, Logs};
+use crate::{
+    archive::{AtLeast, Edition},
+    fault::Fault,
+};
+
+impl Logs {
+    /// What a node must have for a read that starts now.
+    pub(super) async fn latest(&self, store: StoreId) -> Result<AtLeast, Fault> {
+        Ok(AtLeast { store, position: Position::START, edition: self.tail.edition(store).await? })
+    }
+
+    pub(super) async fn announce<T>(
+        &self,
+        store: StoreId,
+        (outcome, edition): (T, Edition),
+    ) -> Result<T, EngineError> {
+        self.tail.announce(store, edition).await?;
+        Ok(outcome)
+    }
+
+    /// Leaves the records up to a position in the archive alone, without waiting out the tail's retention.
+    async fn drop_tail(&self, store: StoreId, through: Position) -> Result<(), Fault> {
+        let mut archiver = Archiver::new(store);
+        while self.tail.start(store).await? < through {
+            archiver.round(self).await?;
+            self.tail.trim(store, archiver.archived().unwrap_or_default()).await?;
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Chunks for Clustered {
+    async fn put_chunk(&self, store: StoreId, upload: Upload, bytes: Bytes) -> Result<(), EngineError> {
+        self.logs.announce(store, self.logs.archive.put_chunk(store, upload, &bytes).await?).await
+    }
+
+    async fn chunk(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        hash: Hash,
+    ) -> Result<Option<Bytes>, EngineError> {
+        Ok(self.logs.archive.chunk(self.logs.latest(store).await?, publisher, hash).await?)
+    }
+
+    async fn hold_chunks(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        chunks: &[Chunk],
+        number: u64,
+    ) -> Result<bool, EngineError> {
+        self.logs
+            .announce(store, self.logs.archive.hold_chunks(store, publisher, chunks, number).await?)
+            .await
+    }
+
+    async fn uploads(&self, store: StoreId, publisher: Option<DeviceId>) -> Result<Vec<Upload>, EngineError> {
+        Ok(self.logs.archive.uploads(self.logs.latest(store).await?, publisher).await?)
+    }
+
+    async fn drop_chunks(&self, store: StoreId, uploads: &[Upload]) -> Result<(), EngineError> {
+        self.logs.announce(store, self.logs.archive.drop_chunks(store, uploads).await?).await
+    }
+}
+
+#[async_trait]
+impl Trimming for Clustered {
+    async fn floors(&self, store: StoreId, known: u64) -> Result<Option<(u64, Bytes)>, EngineError> {
+        let latest = self.logs.latest(store).await?;
+        if latest.edition.floors <= known { Ok(None) } else { Ok(self.logs.archive.floors(latest).await?) }
+    }
+
+    /// A refusal is announced too, in case the relay that won died before it could say so.
+    async fn raise_floors(
+        &self,
+        store: StoreId,
+        known: u64,
+        floors: Bytes,
+        anchor: Option<Bytes>,
+    ) -> Result<(), EngineError> {
+        let edit = self.logs.archive.raise_floors(store, known, &floors, anchor.as_deref()).await?;
+        if self.logs.announce(store, edit).await? { Ok(()) } else { Err(EngineError::Conflict) }
+    }
+
+    async fn anchor(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
+        let latest = self.logs.latest(store).await?;
+        if latest.edition.floors == 0 { Ok(None) } else { Ok(self.logs.archive.anchor(latest).await?) }
+    }
+
+    async fn keep_receipts(
+        &self,
+        store: StoreId,
+        receipts: &[(DeviceId, Receipt)],
+    ) -> Result<(), EngineError> {
+        self.logs.announce(store, self.logs.archive.keep_receipts(store, receipts).await?).await
+    }
+
+    async fn receipts(
+        &self,
+        store: StoreId,
+        device: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<Receipt>, EngineError> {
+        let latest = self.logs.latest(store).await?;
+        if latest.edition == Edition::default() {
+            return Ok(Vec::new());
+        }
+        Ok(self.logs.archive.receipts(latest, device, after, through).await?)
+    }
+
+    async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError> {
+        let Some(last) = records.iter().map(Record::position).max() else { return Ok(()) };
+        self.logs.drop_tail(store, last.min(self.logs.tail.head(store).await?.position)).await?;
+        // The floors may be another relay's, not yet announced, and a reader who sees the gap must find them.
+        self.logs.announce(store, self.logs.archive.confirm_edition(store).await?).await?;
+        self.logs.announce(store, self.logs.archive.trim(store, records).await?).await
+    }
+
+    /// The tail never has a gap, so these records go straight to the archive.
+    async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
+        let (Some(first), Some(last)) = (batch.first(), batch.last()) else { return Ok(()) };
+        let head = self.logs.tail.head(store).await?;
+        if first.record.position() <= head.position {
+            return Err(EngineError::Conflict);
+        }
+        self.logs.drop_tail(store, head.position).await?;
+        let is_archived = self.logs.archive.import(store, &batch).await?;
+        let is_moved = is_archived && self.logs.tail.move_head(store, head, last.record.tip()).await?;
+        if is_moved { Ok(()) } else { Err(EngineError::Conflict) }
+    }
+}

@@ -1,0 +1,155 @@
+//! Connections to etcd's members, and the form of every value kept there.
+
+use std::time::Duration;
+
+use circlestore_protocol::codec::{decode, encode};
+use etcd_client::{
+    Client, ConnectOptions, KeyValue, KvClient, MaintenanceClient, Txn, TxnOpResponse, TxnResponse,
+    WatchClient,
+};
+use futures_util::future::join_all;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
+
+use crate::{
+    StartError,
+    fault::Fault,
+    replicas::{Pace, Replicas},
+    tls::Credentials,
+};
+
+const MESSAGE_BYTES: usize = 64 << 20;
+const CHECK_BYTES: usize = 8;
+const STATUS_WITHIN: Duration = Duration::from_millis(500);
+const PACE: Pace =
+    Pace { hedge_after: Duration::from_millis(200), limit: Duration::from_secs(10), overlaps: true };
+/// A request is given this much longer for each byte that it moves: 20 MB a second.
+const PER_BYTE: Duration = Duration::from_nanos(50);
+
+pub(crate) struct Member {
+    kv: KvClient,
+    maintenance: MaintenanceClient,
+    /// On a connection of its own, so that a watch that is not being read holds up no append.
+    pub watch: WatchClient,
+}
+
+pub(crate) struct Etcd {
+    pub members: Replicas<Member>,
+}
+
+/// What the members say of themselves.
+pub(crate) struct Survey {
+    pub answering: usize,
+    /// The part of a member's file that holds data.
+    pub bytes_in_use: Option<u64>,
+}
+
+/// A transaction's outcome: whether its condition held, and what each of its reads found.
+pub(crate) struct Outcome {
+    pub held: bool,
+    pub revision: i64,
+    pub found: Vec<Vec<KeyValue>>,
+}
+
+impl From<TxnResponse> for Outcome {
+    fn from(response: TxnResponse) -> Self {
+        let found = response.op_responses().into_iter().filter_map(|response| match response {
+            TxnOpResponse::Get(mut got) => Some(got.take_kvs()),
+            _ => None,
+        });
+        let revision = response.header().map_or(0, |header| header.revision());
+        Self { held: response.succeeded(), revision, found: found.collect() }
+    }
+}
+
+impl Outcome {
+    /// What one of the reads found.
+    pub fn read(&self, index: usize) -> &[KeyValue] {
+        self.found.get(index).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Etcd {
+    /// Nothing is dialled until the first request.
+    pub async fn new(urls: &[String], credentials: Option<&Credentials>) -> Result<Self, StartError> {
+        let mut options = ConnectOptions::new()
+            .with_require_leader(true)
+            .with_connect_timeout(Duration::from_secs(1))
+            .with_keep_alive(Duration::from_secs(2), Duration::from_secs(3));
+        if let Some(credentials) = credentials {
+            options = options.with_tls(credentials.etcd.clone());
+        }
+        let mut members = Vec::new();
+        for url in urls {
+            let connect = || Client::connect([url], Some(options.clone()));
+            let (client, watcher) = tokio::try_join!(connect(), connect())
+                .map_err(|error| StartError::EtcdUrl(url.clone(), error.into()))?;
+            members.push(Member {
+                kv: client.kv_client().max_decoding_message_size(MESSAGE_BYTES),
+                maintenance: client.maintenance_client(),
+                watch: watcher.watch_client().max_decoding_message_size(MESSAGE_BYTES),
+            });
+        }
+        if members.is_empty() {
+            Err(StartError::Incomplete)
+        } else {
+            Ok(Self { members: Replicas::new(members) })
+        }
+    }
+
+    /// Runs a linearizable transaction that moves about so many `bytes`, perhaps more than once. If `interpret`
+    /// finds one member's answer damaged, another member is asked.
+    pub async fn run<T>(
+        &self,
+        txn: Txn,
+        bytes: usize,
+        interpret: impl Fn(Outcome) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let pace = Pace { hedge_after: PACE.hedge_after + PER_BYTE * bytes as u32, ..PACE };
+        let (txn, interpret) = (&txn, &interpret);
+        self.members
+            .ask(pace, |member| async move { interpret(member.kv.clone().txn(txn.clone()).await?.into()) })
+            .await
+    }
+
+    /// Also has the leader asked first from now on: that saves a hop, and a follower may be far behind.
+    pub async fn survey(&self) -> Survey {
+        let status = |member: &Member| {
+            let mut maintenance = member.maintenance.clone();
+            async move { timeout(STATUS_WITHIN, maintenance.status()).await.ok()?.ok() }
+        };
+        let statuses = join_all(self.members.nodes().iter().map(status)).await;
+        let answers =
+            || statuses.iter().enumerate().filter_map(|(index, status)| Some((index, status.as_ref()?)));
+        let newest_term = answers().map(|(_, status)| status.raft_term()).max();
+        let leader = answers().find(|(_, status)| {
+            Some(status.raft_term()) == newest_term
+                && status.header().is_some_and(|header| header.member_id() == status.leader())
+        });
+        if let Some((index, _)) = leader {
+            self.members.prefer(index);
+        }
+        let bytes_in_use = leader.or(answers().next()).map(|(_, status)| status.raft_used_db_size() as u64);
+        Survey { answering: answers().count(), bytes_in_use }
+    }
+}
+
+/// A value's encoding and its hash: etcd itself serves a flipped bit without noticing.
+pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encode(value);
+    bytes.extend(check(&bytes));
+    bytes
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(kept: &KeyValue) -> Result<T, Fault> {
+    let intact = kept.value().split_last_chunk().filter(|(bytes, hash)| check(bytes) == **hash);
+    intact.and_then(|(bytes, _)| decode(bytes).ok()).ok_or_else(|| {
+        tracing::warn!(key = %String::from_utf8_lossy(kept.key()), "an etcd member holds a damaged value");
+        Fault::DamagedCopy
+    })
+}
+
+fn check(bytes: &[u8]) -> [u8; CHECK_BYTES] {
+    let hash = blake3::hash(bytes);
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}

@@ -1,0 +1,55 @@
+//! What can go wrong between a relay and the other parts of its cluster.
+
+use circlestore_protocol::Position;
+use circlestore_relay::engine::EngineError;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("etcd: {0}")]
+    Etcd(Box<etcd_client::Error>),
+    #[error("PostgreSQL: {}", describe(.0))]
+    Postgres(#[from] tokio_postgres::Error),
+    #[error("PostgreSQL: {0}")]
+    Pool(#[from] deadpool_postgres::PoolError),
+    #[error("no node answered in time")]
+    Silent,
+    #[error("etcd's watch ended or fell silent")]
+    WatchEnded,
+    #[error("no PostgreSQL node that answers is the primary")]
+    NotPrimary,
+    #[error("the tail starts after position {0}, and no PostgreSQL node that answers has got that far")]
+    Behind(Position),
+    #[error("no PostgreSQL node that answers has the latest changes")]
+    Stale,
+    #[error("a node holds a value that fails its hash")]
+    DamagedCopy,
+    #[error("every node holds a value that fails its hash")]
+    Damaged,
+    #[error(
+        "the archive ends at position {archived}, and the log in etcd, which ends at {head}, does not lead there"
+    )]
+    RolledBack { archived: Position, head: Position },
+    #[error("the tail has reached its bound")]
+    Full,
+}
+
+/// The server's detail can quote a row, so only its message is shown.
+fn describe(error: &tokio_postgres::Error) -> String {
+    error.as_db_error().map_or_else(|| error.to_string(), |refusal| refusal.message().into())
+}
+
+impl From<etcd_client::Error> for Fault {
+    fn from(error: etcd_client::Error) -> Self {
+        Self::Etcd(error.into())
+    }
+}
+
+impl From<Fault> for EngineError {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Damaged | Fault::RolledBack { .. } => Self::corrupt(fault),
+            Fault::Full => Self::Full,
+            _ => Self::unavailable(fault),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Circlestore's relays as a cluster. There is no consensus here: etcd decides the order, and the rest is copies.
+//!
+//! ```text
+//! any relay ──route──▶ the store's sequencer ──conditional append──▶ tail (etcd)
+//! any relay ◀──────────────── watch ─────────────────────────────────┘ │ archiver
+//! any relay ◀──────────────── older pages ──── archive (PostgreSQL) ◀──┘
+//! ```
+//!
+//! [`Clustered`] is the engine, and [`ClusteredRelay`] a relay that runs on it and shares the sequencing with others.
+//!
+//! ```no_run
+//! use circlestore_cluster::{ClusteredRelay, Peering, Storage};
+//! use circlestore_relay::Config;
+//!
+//! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let storage = Storage::new(vec!["http://127.0.0.1:2379".into()], "postgresql://relay@127.0.0.1/logs".into());
+//! let config = Config::new("unused", "127.0.0.1:7420".parse()?);
+//! let relay = ClusteredRelay::start(config, &storage, &Peering::default()).await?;
+//! relay.shutdown().await;
+//! # Ok(()) }
+//! ```
+
+mod archive;
+mod config;
+mod engine;
+mod etcd;
+mod fault;
+mod metrics;
+mod relay;
+mod replicas;
+mod sequencing;
+mod tail;
+mod tls;
+mod upkeep;
+
+pub use config::{Peering, StartError, Storage};
+pub use engine::Clustered;
+pub use relay::ClusteredRelay;

@@ -1,0 +1,61 @@
+//! What a relay counts about its cluster.
+
+use circlestore_relay::Hub;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+
+#[derive(Clone, Default)]
+pub(crate) struct Metrics {
+    pub relays: Gauge,
+    pub sequencing: Gauge,
+    pub cut_off: Gauge,
+    pub etcd_members: Gauge,
+    pub etcd_bytes: Gauge,
+    pub writes_wait: Gauge,
+    pub archive_writable: Gauge,
+    pub archive_readable: Gauge,
+    pub unarchived: Gauge,
+    pub sequencer_changes: Counter,
+    pub resent: Counter,
+    pub ended_watches: Counter,
+    pub failed_archivings: Counter,
+}
+
+impl Metrics {
+    pub fn register(&self, hub: &Hub) {
+        let gauges = [
+            ("relays", "Relays that hold a lease", &self.relays),
+            ("sequencing_stores", "Stores whose sequencer is this relay", &self.sequencing),
+            (
+                "cut_off_stores",
+                "Stores whose sequencer is alive and out of this relay's reach",
+                &self.cut_off,
+            ),
+            ("etcd_members", "etcd members that answer this relay", &self.etcd_members),
+            ("etcd_bytes", "Bytes in use in etcd", &self.etcd_bytes),
+            ("writes_wait", "1 while etcd is over its limit", &self.writes_wait),
+            ("archive_writable", "1 while the PostgreSQL primary answers this relay", &self.archive_writable),
+            ("archive_readable", "1 while any PostgreSQL node answers this relay", &self.archive_readable),
+            (
+                "unarchived_entries",
+                "Entries not yet archived, in the stores that this relay archives",
+                &self.unarchived,
+            ),
+        ];
+        let counters = [
+            (
+                "sequencer_changes",
+                "Times that a store's requests went to a new sequencer",
+                &self.sequencer_changes,
+            ),
+            ("resent_requests", "Requests sent to a sequencer again", &self.resent),
+            ("ended_watches", "Watches on etcd that were given up", &self.ended_watches),
+            ("failed_archivings", "Rounds of archiving that failed", &self.failed_archivings),
+        ];
+        for (name, help, gauge) in gauges {
+            hub.register_metric(&format!("cluster_{name}"), help, gauge.clone());
+        }
+        for (name, help, counter) in counters {
+            hub.register_metric(&format!("cluster_{name}"), help, counter.clone());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A relay that is one of many.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use circlestore_relay::{Config, Relay};
+use tokio::{
+    net::TcpListener,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Clustered, Peering, StartError, Storage,
+    sequencing::{ByLease, Holder, RENEW_EVERY, serve_peers},
+    tls::Credentials,
+    upkeep::Upkeep,
+};
+
+/// A relay that cannot reach etcd stops anyway, and its lease lapses.
+const LEAVE_WITHIN: Duration = Duration::from_secs(1);
+
+/// A running relay of a cluster. Dropping it is like a crash; [`Self::shutdown`] is the gentle way.
+pub struct ClusteredRelay {
+    relay: Relay,
+    holder: Arc<Holder>,
+    tasks: JoinSet<()>,
+}
+
+impl ClusteredRelay {
+    /// Starts a relay that keeps nothing on its own disk. It is ready once it can reach etcd.
+    pub async fn start(config: Config, storage: &Storage, peering: &Peering) -> Result<Self, StartError> {
+        let engine = Clustered::connect(storage).await?;
+        let (connector, acceptor) = Credentials::load(storage)?.map(|it| (it.connector, it.acceptor)).unzip();
+        if acceptor.is_none() && !peering.peer_listen.ip().is_loopback() {
+            return Err(StartError::Unprotected(peering.peer_listen));
+        }
+        let (port, bound) = listen(peering.peer_listen).await?;
+        let address = match &peering.peer_advertise {
+            Some(address) => address.clone(),
+            None if bound.ip().is_unspecified() => return Err(StartError::Unadvertised(bound)),
+            None => bound.to_string(),
+        };
+        let (logs, open_stores) = (engine.logs.clone(), config.limits.open_stores);
+        let holder = Arc::new(Holder::new(address, logs.etcd.clone(), logs.metrics.clone()));
+        let router = Arc::new(ByLease::new(holder.clone(), connector));
+        let relay = Relay::start_with(config, Arc::new(engine), router).await?;
+        let (hub, renewing) = (relay.hub().clone(), holder.clone());
+        logs.metrics.register(&hub);
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(serve_peers(port, acceptor, hub.clone()));
+        tasks.spawn(Upkeep::new(logs, holder.clone(), hub.clone(), open_stores).run());
+        tasks.spawn(async move { renewing.hold(|| hub.alarms().into_keys().collect()).await });
+        Ok(Self { relay, holder, tasks })
+    }
+
+    /// The part that serves devices.
+    pub fn relay(&self) -> &Relay {
+        &self.relay
+    }
+
+    /// Hands its stores to other sequencers, answers what it has taken, sends its devices away, and leaves.
+    pub async fn shutdown(mut self) {
+        self.holder.drain();
+        // Every relay reads the roll when it renews.
+        sleep(3 * RENEW_EVERY).await;
+        self.relay.shutdown().await;
+        self.tasks.shutdown().await;
+        let _ = timeout(LEAVE_WITHIN, self.holder.leave()).await;
+    }
+}
+
+async fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), StartError> {
+    let bind = async {
+        let port = TcpListener::bind(address).await?;
+        port.local_addr().map(|bound| (port, bound))
+    };
+    bind.await.map_err(|error| StartError::Listen(address, error))
+}

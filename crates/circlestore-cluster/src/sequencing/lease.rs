@@ -1,0 +1,211 @@
+//! Holding this relay's lease, and ending those that are no longer renewed.
+//!
+//! A lease is a key that its relay keeps rewriting. etcd's own leases are too slow for this: they last whole seconds,
+//! and a new etcd leader starts them all afresh. No relay ever reads another's clock.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use circlestore_protocol::StoreId;
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout_at},
+};
+
+use super::roll::{Address, Lease, Roll, Standing};
+use crate::{
+    etcd::{Etcd, Outcome, pack, unpack},
+    fault::Fault,
+    metrics::Metrics,
+};
+
+const LEASES: &str = "/circlestore/relay/";
+pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(125);
+/// A lease ends when it has not been renewed for this much of another relay's [`Roll::witnessed`] time.
+pub(super) const LAPSE: Duration = Duration::from_millis(750);
+const SETTLING: Duration = Duration::from_secs(3);
+/// Longer than an election in etcd, so that one of those sends no device away.
+const OUT_OF_TOUCH: Duration = Duration::from_millis(2500);
+/// How long a relay goes on saying that it could not reach a sequencer.
+const COMPLAINT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Holder {
+    pub address: Address,
+    pub metrics: Metrics,
+    etcd: Arc<Etcd>,
+    roll: watch::Sender<Roll>,
+    /// How many times each store is open: one that is being closed can overlap with its next opening.
+    open: Mutex<BTreeMap<StoreId, usize>>,
+    complaints: Mutex<BTreeMap<Address, Instant>>,
+    renewed_at: Mutex<Instant>,
+    is_draining: AtomicBool,
+    has_news: Notify,
+}
+
+/// What the renewing task remembers.
+#[derive(Default)]
+struct Watchman {
+    witnessed: Duration,
+    held_since: Duration,
+    /// The revision of each lease's last renewal, and when that was first seen.
+    seen: BTreeMap<Address, (i64, Duration)>,
+}
+
+impl Holder {
+    pub fn new(address: Address, etcd: Arc<Etcd>, metrics: Metrics) -> Self {
+        let (roll, open, complaints, is_draining, has_news) = Default::default();
+        let renewed_at = Mutex::new(Instant::now());
+        Self { address, metrics, etcd, roll, open, complaints, renewed_at, is_draining, has_news }
+    }
+
+    /// It changes with every renewal.
+    pub fn roll(&self) -> watch::Receiver<Roll> {
+        self.roll.subscribe()
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.renewed_at.lock().elapsed() < OUT_OF_TOUCH
+    }
+
+    pub fn opened(&self, store: StoreId) {
+        *self.open.lock().entry(store).or_default() += 1;
+        self.renew_now();
+    }
+
+    pub fn closed(&self, store: StoreId) {
+        let mut open = self.open.lock();
+        open.entry(store).and_modify(|count| *count -= 1);
+        open.retain(|_, count| *count > 0);
+    }
+
+    pub fn complain_of(&self, sequencer: &Address) {
+        if self.complaints.lock().insert(sequencer.clone(), Instant::now()).is_none() {
+            self.renew_now();
+        }
+    }
+
+    /// Lets the other relays take over.
+    pub fn drain(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
+        self.renew_now();
+    }
+
+    /// Renews, and so reads the roll, without waiting until that is due.
+    pub fn renew_now(&self) {
+        self.has_news.notify_one();
+    }
+
+    /// Gives the lease up. Renewals must have stopped.
+    pub async fn leave(&self) -> Result<(), Fault> {
+        self.etcd.run(Txn::new().and_then([TxnOp::delete(key(&self.address), None)]), 0, |_| Ok(())).await
+    }
+
+    /// Renews for ever, offering to sequence each open store that is not among those `stopped`.
+    pub async fn hold(&self, stopped: impl Fn() -> BTreeSet<StoreId>) {
+        let mut watchman = Watchman::default();
+        loop {
+            let due = Instant::now() + RENEW_EVERY;
+            if let Err(fault) = self.renew(&mut watchman, &stopped()).await {
+                tracing::warn!(%fault, "cannot renew this relay's lease");
+            }
+            sleep(RENEW_EVERY / 10).await;
+            let _ = timeout_at(due, self.has_news.notified()).await;
+        }
+    }
+
+    async fn renew(&self, watchman: &mut Watchman, stopped: &BTreeSet<StoreId>) -> Result<(), Fault> {
+        let lease = self.lease(watchman.witnessed - watchman.held_since, stopped);
+        let anew = Lease { standing: lease.standing.min(Standing::Settling), ..lease.clone() };
+        let (own, all) = (key(&self.address), TxnOp::get(LEASES, Some(GetOptions::new().with_prefix())));
+        let txn = Txn::new()
+            .when([Compare::version(own.clone(), CompareOp::Greater, 0)])
+            .and_then([TxnOp::put(own.clone(), pack(&lease), None), all.clone()])
+            .or_else([TxnOp::put(own, pack(&anew), None), all]);
+        let read =
+            |found: Outcome| Ok((found.held, found.read(0).iter().map(renewal).collect::<Result<_, _>>()?));
+        let (was_held, renewals) = self.etcd.run(txn, 0, read).await?;
+
+        let since_last = std::mem::replace(&mut *self.renewed_at.lock(), Instant::now()).elapsed();
+        watchman.witnessed += since_last.min(RENEW_EVERY);
+        if !was_held {
+            tracing::info!(relay = self.address, "took a lease");
+            watchman.held_since = watchman.witnessed;
+        }
+        let (leases, lapsed) = watchman.sort(renewals);
+        self.publish(Roll { leases, witnessed: watchman.witnessed });
+        for (relay, revision) in lapsed {
+            self.end(&relay, revision).await?;
+        }
+        Ok(())
+    }
+
+    fn lease(&self, held_for: Duration, stopped: &BTreeSet<StoreId>) -> Lease {
+        let standing = match self.is_draining.load(Ordering::Relaxed) {
+            true => Standing::Draining,
+            false if held_for < SETTLING => Standing::Settling,
+            false => Standing::Settled,
+        };
+        let mut complaints = self.complaints.lock();
+        complaints.retain(|_, at| at.elapsed() < COMPLAINT);
+        let open = self.open.lock().keys().copied().filter(|store| !stopped.contains(store)).collect();
+        Lease { standing, open, unreachable: complaints.keys().cloned().collect() }
+    }
+
+    fn publish(&self, roll: Roll) {
+        let open = roll.leases.get(&self.address).into_iter().flat_map(|lease| &lease.open);
+        self.metrics
+            .sequencing
+            .set(open.filter(|&&it| roll.sequencer(it) == Some(&self.address)).count() as i64);
+        self.metrics.relays.set(roll.leases.len() as i64);
+        self.roll.send_replace(roll);
+    }
+
+    /// Ends another relay's lease, unless it has been renewed after all.
+    async fn end(&self, relay: &Address, revision: i64) -> Result<(), Fault> {
+        let txn = Txn::new()
+            .when([Compare::mod_revision(key(relay), CompareOp::Equal, revision)])
+            .and_then([TxnOp::delete(key(relay), None)]);
+        if self.etcd.run(txn, 0, |outcome| Ok(outcome.held)).await? {
+            tracing::warn!(relay, "ended the lease of a silent relay");
+        }
+        Ok(())
+    }
+}
+
+impl Watchman {
+    /// The leases that hold, and those that have lapsed.
+    fn sort(
+        &mut self,
+        renewals: Vec<(Address, i64, Lease)>,
+    ) -> (BTreeMap<Address, Lease>, Vec<(Address, i64)>) {
+        let (before, mut leases, mut lapsed) = (std::mem::take(&mut self.seen), BTreeMap::new(), Vec::new());
+        for (relay, revision, lease) in renewals {
+            let since =
+                before.get(&relay).filter(|seen| seen.0 == revision).map_or(self.witnessed, |seen| seen.1);
+            self.seen.insert(relay.clone(), (revision, since));
+            if self.witnessed - since >= LAPSE {
+                lapsed.push((relay, revision));
+            } else {
+                leases.insert(relay, lease);
+            }
+        }
+        (leases, lapsed)
+    }
+}
+
+fn key(relay: &Address) -> String {
+    format!("{LEASES}{relay}")
+}
+
+fn renewal(kept: &KeyValue) -> Result<(Address, i64, Lease), Fault> {
+    let relay = kept.key_str().ok().and_then(|key| key.strip_prefix(LEASES)).ok_or(Fault::DamagedCopy)?;
+    Ok((relay.into(), kept.mod_revision(), unpack(kept)?))
+}

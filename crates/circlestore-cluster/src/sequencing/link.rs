@@ -1,0 +1,150 @@
+//! The connection over which one relay forwards one store's requests to another.
+//!
+//! The caller names the store, then sends requests. The sequencer answers them in order, and keeps saying that
+//! it is alive. If it cannot answer one, it hangs up, and the caller sends the rest again.
+
+use std::{io, sync::Arc, task::Poll, time::Duration};
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    StoreId,
+    codec::{decode, encode},
+    limits::MESSAGE_BYTES,
+};
+use circlestore_relay::{
+    Hub,
+    sequencer::{Answer, Request, Sequencer},
+};
+use futures_util::{
+    SinkExt, Stream, StreamExt,
+    future::ready,
+    stream::{self, BoxStream},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, rustls::pki_types::ServerName};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+use super::route::QUEUE_REQUESTS;
+
+/// Relays of different versions of this exchange refuse each other.
+const VERSION: u32 = 1;
+const ALIVE_EVERY: Duration = Duration::from_millis(200);
+const SILENCE: Duration = Duration::from_secs(2);
+const CONNECT_WITHIN: Duration = Duration::from_secs(1);
+const GREETING_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    Alive,
+    Answer(Answer),
+}
+
+trait Wire: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Wire for T {}
+
+type Reader = FramedRead<ReadHalf<Box<dyn Wire>>, LengthDelimitedCodec>;
+type Writer = FramedWrite<WriteHalf<Box<dyn Wire>>, LengthDelimitedCodec>;
+
+/// A sequencer's answers, in order, up to the first request that it could not answer.
+pub(super) fn answers<'a>(
+    sequencer: &'a dyn Sequencer,
+    requests: impl Stream<Item = Request> + Send + 'a,
+) -> BoxStream<'a, Reply> {
+    let (tickets, mut awaited) = tokio::sync::mpsc::channel(QUEUE_REQUESTS);
+    let asking = async move {
+        let mut requests = std::pin::pin!(requests);
+        while let Some(request) = requests.next().await
+            && tickets.send(sequencer.ask(request).await).await.is_ok()
+        {}
+    };
+    let answers = stream::poll_fn(move |cx| awaited.poll_recv(cx)).then(|ticket| ticket);
+    answers.take_until(asking).scan((), |(), answer| ready(answer.ok().map(Reply::Answer))).boxed()
+}
+
+/// Sends requests to another relay. Its replies end when it hangs up or falls silent.
+pub(super) async fn forward<'a>(
+    tls: Option<&TlsConnector>,
+    address: &str,
+    store: StoreId,
+    requests: impl Stream<Item = Request> + Send + 'a,
+) -> io::Result<BoxStream<'a, Reply>> {
+    let (reader, mut writer) = frame(timeout(CONNECT_WITHIN, dial(tls, address)).await??);
+    writer.send(Bytes::from(encode(&(VERSION, store)))).await?;
+    let replies = stream::unfold(reader, async |mut reader| {
+        Some((timeout(SILENCE, receive(&mut reader)).await.ok()??, reader))
+    });
+    Ok(replies.take_until(send_all(requests, writer)).boxed())
+}
+
+async fn dial(tls: Option<&TlsConnector>, address: &str) -> io::Result<Box<dyn Wire>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let Some(tls) = tls else { return Ok(Box::new(socket)) };
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    Ok(Box::new(tls.connect(name, socket).await?))
+}
+
+/// Serves other relays for ever. It does not ask who the sequencer should be: the caller's news may be later.
+pub(crate) async fn serve_peers(port: TcpListener, tls: Option<TlsAcceptor>, hub: Arc<Hub>) {
+    let mut links = JoinSet::new();
+    loop {
+        while links.try_join_next().is_some() {}
+        match port.accept().await {
+            Ok((socket, peer)) => {
+                let (tls, hub) = (tls.clone(), hub.clone());
+                links.spawn(async move {
+                    if let Err(error) = serve(socket, tls, &hub).await {
+                        tracing::debug!(%peer, %error, "a link from another relay failed");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept another relay");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, hub: &Hub) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let (mut reader, writer) = frame(match tls {
+        Some(tls) => Box::new(timeout(GREETING_WITHIN, tls.accept(socket)).await??),
+        None => Box::new(socket),
+    });
+    let Some((VERSION, store)) = timeout(GREETING_WITHIN, receive(&mut reader)).await? else {
+        return Err(io::ErrorKind::InvalidData.into());
+    };
+    let sequencer = hub.local_sequencer(store).await.map_err(io::Error::other)?;
+    let requests = stream::unfold(reader, async |mut reader| Some((receive(&mut reader).await?, reader)));
+    let mut answers = answers(&*sequencer, requests);
+    let mut beats = interval(ALIVE_EVERY);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let replies = stream::poll_fn(|cx| match beats.poll_tick(cx) {
+        Poll::Ready(_) => Poll::Ready(Some(Reply::Alive)),
+        Poll::Pending => answers.poll_next_unpin(cx),
+    });
+    send_all(replies, writer).await
+}
+
+fn frame(wire: Box<dyn Wire>) -> (Reader, Writer) {
+    let codec = LengthDelimitedCodec::builder().max_frame_length(2 * MESSAGE_BYTES).new_codec();
+    let (reader, writer) = tokio::io::split(wire);
+    (FramedRead::new(reader, codec.clone()), FramedWrite::new(writer, codec))
+}
+
+async fn receive<T: DeserializeOwned>(reader: &mut Reader) -> Option<T> {
+    decode(&reader.next().await?.ok()?).ok()
+}
+
+/// It flushes whenever it has to wait for a message, so messages that are ready together share a packet.
+async fn send_all(messages: impl Stream<Item = impl Serialize>, writer: Writer) -> io::Result<()> {
+    messages.map(|message| Ok(Bytes::from(encode(&message)))).forward(writer).await
+}

@@ -1,0 +1,53 @@
+//! Choosing each store's sequencer, and forwarding to it.
+//!
+//! All of this is for speed and availability. Safety rests on the append's condition alone: a sequencer that has been
+//! deposed or paused finds that the head has moved, and acknowledges nothing.
+
+mod lease;
+mod link;
+mod roll;
+mod route;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use circlestore_protocol::StoreId;
+use circlestore_relay::sequencer::{Router, Sequencer};
+use parking_lot::Mutex;
+use tokio_rustls::TlsConnector;
+
+use self::route::Route;
+pub(crate) use self::{
+    lease::{Holder, RENEW_EVERY},
+    link::serve_peers,
+};
+
+/// Sends each store's requests to the relay that the leases name.
+pub(crate) struct ByLease {
+    holder: Arc<Holder>,
+    tls: Option<TlsConnector>,
+    routes: Mutex<BTreeMap<StoreId, Weak<Route>>>,
+}
+
+impl ByLease {
+    pub fn new(holder: Arc<Holder>, tls: Option<TlsConnector>) -> Self {
+        Self { holder, tls, routes: Mutex::default() }
+    }
+}
+
+impl Router for ByLease {
+    fn route(&self, store: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
+        let route = Arc::new(Route::start(store, local, self.holder.clone(), self.tls.clone()));
+        let mut routes = self.routes.lock();
+        routes.retain(|_, route| route.strong_count() > 0);
+        routes.insert(store, Arc::downgrade(&route));
+        route
+    }
+
+    fn is_in_touch(&self, store: StoreId) -> bool {
+        let route = self.routes.lock().get(&store).and_then(Weak::upgrade);
+        self.holder.is_in_touch() && !route.is_some_and(|route| route.is_cut_off())
+    }
+}

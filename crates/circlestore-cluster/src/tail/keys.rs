@@ -1,0 +1,56 @@
+//! Where a log lives in etcd.
+//!
+//! ```text
+//! /circlestore/head/STORE              the log's tip: every append is conditional on it
+//! /circlestore/batch/STORE/LAST-BYTES  one append
+//! /circlestore/recent/STORE            the tip again, but only while the store has any batch
+//! /circlestore/edition/STORE           how fresh a PostgreSQL node must be to answer for the store
+//! ```
+//!
+//! A batch is named for its last position, so the first key after a position is the batch that follows it. Its size
+//! is in its name because etcd can limit a read by count only, and one batch may be 20,000 times as large as another.
+
+use circlestore_protocol::{Position, StoreId};
+use etcd_client::KeyValue;
+
+use crate::fault::Fault;
+
+pub(super) const HEADS: &str = "/circlestore/head/";
+pub(super) const RECENT: &str = "/circlestore/recent/";
+
+pub(super) fn head(store: StoreId) -> String {
+    format!("{HEADS}{store}")
+}
+
+pub(super) fn recent(store: StoreId) -> String {
+    format!("{RECENT}{store}")
+}
+
+pub(super) fn edition(store: StoreId) -> String {
+    format!("/circlestore/edition/{store}")
+}
+
+pub(super) fn batches(store: StoreId) -> String {
+    format!("/circlestore/batch/{store}/")
+}
+
+pub(super) fn batch(store: StoreId, last: Position, bytes: usize) -> String {
+    format!("{}{:016x}-{bytes}", batches(store), last.0)
+}
+
+/// Sorts after every batch that ends by `position`, and before every other.
+pub(super) fn boundary(store: StoreId, position: Position) -> String {
+    format!("{}{:016x}", batches(store), position.next().0)
+}
+
+pub(super) fn bytes_of(batch: &KeyValue) -> Result<usize, Fault> {
+    ending(batch, '-')
+}
+
+pub(super) fn store_of(kept: &KeyValue) -> Result<StoreId, Fault> {
+    ending(kept, '/')
+}
+
+fn ending<T: std::str::FromStr>(kept: &KeyValue, separator: char) -> Result<T, Fault> {
+    kept.key_str().ok().and_then(|key| key.rsplit(separator).next()?.parse().ok()).ok_or(Fault::DamagedCopy)
+}

@@ -1,0 +1,212 @@
+//! The order of each log, and its latest batches, in etcd.
+
+mod keys;
+mod watch;
+
+use std::sync::Arc;
+
+use circlestore_protocol::{Position, StoreId};
+use circlestore_relay::{engine::Batch, record::Tip};
+use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp};
+
+pub(crate) use self::watch::Watch;
+use crate::{
+    archive::Edition,
+    etcd::{Etcd, Outcome, pack, unpack},
+    fault::Fault,
+};
+
+const PAGE_BATCHES: i64 = 2048;
+/// etcd counts every key in a range, whatever the limit. No batch has this many records.
+const PAGE_POSITIONS: u64 = 1 << 16;
+
+#[derive(Clone)]
+pub(crate) struct Tail {
+    etcd: Arc<Etcd>,
+}
+
+/// What the tail holds after some position.
+pub(crate) enum Sequel {
+    /// The very next records, and if they are all, the revision as of which they are.
+    Records { batch: Batch, level_at: Option<i64> },
+    /// Nothing, as of this revision.
+    End { head: Tip, revision: i64 },
+    /// The next record has been trimmed, and so has every one up to this position.
+    Trimmed(Position),
+}
+
+impl Tail {
+    pub fn new(etcd: Arc<Etcd>) -> Self {
+        Self { etcd }
+    }
+
+    pub async fn head(&self, store: StoreId) -> Result<Tip, Fault> {
+        let txn = Txn::new().and_then([TxnOp::get(keys::head(store), None)]);
+        self.etcd.run(txn, 0, |outcome| tip_in(outcome.read(0))).await
+    }
+
+    pub async fn stores(&self) -> Result<Vec<StoreId>, Fault> {
+        Ok(self.tips(keys::HEADS).await?.into_iter().map(|(store, _)| store).collect())
+    }
+
+    /// The stores that have any batch here, and their heads.
+    pub async fn recent(&self) -> Result<Vec<(StoreId, Tip)>, Fault> {
+        self.tips(keys::RECENT).await
+    }
+
+    async fn tips(&self, prefix: &str) -> Result<Vec<(StoreId, Tip)>, Fault> {
+        let txn = Txn::new().and_then([TxnOp::get(prefix, Some(GetOptions::new().with_prefix()))]);
+        self.etcd.run(txn, 0, |outcome| outcome.read(0).iter().map(tip_of).collect()).await
+    }
+
+    /// Returns whether the batch is in the log. If not, the log has moved on without it.
+    ///
+    /// A hedged append may find that its twin has moved the head, so a failed condition reads the batch back.
+    pub async fn append(&self, store: StoreId, batch: &Batch) -> Result<bool, Fault> {
+        let (Some(first), Some(last)) = (batch.first(), batch.last()) else { return Ok(true) };
+        let (value, tip) = (pack(batch), last.record.tip());
+        let key = keys::batch(store, tip.position, value.len());
+        let txn = Txn::new()
+            .when([head_is(store, first.record.previous)])
+            .and_then([
+                TxnOp::put(key.clone(), value.clone(), None),
+                TxnOp::put(keys::head(store), pack(&tip), None),
+                TxnOp::put(keys::recent(store), pack(&tip), None),
+            ])
+            .or_else([TxnOp::get(keys::head(store), None), TxnOp::get(key, None)]);
+        let is_in_log = |outcome: Outcome| {
+            // A member whose copy of the head is damaged fails the condition that the others find to hold.
+            tip_in(outcome.read(0))?;
+            Ok(outcome.held || outcome.read(1).first().is_some_and(|kept| kept.value() == value))
+        };
+        self.etcd.run(txn, value.len(), is_in_log).await
+    }
+
+    /// At most about `page_bytes` of records, unless one batch is more.
+    pub async fn after(&self, store: StoreId, after: Position, page_bytes: usize) -> Result<Sequel, Fault> {
+        let start = keys::boundary(store, after);
+        let near = keys::boundary(store, Position(after.0.saturating_add(PAGE_POSITIONS)));
+        let names = GetOptions::new().with_range(near).with_keys_only().with_limit(PAGE_BATCHES);
+        let txn = Txn::new()
+            .and_then([TxnOp::get(keys::head(store), None), TxnOp::get(start.clone(), Some(names))]);
+        let measure = |found: Outcome| {
+            Ok((tip_in(found.read(0))?, found.revision, page_end(found.read(1), page_bytes)?))
+        };
+        let (head, revision, page) = self.etcd.run(txn, 0, measure).await?;
+        if head.position <= after {
+            return Ok(Sequel::End { head, revision });
+        }
+        if let Some((end, bytes)) = page {
+            let txn = Txn::new().and_then([TxnOp::get(start, Some(GetOptions::new().with_range(end)))]);
+            let batch = self.etcd.run(txn, bytes, |found| filings_after(after, found.read(0))).await?;
+            if let Some(last) = batch.last() {
+                let level_at = (last.record.tip() == head).then_some(revision);
+                return Ok(Sequel::Records { batch, level_at });
+            }
+        }
+        Ok(Sequel::Trimmed(self.start(store).await?))
+    }
+
+    /// The position after which the tail holds every record.
+    pub async fn start(&self, store: StoreId) -> Result<Position, Fault> {
+        let oldest = GetOptions::new().with_prefix().with_limit(1);
+        let txn = Txn::new()
+            .and_then([TxnOp::get(keys::head(store), None), TxnOp::get(keys::batches(store), Some(oldest))]);
+        let start = |found: Outcome| {
+            let (head, oldest) =
+                (tip_in(found.read(0))?, found.read(1).first().map(unpack::<Batch>).transpose()?);
+            Ok(oldest.and_then(|batch| Some(batch.first()?.record.previous)).unwrap_or(head).position)
+        };
+        self.etcd.run(txn, 0, start).await
+    }
+
+    /// Deletes the batches that end by `through`. It puts nothing, so it works even when etcd is over its quota.
+    pub async fn trim(&self, store: StoreId, through: Tip) -> Result<(), Fault> {
+        let range = DeleteOptions::new().with_range(keys::boundary(store, through.position));
+        let batches = TxnOp::delete(keys::batches(store), Some(range));
+        let txn = Txn::new()
+            .when([head_is(store, through)])
+            .and_then([batches.clone(), TxnOp::delete(keys::recent(store), None)])
+            .or_else([batches]);
+        self.etcd.run(txn, 0, |_| Ok(())).await
+    }
+
+    /// Makes a log that has no batch here end at `to`, if it ends at `from`. Returns whether it then ends at `to`.
+    pub async fn move_head(&self, store: StoreId, from: Tip, to: Tip) -> Result<bool, Fault> {
+        let txn = Txn::new()
+            .when([head_is(store, from)])
+            .and_then([TxnOp::put(keys::head(store), pack(&to), None)])
+            .or_else([TxnOp::get(keys::head(store), None)]);
+        self.etcd.run(txn, 0, |outcome| Ok(outcome.held || tip_in(outcome.read(0))? == to)).await
+    }
+
+    /// The latest edition of the archive that has been announced.
+    pub async fn edition(&self, store: StoreId) -> Result<Edition, Fault> {
+        Ok(self.announced(store).await?.0)
+    }
+
+    /// Has no effect if a later edition is known.
+    pub async fn announce(&self, store: StoreId, edition: Edition) -> Result<(), Fault> {
+        while let (known, revision) = self.announced(store).await?
+            && known < edition
+        {
+            let txn = Txn::new()
+                .when([Compare::mod_revision(keys::edition(store), CompareOp::Equal, revision)])
+                .and_then([TxnOp::put(keys::edition(store), pack(&edition), None)]);
+            self.etcd.run(txn, 0, |_| Ok(())).await?;
+        }
+        Ok(())
+    }
+
+    async fn announced(&self, store: StoreId) -> Result<(Edition, i64), Fault> {
+        let read = |found: Outcome| match found.read(0).first() {
+            Some(kept) => Ok((unpack(kept)?, kept.mod_revision())),
+            None => Ok(Default::default()),
+        };
+        self.etcd.run(Txn::new().and_then([TxnOp::get(keys::edition(store), None)]), 0, read).await
+    }
+}
+
+fn head_is(store: StoreId, tip: Tip) -> Compare {
+    if tip == Tip::default() {
+        Compare::version(keys::head(store), CompareOp::Equal, 0)
+    } else {
+        Compare::value(keys::head(store), CompareOp::Equal, pack(&tip))
+    }
+}
+
+fn tip_in(head: &[KeyValue]) -> Result<Tip, Fault> {
+    head.first().map_or(Ok(Tip::default()), unpack)
+}
+
+fn tip_of(kept: &KeyValue) -> Result<(StoreId, Tip), Fault> {
+    Ok((keys::store_of(kept)?, unpack(kept)?))
+}
+
+/// The key just after the batches that make up a page, and their size.
+fn page_end(names: &[KeyValue], page_bytes: usize) -> Result<Option<(Vec<u8>, usize)>, Fault> {
+    let (mut last, mut bytes) = (None, 0);
+    for name in names {
+        (last, bytes) = (Some(name), bytes + keys::bytes_of(name)?);
+        if bytes >= page_bytes {
+            break;
+        }
+    }
+    Ok(last.map(|name| ([name.key(), &[0]].concat(), bytes)))
+}
+
+/// The records that follow `after` without a gap.
+fn filings_after<'a>(
+    after: Position,
+    batches: impl IntoIterator<Item = &'a KeyValue>,
+) -> Result<Batch, Fault> {
+    let mut filings = Batch::new();
+    for batch in batches {
+        for filing in unpack::<Batch>(batch)? {
+            if filing.record.previous.position.0 == after.0 + filings.len() as u64 {
+                filings.push(filing);
+            }
+        }
+    }
+    Ok(filings)
+}

@@ -1,0 +1,65 @@
+//! One certificate under the cluster's own authority, for every connection within the cluster.
+
+use std::{error::Error, fs, path::Path, sync::Arc};
+
+use etcd_client::{Certificate, Identity, TlsOptions};
+use tokio_rustls::{
+    TlsAcceptor, TlsConnector,
+    rustls::{
+        ClientConfig, RootCertStore, ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        server::WebPkiClientVerifier,
+    },
+};
+
+use crate::{StartError, Storage};
+
+pub(crate) struct Credentials {
+    pub etcd: TlsOptions,
+    /// Checks the server and shows nothing: PostgreSQL knows a relay by its password.
+    pub anonymous: ClientConfig,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl Credentials {
+    pub fn load(storage: &Storage) -> Result<Option<Self>, StartError> {
+        match (&storage.cluster_ca, &storage.cluster_cert, &storage.cluster_key) {
+            (None, None, None) => Ok(None),
+            (Some(authority), Some(chain), Some(key)) => {
+                Self::read(authority, chain, key).map(Some).map_err(StartError::Tls)
+            }
+            _ => Err(StartError::Tls("only some of the three were given".into())),
+        }
+    }
+
+    fn read(authority: &Path, chain: &Path, key: &Path) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let read = |path: &Path| fs::read(path).map_err(|error| format!("{}: {error}", path.display()));
+        let (authority, chain, key) = (read(authority)?, read(chain)?, read(key)?);
+        let etcd = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&authority))
+            .identity(Identity::from_pem(&chain, &key));
+
+        let mut roots = RootCertStore::empty();
+        for root in CertificateDer::pem_slice_iter(&authority) {
+            roots.add(root?)?;
+        }
+        let (roots, provider) = (Arc::new(roots), Arc::new(aws_lc_rs::default_provider()));
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(&chain).collect::<Result<_, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(&key)?;
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone());
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        Ok(Self {
+            etcd,
+            anonymous: client.clone().with_no_client_auth(),
+            connector: Arc::new(client.with_client_auth_cert(chain, key)?).into(),
+            acceptor: Arc::new(server).into(),
+        })
+    }
+}

@@ -1,0 +1,4 @@
+//! The clustered engine, against real etcd and PostgreSQL.
+
+mod contract;
+mod nodes;

@@ -1,0 +1,99 @@
+//! Real etcd and PostgreSQL nodes, and relays if asked for, as `./run cluster` starts them.
+
+#![allow(dead_code, reason = "each suite uses a part of this")]
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use circlestore_cluster::Storage;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Nine nodes are enough for a small machine, so tests take turns.
+static TURN: Mutex<()> = Mutex::new(());
+
+pub struct Nodes {
+    folder: TempDir,
+    relay_program: Option<PathBuf>,
+    summary: Value,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Nodes {
+    pub fn start(relay_program: Option<&str>) -> Self {
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let (folder, relay_program) = (tempfile::tempdir().unwrap(), relay_program.map(PathBuf::from));
+        let mut nodes = Self { folder, relay_program, summary: Value::Null, _turn };
+        // Only this way in installs what is missing.
+        nodes.summary =
+            serde_json::from_str(&nodes.run(&checkout().join("run"), "up", nodes.up_flags())).unwrap();
+        nodes
+    }
+
+    /// Starts whatever is dead, and waits until all serve.
+    pub fn up(&self) {
+        self.tell("up", self.up_flags());
+    }
+
+    /// `kill`, `pause`, `resume`, `stop` or `start`.
+    pub fn tell(&self, verb: &str, nodes: &[impl AsRef<str>]) -> String {
+        self.run(&checkout().join(".tools/bin/circlestore-node"), verb, nodes)
+    }
+
+    /// Of `etcd` or `postgres`.
+    pub fn leader(&self, kind: &str) -> String {
+        let status: Value = serde_json::from_str(&self.tell("status", &[] as &[&str])).unwrap();
+        let leader = status[kind].as_array().unwrap().iter().find(|node| node["leader"] == true);
+        text(&leader.expect("a leader")["name"])
+    }
+
+    /// One field of each of the `etcd`, `postgres` or `relays`.
+    pub fn each(&self, kind: &str, field: &str) -> Vec<String> {
+        self.summary[kind].as_array().unwrap().iter().map(|node| text(&node[field])).collect()
+    }
+
+    pub fn storage(&self) -> Storage {
+        let file = |name| Some(text(&self.summary[name]).into());
+        let plain = Storage::new(self.each("etcd", "url"), text(&self.summary["postgres_url"]));
+        Storage { cluster_ca: file("ca"), cluster_cert: file("cert"), cluster_key: file("key"), ..plain }
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn up_flags(&self) -> &'static [&'static str] {
+        if self.relay_program.is_some() { &[] } else { &["--no-relays"] }
+    }
+
+    fn run(&self, program: &Path, verb: &str, rest: &[impl AsRef<str>]) -> String {
+        let mut command = Command::new(program);
+        command.args(["cluster", verb]).arg(self.folder()).args(rest.iter().map(AsRef::as_ref));
+        let output = command.envs(self.relay_program.iter().map(|it| ("CIRCLESTORE", it))).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || std::thread::panicking(), "cluster {verb}: {complaint}");
+        String::from_utf8_lossy(&output.stdout).lines().last().unwrap_or_default().into()
+    }
+}
+
+impl Drop for Nodes {
+    fn drop(&mut self) {
+        let kinds = ["relay", "postgres", "etcd"];
+        self.tell("kill", &kinds.map(|kind| [1, 2, 3].map(|number| format!("{kind}-{number}"))).concat());
+        if std::thread::panicking() {
+            self.folder.disable_cleanup(true);
+            eprintln!("The nodes' logs are in {}/logs", self.folder().display());
+        }
+    }
+}
+
+fn checkout() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap().into()
+}
