@@ -26,17 +26,17 @@ func Exec(identity *topology.Identity, self topology.Node, data string, flags []
 		flags = deviceFlags(identity, self)
 	}
 	program := cmp.Or(os.Getenv("CIRCLESTORE"), filepath.Join(process.Prefix(), "bin", "circlestore"))
+	// The URL holds a password, and any user of the machine can read a command line.
 	return syscall.Exec(program, append([]string{program, "relay",
 		"--data", data,
 		"--listen", self.ListenAddress(topology.RelayDevices),
 		"--etcd", strings.Join(identity.Addresses("https://", topology.Etcd, topology.EtcdClients), ","),
-		"--postgres", archive,
 		"--peer-listen", self.ListenAddress(topology.RelayPeers),
 		"--peer-advertise", self.Address(topology.RelayPeers),
 		"--cluster-ca", identity.CAFile(),
 		"--cluster-cert", identity.CertFile(),
 		"--cluster-key", identity.KeyFile(),
-	}, flags...), os.Environ())
+	}, flags...), append(os.Environ(), "CIRCLESTORE_POSTGRES="+archive))
 }
 
 func deviceFlags(identity *topology.Identity, self topology.Node) []string {

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use circlestore::{DeviceId, WriteId};
 use clap::{ArgGroup, Args, Parser, Subcommand};
 
-use crate::{circle, demo, enrolment, folder::Folder, relay};
+use crate::{backup, circle, demo, enrolment, folder::Folder, relay};
 
 /// One SQL database on all of a group's devices, with rows that only a circle's members can read
 #[derive(Parser)]
@@ -26,6 +26,12 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Order, keep and forward the history of stores, without being able to read it
     Relay(Box<relay::Arguments>),
+    /// Copy the relays' logs to a folder, while they run
+    Backup(Box<backup::Backup>),
+    /// Copy a backup to a relay's folder or to a cluster
+    Restore(Box<backup::Restore>),
+    /// Move every store of an embedded relay to a cluster, and retire its folder
+    Move(Box<backup::Move>),
     /// Work with a schema file
     #[command(subcommand)]
     Schema(SchemaCommand),

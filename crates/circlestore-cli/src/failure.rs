@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf, process::ExitCode};
 
 use circlestore::Error;
+use circlestore_relay::engine::TransferError;
 use serde_json::json;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -17,6 +18,14 @@ pub enum Failure {
     Unbalanced { line: usize, problem: &'static str },
     #[error(transparent)]
     Relay(#[from] circlestore_relay::StartError),
+    #[error(transparent)]
+    Cluster(#[from] circlestore_cluster::StartError),
+    #[error(transparent)]
+    Logs(#[from] circlestore_relay::engine::OpenError),
+    #[error(transparent)]
+    Copy(#[from] TransferError),
+    #[error("there is no store {0} to copy")]
+    UnknownStore(circlestore::StoreId),
     #[error(transparent)]
     Demo(#[from] crate::demo::Mishap),
     /// What the argument parser said.
@@ -42,6 +51,12 @@ impl Failure {
             Self::Device(error) | Self::Statement { source: error, .. } => error.name(),
             Self::Unbalanced { .. } => "InvalidSql",
             Self::Relay(error) => error.name(),
+            Self::Cluster(error) => error.name(),
+            Self::Logs(error) => error.name(),
+            Self::Copy(TransferError::Damaged(_)) => "LogDamaged",
+            Self::Copy(TransferError::Diverged) => "LogsDiffer",
+            Self::Copy(_) => "CopyFailed",
+            Self::UnknownStore(_) => "UnknownStore",
             Self::Demo(_) => "DemoFailed",
             Self::Usage(_) => "BadUsage",
             Self::Unreadable { .. } => "UnreadableFile",

@@ -1,6 +1,7 @@
 //! The `circlestore` command. `arguments` is its whole surface, and each command's work is in the file of its name.
 
 mod arguments;
+mod backup;
 mod circle;
 mod demo;
 mod enrolment;
@@ -51,6 +52,9 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
     match command {
         Command::Demo(arguments) => demo::run(&arguments, output),
         Command::Relay(arguments) => relay::run(*arguments, output),
+        Command::Backup(arguments) => backup::backup(*arguments, output),
+        Command::Restore(arguments) => backup::restore(*arguments, output),
+        Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
         Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),
         Command::Init(arguments) => enrolment::init(&folder, arguments, output),
         Command::Join(arguments) => enrolment::join(&folder, arguments, output),

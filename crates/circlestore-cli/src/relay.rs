@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 
+use circlestore_cluster::{ClusteredRelay, Peering, Storage};
 use circlestore_relay::{Config, Relay};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -13,20 +14,32 @@ use crate::{Failure, Output, Result, signals};
 pub struct Arguments {
     #[command(flatten)]
     config: Config,
+    #[command(flatten)]
+    storage: Storage,
+    #[command(flatten)]
+    peering: Peering,
 }
 
-pub fn run(arguments: Arguments, output: Output) -> Result<()> {
+pub fn run(Arguments { config, storage, peering }: Arguments, output: Output) -> Result<()> {
     log_to_stderr();
     allow_many_sockets();
     let mut stop = signals::catch_stop()?;
     let runtime = tokio::runtime::Runtime::new().map_err(Failure::system("start the relay's threads"))?;
-    let relay = runtime.block_on(Relay::start(arguments.config))?;
-
-    let (url, address) = (relay.url(), relay.local_addr());
-    // Devices are served whether or not anyone reads this.
-    let _ = output.reply(json!({ "url": url, "address": address }), format_args!("Listening on {url}"));
-    stop.forever().next();
-    runtime.block_on(relay.shutdown());
+    let mut serve_until_stopped = |relay: &Relay| {
+        let (url, address) = (relay.url(), relay.local_addr());
+        // Devices are served whether or not anyone reads this.
+        let _ = output.reply(json!({ "url": url, "address": address }), format_args!("Listening on {url}"));
+        stop.forever().next();
+    };
+    if storage.is_named() {
+        let clustered = runtime.block_on(ClusteredRelay::start(config, &storage, &peering))?;
+        serve_until_stopped(clustered.relay());
+        runtime.block_on(clustered.shutdown());
+    } else {
+        let relay = runtime.block_on(Relay::start(config))?;
+        serve_until_stopped(&relay);
+        runtime.block_on(relay.shutdown());
+    }
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 //! log.sqlite     every store's records, streams and wraps, with SQLite's -wal and -shm beside it
 //! shelf.sqlite   checkpoints' chunks, and what stands in for trimmed records
 //! witness        locked while a relay runs; holds the number of a commit that was durable
+//! retired        there once the stores have moved to a cluster
 //! snapshots/ID   each store's latest snapshot
 //! ```
 
@@ -17,6 +18,9 @@ use circlestore_protocol::StoreId;
 use parking_lot::Mutex;
 
 use crate::engine::EngineError;
+
+pub(super) const DATABASE: &str = "log.sqlite";
+pub(super) const SHELF: &str = "shelf.sqlite";
 
 /// Why a folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +41,12 @@ pub enum OpenError {
         /// How many it once held.
         witnessed: u64,
     },
+    /// It holds no log, and was expected to.
+    #[error("{0} holds no log; name a relay's folder or a backup")]
+    Empty(PathBuf),
+    /// Its stores have moved, and serving them here too would fork them.
+    #[error("the stores in {0} have moved to a cluster; start the relay with --etcd and --postgres")]
+    Retired(PathBuf),
     /// It was written by a later version.
     #[error("the log in {0} has format {1}, which this version cannot read; upgrade the relay")]
     UnknownFormat(PathBuf, i64),
@@ -51,6 +61,8 @@ impl OpenError {
         match self {
             Self::InUse(_) => "FolderInUse",
             Self::Truncated { .. } => "LogTruncated",
+            Self::Empty(_) => "NoLog",
+            Self::Retired(_) => "FolderRetired",
             Self::UnknownFormat(..) => "UnknownFormat",
             Self::Unusable(_, EngineError::Full) => "DiskFull",
             Self::Unusable(_, EngineError::Corrupt(_)) => "LogDamaged",
@@ -77,6 +89,9 @@ pub(super) struct Folder {
 impl Folder {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
         let unusable = |error: io::Error| OpenError::Unusable(path.into(), error.into());
+        if path.join("retired").exists() {
+            return Err(OpenError::Retired(path.into()));
+        }
         fs::create_dir_all(path.join("snapshots")).map_err(unusable)?;
         let witness =
             File::options().read(true).write(true).create(true).truncate(false).open(path.join("witness"));
@@ -88,16 +103,21 @@ impl Folder {
         }
     }
 
+    pub fn retire(&self) -> io::Result<()> {
+        File::create(self.path.join("retired"))?.sync_all()?;
+        self.sync()
+    }
+
     pub fn unlock(&self) {
         let _ = self.witness.unlock();
     }
 
     pub fn database(&self) -> PathBuf {
-        self.path.join("log.sqlite")
+        self.path.join(DATABASE)
     }
 
     pub fn shelf(&self) -> PathBuf {
-        self.path.join("shelf.sqlite")
+        self.path.join(SHELF)
     }
 
     /// Makes the names of the folder and its files durable.

@@ -3,6 +3,7 @@
 //! One thread writes, and commits whatever has queued up, from any store, with one `fsync`. Heads are kept in memory
 //! and move only after that, and no read goes past them.
 
+mod copying;
 mod folder;
 mod queries;
 mod shelf;

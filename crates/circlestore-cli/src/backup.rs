@@ -1,0 +1,149 @@
+//! `backup`, `restore` and `move`: checked copies of logs, between folders and clusters.
+//!
+//! A backup is a relay's folder. Each copy carries on from where the last one ended.
+
+use std::path::{Path, PathBuf};
+
+use circlestore_cluster::{Clustered, Storage};
+use circlestore_protocol::StoreId;
+use circlestore_relay::{
+    engine::{Embedded, Engine, EngineError, TransferError, transfer},
+    record::Tip,
+};
+use clap::ArgGroup;
+use serde_json::json;
+
+use crate::{Failure, Output, Result, output::counted};
+
+/// Where relays keep their logs.
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("logs").required(true).args(["data", "etcd"])))]
+pub struct Logs {
+    /// An embedded relay's folder
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Only this store
+    #[arg(long, value_name = "ID")]
+    store: Option<StoreId>,
+    #[command(flatten)]
+    storage: Storage,
+}
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The backup's folder; an earlier backup in it is brought up to date
+    to: PathBuf,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The backup's folder
+    #[arg(required_unless_present = "from_archive")]
+    from: Option<PathBuf>,
+    /// After the loss of all of etcd, go on from what PostgreSQL holds
+    #[arg(long, conflicts_with_all = ["from", "data", "store"])]
+    from_archive: bool,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("etcd", |etcd| etcd.required(true)))]
+pub struct Move {
+    /// The folder of an embedded relay that has been stopped
+    from: PathBuf,
+    #[command(flatten)]
+    storage: Storage,
+}
+
+pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
+    report(output, "Backed up", async {
+        // Beside the backup, where there is room for a copy of the log.
+        std::fs::create_dir_all(&to).map_err(Failure::system("create the backup's folder"))?;
+        let scratch = tempfile::tempdir_in(&to).map_err(Failure::system("write to the backup's folder"))?;
+        let source: Box<dyn Engine> = match &logs.data {
+            Some(data) => Box::new(Embedded::open_copy(data, scratch.path())?),
+            None => Box::new(Clustered::connect(&logs.storage).await?),
+        };
+        copy_to_folder(&*source, logs.store, &to).await
+    })
+}
+
+pub fn restore(Restore { from, logs, .. }: Restore, output: Output) -> Result<()> {
+    report(output, "Restored", async {
+        let Some(from) = from else {
+            let resumed = Clustered::connect(&logs.storage).await?.resume_from_archive().await;
+            return Ok(resumed.map_err(TransferError::Destination)?);
+        };
+        let source = Embedded::open_existing(&from)?;
+        match &logs.data {
+            Some(data) => copy_to_folder(&source, logs.store, data).await,
+            None => copy_to_cluster(&source, logs.store, &logs.storage).await,
+        }
+    })
+}
+
+pub fn move_to_cluster(Move { from, storage }: Move, output: Output) -> Result<()> {
+    report(output, "Moved", async {
+        let source = Embedded::open_existing(&from)?;
+        let moved = copy_to_cluster(&source, None, &storage).await?;
+        source.retire().await?;
+        Ok(moved)
+    })
+}
+
+async fn stores(source: &dyn Engine, only: Option<StoreId>) -> Result<Vec<StoreId>> {
+    let all = source.stores().await.map_err(TransferError::Source)?;
+    match only {
+        Some(store) if all.contains(&store) => Ok(vec![store]),
+        Some(store) => Err(Failure::UnknownStore(store)),
+        None => Ok(all),
+    }
+}
+
+async fn copy_to_folder(
+    source: &dyn Engine,
+    only: Option<StoreId>,
+    folder: &Path,
+) -> Result<Vec<(StoreId, Tip)>> {
+    let (destination, mut copied) = (Embedded::open(folder)?, Vec::new());
+    for store in stores(source, only).await? {
+        copied.push((store, transfer(store, source, &destination).await?));
+    }
+    destination.close().await;
+    Ok(copied)
+}
+
+/// It archives what it copies, since no relay need be running, and a long log does not fit in etcd.
+async fn copy_to_cluster(
+    source: &dyn Engine,
+    only: Option<StoreId>,
+    storage: &Storage,
+) -> Result<Vec<(StoreId, Tip)>> {
+    let (cluster, mut copied) = (Clustered::connect(storage).await?, Vec::new());
+    for store in stores(source, only).await? {
+        let archive = || async { cluster.archive(store).await.map_err(TransferError::Destination) };
+        let tip = loop {
+            match transfer(store, source, &cluster).await {
+                Err(TransferError::Destination(EngineError::Full)) => archive().await?,
+                outcome => break outcome?,
+            }
+        };
+        archive().await?;
+        copied.push((store, tip));
+    }
+    Ok(copied)
+}
+
+fn report(output: Output, done: &str, work: impl Future<Output = Result<Vec<(StoreId, Tip)>>>) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new().map_err(Failure::system("start threads"))?;
+    let copied = runtime.block_on(work)?;
+    let stores =
+        copied.iter().map(|(store, tip)| json!({ "store": store.to_string(), "position": tip.position.0 }));
+    let lines: String =
+        copied.iter().map(|(store, tip)| format!("\n{store} to position {}", tip.position)).collect();
+    let text = format_args!("{done} {}.{lines}", counted(copied.len(), "store"));
+    output.reply(json!({ "stores": stores.collect::<Vec<_>>() }), text)
+}

@@ -1,0 +1,61 @@
+//! Opening a folder in order to copy its logs elsewhere.
+
+use std::{fs, path::Path};
+
+use rusqlite::{Connection, MAIN_DB, OpenFlags};
+
+use super::{
+    Embedded, OpenError,
+    folder::{DATABASE, SHELF},
+};
+use crate::engine::EngineError;
+
+impl Embedded {
+    /// As [`Self::open`], but a mistyped path does not pass for a folder with no stores.
+    pub fn open_existing(path: &Path) -> Result<Self, OpenError> {
+        require_log(path).and_then(|()| Self::open(path))
+    }
+
+    /// Copies a folder as of one commit into an empty one, and opens that. A relay may be using the original.
+    pub fn open_copy(path: &Path, scratch: &Path) -> Result<Self, OpenError> {
+        require_log(path)?;
+        copy(path, scratch).map_err(|error| OpenError::Unusable(path.into(), error))?;
+        Self::open(scratch)
+    }
+
+    /// Closes the folder for good, since its stores are now served from elsewhere.
+    pub async fn retire(self) -> Result<(), OpenError> {
+        let folder = &self.0.folder;
+        folder.retire().map_err(|error| OpenError::Unusable(folder.path.clone(), error.into()))?;
+        self.close().await;
+        Ok(())
+    }
+}
+
+fn require_log(path: &Path) -> Result<(), OpenError> {
+    if path.join(DATABASE).exists() { Ok(()) } else { Err(OpenError::Empty(path.into())) }
+}
+
+fn copy(from: &Path, to: &Path) -> Result<(), EngineError> {
+    // Snapshots go first, so that none is ahead of the copied log.
+    fs::create_dir_all(to.join("snapshots"))?;
+    for snapshot in fs::read_dir(from.join("snapshots"))? {
+        let snapshot = snapshot?;
+        if snapshot.file_name() != "draft" {
+            fs::copy(snapshot.path(), to.join("snapshots").join(snapshot.file_name()))?;
+        }
+    }
+    // The shelf is as of an instant after the log, so it has the chunks and the floors that the log relies on.
+    for (name, original) in [(DATABASE, hold(&from.join(DATABASE))?), (SHELF, hold(&from.join(SHELF))?)] {
+        original.backup(MAIN_DB, to.join(name), None::<fn(_)>)?;
+    }
+    Ok(())
+}
+
+/// A connection that goes on seeing a file as it is now.
+fn hold(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    connection.execute_batch("BEGIN")?;
+    connection.query_one("SELECT count(*) FROM sqlite_schema", [], |_| Ok(()))?;
+    Ok(connection)
+}
