@@ -15,8 +15,8 @@ use crate::{StartError, fault::Fault, tls::Credentials};
 const CONNECTIONS: usize = 12;
 /// A frozen relay must not keep a store's row locked. A young table's statistics favour scans that cost dearly
 /// once it has grown, and every query here has an index.
-const SETTINGS: &str =
-    "-c idle_in_transaction_session_timeout=5s -c enable_seqscan=off -c enable_bitmapscan=off";
+const SETTINGS: &str = "-c idle_in_transaction_session_timeout=5s -c enable_seqscan=off -c enable_bitmapscan=off \
+    -c client_min_messages=warning";
 
 /// A pool for each host in a URL. The archive chooses among them itself, since a standby can answer reads.
 pub(super) fn pools(url: &str, credentials: Option<&Credentials>) -> Result<Vec<Pool>, StartError> {
