@@ -37,6 +37,9 @@ pub enum Unserved {
     /// The relay is shutting down, holds as many stores as it may, or has fallen out of touch with the log.
     #[error("the relay is shutting down, full, or out of touch with the log")]
     Closed,
+    /// Some of what was asked for has been trimmed.
+    #[error("that stretch of the log has been trimmed")]
+    Trimmed,
 }
 
 impl From<EngineError> for Unserved {

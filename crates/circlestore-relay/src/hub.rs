@@ -18,11 +18,13 @@ use tokio::sync::OnceCell;
 
 use crate::{
     Alarm, Creation, Host, Limits, Unserved,
+    checkpoints::ChunkCache,
     engine::Engine,
     metrics::{Counted, Metrics},
     sequencer::{Router, Sequencer},
     session,
     store::Store,
+    trimming::trim_stores,
 };
 
 /// A store that nobody has used for one to two times this long is closed.
@@ -36,6 +38,7 @@ pub(crate) struct Site {
     pub host: Arc<dyn Host>,
     pub limits: Limits,
     pub metrics: Metrics,
+    pub chunks: ChunkCache,
     alarms: Mutex<BTreeMap<StoreId, Alarm>>,
     draining: AtomicBool,
 }
@@ -76,18 +79,20 @@ impl Hub {
         limits: Limits,
         creation: Creation,
     ) -> Arc<Self> {
-        let (alarms, draining, slots) = Default::default();
+        let (chunks, alarms, draining, slots) = Default::default();
         let site = Arc::new(Site {
             engine,
             router,
             host: host.clone(),
             limits,
             metrics: Metrics::new(),
+            chunks,
             alarms,
             draining,
         });
         let hub = Arc::new(Self { site, creation, slots });
         host.spawn(Box::pin(close_idle_stores(Arc::downgrade(&hub), host.clone())));
+        host.spawn(Box::pin(trim_stores(Arc::downgrade(&hub), host.clone(), hub.site.limits.trim_round())));
         hub
     }
 
@@ -146,6 +151,11 @@ impl Hub {
         let store = self.open(id).await?;
         store.log.catch_up().await?;
         Ok(Some(store).filter(|store| store.log.head().position.0 > 0))
+    }
+
+    /// A store that is open already.
+    pub(crate) fn opened(&self, id: StoreId) -> Option<Arc<Store>> {
+        self.slots.lock().get(&id)?.store.get().cloned()
     }
 
     pub(crate) async fn open(&self, id: StoreId) -> Result<Arc<Store>, Unserved> {

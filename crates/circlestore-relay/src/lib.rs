@@ -20,6 +20,8 @@
 //! ```
 
 mod alarm;
+mod checked;
+mod checkpoints;
 mod creation;
 pub mod engine;
 mod host;
@@ -34,6 +36,7 @@ mod session;
 mod state;
 mod stepped;
 mod store;
+mod trimming;
 
 pub use alarm::{Alarm, Unserved};
 pub use creation::Creation;

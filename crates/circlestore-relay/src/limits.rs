@@ -39,6 +39,24 @@ pub struct Limits {
     /// How much log passes between snapshots, unless twice the last snapshot's size is more
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().snapshot_bytes))]
     pub snapshot_bytes: usize,
+    /// How long a checkpoint must stand undisputed before the log that it covers is trimmed
+    #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration))]
+    pub retention: Duration,
+    /// How much a device may have uploaded that no manifest names; a keeper gets eight times as much
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().upload_bytes))]
+    pub upload_bytes: u64,
+    /// How long an uploaded chunk is kept if no manifest names it
+    #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "6h", value_parser = humantime::parse_duration))]
+    pub upload_grace: Duration,
+    /// How many bytes of chunks are served from memory
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().chunk_cache_bytes))]
+    pub chunk_cache_bytes: usize,
+    /// How many bytes of checkpoint cost a device as much as replaying one empty write
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().write_cost_bytes))]
+    pub write_cost_bytes: u64,
+    /// How much a checkpoint must save a device that could follow the log, in bytes of checkpoint
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().least_saving_bytes))]
+    pub least_saving_bytes: u64,
 }
 
 impl Default for Limits {
@@ -56,6 +74,12 @@ impl Default for Limits {
             page_bytes: 256 << 10,
             tail_bytes: 16 << 20,
             snapshot_bytes: 16 << 20,
+            retention: Duration::from_secs(7 * 24 * 3600),
+            upload_bytes: 1 << 30,
+            upload_grace: Duration::from_secs(6 * 3600),
+            chunk_cache_bytes: 256 << 20,
+            write_cost_bytes: 300,
+            least_saving_bytes: 1 << 20,
         }
     }
 }
@@ -73,6 +97,11 @@ impl Limits {
     /// How long it takes to wake so many sessions, at [`Self::blocks_per_second`].
     pub(crate) fn time_to_wake(&self, sessions: usize) -> Duration {
         Duration::from_nanos(sessions as u64 * 1_000_000_000 / self.blocks_per_second.max(1))
+    }
+
+    /// The time between rounds of trimming.
+    pub(crate) fn trim_round(&self) -> Duration {
+        (self.retention / 16).clamp(Duration::from_millis(100), Duration::from_secs(1800))
     }
 
     /// A page and one more entry must fit in a message, in both their store's and their circles' form.

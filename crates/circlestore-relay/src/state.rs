@@ -4,19 +4,20 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chain, Denial, DeviceId, Position, Rosters, StoreId, VerifiedEntry, WriteId,
-    codec::{decode, encode},
-    message::Receipt,
+    Audience, Chain, Denial, DeviceId, Position, Rosters, StoreId, VerifiedEntry, WriteId, message::Receipt,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Alarm,
+    Alarm, checked,
+    checkpoints::Catalogue,
     record::{Record, Stream, Tip},
+    trimming::Floors,
 };
 
 /// How many of a store's latest entries a retry is recognised among, beside each device's last.
 const REMEMBERED: usize = 32_768;
+const SNAPSHOT: &str = "circlestore 1 relay snapshot";
 
 /// The state of one store after some prefix of its log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub(crate) struct LogState {
     rosters: Rosters,
     chains: BTreeMap<Audience, Chain>,
     last: BTreeMap<DeviceId, Receipt>,
+    catalogue: Catalogue,
     #[serde(skip)]
     recent: Recent,
 }
@@ -37,8 +39,8 @@ struct Recent {
 
 impl LogState {
     pub fn new(store: StoreId) -> Self {
-        let (chains, last, recent) = Default::default();
-        Self { tip: Tip::default(), rosters: Rosters::new(store), chains, last, recent }
+        let (chains, last, catalogue, recent) = Default::default();
+        Self { tip: Tip::default(), rosters: Rosters::new(store), chains, last, catalogue, recent }
     }
 
     pub fn tip(&self) -> Tip {
@@ -47,6 +49,10 @@ impl LogState {
 
     pub fn rosters(&self) -> &Rosters {
         &self.rosters
+    }
+
+    pub fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
     }
 
     /// An audience's chain of writes, once it has had one.
@@ -83,6 +89,7 @@ impl LogState {
         self.apply(&entry)?;
         let record =
             Record::new(self.rosters.id(), self.tip, priors, ends.unwrap_or_default(), entry.into_entry());
+        self.catalogue.apply(&record, &self.rosters);
         self.tip = record.tip();
         Ok(record)
     }
@@ -95,6 +102,7 @@ impl LogState {
         }
         let signer = self.rosters.signer(&record.entry);
         signer.and_then(|signer| self.apply(&record.entry.clone().trust(store, signer))).or(Err(damaged))?;
+        self.catalogue.apply(record, &self.rosters);
         self.tip = record.tip();
         Ok(())
     }
@@ -115,22 +123,19 @@ impl LogState {
         Ok(())
     }
 
-    /// The state's encoding, followed by its hash.
+    /// Forgets the checkpoints that these floors have no use for.
+    pub fn prune(&mut self, floors: &Floors) {
+        self.catalogue.prune(floors);
+    }
+
+    /// The state's encoding, which checks itself.
     pub fn snapshot(&self) -> Bytes {
-        let mut bytes = encode(self);
-        bytes.extend(Self::seal(&bytes).as_bytes());
-        bytes.into()
+        checked::encode(SNAPSHOT, self)
     }
 
     /// The state in a snapshot of this store, unless that is damaged or in another version's form.
     pub fn restore(store: StoreId, snapshot: &[u8]) -> Option<Self> {
-        let (bytes, hash) = snapshot.split_last_chunk::<32>()?;
-        let state: Self = (Self::seal(bytes) == *hash).then(|| decode(bytes).ok())??;
-        (state.rosters.id() == store).then_some(state)
-    }
-
-    fn seal(bytes: &[u8]) -> blake3::Hash {
-        blake3::Hasher::new_derive_key("circlestore 1 relay snapshot").update(bytes).finalize()
+        checked::decode(SNAPSHOT, snapshot).filter(|state: &Self| state.rosters.id() == store)
     }
 }
 

@@ -4,19 +4,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use circlestore_protocol::StoreId;
+use circlestore_protocol::{Audience, StoreId};
 use futures_util::StreamExt;
 
-use super::{Log, OUT_OF_TOUCH, Tick};
-use crate::{
-    Alarm, Unserved,
-    engine::{Batch, Stretch},
-    hub::Site,
-    record::Stream,
-    state::LogState,
+use super::{
+    Log, OUT_OF_TOUCH, Tick, View,
+    rebuilding::{Rebuilt, rebuild},
 };
-
-const REPLAY_PAGE_BYTES: usize = 4 << 20;
+use crate::{Alarm, Unserved, engine::Batch, hub::Site};
 
 pub(crate) struct Follower {
     log: Arc<Log>,
@@ -29,17 +24,11 @@ pub(crate) struct Follower {
 impl Follower {
     /// Rebuilds a store's state from its snapshot and the records since.
     pub async fn open(site: Arc<Site>, store: StoreId) -> Result<Self, Unserved> {
-        let snapshot = site.engine.snapshot(store).await?.unwrap_or_default();
-        let mut state = LogState::restore(store, &snapshot).unwrap_or_else(|| {
-            if !snapshot.is_empty() {
-                tracing::warn!(%store, "the snapshot is unreadable, so the whole log is replayed");
-            }
-            LogState::new(store)
-        });
-        let unsnapshotted_bytes = replay(&site, &mut state).await?;
-        tracing::info!(%store, head = %state.tip().position, replayed_bytes = unsnapshotted_bytes, "store opened");
-        let (in_touch, log) = (site.host.now(), Arc::new(Log::new(site, state)));
-        Ok(Self { log, in_touch, unsnapshotted_bytes, snapshot_bytes: snapshot.len() })
+        let Rebuilt { state, floors, snapshot_bytes, replayed_bytes } = rebuild(&site, store).await?;
+        tracing::info!(%store, head = %state.tip().position, replayed_bytes, "store opened");
+        let (in_touch, view) = (site.host.now(), View::new(&site, state, floors));
+        let log = Arc::new(Log::new(site, view));
+        Ok(Self { log, in_touch, unsnapshotted_bytes: replayed_bytes, snapshot_bytes })
     }
 
     pub fn log(&self) -> &Arc<Log> {
@@ -78,7 +67,12 @@ impl Follower {
                     continue;
                 }
             };
-            self.publish(next.ok_or(Unserved::Closed)??)?;
+            let batch = next.ok_or(Unserved::Closed)??;
+            if self.was_overtaken(&batch).await? {
+                Box::pin(self.start_over()).await?;
+                return Err(Unserved::Closed);
+            }
+            self.publish(batch)?;
             is_behind = false;
         }
     }
@@ -94,6 +88,21 @@ impl Follower {
         }
         let head = site.host.within(OUT_OF_TOUCH, self.log.true_head()).await.ok_or(Unserved::Closed)??;
         Ok(head.position > self.log.head().position)
+    }
+
+    /// Whether a batch has a gap because the log was trimmed past the view while this relay was out of touch.
+    async fn was_overtaken(&self, batch: &Batch) -> Result<bool, Unserved> {
+        let head = self.log.head().position;
+        let has_gap = batch.last().is_some_and(|last| last.record.position().0 > head.0 + batch.len() as u64);
+        Ok(has_gap && self.log.refresh_floors().await?.trimmed(Audience::Store) > head)
+    }
+
+    async fn start_over(&mut self) -> Result<(), Unserved> {
+        let site = &self.log.site;
+        let Rebuilt { state, floors, .. } = rebuild(site, self.log.id).await?;
+        *self.log.view.write() = View::new(site, state, floors);
+        self.beat();
+        Ok(())
     }
 
     fn publish(&mut self, batch: Batch) -> Result<(), Alarm> {
@@ -150,24 +159,4 @@ impl Follower {
             }
         }));
     }
-}
-
-/// Brings a state up to the engine's head, and returns how many bytes that took.
-async fn replay(site: &Site, state: &mut LogState) -> Result<usize, Unserved> {
-    let (store, seen) = (state.rosters().id(), state.tip().position);
-    let head = site.engine.head(store).await?;
-    let mut bytes = 0;
-    while state.tip().position < head.position {
-        let after = state.tip().position;
-        let rest = [Stretch { stream: Stream::Log, after, through: head.position }];
-        let page = site.engine.read(store, &rest, REPLAY_PAGE_BYTES).await?;
-        if page.items.is_empty() {
-            return Err(Alarm::Damaged(after.next()).into());
-        }
-        for record in &page.items {
-            state.follow(record)?;
-            bytes += record.bytes();
-        }
-    }
-    if state.tip() == head { Ok(bytes) } else { Err(Alarm::RolledBack { seen, head: head.position }.into()) }
 }

@@ -3,6 +3,8 @@
 mod blocks;
 mod follower;
 mod reading;
+mod rebuilding;
+mod remains;
 mod tail;
 mod tick;
 mod waves;
@@ -20,7 +22,7 @@ pub(crate) use self::{
     tail::Tail,
     tick::Tick,
 };
-use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState};
+use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState, trimming::Floors};
 
 /// How long a store waits for a log that does not answer before it sends its devices elsewhere.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(10);
@@ -37,6 +39,14 @@ pub(crate) struct Pulse {
 pub(crate) struct View {
     pub state: LogState,
     pub tail: Tail,
+    /// Another relay may have raised them since.
+    pub floors: Arc<Floors>,
+}
+
+impl View {
+    fn new(site: &Site, state: LogState, floors: Floors) -> Self {
+        Self { tail: Tail::new(state.tip(), site.limits.tail_bytes), state, floors: floors.into() }
+    }
 }
 
 pub(crate) struct Log {
@@ -50,16 +60,15 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    fn new(site: Arc<Site>, state: LogState) -> Self {
-        let pulse = Pulse { head: state.tip().position, at: site.host.now(), is_serving: true };
-        let tail = Tail::new(state.tip(), site.limits.tail_bytes);
-        let id = state.rosters().id();
+    fn new(site: Arc<Site>, view: View) -> Self {
+        let pulse = Pulse { head: view.state.tip().position, at: site.host.now(), is_serving: true };
+        let id = view.state.rosters().id();
         Self {
             id,
             site,
             waves: Waves::new(pulse),
             blocks: SharedBlocks::default(),
-            view: View { state, tail }.into(),
+            view: view.into(),
             pulse: watch::Sender::new(pulse),
             alarm: Default::default(),
         }

@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{DeviceId, Position, message::Mark};
+use circlestore_protocol::{Audience, DeviceId, Position, message::Mark};
 
 use super::{Log, Tick};
 use crate::{
     Alarm, Unserved,
     engine::{Page, Stretch},
     record::{FiledWrap, Record, Stream},
+    trimming::Floors,
 };
 
 impl Log {
-    /// As [`crate::engine::Engine::read`], for stretches within the view.
+    /// As [`crate::engine::Engine::read`], for stretches within the view. It fails rather than leave a gap.
     pub async fn read(&self, stretches: &[Stretch]) -> Result<Page<Record>, Unserved> {
         self.check_serving()?;
         let page_bytes = self.site.limits.page();
@@ -29,6 +30,7 @@ impl Log {
         if let Some(filings) = self.view().tail.filings_after(start, wanted) {
             return Ok(Page::of_records(filings.map(|filing| &filing.record), &stretches, page_bytes));
         }
+        check_whole(&self.floors(), &stretches)?;
         self.site.metrics.engine_reads.inc();
         let page = self
             .site
@@ -36,6 +38,10 @@ impl Log {
             .read(self.id, &stretches, page_bytes)
             .await
             .map_err(|error| self.note(error.into()))?;
+        if !only_rosters {
+            // Another relay may have trimmed them while they were being read.
+            check_whole(&*self.refresh_floors().await?, &stretches)?;
+        }
         self.check_page(&stretches, &ends, &page).map_err(|at| self.note(Alarm::Damaged(at).into()))?;
         Ok(page)
     }
@@ -69,15 +75,18 @@ impl Log {
 
     /// The mark of a position within the view.
     pub async fn mark_at(&self, position: Position) -> Result<Mark, Unserved> {
-        let Some(after) = position.0.checked_sub(1).map(Position) else { return Ok(Mark::default()) };
-        if let Some(mark) = self.view().tail.mark_at(position) {
-            return Ok(mark);
+        let at_hand = {
+            let view = self.view();
+            let marks = [Mark::default(), view.floors.mark(Audience::Store)];
+            view.tail.mark_at(position).or(marks.into_iter().find(|mark| mark.position == position))
+        };
+        match at_hand {
+            Some(mark) => Ok(mark),
+            None => match self.record_at(position).await? {
+                Some(record) => Ok(record.tip().mark()),
+                None => Err(Unserved::Trimmed),
+            },
         }
-        let page = self.read(&[Stretch { stream: Stream::Log, after, through: position }]).await?;
-        page.items
-            .first()
-            .map(|record| record.tip().mark())
-            .ok_or_else(|| self.note(Alarm::Damaged(position).into()))
     }
 
     /// Checks that each record is intact, was asked for, and follows the one before it in each stream, and that
@@ -110,4 +119,9 @@ impl Log {
             stretches.iter().zip(ends).filter(|(it, end)| reached[&it.stream].covers(**end) && is_due(**end));
         missing.next().map_or(Ok(()), |(_, end)| Err(*end))
     }
+}
+
+fn check_whole(floors: &Floors, stretches: &[Stretch]) -> Result<(), Unserved> {
+    let is_whole = stretches.iter().all(|stretch| stretch.after >= floors.whole_after(stretch.stream));
+    if is_whole { Ok(()) } else { Err(Unserved::Trimmed) }
 }

@@ -7,12 +7,16 @@ use circlestore_protocol::{
     VerifiedEntry, Wrap, Write, limits, message::Refusal,
 };
 
-use super::{Answer, Request, guard_turns::GuardTurns, opening_turn::OpeningTurn};
+use super::{Answer, Holding, Request, guard_turns::GuardTurns, opening_turn::OpeningTurn};
 use crate::{
     host::millis,
     record::{FiledWrap, Filing, Tip, encoded_len},
     state::LogState,
+    trimming::Floors,
 };
+
+/// When to try a manifest again whose chunks the engine could not hold.
+const HOLD_RETRY_MS: u32 = 1000;
 
 /// The time of a request, by both of the host's clocks.
 #[derive(Debug, Clone, Copy)]
@@ -24,25 +28,38 @@ pub(crate) struct Moment {
 /// Judges requests against a log that includes what it has admitted so far, durable or not.
 pub(crate) struct Admission {
     state: LogState,
+    floors_version: u64,
     guard_turns: GuardTurns,
     opening_turn: OpeningTurn,
 }
 
 impl Admission {
     pub fn new(state: LogState) -> Self {
-        Self { state, guard_turns: GuardTurns::default(), opening_turn: OpeningTurn::default() }
+        Self {
+            state,
+            floors_version: 0,
+            guard_turns: GuardTurns::default(),
+            opening_turn: OpeningTurn::default(),
+        }
     }
 
     pub fn tip(&self) -> Tip {
         self.state.tip()
     }
 
+    /// Takes note of the floors, if they have risen.
+    pub fn prune(&mut self, floors: &Floors) {
+        if std::mem::replace(&mut self.floors_version, floors.version) != floors.version {
+            self.state.prune(floors);
+        }
+    }
+
     /// The answer, which holds only once the filing and all before it are durable.
     pub fn handle(&mut self, request: Request, moment: Moment) -> (Answer, Option<Filing>) {
         match request {
             Request::AskTurn(device) => (self.ask_turn(device, moment.now), None),
-            Request::Submit { signer, submission } => self
-                .submit(signer, *submission, moment)
+            Request::Submit { signer, submission, chunks } => self
+                .submit(signer, *submission, chunks, moment)
                 .unwrap_or_else(|refusal| (Answer::Refused { refusal, at: self.tip().position }, None)),
         }
     }
@@ -51,6 +68,7 @@ impl Admission {
         &mut self,
         signer: PublicKeys,
         Submission { entry, wraps }: Submission,
+        chunks: Holding,
         moment: Moment,
     ) -> Result<(Answer, Option<Filing>), Refusal> {
         let entry = entry.trust(self.rosters().id(), signer);
@@ -65,6 +83,11 @@ impl Admission {
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
             (_, Some(roster)) => self.check_change(&entry, roster, &wraps, moment.unix_ms)?,
             _ => return Err(Denial::Invalid.into()),
+        }
+        match chunks {
+            Holding::Held => {}
+            Holding::Missing => return Err(Denial::Stale.into()),
+            Holding::Unknown => return Err(Refusal::Busy { retry_ms: HOLD_RETRY_MS }),
         }
         let filing = self.file(entry, wraps, moment.now)?;
         Ok((Answer::Saved(filing.record.receipt()), Some(filing)))
@@ -87,6 +110,9 @@ impl Admission {
     fn check_write(&mut self, entry: &VerifiedEntry, write: &Write, now: Duration) -> Result<(), Refusal> {
         require(write.is_whole(), Denial::Invalid)?;
         write.parts().try_for_each(|part| self.rosters().check_part(entry, part, self.next()))?;
+        write
+            .parts()
+            .try_for_each(|part| self.state.catalogue().check(entry.author, part.audience, &write.kind))?;
         let circles = write.parts().filter_map(|part| part.audience.circle());
         if let Some(wait) = self.guard_turns.wait(entry.author, circles, now) {
             return Err(Refusal::Busy { retry_ms: millis(wait) });

@@ -99,6 +99,7 @@ impl Committer {
             None => self.take_over().await?,
         };
         let mut group = Group::default();
+        admission.prune(&self.log.floors());
         self.judge(&mut admission, &mut group, first);
         while !group.answers.is_empty() {
             while group.has_room()
@@ -106,6 +107,7 @@ impl Committer {
             {
                 self.judge(&mut admission, &mut group, queued);
             }
+            admission.prune(&self.log.floors());
             let mut commit = self.commit(std::mem::take(&mut group), admission.tip());
             loop {
                 tokio::select! {

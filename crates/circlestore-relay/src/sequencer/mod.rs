@@ -30,9 +30,22 @@ pub enum Request {
         signer: PublicKeys,
         /// The entry.
         submission: Box<Submission>,
+        /// What has become of the chunks that it names.
+        chunks: Holding,
     },
     /// Let this device open the store's closed epoch.
     AskTurn(DeviceId),
+}
+
+/// Whether the chunks that an entry names are safe from collection. See [`crate::engine::Chunks`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// They are, or it names none.
+    Held,
+    /// One is not there.
+    Missing,
+    /// The engine did not say.
+    Unknown,
 }
 
 /// What a sequencer says, once all that it rests on is durable.

@@ -7,16 +7,26 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::Limits;
+use crate::{Limits, Unserved};
 
 /// How much of its rate an idle device saves up.
 const BURST: Duration = Duration::from_secs(4);
+/// How long a device that is over its allowance for uploads stays so without another count.
+const RECOUNT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Allowance {
     /// When the device will have paid, at its rates, for all that it has sent.
     paid_until: Mutex<Duration>,
     sessions: AtomicU64,
+    uploads: tokio::sync::Mutex<Uploads>,
+}
+
+#[derive(Debug, Default)]
+struct Uploads {
+    /// What was unnamed at the last count, and all that has been uploaded here since.
+    bytes: Option<u64>,
+    next_count: Duration,
 }
 
 impl Allowance {
@@ -28,6 +38,26 @@ impl Allowance {
         let mut paid_until = self.paid_until.lock();
         *paid_until = now.max(*paid_until) + cost;
         paid_until.saturating_sub(BURST)
+    }
+
+    /// Charges for an upload if it fits in `room`. `count` finds how much no manifest names, and is seldom awaited.
+    pub(super) async fn charge_upload(
+        &self,
+        bytes: u64,
+        room: u64,
+        now: Duration,
+        count: impl Future<Output = Result<u64, Unserved>>,
+    ) -> Result<bool, Unserved> {
+        let mut uploads = self.uploads.lock().await;
+        let with_it =
+            |uploads: &Uploads| uploads.bytes.map(|taken| taken + bytes).filter(|total| *total <= room);
+        if with_it(&uploads).is_none() && now >= uploads.next_count {
+            uploads.bytes = Some(count.await?);
+            if with_it(&uploads).is_none() {
+                uploads.next_count = now + RECOUNT_AFTER;
+            }
+        }
+        Ok(with_it(&uploads).map(|total| uploads.bytes = Some(total)).is_some())
     }
 
     /// Numbers a new session.

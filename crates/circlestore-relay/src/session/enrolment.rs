@@ -6,7 +6,10 @@ use circlestore_protocol::{
 };
 
 use super::{End, requests::reply_to};
-use crate::{Hub, sequencer::Request};
+use crate::{
+    Hub,
+    sequencer::{Holding, Request},
+};
 
 pub(super) async fn enrol(
     hub: &Hub,
@@ -30,7 +33,7 @@ pub(super) async fn enrol(
         None if hub.creation.allows(token.as_deref()) => hub.open(id).await?,
         None => return refuse(Refusal::MayNotCreate),
     };
-    let ticket =
-        store.sequencer.ask(Request::Submit { signer, submission: Submission { entry, wraps }.into() }).await;
+    let submission = Submission { entry, wraps }.into();
+    let ticket = store.sequencer.ask(Request::Submit { signer, submission, chunks: Holding::Held }).await;
     Ok(reply_to(ticket.await.or(Err(Farewell::Unavailable))?, 0, write))
 }

@@ -5,17 +5,20 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use circlestore_protocol::{
     Position,
-    message::{Farewell, Hello, ToDevice},
+    message::{Farewell, Mark, ToDevice},
 };
 use futures_util::{FutureExt, Sink};
 
 use super::{
     Allowance, End, Outlet, Reader,
-    requests::{Replies, Reply},
+    offers::survey,
+    replies::{Replies, Reply},
     rosters::send_rosters,
     writes::{Cursor, Delivery, history, revocation},
 };
 use crate::{
+    Unserved,
+    checkpoints::{Asker, Purpose},
     host::millis,
     log::{Log, Pulse},
 };
@@ -43,7 +46,8 @@ impl Feed {
         log: Arc<Log>,
         reader: Reader,
         allowance: Arc<Allowance>,
-        hello: &Hello,
+        cadence_ms: u32,
+        data: Mark,
         head: Position,
     ) -> Self {
         Self {
@@ -51,9 +55,9 @@ impl Feed {
             reader,
             number: allowance.connect(),
             allowance,
-            cadence: Duration::from_millis(hello.cadence_ms.into()),
+            cadence: Duration::from_millis(cadence_ms.into()),
             roster: head,
-            data: Cursor { sent: hello.data.position, scanned: hello.data },
+            data: Cursor { sent: data.position, scanned: data },
             sent_at: None,
             owed: head,
         }
@@ -78,10 +82,15 @@ impl Feed {
                 return Err(Box::pin(self.finish(replies, outlet)).await);
             }
             for _ in 0..REPLIES_AT_ONCE {
-                let Some(Some(reply)) = replies.next().now_or_never() else { break };
+                let Some(Some(reply)) = replies.answers.next().now_or_never() else { break };
                 self.reply(reply?, outlet).await?;
             }
             let has_more = self.advance(pulse, outlet).await?;
+            let chunk = replies.chunks.next().now_or_never().flatten().transpose()?;
+            let has_more = has_more || chunk.is_some();
+            if let Some(chunk) = chunk {
+                outlet.send_encoded(chunk).await?;
+            }
             outlet.flush().await?;
             if has_more {
                 tokio::task::coop::consume_budget().await;
@@ -91,9 +100,10 @@ impl Feed {
             // A device that waits for a verdict does not wait for its wave.
             pulse = tokio::select! {
                 biased;
-                Some(reply) = replies.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
+                Some(reply) = replies.answers.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
                 () = self.log.reach(self.owed), if self.is_owed() => self.log.pulse(),
                 _ = waves.changed() => *waves.borrow_and_update(),
+                Some(chunk) = replies.chunks.next() => outlet.send_encoded(chunk?).await.map(|()| self.log.pulse())?,
             };
         }
     }
@@ -104,10 +114,10 @@ impl Feed {
         mut replies: Replies,
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
     ) -> End {
-        replies.close();
+        replies.answers.close();
         let site = self.log.site.clone();
         let answer_all = async {
-            while let Some(Ok(reply)) = replies.next().await
+            while let Some(Ok(reply)) = replies.answers.next().await
                 && self.reply(reply, outlet).await.is_ok()
             {}
         };
@@ -122,10 +132,18 @@ impl Feed {
     ) -> Result<(), End> {
         let message = match reply {
             Reply::Send(message) => message,
-            Reply::Fetch { circle, after } => ToDevice::History(
-                Box::pin(history(&self.log, self.reader, circle, after, self.data.sent)).await?,
-            )
-            .into(),
+            Reply::Fetch { circle, after, through } => {
+                let through = through.unwrap_or(self.data.sent);
+                match Box::pin(history(&self.log, self.reader, circle, after, through)).await {
+                    Err(Unserved::Trimmed) => ToDevice::Trimmed(circle).into(),
+                    page => ToDevice::History(page?).into(),
+                }
+            }
+            Reply::Survey(audience, terms) => {
+                let purpose = Purpose::Load(self.data.sent);
+                let asker = Asker { audience, purpose, terms: *terms, roster: self.roster };
+                ToDevice::Offer(Box::pin(survey(&self.log, self.reader, asker)).await?.into()).into()
+            }
         };
         self.owed = self.owed.max(match *message {
             ToDevice::Saved(receipt) => receipt.position,

@@ -2,23 +2,15 @@
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Position,
+    Position, limits,
     message::{Farewell, Hello, Mark, ToDevice},
 };
 use futures_util::Sink;
 
 use super::{
-    End, Outlet, Reader,
-    feed::Feed,
-    requests::{Replies, Requests},
-    rosters::send_rosters,
+    End, Outlet, Reader, feed::Feed, offers, replies::Replies, requests::Requests, rosters::send_rosters,
 };
-use crate::{
-    Hub,
-    engine::Stretch,
-    log::Log,
-    record::{Record, Stream},
-};
+use crate::{Hub, Unserved, log::Log};
 
 /// The halves of a live session, unless the greeting was a code's.
 pub(super) async fn greet(
@@ -29,6 +21,9 @@ pub(super) async fn greet(
 ) -> Result<Option<(Feed, Requests, Replies)>, End> {
     if !hello.keys.signed(Hello::proof(hello.store, &nonce), hello.signature) {
         return Err(Farewell::UnknownDevice.into());
+    }
+    if hello.terms.as_ref().is_some_and(|terms| terms.refused.len() > limits::REFUSED) {
+        return Err(Farewell::BadMessage.into());
     }
     let store = hub.find(hello.store).await?.ok_or(Farewell::UnknownStore)?;
     let log = &store.log;
@@ -47,7 +42,12 @@ pub(super) async fn greet(
 
     send_rosters(log, reader, hello.roster.position, head.position, outlet).await?;
     send_own(log, reader, hello.data.position, head.position, outlet).await?;
-    let feed = Feed::new(log.clone(), reader, allowance.clone(), &hello, head.position);
+    let offer = if is_device { offers::at_hello(log, reader, &hello, head.position).await? } else { None };
+    let data = if offer.is_some() { head } else { hello.data };
+    if let Some(offer) = offer {
+        outlet.send(&ToDevice::Offer(offer.into())).await?;
+    }
+    let feed = Feed::new(log.clone(), reader, allowance.clone(), hello.cadence_ms, data, head.position);
     outlet.send(&ToDevice::Welcome { head, heartbeat_ms: feed.longest_silence_ms() }).await?;
     outlet.flush().await?;
     tracing::debug!(store = %log.id, device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
@@ -75,8 +75,13 @@ fn identify(log: &Log, hello: &Hello) -> Result<Identified, Farewell> {
     Ok(Identified { reader, is_device: holder.is_device(), head })
 }
 
+/// A mark whose record has been trimmed passes unchecked.
 async fn check_mark(log: &Log, mark: Mark) -> Result<(), End> {
-    if log.mark_at(mark.position).await? == mark { Ok(()) } else { Err(Farewell::RolledBack.into()) }
+    let is_on_this_log = match log.mark_at(mark.position).await {
+        Err(Unserved::Trimmed) => true,
+        found => found? == mark,
+    };
+    if is_on_this_log { Ok(()) } else { Err(Farewell::RolledBack.into()) }
 }
 
 async fn send_own(
@@ -86,10 +91,12 @@ async fn send_own(
     through: Position,
     outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
 ) -> Result<(), End> {
-    loop {
-        let page = log.read(&[Stretch { stream: Stream::Author(reader.id), after, through }]).await?;
-        let Some(last) = page.items.last() else { return Ok(()) };
-        after = if page.is_last { through } else { last.position() };
-        outlet.send(&ToDevice::Own(page.items.iter().map(Record::receipt).collect())).await?;
+    while after < through {
+        let (receipts, end) = log.receipts(reader.id, after, through).await?;
+        if !receipts.is_empty() {
+            outlet.send(&ToDevice::Own(receipts)).await?;
+        }
+        after = end;
     }
+    Ok(())
 }

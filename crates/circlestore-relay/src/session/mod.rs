@@ -4,10 +4,13 @@
 //! page of memory, and when the tail has moved on without it, it reads from the engine.
 
 mod allowance;
+mod chunks;
 mod enrolment;
 mod feed;
 mod greeting;
+mod offers;
 mod outlet;
+mod replies;
 mod requests;
 mod rosters;
 mod writes;

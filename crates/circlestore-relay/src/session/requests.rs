@@ -4,90 +4,75 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    CircleId, Denial, DeviceId, Position, PublicKeys, Submission, WriteId,
-    codec::decode,
-    limits::IN_FLIGHT_ENTRIES,
+    Denial, DeviceId, PublicKeys, Submission, WriteId,
+    codec::{decode, encode},
+    limits,
     message::{Farewell, ToDevice, ToRelay},
 };
-use futures_util::{FutureExt, Stream, StreamExt, future::BoxFuture};
+use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 
-use super::{Allowance, End};
+use super::{
+    Allowance, End,
+    chunks::ChunkDesk,
+    replies::{Awaited, Lane, Replies, Reply},
+};
 use crate::{
-    sequencer::{Answer, Request, Ticket},
+    sequencer::{Answer, Holding, Request, Ticket},
     store::Store,
 };
-
-/// What the sending half is to do about a request.
-pub(super) enum Reply {
-    Send(Box<ToDevice>),
-    Fetch { circle: CircleId, after: Position },
-}
-
-type Awaited = BoxFuture<'static, Result<Reply, End>>;
-
-/// Replies, in the order of their requests.
-pub(super) struct Replies {
-    queue: mpsc::Receiver<Awaited>,
-    first: Option<Awaited>,
-}
-
-impl Replies {
-    /// The next reply, unless the queue is closed and empty. Dropping the call loses nothing.
-    pub async fn next(&mut self) -> Option<Result<Reply, End>> {
-        let first = match &mut self.first {
-            Some(first) => first,
-            empty => empty.insert(self.queue.recv().await?),
-        };
-        let reply = first.await;
-        self.first = None;
-        Some(reply)
-    }
-
-    /// Takes no more requests.
-    pub fn close(&mut self) {
-        self.queue.close();
-    }
-}
 
 pub(super) struct Requests {
     store: Arc<Store>,
     device: DeviceId,
     keys: PublicKeys,
     allowance: Arc<Allowance>,
-    replies: mpsc::Sender<Awaited>,
+    desk: ChunkDesk,
+    answers: mpsc::Sender<Awaited<Reply>>,
+    chunks: mpsc::Sender<Awaited<Bytes>>,
 }
 
 impl Requests {
     pub fn new(store: Arc<Store>, keys: PublicKeys, allowance: Arc<Allowance>) -> (Self, Replies) {
-        let (replies, queue) = mpsc::channel(IN_FLIGHT_ENTRIES);
-        (Self { store, device: keys.id(), keys, allowance, replies }, Replies { queue, first: None })
+        let ((answers, answers_lane), (chunks, chunks_lane)) = (Lane::new(), Lane::new());
+        let desk = ChunkDesk::new(store.log.clone(), keys.id(), allowance.clone());
+        let requests = Self { store, device: keys.id(), keys, allowance, desk, answers, chunks };
+        (requests, Replies { answers: answers_lane, chunks: chunks_lane })
     }
 
     /// Reads no further while the device is over its rate, or has too many requests unanswered.
     pub async fn run(self, mut incoming: impl Stream<Item = Bytes> + Unpin) -> End {
         while let Some(message) = incoming.next().await {
-            let Ok(place) = self.replies.reserve().await else { return std::future::pending().await };
+            let Ok(place) = self.answers.reserve().await else { return std::future::pending().await };
             match Box::pin(self.handle(message)).await {
-                Ok(reply) => place.send(reply),
+                Ok(Some(reply)) => place.send(reply),
+                Ok(None) => {}
                 Err(farewell) => return farewell.into(),
             }
             // No message is read only to be held.
-            drop(self.replies.reserve().await);
+            drop(self.answers.reserve().await);
         }
         End::Silent
     }
 
-    async fn handle(&self, message: Bytes) -> Result<Awaited, Farewell> {
+    /// The reply to come, unless it takes the chunks' lane.
+    async fn handle(&self, message: Bytes) -> Result<Option<Awaited<Reply>>, Farewell> {
         self.throttle(message.len()).await;
-        Ok(match decode(&message).or(Err(Farewell::BadMessage))? {
+        let later = |reply| async move { Ok(reply) }.boxed();
+        Ok(Some(match decode(&message).or(Err(Farewell::BadMessage))? {
             ToRelay::Submit { attempt, submission } => self.submit(attempt, submission).await,
             ToRelay::AskTurn => await_answer(
                 self.store.sequencer.ask(Request::AskTurn(self.device)).await,
                 0,
                 WriteId::default(),
             ),
-            ToRelay::Fetch { circle, after } => async move { Ok(Reply::Fetch { circle, after }) }.boxed(),
+            ToRelay::Fetch { circle, after } => later(Reply::Fetch { circle, after, through: None }),
+            ToRelay::FetchBetween { circle, after, through } => {
+                later(Reply::Fetch { circle, after, through: Some(through) })
+            }
+            ToRelay::Survey { audience, terms } if terms.refused.len() <= limits::REFUSED => {
+                later(Reply::Survey(audience, terms.into()))
+            }
             ToRelay::Ping(token) => {
                 let log = self.store.log.clone();
                 async move {
@@ -95,8 +80,21 @@ impl Requests {
                 }
                 .boxed()
             }
+            other => return self.handle_chunk(other).await.map(|()| None),
+        }))
+    }
+
+    async fn handle_chunk(&self, request: ToRelay) -> Result<(), Farewell> {
+        let reply = match request {
+            ToRelay::GetChunk { audience, hash } => self.desk.clone().get(audience, hash).err_into().boxed(),
+            ToRelay::PutChunk(bytes) if bytes.len() <= limits::CHUNK_BYTES => {
+                let kept = self.desk.put(bytes).await.map_ok(|answer| encode(&answer).into());
+                kept.map_err(|_| Farewell::Unavailable.into()).boxed()
+            }
             _ => return Err(Farewell::BadMessage),
-        })
+        };
+        let _ = self.chunks.send(reply).await;
+        Ok(())
     }
 
     async fn throttle(&self, bytes: usize) {
@@ -109,7 +107,7 @@ impl Requests {
         }
     }
 
-    async fn submit(&self, attempt: u32, Submission { entry, wraps }: Submission) -> Awaited {
+    async fn submit(&self, attempt: u32, Submission { entry, wraps }: Submission) -> Awaited<Reply> {
         let (log, id) = (&self.store.log, entry.stamp.id);
         let verified = if entry.author == self.device {
             entry.verify(log.id, self.keys)
@@ -118,9 +116,13 @@ impl Requests {
         };
         match verified {
             Ok(entry) => {
+                let chunks = match entry.write().and_then(|write| write.manifest()) {
+                    Some(manifest) => self.desk.hold(manifest, entry.stamp.number).await,
+                    None => Holding::Held,
+                };
                 let submission = Submission { entry: entry.into_entry(), wraps }.into();
                 await_answer(
-                    self.store.sequencer.ask(Request::Submit { signer: self.keys, submission }).await,
+                    self.store.sequencer.ask(Request::Submit { signer: self.keys, submission, chunks }).await,
                     attempt,
                     id,
                 )
@@ -134,7 +136,7 @@ impl Requests {
     }
 }
 
-fn await_answer(ticket: Ticket, attempt: u32, id: WriteId) -> Awaited {
+fn await_answer(ticket: Ticket, attempt: u32, id: WriteId) -> Awaited<Reply> {
     let reply = move |answer| Reply::Send(reply_to(answer, attempt, id).into());
     ticket.map(move |answer| answer.map(reply).or(Err(Farewell::Unavailable.into()))).boxed()
 }

@@ -99,7 +99,7 @@ fn private_copy(rosters: &Rosters, reader: Reader, record: &Record) -> Option<Pl
     audiences.any(|audience| audience != Audience::Store && reads(audience)).then(|| record.showing(reads))
 }
 
-/// A page of a circle's writes up to the session's data cursor. A reader who is not in it there gets none.
+/// A page of a circle's writes up to `cursor`. A reader who is not in it there gets none.
 pub(super) async fn history(
     log: &Log,
     reader: Reader,
@@ -111,7 +111,9 @@ pub(super) async fn history(
     let start = {
         let view = log.view();
         let rosters = view.state.rosters();
-        rosters.access(reader.id, audience, cursor).map(|_| after.max(before_creation(rosters, circle)))
+        let access =
+            rosters.access(reader.id, audience, cursor).filter(|_| cursor <= view.state.tip().position);
+        access.map(|_| after.max(before_creation(rosters, circle)))
     };
     let Some(start) = start else {
         return Ok(History { circle, after, through: after, entries: Vec::new() });

@@ -14,6 +14,7 @@ pub struct Device {
     /// The last entry that it built.
     pub stamp: Stamp,
     pub cadence_ms: u32,
+    pub terms: Option<Terms>,
     /// Every write that came in a block.
     pub writes: BTreeMap<Position, Entry>,
     /// Every message but rosters and blocks.
@@ -24,9 +25,23 @@ pub struct Device {
 
 impl Device {
     pub fn new(identity: Identity, store: StoreId) -> Self {
-        let (keyring, roster, data, stamp, cadence_ms, writes, inbox, blocks, private) = Default::default();
+        let (keyring, roster, data, stamp, cadence_ms, terms, writes, inbox, blocks, private) =
+            Default::default();
         let rosters = Rosters::new(store);
-        Self { identity, rosters, keyring, roster, data, stamp, cadence_ms, writes, inbox, blocks, private }
+        Self {
+            identity,
+            rosters,
+            keyring,
+            roster,
+            data,
+            stamp,
+            cadence_ms,
+            terms,
+            writes,
+            inbox,
+            blocks,
+            private,
+        }
     }
 
     pub fn founder() -> (Self, Submission) {
@@ -68,7 +83,7 @@ impl Device {
                 roster,
                 data,
                 cadence_ms,
-                terms: None,
+                terms: self.terms.clone(),
             }
             .into(),
         )
@@ -105,6 +120,11 @@ impl Device {
         };
         let parts: Vec<_> = audiences.iter().map(plain).collect();
         self.build(|composer, stamp| composer.write(stamp, false, &parts, &mut rand::rng()))
+    }
+
+    pub fn write_as(&mut self, kind: Kind, audience: Audience) -> Submission {
+        let part = [Plain { audience, guard: None, seen: Head::default(), body: vec![1; 20] }];
+        self.build(|composer, stamp| composer.write_as(stamp, kind, &part, &mut rand::rng())).unwrap()
     }
 
     /// Signs an entry again, after changing it as no honest device would.
@@ -144,6 +164,9 @@ impl Device {
             other => {
                 if let ToDevice::Welcome { head, .. } = other {
                     self.roster = head;
+                    if let Some(ToDevice::Offer(_)) = self.inbox.back() {
+                        self.data = head;
+                    }
                 }
                 self.inbox.push_back(other);
             }

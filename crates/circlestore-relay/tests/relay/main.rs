@@ -1,12 +1,15 @@
 //! The relay, as devices meet it.
 
 mod admission;
+mod checkpoints;
 mod churn;
 mod device;
 mod durability;
 mod engines;
+mod publishing;
 mod server;
 mod sessions;
+mod trimming;
 mod turns;
 mod wire;
 mod world;

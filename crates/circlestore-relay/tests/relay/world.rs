@@ -1,6 +1,7 @@
 //! One store on a stepped relay, and its devices.
 
 use std::{
+    collections::BTreeMap,
     ops::{Index, IndexMut},
     time::Duration,
 };
@@ -23,6 +24,8 @@ pub struct World {
     pub relay: Stepped,
     limits: Limits,
     pub devices: Vec<(Device, ConnectionId)>,
+    /// How many writes each audience has been saved through [`Self::submit`].
+    pub lengths: BTreeMap<Audience, u64>,
 }
 
 impl World {
@@ -33,7 +36,7 @@ impl World {
     pub fn with(limits: Limits) -> Self {
         let engine = Memory::default();
         let relay = Stepped::new(engine.clone(), limits.clone(), 1);
-        let mut world = Self { engine, relay, limits, devices: Vec::new() };
+        let mut world = Self { engine, relay, limits, devices: Vec::new(), lengths: BTreeMap::new() };
         let (ada, found) = Device::founder();
         assert!(matches!(world.enrol(ada.store(), found), ToDevice::Saved(_)));
         world.adopt(ada);
@@ -49,7 +52,7 @@ impl World {
     }
 
     pub fn head(&self) -> Position {
-        Position(self.engine.filings(self[ADA].store()).len() as u64)
+        self.engine.filings(self[ADA].store()).last().unwrap().record.position()
     }
 
     pub fn challenged(&mut self) -> (ConnectionId, [u8; 16]) {
@@ -145,7 +148,11 @@ impl World {
     pub fn submit(&mut self, who: usize, submission: &Submission) -> Result<Position, Refusal> {
         self.post(who, submission);
         match self.answer(who) {
-            Some(ToDevice::Saved(receipt)) => Ok(receipt.position),
+            Some(ToDevice::Saved(receipt)) => {
+                let parts = submission.entry.write().into_iter().flat_map(Write::parts);
+                parts.for_each(|part| *self.lengths.entry(part.audience).or_default() += 1);
+                Ok(receipt.position)
+            }
             Some(ToDevice::Refused { refusal, attempt: 1, id, .. }) if id == submission.entry.stamp.id => {
                 self.rewind(who);
                 Err(refusal)

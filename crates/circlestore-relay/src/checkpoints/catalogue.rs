@@ -1,0 +1,228 @@
+//! Each audience's manifests and pins, as part of the log's state.
+//!
+//! Records only ever add to it. Only the floors, which all relays share, take anything away, so a relay with older
+//! floors lists more, and never less, than the one that deletes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use circlestore_protocol::{
+    Audience, Change, Denial, DeviceId, Entry, Hash, Kind, Manifest, Position, Rosters, message::Mark,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{record::Record, trimming::Floors};
+
+/// How much of a relay's memory one device's manifests may take. A keeper's are good for a tier every few seconds.
+const STORE_ROOM: usize = 32 << 20;
+const CIRCLES_ROOM: usize = 4 << 20;
+
+/// How much has been written to an audience.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub writes: u64,
+    pub sealed_bytes: u64,
+}
+
+/// Why a manifest is no longer good, and since which position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Spoiled {
+    Disputed(Position),
+    /// A reset gave up an epoch that it may contain.
+    Voided(Position),
+}
+
+/// One manifest, without what only its readers need.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub position: Position,
+    pub publisher: DeviceId,
+    pub from: Option<Position>,
+    pub through: Mark,
+    pub extent: Extent,
+    pub ledger_after: Position,
+    pub entry_bytes: u64,
+    pub chunk_bytes: u64,
+    /// Sorted and distinct.
+    pub chunks: Arc<[Hash]>,
+    pub spoiled: Option<Spoiled>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Shelf {
+    /// The position before the audience's first write.
+    pub start: Position,
+    pub extent: Extent,
+    /// In order of `through`.
+    pub listings: Vec<Listing>,
+    pins: BTreeMap<DeviceId, (Mark, Extent)>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Catalogue {
+    shelves: BTreeMap<Audience, Shelf>,
+    /// The weight of each device's listings, for the store and for circles.
+    weights: BTreeMap<(DeviceId, bool), usize>,
+    /// The latest record that listed or spoiled a manifest.
+    latest: Position,
+}
+
+impl Catalogue {
+    /// An audience's shelf, once it has had a write.
+    pub fn shelf(&self, audience: Audience) -> Option<&Shelf> {
+        self.shelves.get(&audience)
+    }
+
+    pub fn shelves(&self) -> impl DoubleEndedIterator<Item = (Audience, &Shelf)> {
+        self.shelves.iter().map(|(audience, shelf)| (*audience, shelf))
+    }
+
+    pub fn latest(&self) -> Position {
+        self.latest
+    }
+
+    /// The chunks that some listing names, of every publisher or of one.
+    pub fn named(&self, publisher: Option<DeviceId>) -> BTreeSet<(DeviceId, Hash)> {
+        let listings = self.shelves.values().flat_map(|shelf| &shelf.listings);
+        let listings = listings.filter(|listing| publisher.is_none_or(|it| it == listing.publisher));
+        listings.flat_map(|listing| listing.chunks.iter().map(|hash| (listing.publisher, *hash))).collect()
+    }
+
+    /// Whether a write of this kind may come next in an audience.
+    pub fn check(&self, author: DeviceId, audience: Audience, kind: &Kind) -> Result<(), Denial> {
+        let shelf = || self.shelf(audience);
+        let holds = match kind {
+            Kind::Changes | Kind::Withdrawn | Kind::Pin => true,
+            Kind::Manifest(manifest) => {
+                let is_store = audience == Audience::Store;
+                let taken = self.weights.get(&(author, is_store)).copied().unwrap_or_default();
+                shelf().is_some_and(|shelf| shelf.pin_of(author, manifest).is_some())
+                    && taken + weight(manifest.chunks().count())
+                        <= if is_store { STORE_ROOM } else { CIRCLES_ROOM }
+            }
+            Kind::Dispute(position) => shelf().is_some_and(|shelf| {
+                shelf.listings.iter().any(|it| it.position == *position && it.spoiled.is_none())
+            }),
+        };
+        if holds { Ok(()) } else { Err(Denial::Stale) }
+    }
+
+    /// Takes the next record, with rosters that include it.
+    pub fn apply(&mut self, record: &Record, rosters: &Rosters) {
+        let Some(write) = record.entry.write() else { return self.void(record, rosters) };
+        let (author, position) = (record.entry.author, record.position());
+        for part in write.parts() {
+            let first = || Shelf { start: record.previous.position, ..Shelf::default() };
+            let shelf = self.shelves.entry(part.audience).or_insert_with(first);
+            shelf.extent.writes += 1;
+            shelf.extent.sealed_bytes += part.sealed.bytes.len() as u64;
+            match &write.kind {
+                Kind::Changes | Kind::Withdrawn => {}
+                Kind::Pin => drop(shelf.pins.insert(author, (record.tip().mark(), shelf.extent))),
+                Kind::Manifest(manifest) => {
+                    let key = (author, part.audience == Audience::Store);
+                    *self.weights.entry(key).or_default() += shelf.list(record, manifest).unwrap_or_default();
+                    self.latest = position;
+                }
+                Kind::Dispute(disputed) => {
+                    if let Some(listing) = shelf.listings.iter_mut().find(|it| it.position == *disputed) {
+                        listing.spoiled.get_or_insert(Spoiled::Disputed(position));
+                    }
+                    self.latest = position;
+                }
+            }
+        }
+    }
+
+    /// Forgets what these floors, and so all later ones, have no use for.
+    pub fn prune(&mut self, floors: &Floors) {
+        self.weights.clear();
+        for (audience, shelf) in &mut self.shelves {
+            let floor = floors.through(*audience);
+            shelf.pins.retain(|_, (mark, _)| mark.position >= floor);
+            shelf.listings.retain(|listing| floors.needs(*audience, listing));
+            for listing in &shelf.listings {
+                let key = (listing.publisher, *audience == Audience::Store);
+                *self.weights.entry(key).or_default() += weight(listing.chunks.len());
+            }
+        }
+    }
+
+    /// A manifest from after an epoch began is sealed with its key, or rests on writes that were.
+    fn void(&mut self, record: &Record, rosters: &Rosters) {
+        let Some((audience, earliest)) = earliest_void(&record.entry, rosters) else { return };
+        let Some(shelf) = self.shelves.get_mut(&audience) else { return };
+        shelf.pins.clear();
+        for listing in shelf.listings.iter_mut().filter(|listing| listing.position > earliest) {
+            if !matches!(listing.spoiled, Some(Spoiled::Voided(_))) {
+                listing.spoiled = Some(Spoiled::Voided(listing.spoiled_at().unwrap_or(record.position())));
+                self.latest = record.position();
+            }
+        }
+    }
+}
+
+impl Shelf {
+    /// The listings that lead past a position.
+    pub fn after(&self, position: Position) -> &[Listing] {
+        &self.listings[self.listings.partition_point(|listing| listing.through.position <= position)..]
+    }
+
+    /// The extent after so many writes. Its bytes are exact at a listing, and in proportion between two.
+    pub fn extent_at(&self, writes: u64) -> Extent {
+        let writes = writes.min(self.extent.writes);
+        let (before, after) =
+            self.listings.split_at(self.listings.partition_point(|it| it.extent.writes <= writes));
+        let low = before.last().map(|listing| listing.extent).unwrap_or_default();
+        let high = after.first().map_or(self.extent, |listing| listing.extent);
+        let each = (high.sealed_bytes - low.sealed_bytes).checked_div(high.writes - low.writes);
+        Extent { writes, sealed_bytes: low.sealed_bytes + each.unwrap_or_default() * (writes - low.writes) }
+    }
+
+    fn pin_of(&self, author: DeviceId, manifest: &Manifest) -> Option<(Mark, Extent)> {
+        let pin = self.pins.get(&author).copied();
+        pin.filter(|(mark, extent)| mark.position == manifest.through && extent.writes == manifest.length)
+    }
+
+    /// Returns the listing's weight. A manifest whose pin has since been pruned is of no use, and is not listed.
+    fn list(&mut self, record: &Record, manifest: &Manifest) -> Option<usize> {
+        let (through, extent) = self.pin_of(record.entry.author, manifest)?;
+        let chunks: BTreeSet<_> = manifest.chunks().map(|chunk| chunk.hash).collect();
+        let (place, weight) =
+            (self.listings.len() - self.after(through.position).len(), weight(chunks.len()));
+        let listing = Listing {
+            position: record.position(),
+            publisher: record.entry.author,
+            from: manifest.from,
+            through,
+            extent,
+            ledger_after: manifest.ledger_after,
+            entry_bytes: record.bytes() as u64,
+            chunk_bytes: manifest.bytes(),
+            chunks: chunks.into_iter().collect(),
+            spoiled: None,
+        };
+        self.listings.insert(place, listing);
+        Some(weight)
+    }
+}
+
+impl Listing {
+    pub fn spoiled_at(&self) -> Option<Position> {
+        self.spoiled.map(|(Spoiled::Disputed(at) | Spoiled::Voided(at))| at)
+    }
+}
+
+fn weight(chunks: usize) -> usize {
+    160 + 32 * chunks
+}
+
+/// For a reset, its audience and where the earliest epoch that it gives up began.
+fn earliest_void(entry: &Entry, rosters: &Rosters) -> Option<(Audience, Position)> {
+    let roster = entry.roster()?;
+    let Change::Open(opening) = &roster.change else { return None };
+    let earliest = rosters.epochs(roster.audience)?.get(*opening.void.iter().min()?)?;
+    Some((roster.audience, earliest.span.from))
+}

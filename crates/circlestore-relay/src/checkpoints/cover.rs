@@ -1,0 +1,161 @@
+//! The cheapest chains of manifests from a position.
+//!
+//! Costs are in bytes of checkpoint: what it takes to download one and write its share of rows.
+
+use circlestore_protocol::{Position, limits::MESSAGE_BYTES};
+
+use super::Listing;
+
+/// What each manifest costs beside its bytes: a signature, a request, a transaction.
+const STEP_COST: u64 = 4 << 10;
+/// A cover's manifests travel in one message.
+const ENTRIES_BYTES: u64 = MESSAGE_BYTES as u64 * 3 / 4;
+
+#[derive(Clone, Copy)]
+struct Step<'a> {
+    listing: &'a Listing,
+    previous: Option<usize>,
+    cost: u64,
+    entries_bytes: u64,
+}
+
+/// The covers from one position that no other beats by going at least as far for no more.
+pub(crate) struct Covers<'a> {
+    steps: Vec<Step<'a>>,
+    /// Their last steps. Each goes further than the one before, and costs more.
+    ends: Vec<usize>,
+}
+
+/// One of [`Covers`].
+#[derive(Clone, Copy)]
+pub(crate) struct Cover<'a, 'b> {
+    steps: &'b [Step<'a>],
+    end: usize,
+}
+
+/// Takes listings that lead past `position`, in order of `through`. A reader with nothing is at [`Position::START`].
+pub(crate) fn covers<'a>(listings: impl Iterator<Item = &'a Listing>, position: Position) -> Covers<'a> {
+    let mut covers = Covers { steps: Vec::new(), ends: Vec::new() };
+    for listing in listings {
+        if let Some(step) = covers.cheapest_step(listing, position) {
+            covers.add(step);
+        }
+    }
+    covers
+}
+
+impl<'a> Covers<'a> {
+    /// The furthest is last.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Cover<'a, '_>> {
+        self.ends.iter().map(|&end| Cover { steps: &self.steps, end })
+    }
+
+    fn cheapest_step(&self, listing: &'a Listing, position: Position) -> Option<Step<'a>> {
+        let has_data = position > Position::START;
+        let previous = match listing.from {
+            Some(from) if from > position || !has_data => {
+                let first = self.ends.partition_point(|&end| self.steps[end].through() < from);
+                Some(*self.ends.get(first)?)
+            }
+            _ => None,
+        };
+        // A base replaces every row that its reader has.
+        let chunks = listing.chunk_bytes * if listing.from.is_none() && has_data { 2 } else { 1 };
+        let (cost, bytes) = previous.map_or((0, 0), |it| (self.steps[it].cost, self.steps[it].entries_bytes));
+        let (cost, entries_bytes) =
+            (cost + STEP_COST + listing.entry_bytes + chunks, bytes + listing.entry_bytes);
+        (entries_bytes <= ENTRIES_BYTES).then_some(Step { listing, previous, cost, entries_bytes })
+    }
+
+    fn add(&mut self, step: Step<'a>) {
+        while self.ends.pop_if(|end| self.steps[*end].cost >= step.cost).is_some() {}
+        if self.ends.last().is_none_or(|&end| self.steps[end].through() < step.through()) {
+            self.ends.push(self.steps.len());
+            self.steps.push(step);
+        }
+    }
+}
+
+impl<'a> Cover<'a, '_> {
+    pub fn cost(&self) -> u64 {
+        self.steps[self.end].cost
+    }
+
+    pub fn last(&self) -> &'a Listing {
+        self.steps[self.end].listing
+    }
+
+    /// In the order in which they are loaded.
+    pub fn listings(&self) -> Vec<&'a Listing> {
+        let backwards = std::iter::successors(Some(self.end), |&step| self.steps[step].previous);
+        let mut listings: Vec<_> = backwards.map(|step| self.steps[step].listing).collect();
+        listings.reverse();
+        listings
+    }
+}
+
+impl Step<'_> {
+    fn through(&self) -> Position {
+        self.listing.through.position
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use circlestore_protocol::{DeviceId, message::Mark};
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    fn random_listing(rng: &mut StdRng) -> Listing {
+        let through = rng.random_range(1..12);
+        Listing {
+            position: Position(100),
+            publisher: DeviceId::default(),
+            from: rng.random_bool(0.8).then(|| Position(rng.random_range(0..through))),
+            through: Mark { position: Position(through), link: [0; 8] },
+            extent: Default::default(),
+            ledger_after: Position::START,
+            entry_bytes: 0,
+            chunk_bytes: rng.random_range(0..50_000),
+            chunks: [].into(),
+            spoiled: None,
+        }
+    }
+
+    fn continues(listing: &Listing, at: Position, is_first: bool) -> bool {
+        at < listing.through.position
+            && listing.from.map_or(is_first, |from| from <= at && at > Position::START)
+    }
+
+    /// Tries every chain.
+    fn least_cost(listings: &[Listing], start: Position, at: Position, goal: Position) -> Option<u64> {
+        if at >= goal {
+            return Some(0);
+        }
+        let through = |it: &Listing| {
+            let times = if it.from.is_none() && start > Position::START { 2 } else { 1 };
+            Some(STEP_COST + times * it.chunk_bytes + least_cost(listings, start, it.through.position, goal)?)
+        };
+        listings.iter().filter(|it| continues(it, at, at == start)).filter_map(through).min()
+    }
+
+    #[test]
+    fn every_cover_is_a_chain_and_no_chain_is_cheaper() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let mut listings: Vec<_> = (0..10).map(|_| random_listing(&mut rng)).collect();
+            listings.sort_by_key(|listing| listing.through.position);
+            let start = Position(rng.random_range(0..4));
+            let covers = covers(listings.iter().filter(|it| it.through.position > start), start);
+            for goal in (start.0 + 1..12).map(Position) {
+                let found = covers.iter().find(|cover| cover.last().through.position >= goal);
+                assert_eq!(found.map(|cover| cover.cost()), least_cost(&listings, start, start, goal));
+                found.iter().flat_map(Cover::listings).fold(start, |at, listing| {
+                    assert!(continues(listing, at, at == start));
+                    listing.through.position
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Getting a store's state from its engine: a snapshot, and the records since.
+
+use circlestore_protocol::{Audience, StoreId};
+
+use crate::{Alarm, Unserved, engine::Stretch, hub::Site, record::Stream, state::LogState, trimming::Floors};
+
+const REPLAY_PAGE_BYTES: usize = 4 << 20;
+
+/// A store as its engine has it.
+pub(super) struct Rebuilt {
+    pub state: LogState,
+    pub floors: Floors,
+    pub snapshot_bytes: usize,
+    pub replayed_bytes: usize,
+}
+
+pub(super) async fn rebuild(site: &Site, store: StoreId) -> Result<Rebuilt, Unserved> {
+    let mut floors = Floors::read(&*site.engine, store, 0).await?.unwrap_or_default();
+    loop {
+        let (mut state, snapshot_bytes) = starting_point(site, store, &floors).await?;
+        let replayed = replay(site, &mut state).await;
+        // What looks like damage may be another relay trimming ahead of the replay.
+        if let Err(Unserved::Stopped(_)) = replayed
+            && let Some(later) = Floors::read(&*site.engine, store, floors.version).await?
+        {
+            floors = later;
+            continue;
+        }
+        state.prune(&floors);
+        return Ok(Rebuilt { state, floors, snapshot_bytes, replayed_bytes: replayed? });
+    }
+}
+
+/// The latest snapshot, or else the anchor, or else the start of a log that is whole.
+async fn starting_point(site: &Site, store: StoreId, floors: &Floors) -> Result<(LogState, usize), Unserved> {
+    let trimmed = floors.trimmed(Audience::Store);
+    let usable = |bytes: Option<bytes::Bytes>| {
+        let bytes = bytes?;
+        let state = LogState::restore(store, &bytes);
+        if state.is_none() {
+            tracing::warn!(%store, "a snapshot is unreadable, so more of the log is replayed");
+        }
+        Some((state.filter(|state| state.tip().position >= trimmed)?, bytes.len()))
+    };
+    if let Some(latest) = usable(site.engine.snapshot(store).await?) {
+        return Ok(latest);
+    }
+    Ok(usable(site.engine.anchor(store).await?).unwrap_or_else(|| (LogState::new(store), 0)))
+}
+
+/// Brings a state up to the engine's head, and returns how many bytes that took.
+async fn replay(site: &Site, state: &mut LogState) -> Result<usize, Unserved> {
+    let (store, seen) = (state.rosters().id(), state.tip().position);
+    let head = site.engine.head(store).await?;
+    let mut bytes = 0;
+    while state.tip().position < head.position {
+        let after = state.tip().position;
+        let rest = [Stretch { stream: Stream::Log, after, through: head.position }];
+        let page = site.engine.read(store, &rest, REPLAY_PAGE_BYTES).await?;
+        if page.items.is_empty() {
+            return Err(Alarm::Damaged(after.next()).into());
+        }
+        for record in &page.items {
+            state.follow(record)?;
+            bytes += record.bytes();
+        }
+    }
+    if state.tip() == head { Ok(bytes) } else { Err(Alarm::RolledBack { seen, head: head.position }.into()) }
+}

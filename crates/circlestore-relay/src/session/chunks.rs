@@ -1,0 +1,115 @@
+//! A session's uploads and downloads of chunks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, Chunk, DeviceId, Hash, Manifest, Rosters, codec::encode, message::ToDevice,
+};
+use tokio::sync::{Semaphore, oneshot};
+
+use super::{Allowance, offers::reads};
+use crate::{Unserved, engine::Upload, log::Log, sequencer::Holding};
+
+/// How many of one session's uploads can be on their way to the engine.
+const UPLOADS_AT_ONCE: u32 = 4;
+/// A chunk counts as at least this much, which bounds their number too.
+const LEAST_CHARGE: u64 = 16 << 10;
+/// A keeper's allowance is this many times another device's.
+const KEEPER_SHARES: u64 = 8;
+
+#[derive(Clone)]
+pub(super) struct ChunkDesk {
+    log: Arc<Log>,
+    device: DeviceId,
+    allowance: Arc<Allowance>,
+    uploading: Arc<Semaphore>,
+}
+
+impl ChunkDesk {
+    pub fn new(log: Arc<Log>, device: DeviceId, allowance: Arc<Allowance>) -> Self {
+        Self { log, device, allowance, uploading: Semaphore::new(UPLOADS_AT_ONCE as usize).into() }
+    }
+
+    /// The encoded answer to `GetChunk`.
+    pub async fn get(self, audience: Audience, hash: Hash) -> Result<Bytes, Unserved> {
+        let message = match self.publisher(audience, hash) {
+            Some(publisher) => self.log.chunk_message(publisher, hash).await?,
+            None => None,
+        };
+        self.log.site.metrics.sent_chunks.inc_by(message.is_some().into());
+        Ok(message.unwrap_or_else(|| encode(&ToDevice::Chunk { hash, bytes: None }).into()))
+    }
+
+    /// Starts an upload, so that the requests behind it wait for no disk.
+    pub async fn put(&self, bytes: Bytes) -> oneshot::Receiver<ToDevice> {
+        let (desk, turn) = (self.clone(), self.uploading.clone().acquire_owned().await);
+        let (answer, answered) = oneshot::channel();
+        self.log.site.host.spawn(Box::pin(async move {
+            let chunk = Chunk::of(&bytes);
+            let kept = desk.keep(chunk, bytes).await.unwrap_or_else(|error| {
+                tracing::warn!(store = %desk.log.id, %error, "a chunk was not kept");
+                false
+            });
+            let metrics = &desk.log.site.metrics;
+            if kept { &metrics.kept_chunks } else { &metrics.refused_chunks }.inc();
+            let _ = answer.send(ToDevice::ChunkKept { hash: chunk.hash, kept });
+            drop(turn);
+        }));
+        answered
+    }
+
+    /// Keeps a manifest's chunks from being collected until the device's entry of that number is in the log.
+    pub async fn hold(&self, manifest: &Manifest, number: u64) -> Holding {
+        let _earlier_uploads = self.uploading.acquire_many(UPLOADS_AT_ONCE).await;
+        let mut chunks: Vec<_> = manifest.chunks().copied().collect();
+        chunks.sort_by_key(|chunk| (chunk.hash, chunk.bytes));
+        chunks.dedup();
+        let number = number.min(i64::MAX as u64);
+        match self.log.site.engine.hold_chunks(self.log.id, self.device, &chunks, number).await {
+            Ok(true) => Holding::Held,
+            Ok(false) => Holding::Missing,
+            Err(_) => Holding::Unknown,
+        }
+    }
+
+    /// Who uploaded a chunk that this device may have.
+    fn publisher(&self, audience: Audience, hash: Hash) -> Option<DeviceId> {
+        let view = self.log.view();
+        let shelf = view.state.catalogue().shelf(audience).filter(|_| reads(&view, self.device, audience))?;
+        let listing = shelf.listings.iter().find(|it| it.chunks.binary_search(&hash).is_ok())?;
+        Some(listing.publisher)
+    }
+
+    async fn keep(&self, chunk: Chunk, bytes: Bytes) -> Result<bool, Unserved> {
+        let site = &self.log.site;
+        let fits =
+            self.allowance.charge_upload(charge(chunk), self.room(), site.host.now(), self.unnamed_bytes());
+        if !fits.await? {
+            return Ok(false);
+        }
+        let upload = Upload { publisher: self.device, chunk, at_ms: site.host.unix_ms(), held_for: 0 };
+        site.engine.put_chunk(self.log.id, upload, bytes).await?;
+        Ok(true)
+    }
+
+    /// How much the device may have uploaded that no manifest names.
+    fn room(&self) -> u64 {
+        let view = self.log.view();
+        let roster = view.state.rosters().store();
+        let user = roster.acting_user(self.device, Rosters::NOW).ok().and_then(|user| roster.user(user));
+        let shares = user.map_or(0, |user| if user.may_keep(Rosters::NOW) { KEEPER_SHARES } else { 1 });
+        self.log.site.limits.upload_bytes.saturating_mul(shares)
+    }
+
+    async fn unnamed_bytes(&self) -> Result<u64, Unserved> {
+        let uploads = self.log.site.engine.uploads(self.log.id, Some(self.device)).await?;
+        let named = self.log.view().state.catalogue().named(Some(self.device));
+        let unnamed = uploads.iter().filter(|upload| !named.contains(&(self.device, upload.chunk.hash)));
+        Ok(unnamed.map(|upload| charge(upload.chunk)).sum())
+    }
+}
+
+fn charge(chunk: Chunk) -> u64 {
+    u64::from(chunk.bytes).max(LEAST_CHARGE)
+}

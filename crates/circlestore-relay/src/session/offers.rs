@@ -1,0 +1,55 @@
+//! When a device is offered checkpoints.
+
+use circlestore_protocol::{Audience, DeviceId, Offer, Position, Rosters, message::Hello};
+
+use super::{Reader, writes::revocation};
+use crate::{
+    Unserved,
+    checkpoints::{Asker, Purpose},
+    log::{Log, View},
+};
+
+/// Whether a device is now in an audience. A revoked one is in none.
+pub(super) fn reads(view: &View, device: DeviceId, audience: Audience) -> bool {
+    view.state.rosters().access(device, audience, Rosters::NOW).is_some()
+}
+
+/// The offer that goes before `Welcome`, if the device should not or cannot replay up to `head`.
+///
+/// A revoked device loads nothing. It replays if it can, since all that it wants is its writes' verdicts.
+pub(super) async fn at_hello(
+    log: &Log,
+    reader: Reader,
+    hello: &Hello,
+    head: Position,
+) -> Result<Option<Offer>, Unserved> {
+    let (audience, data) = (Audience::Store, hello.data.position);
+    if data >= head {
+        return Ok(None);
+    }
+    if log.view().tail.ticks_after(data).is_none() {
+        log.refresh_floors().await?;
+    }
+    let is_trimmed = data < log.floors().trimmed(audience);
+    if revocation(log.view().state.rosters(), reader).is_some() {
+        return Ok(is_trimmed.then(|| log.view().offer(audience, None)));
+    }
+    let terms = hello.terms.clone().unwrap_or_default();
+    let asker = Asker { audience, purpose: Purpose::Follow(data), terms, roster: head };
+    if !(is_trimmed || hello.terms.is_some() && log.has_cover_for(&asker)) {
+        return Ok(None);
+    }
+    let offer = log.offer(asker).await?;
+    log.site.metrics.offers.inc();
+    Ok(Some(offer).filter(|offer| !offer.cover.is_empty() || data < offer.trimmed))
+}
+
+/// Answers `Survey`. An outsider learns nothing.
+pub(super) async fn survey(log: &Log, reader: Reader, asker: Asker) -> Result<Offer, Unserved> {
+    if !reads(&log.view(), reader.id, asker.audience) {
+        let (cover, through, trimmed, horizon) = Default::default();
+        return Ok(Offer { audience: asker.audience, cover, through, trimmed, horizon });
+    }
+    log.refresh_floors().await?;
+    log.offer(asker).await
+}

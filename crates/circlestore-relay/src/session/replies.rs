@@ -1,0 +1,59 @@
+//! What the receiving half of a session leaves for the sending half to answer.
+
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, CircleId, Position, Terms, limits::IN_FLIGHT_ENTRIES, message::ToDevice,
+};
+use futures_util::future::BoxFuture;
+use tokio::sync::mpsc;
+
+use super::End;
+
+/// What the sending half is to do about a request.
+pub(super) enum Reply {
+    Send(Box<ToDevice>),
+    /// With no `through`, up to the session's latest block.
+    Fetch {
+        circle: CircleId,
+        after: Position,
+        through: Option<Position>,
+    },
+    Survey(Audience, Box<Terms>),
+}
+
+pub(super) type Awaited<T> = BoxFuture<'static, Result<T, End>>;
+
+/// Chunks have a lane of their own, so that however many are asked for, an answer or a block waits for one at most.
+pub(super) struct Replies {
+    pub answers: Lane<Reply>,
+    pub chunks: Lane<Bytes>,
+}
+
+/// Replies, in the order of their requests. Only the first is being worked on.
+pub(super) struct Lane<T> {
+    queue: mpsc::Receiver<Awaited<T>>,
+    first: Option<Awaited<T>>,
+}
+
+impl<T> Lane<T> {
+    pub fn new() -> (mpsc::Sender<Awaited<T>>, Self) {
+        let (sender, queue) = mpsc::channel(IN_FLIGHT_ENTRIES);
+        (sender, Self { queue, first: None })
+    }
+
+    /// The next reply, unless the queue is closed and empty. Dropping the call loses nothing.
+    pub async fn next(&mut self) -> Option<Result<T, End>> {
+        let first = match &mut self.first {
+            Some(first) => first,
+            empty => empty.insert(self.queue.recv().await?),
+        };
+        let reply = first.await;
+        self.first = None;
+        Some(reply)
+    }
+
+    /// Takes no more requests.
+    pub fn close(&mut self) {
+        self.queue.close();
+    }
+}

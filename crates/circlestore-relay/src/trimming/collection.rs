@@ -1,0 +1,31 @@
+//! Deleting the chunks that no manifest names, or can come to name.
+
+use crate::{Unserved, engine::Upload, log::Log, state::LogState};
+
+const AT_ONCE: usize = 64;
+
+/// Returns whether some chunks are left that no manifest names.
+pub(super) async fn collect(log: &Log) -> Result<bool, Unserved> {
+    let site = &log.site;
+    let mut uploads = site.engine.uploads(log.id, None).await?;
+    // A wrong clock can only cost a publisher its upload: a manifest that lacks a chunk is refused.
+    let abandoned_before = site.host.unix_ms().saturating_sub(site.limits.upload_grace.as_millis() as u64);
+    let (doomed, waiting): (Vec<_>, Vec<_>) = {
+        let view = log.view();
+        let named = view.state.catalogue().named(None);
+        uploads.retain(|upload| !named.contains(&(upload.publisher, upload.chunk.hash)));
+        uploads.into_iter().partition(|it| it.at_ms < abandoned_before && !is_held(&view.state, it))
+    };
+    for some in doomed.chunks(AT_ONCE) {
+        site.engine.drop_chunks(log.id, some).await?;
+        site.metrics.dropped_chunks.inc_by(some.len() as u64);
+    }
+    Ok(!waiting.is_empty())
+}
+
+/// Whether the entry that it was held for may still come after this state.
+fn is_held(state: &LogState, upload: &Upload) -> bool {
+    let holder = state.rosters().store().holder(upload.publisher);
+    let last = state.last(upload.publisher).map_or(0, |last| last.stamp.number);
+    upload.held_for > last && holder.is_none_or(|holder| holder.span.until.is_none())
+}

@@ -1,0 +1,132 @@
+//! How far each audience has been trimmed, and what stands in for the rest.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use circlestore_protocol::{Audience, Position, StoreId, message::Mark};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    checked,
+    checkpoints::Listing,
+    engine::{Engine, EngineError},
+    record::Stream,
+};
+
+const CONTEXT: &str = "circlestore 1 relay floors";
+
+/// One audience's latest cover from nothing that has outlived the retention undisputed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Floor {
+    pub through: Mark,
+    /// The positions of its manifests.
+    pub cover: Vec<Position>,
+    /// Its writes up to here may be gone. This is never past the store's floor.
+    pub trimmed: Position,
+    /// Up to here, all that can go has gone.
+    pub swept: Position,
+}
+
+/// Tells which positions are older than the retention, without the time of day.
+///
+/// A store ages by the time for which some relay has watched its floors stay the same, on a clock that cannot be set.
+/// No wrong or jumping clock can therefore make a record look older than it is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Calendar {
+    age: Duration,
+    /// Positions that are not old yet, each with an age at which it was in the log.
+    young: VecDeque<(Position, Duration)>,
+    /// Everything up to here is older than the retention.
+    pub old: Position,
+}
+
+/// What all of a store's relays agree on about trimming.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Floors {
+    /// The engine's count of how often they were raised.
+    #[serde(skip)]
+    pub version: u64,
+    pub(super) calendar: Calendar,
+    /// The position of the anchor.
+    pub(super) anchor: Position,
+    pub(super) audiences: BTreeMap<Audience, Floor>,
+}
+
+impl Floors {
+    /// A store's floors, if they are later than version `known`.
+    pub async fn read(engine: &dyn Engine, store: StoreId, known: u64) -> Result<Option<Self>, EngineError> {
+        let Some((version, bytes)) = engine.floors(store, known).await? else { return Ok(None) };
+        let floors =
+            checked::decode(CONTEXT, &bytes).ok_or(EngineError::corrupt("its floors fail their hash"))?;
+        Ok(Some(Self { version, ..floors }))
+    }
+
+    pub fn encode(&self) -> bytes::Bytes {
+        checked::encode(CONTEXT, self)
+    }
+
+    pub fn through(&self, audience: Audience) -> Position {
+        self.mark(audience).position
+    }
+
+    pub fn mark(&self, audience: Audience) -> Mark {
+        self.audiences.get(&audience).map(|floor| floor.through).unwrap_or_default()
+    }
+
+    pub fn cover(&self, audience: Audience) -> &[Position] {
+        self.audiences.get(&audience).map_or(&[], |floor| &floor.cover)
+    }
+
+    pub fn trimmed(&self, audience: Audience) -> Position {
+        self.audiences.get(&audience).map(|floor| floor.trimmed).unwrap_or_default()
+    }
+
+    /// A stream has all its records after this position.
+    pub fn whole_after(&self, stream: Stream) -> Position {
+        match stream {
+            Stream::Writes(audience) => self.trimmed(audience),
+            Stream::Log | Stream::Author(_) => self.trimmed(Audience::Store),
+            Stream::Roster(_) => Position::START,
+        }
+    }
+
+    /// Whether a manifest can still be of use. Once not, it is not under any later floors.
+    pub fn needs(&self, audience: Audience, listing: &Listing) -> bool {
+        let (floor, through) = (self.through(audience), listing.through.position);
+        let may_become_the_floor =
+            through > floor || through == floor && listing.position > self.calendar.old;
+        let is_long_spoiled = listing.spoiled_at().is_some_and(|at| at <= self.calendar.old);
+        may_become_the_floor && !is_long_spoiled || self.cover(audience).contains(&listing.position)
+    }
+
+    /// The same floors for a copy of the log, which may hold records that the original has since lost.
+    pub fn unswept(mut self) -> Self {
+        self.audiences.values_mut().for_each(|floor| floor.swept = Position::START);
+        self
+    }
+}
+
+impl Calendar {
+    /// Lets time pass, and notes that `position` is now in the log.
+    pub fn advance(&mut self, elapsed: Duration, position: Position, retention: Duration) {
+        if !self.is_idle() {
+            self.age += elapsed;
+        }
+        if position > self.young.back().map_or(self.old, |(latest, _)| *latest) {
+            self.young.push_back((position, self.age));
+        }
+        while let Some(&(position, since)) = self.young.front()
+            && self.age - since >= retention
+        {
+            self.old = position;
+            self.young.pop_front();
+        }
+    }
+
+    /// Whether time alone changes nothing.
+    pub fn is_idle(&self) -> bool {
+        self.young.is_empty()
+    }
+}

@@ -1,0 +1,74 @@
+//! Deleting the writes that the floors cover.
+
+use circlestore_protocol::Audience;
+
+use super::Floors;
+use crate::{
+    Unserved,
+    engine::Stretch,
+    log::Log,
+    record::{Record, Stream},
+};
+
+/// A write that another of its audiences still needs is left, and is met again when that audience is swept.
+pub(super) async fn sweep(log: &Log, floors: &Floors) -> Result<(), Unserved> {
+    let mut doomed = Doomed { log, records: Vec::new(), bytes: 0 };
+    for (audience, floor) in &floors.audiences {
+        let mut rest =
+            Stretch { stream: Stream::Writes(*audience), after: floor.swept, through: floor.trimmed };
+        while rest.after < rest.through {
+            let page = log.remains(rest).await?;
+            rest.after = page.items.last().filter(|_| !page.is_last).map_or(rest.through, Record::position);
+            for record in page.items.into_iter().filter(|record| can_go(floors, record)) {
+                doomed.add(record).await?;
+            }
+        }
+        // The circles would otherwise meet, and count, the store's spanning writes a second time.
+        if *audience == Audience::Store {
+            doomed.delete().await?;
+        }
+    }
+    doomed.delete().await
+}
+
+fn can_go(floors: &Floors, record: &Record) -> bool {
+    let position = record.position();
+    let is_covered =
+        |audience| position <= floors.trimmed(audience) && !floors.cover(audience).contains(&position);
+    record.entry.write().is_some_and(|write| write.parts().all(|part| is_covered(part.audience)))
+}
+
+/// Records that are deleted together. There are few, since an engine may hold up appends meanwhile.
+struct Doomed<'a> {
+    log: &'a Log,
+    records: Vec<Record>,
+    bytes: usize,
+}
+
+impl Doomed<'_> {
+    const BYTES: usize = 128 << 10;
+
+    async fn add(&mut self, record: Record) -> Result<(), Unserved> {
+        self.bytes += record.bytes();
+        self.records.push(record);
+        if self.bytes >= Self::BYTES { self.delete().await } else { Ok(()) }
+    }
+
+    async fn delete(&mut self) -> Result<(), Unserved> {
+        let (site, records) = (&self.log.site, std::mem::take(&mut self.records));
+        if std::mem::take(&mut self.bytes) == 0 {
+            return Ok(());
+        }
+        let receipts: Vec<_> = records.iter().map(|record| (record.entry.author, record.receipt())).collect();
+        site.engine.keep_receipts(self.log.id, &receipts).await?;
+        let started = site.host.now();
+        site.engine.trim(self.log.id, &records).await?;
+        site.metrics.trimmed_entries.inc_by(records.len() as u64);
+        // Appends get at least half of the engine's time.
+        let took = site.host.now() - started;
+        if !took.is_zero() {
+            site.host.sleep(took).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,279 @@
+use bytes::Bytes;
+use circlestore_protocol::{message::*, *};
+use circlestore_relay::{
+    Limits, Stepped,
+    engine::{Embedded, Engine, Memory, RECEIPTS, TransferError, transfer},
+};
+use futures_util::FutureExt;
+
+use crate::{publishing::*, world::*};
+
+fn own(told: &[ToDevice]) -> Vec<Position> {
+    let pages = told.iter().filter_map(|it| if let ToDevice::Own(page) = it { Some(page) } else { None });
+    pages.flatten().map(|receipt| receipt.position).collect()
+}
+
+#[test]
+fn writes_go_only_after_a_checkpoint_has_covered_them_for_the_whole_retention() {
+    let mut world = World::with(eager());
+    let covered = world.write(ADA, &[STORE]);
+    world.outlive_retention();
+    let base = world.base(ADA, STORE);
+    let later = world.write(ADA, &[STORE]);
+    world.relay.set_unix_ms(u64::MAX / 2);
+    world.pass(RETENTION_MS);
+    assert!(world.has(covered), "the time of day counts for nothing");
+    world.pass(RETENTION_MS / 8);
+    assert!(!world.has(covered) && !world.has(base.through));
+    world.outlive_retention();
+    assert!(
+        world.has(Position(1)) && world.has(base.position) && world.has(later) && world.has_chunk(base.chunk)
+    );
+}
+
+#[test]
+fn a_store_keeps_its_age_through_restarts_and_ages_no_faster_with_more_relays() {
+    let mut world = World::with(eager());
+    let covered = world.write(ADA, &[STORE]);
+    world.base(ADA, STORE);
+    let mut others: Vec<_> = (0..2).map(|seed| Stepped::new(world.engine.clone(), eager(), seed)).collect();
+    let mut passed = 0;
+    while world.has(covered) {
+        if passed % 5000 == 0 {
+            world.restart();
+            others[passed as usize / 5000 % 2] = Stepped::new(world.engine.clone(), eager(), 3);
+        }
+        world.pass(100);
+        others.iter_mut().for_each(|relay| relay.advance(std::time::Duration::from_millis(100)));
+        passed += 100;
+        assert!(passed < 2 * RETENTION_MS);
+    }
+    assert!(passed >= RETENTION_MS, "{passed}");
+}
+
+#[test]
+fn a_write_stays_until_all_its_audiences_and_the_store_are_covered() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let (ward, home) = (Audience::from(circle), Audience::from(world.circle(bob, &[cy])));
+    let (in_ward, in_store) = (world.write(bob, &[ward]), world.write(bob, &[STORE]));
+    let spanning = world.write(bob, &[STORE, home]);
+    let wards = world.base(bob, ward);
+    world.outlive_retention();
+    assert!(world.has(in_ward), "blocks from the store's floor on are whole");
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    assert!(!world.has(in_ward) && !world.has(in_store) && world.has(spanning));
+
+    let head = world.head();
+    assert_eq!(world.fetch_between(cy, circle, Position::START, head), ToDevice::Trimmed(circle));
+    assert_eq!(world.ask(cy, &ToRelay::Fetch { circle, after: in_ward }), ToDevice::Trimmed(circle));
+    let ToDevice::History(page) = world.fetch_between(cy, circle, wards.through, head) else { panic!() };
+    assert_eq!(page.entries[0].position, wards.position);
+    let ToDevice::History(page) = world.fetch_between(cy, home.circle().unwrap(), Position::START, head)
+    else {
+        panic!()
+    };
+    assert_eq!(page.entries[0].position, spanning);
+    assert_eq!(world.survey(ADA, STORE).horizon, Position(spanning.0 - 1));
+
+    world.base(bob, home);
+    world.outlive_retention();
+    assert!(!world.has(spanning));
+    assert_eq!(world.survey(ADA, STORE).horizon, wards.through);
+}
+
+#[test]
+fn a_store_that_is_written_and_checkpointed_for_ever_stops_growing() {
+    let (mut world, bob, _, circle) = World::with_circle(eager());
+    let mut sizes = Vec::new();
+    for _ in 0..12 {
+        for (who, audience) in [(bob, circle.into()), (ADA, STORE)] {
+            let mut latest = world.base(who, audience);
+            for _ in 0..3 {
+                world.writes(bob, &[STORE, circle.into()], 5);
+                world.pass(RETENTION_MS / 8);
+                latest = world.tier(who, audience, latest);
+            }
+        }
+        sizes.push((world.engine.filings(world[ADA].store()).len(), world.uploads().len()));
+    }
+    assert!(sizes[4..].iter().all(|size| *size == sizes[4]), "{sizes:?}");
+}
+
+#[test]
+fn a_device_away_for_longer_than_the_retention_gets_a_cover_and_its_receipts() {
+    let (mut world, bob, _, circle) = World::with_circle(Limits { page_bytes: 2000, ..eager() });
+    let mut saved = world.writes(bob, &[STORE], RECEIPTS as usize + 50);
+    saved.extend(world.writes(bob, &[circle.into()], 30));
+    saved.push(world.write(bob, &[STORE]));
+    let base = world.base(ADA, STORE);
+    saved.push(world.write(bob, &[STORE]));
+    world.outlive_retention();
+
+    let trimmed_mark = Mark { position: saved[0], link: [7; 8] };
+    world[bob].data = trimmed_mark;
+    let told = world.reconnect(bob);
+    assert!(saved.ends_with(&own(&told)) && own(&told).len() == RECEIPTS as usize + 1);
+    let Some(ToDevice::Offer(offer)) = told.iter().rev().nth(1) else { panic!() };
+    assert_eq!((positions(offer), offer.trimmed), (vec![base.position], base.through));
+
+    world[bob].data = trimmed_mark;
+    let refusing = Terms { refused: vec![base.position], ..Terms::default() };
+    assert!(world.offered(bob, Some(refusing)).unwrap().cover.is_empty());
+    world[bob].data = offer.through;
+    assert!(matches!(world.reconnect(bob)[..], [ToDevice::Own(_), ToDevice::Welcome { .. }]));
+    assert_eq!(world[bob].shown(saved[saved.len() - 1]), [STORE]);
+    world[bob].data = Mark { link: [7; 8], ..offer.through };
+    assert_eq!(world.reconnect(bob).pop(), bye(Farewell::RolledBack));
+}
+
+#[test]
+fn a_new_user_and_a_revoked_one_get_the_rosters_of_a_trimmed_store() {
+    let mut world = World::with(eager());
+    let bob = world.user();
+    world.disconnect(bob);
+    world.write(ADA, &[STORE]);
+    let revocation = world.revoke(bob);
+    world.open(ADA, STORE);
+    let base = world.base(ADA, STORE);
+    world.outlive_retention();
+    let told = world.reconnect(bob);
+    let [ToDevice::Offer(offer), ToDevice::Welcome { head, .. }, ToDevice::Bye(Farewell::Revoked)] =
+        &told[..]
+    else {
+        panic!("{told:?}")
+    };
+    assert!(offer.cover.is_empty() && head.position == revocation);
+    let cy = world.user();
+    assert!(world[cy].keyring.get(STORE, Epoch(0)).is_some() && world.get(cy, STORE, base.chunk).is_some());
+}
+
+#[test]
+fn a_session_that_is_overtaken_in_mid_read_ends_without_a_gap() {
+    let mut world = World::with(Limits { page_bytes: 1, ..eager() });
+    let slow = world.user();
+    let writes = world.writes(ADA, &[STORE], 200);
+    world.base(ADA, STORE);
+    let mut other = Stepped::new(world.engine.clone(), eager(), 3);
+    other.advance(std::time::Duration::from_millis(2 * RETENTION_MS));
+    assert!(!world.has(writes[199]));
+    assert_eq!(world.answer(slow), bye(Farewell::Unavailable));
+    let got: Vec<_> = world[slow].writes.keys().copied().collect();
+    assert!(writes.starts_with(&got) && got.last() == Some(&world[slow].data.position) && got.len() < 200);
+    assert!(world.relay.hub().alarms().is_empty() && world.offered(slow, None).is_some());
+}
+
+#[test]
+fn a_relay_that_slept_while_the_log_was_trimmed_past_it_starts_over() {
+    let mut world = World::with(eager());
+    let other = Stepped::new(world.engine.clone(), eager(), 3);
+    let sleeper = std::mem::replace(&mut world.relay, other);
+    world.reconnect(ADA);
+    world.writes(ADA, &[STORE], 5);
+    let base = world.base(ADA, STORE);
+    world.outlive_retention();
+    world.relay = sleeper;
+    world.reconnect(ADA);
+    assert_eq!(world.write(ADA, &[STORE]), base.position.next());
+    assert!(world.relay.hub().alarms().is_empty());
+}
+
+#[test]
+fn a_trimmed_store_restarts_from_its_anchor_if_its_snapshot_is_old_missing_or_damaged() {
+    for snapshot_bytes in [1, usize::MAX / 4] {
+        let mut world = World::with(Limits { snapshot_bytes, ..eager() });
+        world.writes(ADA, &[STORE], 30);
+        let base = world.base(ADA, STORE);
+        world.outlive_retention();
+        for is_damaged in [false, true] {
+            if is_damaged {
+                let kept = world.engine.keep_snapshot(world[ADA].store(), Position(999), Bytes::from("rot"));
+                kept.now_or_never().unwrap().unwrap();
+            }
+            world.restart();
+            world.reconnect(ADA);
+            world.write(ADA, &[STORE]);
+            assert_eq!(positions(&world.survey(ADA, STORE)), [base.position]);
+        }
+    }
+}
+
+#[test]
+fn nothing_is_trimmed_for_a_disputed_or_damaged_checkpoint_or_past_an_unanswered_ask() {
+    let mut world = World::with(eager());
+    let bob = world.user();
+    let write = world.write(ADA, &[STORE]);
+    let (disputed, damaged) = (world.base(ADA, STORE), world.base(ADA, STORE));
+    world.log(bob, STORE, Kind::Dispute(disputed.position)).unwrap();
+    let damage = |hash, bytes: &Bytes| bytes.slice(usize::from(hash == damaged.chunk)..);
+    world.engine.damage_chunks(world[ADA].store(), |upload, bytes| Some(damage(upload.chunk.hash, bytes)));
+    world.outlive_retention();
+    assert!(world.has(write) && !world.has_chunk(disputed.chunk));
+
+    world.change(bob, Intent::AskKey { audience: STORE, epoch: Epoch(0) });
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    assert!(world.has(write));
+    world.change(ADA, Intent::Rewrap { audience: STORE, epoch: Epoch(0), devices: vec![world[bob].id()] });
+    world.pass(RETENTION_MS / 4);
+    assert!(!world.has(write) && !world.has(damaged.position) && world.uploads().len() == 1);
+}
+
+#[test]
+fn a_disputed_floor_is_offered_until_there_is_another_way() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let ward = circle.into();
+    let old = world.base(bob, ward);
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    world.log(cy, ward, Kind::Dispute(old.position)).unwrap();
+    world.outlive_retention();
+    assert_eq!(positions(&world.survey(cy, ward)), [old.position]);
+    assert!(world.get(cy, ward, old.chunk).is_some());
+    let manifest = world.prepare(cy, ward, None, 1 << 20);
+    let new = world.finish(cy, ward, manifest);
+    assert!(world.survey(bob, ward).cover.is_empty(), "its unread blocks have held this session back");
+    assert_eq!(positions(&world.survey(bob, ward)), [new.position]);
+    world.outlive_retention();
+    assert!(!world.has_chunk(old.chunk));
+}
+
+#[tokio::test]
+async fn a_trimmed_store_moves_between_engines_with_its_chunks_and_receipts() {
+    let mut world = World::with(eager());
+    let (store, bob, folder) = (world[ADA].store(), world.user(), tempfile::tempdir().unwrap());
+    let (embedded, too_old, before) =
+        (Embedded::open(folder.path()).unwrap(), Memory::default(), world[bob].data);
+    let mut saved = world.writes(bob, &[STORE], 2);
+    transfer(store, &world.engine, &too_old).await.unwrap();
+    saved.extend(world.writes(bob, &[STORE], 2));
+    let old = world.base(ADA, STORE);
+    world.outlive_retention();
+    transfer(store, &world.engine, &embedded).await.unwrap();
+    assert!(matches!(transfer(store, &world.engine, &too_old).await, Err(TransferError::Diverged)));
+    let tier = world.tier(ADA, STORE, old);
+    transfer(store, &world.engine, &embedded).await.unwrap();
+    embedded.close().await;
+
+    world.engine = Memory::default();
+    transfer(store, &Embedded::open(folder.path()).unwrap(), &world.engine).await.unwrap();
+    tokio::task::unconstrained(async {
+        world.restart();
+        world[bob].data = before;
+        assert_eq!(own(&world.reconnect(bob)), saved);
+        assert_eq!(positions(&world.survey(bob, STORE)), [old.position, tier.position]);
+        assert!(world.get(bob, STORE, old.chunk).is_some() && world.get(bob, STORE, tier.chunk).is_some());
+        world.outlive_retention();
+        assert!(!world.has(tier.through));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_gap_that_no_floor_explains_is_not_copied() {
+    let mut world = World::with(eager());
+    let lost = world.writes(ADA, &[STORE], 2)[0];
+    world.engine.damage(world[ADA].store(), |filings| filings.retain(|it| it.record.position() != lost));
+    let outcome = transfer(world[ADA].store(), &world.engine, &Memory::default()).await;
+    assert!(matches!(outcome, Err(TransferError::Damaged(at)) if at == lost));
+}
