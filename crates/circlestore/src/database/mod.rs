@@ -117,11 +117,15 @@ impl Database {
 
     fn finish<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let result = self.refresh().and_then(|()| work(self)).and_then(|value| {
-            if self.progress != self.stored_progress {
+            let has_moved = self.progress != self.stored_progress;
+            if has_moved {
                 self.put("progress", &self.progress)?;
+            }
+            // Until the commit has worked, the difference is what tells a rollback to read the progress again.
+            self.rows.commit()?;
+            if has_moved {
                 self.stored_progress = self.progress.clone();
             }
-            self.rows.commit()?;
             Ok(value)
         });
         match result {
