@@ -58,12 +58,16 @@ impl Knowledge {
         for (circle, decoded) in rows {
             held.insert(circle, decoded?);
         }
+        // A connection that was cut short leaves changes beyond the roster cursor, which are not read again.
+        let rosters = database.load_rosters(store)?;
+        let audiences = rosters.circles().map(|(circle, _)| circle.into()).chain([Audience::Store]);
+        let unsettled = audiences.filter_map(|audience| Some(rosters.chain(audience)?.last())).max();
         Ok(Self {
-            rosters: database.load_rosters(store)?,
+            rosters,
             keyring: database.load_keyring()?,
             loading: held.iter().filter(|(_, held)| held.load.is_some()).map(|(circle, _)| *circle).collect(),
             held,
-            unsettled: Some(database.progress.roster.position),
+            unsettled,
             store_missing: database.progress.missing,
             revoked: database.progress.revoked,
         })
