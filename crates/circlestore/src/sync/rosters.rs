@@ -69,6 +69,11 @@ impl Batch<'_> {
         let rosters = &self.knowledge.rosters;
         let user_of = |device: &_| rosters.store().holder(*device).map(|holder| holder.user);
         match change {
+            // Which members it may list depends on whose device it is, so those read before this were not listed.
+            Change::Join { .. } if entry.author == self.identity.id() => {
+                self.unsaved.users.extend(user_of(&entry.author));
+                self.unsaved.members.extend(rosters.circles().map(|(circle, _)| circle));
+            }
             Change::Found { .. } | Change::Join { .. } => self.unsaved.users.extend(user_of(&entry.author)),
             Change::Revoke { users, devices } => {
                 for user in users.iter().copied().chain(devices.iter().filter_map(user_of)) {
