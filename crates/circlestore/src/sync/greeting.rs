@@ -20,6 +20,8 @@ use crate::{Error, Result, Tampering, enrolment::Enrolment};
 pub(super) struct Greeting {
     role: Role,
     challenged: bool,
+    /// The relay has said so. What used the code up may be this device's own earlier try.
+    code_has_ended: bool,
 }
 
 /// What this connection is for.
@@ -83,6 +85,9 @@ impl Syncer {
                 self.enrol(token, submission);
             }
             (Farewell::UnknownDevice, Some(Enrolment::Join { code_seed })) => {
+                if std::mem::take(&mut self.greeting.code_has_ended) {
+                    return Err(Rejection::InviteEnded.into());
+                }
                 let (code, rosters) = (Identity::from_seed(code_seed), Rosters::new(self.device.store()));
                 self.reconnect_as(Role::Code(Invited { code, rosters, keyring: Keyring::default() }.into()));
             }
@@ -92,6 +97,10 @@ impl Syncer {
                 return Err(Error::RelayRolledBack);
             }
             (Farewell::UnknownStore | Farewell::UnknownDevice, _) => return Err(Error::UnknownStore),
+            (Farewell::InviteEnded, _) if !is_device => {
+                self.greeting.code_has_ended = true;
+                self.reconnect_as(Role::Device);
+            }
             (Farewell::InviteEnded, _) => return Err(Rejection::InviteEnded.into()),
             // Only the signed revocation counts. A relay's word hides no row.
             (Farewell::Revoked, _) if self.knowledge.revoked => {}
@@ -163,7 +172,7 @@ impl Syncer {
     }
 
     fn reconnect_as(&mut self, role: Role) {
-        self.greeting = Greeting { role, challenged: false };
+        (self.greeting.role, self.greeting.challenged) = (role, false);
         self.session.over = true;
     }
 }
