@@ -66,6 +66,7 @@ impl Syncer {
             }
         }
         for (seq, id, plan) in plans {
+            let is_change = matches!(plan, Plan::Change(_));
             let sent = match plan {
                 Plan::Write { withdrawn, parts } => {
                     let stamp = self.session.pipeline.next_stamp(basis.last, id);
@@ -83,6 +84,8 @@ impl Syncer {
                 }
                 // What is in flight may be an earlier copy of this item, or may change the answer.
                 Err(Unready::Denied(_)) if !self.session.pipeline.is_empty() => break,
+                // The user may have been told of a colleague or a right that this device has yet to hear of.
+                Err(Unready::Denied(_)) if is_change && !self.session.is_current_for(seq) => break,
                 Err(Unready::Denied(denial)) => return self.reject(id, denial).map(|()| true),
             }
         }

@@ -36,6 +36,8 @@ pub(super) struct Session {
     private: Vec<Placed>,
     pings: u64,
     pongs: u64,
+    /// The outbox item for whose sake the relay was last asked where the log ends.
+    asked_for: i64,
 }
 
 impl Session {
@@ -58,6 +60,14 @@ impl Session {
 
     pub fn has_reached_head(&self) -> bool {
         self.pongs >= self.pings && self.delivered >= self.head && !self.rosters_incomplete
+    }
+
+    /// Whether the device has read all that was saved before this outbox item was first in doubt. If not, it will.
+    pub fn is_current_for(&mut self, seq: i64) -> bool {
+        if std::mem::replace(&mut self.asked_for, seq) != seq {
+            self.confirm();
+        }
+        self.has_reached_head()
     }
 
     pub fn wake_by(&mut self, at_ms: u64) {
