@@ -41,7 +41,20 @@ impl Planner<'_> {
                 break;
             }
         }
+        if plans.is_empty() && pipeline.is_empty() && self.database.progress.missing.is_some() {
+            plans.extend(self.waiting_reset().map(|(id, reset)| (pipeline.sent_seq, id, reset)));
+        }
         plans
+    }
+
+    /// A write that waits for the store's key must not hold up the reset that alone can end the wait.
+    fn waiting_reset(&self) -> Option<(WriteId, Plan)> {
+        self.database.outbox.items().iter().find_map(|item| match &item.task {
+            Task::Change(reset @ Intent::Open { audience: Audience::Store, .. }) if item.saved.is_none() => {
+                Some((item.id, Plan::Change(reset.clone())))
+            }
+            _ => None,
+        })
     }
 
     /// `first` says that all of the device's earlier writes are decided.
