@@ -122,7 +122,7 @@ impl Batch<'_> {
                 position,
                 &self.knowledge.for_fold(entry, write, &opened),
             )?;
-            if entry.author == self.identity.id() && !write.is_spanning() {
+            if entry.author == self.identity.id() {
                 let loss = verdicts.loss().map(|loss| loss.name());
                 self.finish_item(entry.stamp.id, loss.map_or(ItemState::Applied, |_| ItemState::Lost), loss)?;
             }
@@ -218,6 +218,7 @@ impl Batch<'_> {
         self.take_writes_off()?;
         self.database.rows.purge(circle)?;
         self.database.hide_circle(circle)?;
+        self.database.give_up_verdicts(circle)?;
         self.knowledge.held.remove(&circle);
         self.knowledge.loading.remove(&circle);
         self.unsaved.held.insert(circle);
