@@ -58,7 +58,10 @@ impl Device {
         device.enqueue(|database, id| {
             require_vacant(database)?;
             database.start_afresh(&settings)?;
-            database.progress.user = Some(circlestore_protocol::UserId::enrolled_by(identity.id()));
+            let user = circlestore_protocol::UserId::enrolled_by(identity.id());
+            database.progress.user = Some(user);
+            database
+                .run("INSERT INTO circlestore_users VALUES (?, ?, TRUE)", (user.to_string(), &new.user))?;
             database.rows.install(&schema)?;
             database.commit_write(identity.id(), id, |transaction| transaction.execute(&first_rows, &[]))?;
             database.put(CODE, &None::<DeviceId>)?;
