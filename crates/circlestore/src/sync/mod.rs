@@ -160,8 +160,16 @@ impl Syncer {
     }
 
     fn transact(&mut self, work: impl FnOnce(&mut Batch<'_>) -> Result<()>) -> Result<()> {
+        self.transact_with(Durability::Recomputable, work)
+    }
+
+    fn transact_with(
+        &mut self,
+        durability: Durability,
+        work: impl FnOnce(&mut Batch<'_>) -> Result<()>,
+    ) -> Result<()> {
         self.ahead_of_disk = true;
-        let events = self.device.lock().write(Durability::Recomputable, |database| {
+        let events = self.device.lock().write(durability, |database| {
             let mut batch =
                 Batch::new(&self.device.0.identity, database, &mut self.knowledge, &mut self.session);
             work(&mut batch)?;

@@ -10,7 +10,7 @@ use super::{
     pipeline::Turn,
     plan::{Plan, Planner},
 };
-use crate::{Error, Result};
+use crate::{Error, Result, database::Durability};
 
 /// The devices that an add was last sent with a circle's key for.
 ///
@@ -159,7 +159,8 @@ impl Syncer {
         }
         let rejection =
             if let Denial::Rejected(rejection) = denial { rejection } else { Rejection::NotPermitted };
-        self.transact(|batch| batch.reject(id, rejection))
+        // No log can give a rejection again: undone by a power cut, the item would be tried anew, and might apply.
+        self.transact_with(Durability::Durable, |batch| batch.reject(id, rejection))
     }
 
     fn submit(&mut self, basis: Basis, submission: Submission) {
