@@ -1,0 +1,171 @@
+//! A relay's lies that a device can see through at once. It must, and be none the worse: every other check goes on.
+
+use circlestore::Standing;
+use circlestore_protocol::{
+    Audience, Body, Change, Denial, DeviceId, Entry, Head, Identity, Kind, Part, Position, Purpose,
+    Rejection, RosterChange, Slot, Stamp, Write, WriteId,
+    message::{Block, Farewell, History, Mark, Placed, Refusal, ToDevice},
+};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    catalog::select,
+    check::log::CHANGES,
+    mix::pick,
+    violation::{Checked, ensure},
+    world::World,
+};
+
+/// Makes an entry that must not stand at the head of the log, for a reader of this audience.
+type Forger = fn(&mut World, DeviceId, Audience) -> Option<Entry>;
+
+const FORGERS: [(&str, Forger); 7] = [
+    ("replayed entry", replayed),
+    ("altered write", altered),
+    ("outsider's write", by_an_outsider),
+    ("write in a closed epoch", in_a_closed_epoch),
+    ("write past its guard", past_its_guard),
+    ("removal without the right", removal_without_the_right),
+    ("stranger's revocation", revocation_by_a_stranger),
+];
+
+pub fn forge(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone().filter(|phone| !world.is_liar(*phone)) else { return Ok(()) };
+    let (status, victim) = (world.phones[phone].device().status()?, world.phones[phone].device().id());
+    let is_level =
+        status.position.0 == world.checker.head() && world.phones[phone].standing() == Standing::Current;
+    let audience = world.rng.choice(status.audiences.into_keys()).unwrap_or(Audience::Store);
+    if world.connection_of(phone).is_none() || !world.phones[phone].app.syncer.is_level() {
+        return Ok(());
+    }
+    let (name, forger) = pick(&mut world.rng, &FORGERS);
+    let forgery = is_level.then(|| forger(world, victim, audience)).flatten();
+    let (name, messages) = match &forgery {
+        Some(entry) => (name, delivery(status.position, entry.clone())),
+        None => ("hearsay", hearsay(world, phone, audience, status.position)?),
+    };
+    world.diary.note(|| format!("a relay tries a lie on d{phone}: {name}"));
+    world.diary.count(format!("relay: {name}"));
+    world.phones[phone].disk.set_fuse(None);
+    let outcome = world.hand_over(phone, messages).map_or_else(|error| error.name(), |()| "no error");
+    world.hang_up(phone);
+    world.go_on(phone, Ok(()))?;
+    let is_caught = forgery.is_none() || outcome == "RelayTampered";
+    ensure!(is_caught, Detection, "d{phone} answers a relay's {name} in {audience} with {outcome}");
+    world.look_at(phone)
+}
+
+fn delivery(head: Position, entry: Entry) -> Vec<ToDevice> {
+    let (is_write, entries) = (entry.write().is_some(), vec![Placed { position: head.next(), entry }]);
+    let through = Mark { position: head.next(), link: [0; 8] };
+    let block = ToDevice::Block(Block { after: head, through, entries: Vec::new() });
+    vec![
+        if is_write { ToDevice::Private(entries) } else { ToDevice::Rosters { entries, wraps: Vec::new() } },
+        block,
+    ]
+}
+
+/// Unsigned claims that the device has lost access, or that a circle is empty.
+fn hearsay(world: &mut World, phone: usize, audience: Audience, at: Position) -> Checked<Vec<ToDevice>> {
+    let pending = select(
+        world.phones[phone].device(),
+        "SELECT id FROM circlestore_outbox WHERE state = 'pending'",
+        &[],
+    )?;
+    let id = pending.first().and_then(|[id]| id.parse().ok()).unwrap_or_default();
+    let refusal = Refusal::Denied(Denial::Rejected(Rejection::AccessLost));
+    let farewell =
+        pick(&mut world.rng, &[Farewell::Revoked, Farewell::UnknownDevice, Farewell::UnknownStore]);
+    let mut messages = vec![ToDevice::Refused { attempt: 0, id, refusal, at }];
+    if world.phones[phone].standing() == Standing::Current {
+        let empty = |circle| History { circle, after: Position::START, through: at, entries: Vec::new() };
+        messages.extend(audience.circle().map(empty).map(ToDevice::History));
+    }
+    messages.push(ToDevice::Bye(farewell));
+    Ok(messages)
+}
+
+fn replayed(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
+    let concerns = |entry: &&Entry| {
+        entry.write().is_some_and(|it| it.part(audience).is_some())
+            || entry.roster().is_some_and(|it| it.audience == audience)
+    };
+    let entries: Vec<_> = world.checker.entries().map(|(_, entry)| entry).filter(concerns).collect();
+    Some(world.rng.choice(entries)?.showing(|it| it == audience || it == Audience::Store))
+}
+
+fn altered(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
+    let mut entry =
+        write_by(world, |world, id| world.checker.members.reads(id, audience), audience, |_| Some(()))?;
+    if let Body::Write(write) = &mut entry.body {
+        write.kind = Kind::Withdrawn;
+    }
+    Some(entry)
+}
+
+fn by_an_outsider(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
+    write_by(world, |world, id| !world.checker.members.reads(id, audience), audience, |_| Some(()))
+}
+
+fn in_a_closed_epoch(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
+    let older = |part: &mut Part| part.epoch.0.checked_sub(1).map(|older| part.epoch.0 = older);
+    write_by(world, |world, id| world.checker.members.reads(id, audience), audience, older)
+}
+
+fn past_its_guard(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
+    let (last, _) = world
+        .checker
+        .entries()
+        .filter(|(_, it)| it.write().is_some_and(|it| it.part(audience).is_some()))
+        .last()?;
+    let guard = |part: &mut Part| part.guard.replace(Position(last - 1)).is_none().then_some(());
+    write_by(world, |world, id| world.checker.members.reads(id, audience), audience, guard)
+}
+
+fn removal_without_the_right(world: &mut World, victim: DeviceId, audience: Audience) -> Option<Entry> {
+    let (circle, users) = (audience.circle()?, vec![*world.checker.members.devices.get(&victim)?]);
+    let accomplice = accomplice(world, |world, id| !world.checker.members.may_remove(id, circle, &users))?;
+    let change = Change::Remove { users, decided_at: Position(world.checker.head()) };
+    Some(sign(
+        world,
+        &accomplice,
+        Body::Roster(RosterChange { audience, seen: Head::default(), change }.into()),
+    ))
+}
+
+fn revocation_by_a_stranger(world: &mut World, victim: DeviceId, _: Audience) -> Option<Entry> {
+    let change = Change::Revoke { users: Vec::new(), devices: vec![victim] };
+    let body = Body::Roster(RosterChange { audience: Audience::Store, seen: Head::default(), change }.into());
+    let admin = accomplice(world, |world, id| world.checker.members.is_admin(id))?;
+    Some(Entry { author: admin.id(), ..sign(world, &Identity::from_seed([7; 32]), body) })
+}
+
+/// An empty write that would be sound but for its author, or for `spoil`.
+fn write_by(
+    world: &mut World,
+    fits: impl Fn(&World, DeviceId) -> bool,
+    audience: Audience,
+    spoil: impl FnOnce(&mut Part) -> Option<()>,
+) -> Option<Entry> {
+    let author = accomplice(world, fits)?;
+    let (&(_, epoch), key) = world.checker.keys.iter().rfind(|((of, _), _)| *of == audience)?;
+    let body = [&[CHANGES], &circlestore_rows::Part::default().encode()[..]].concat();
+    let sealed =
+        key.seal(Purpose::Part(author.id(), WriteId::default()), &body, &mut StdRng::seed_from_u64(0));
+    let mut part = Part { audience, epoch, guard: None, seen: Head::default(), sealed };
+    spoil(&mut part)?;
+    let write =
+        Write { kind: Kind::Changes, in_store: audience == Audience::Store, slots: vec![Slot::Shown(part)] };
+    Some(sign(world, &author, Body::Write(write)))
+}
+
+fn accomplice(world: &mut World, fits: impl Fn(&World, DeviceId) -> bool) -> Option<Identity> {
+    let phone = world.any_phone(|world, phone| fits(world, world.phones[phone].device().id()))?;
+    Some(Identity::from_seed(world.phones[phone].dice.secrets()[0]))
+}
+
+fn sign(world: &World, author: &Identity, body: Body) -> Entry {
+    let last = world.checker.entries().filter(|(_, entry)| entry.author == author.id()).last();
+    let stamp = last.map_or(Stamp::default(), |(_, entry)| entry.stamp).followed_by(WriteId::default());
+    Entry::sign(world.store, author, stamp, body)
+}

@@ -1,0 +1,140 @@
+//! A dishonest member: a real device whose entries are rewritten, and signed again with its own key, as they leave it.
+
+use circlestore_protocol::{
+    Audience, AudienceKey, Body, Change, Entry, Identity, Part, Purpose, Slot, Submission, Write,
+    message::ToRelay,
+};
+use circlestore_rows::{Change as RowChange, Value, schema::TableId};
+use fastrand::Rng;
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    catalog::Catalog,
+    check::log::{CHANGES, MIGRATION},
+    mix::pick,
+    violation::Checked,
+    world::World,
+};
+
+pub struct Liar {
+    pub phone: usize,
+    pub is_lying: bool,
+    /// Out of four: how often it spoils a write, and how often a wrap or a back chain.
+    writes: u8,
+    keys: u8,
+    identity: Identity,
+}
+
+/// No admin lies: an admin can wreck a store by honest means.
+pub fn turn_a_member(world: &mut World) -> Checked {
+    let fits = |world: &World, it: usize| {
+        let (members, id) = (&world.checker.members, world.phones[it].device().id());
+        world.liar.is_none() && members.reads(id, Audience::Store) && !members.is_admin(id)
+    };
+    let Some(phone) = world.any_phone(fits) else { return Ok(()) };
+    let (writes, keys) = pick(&mut world.rng, &[(3, 0), (1, 2), (1, 4), (0, 4)]);
+    turn(world, phone, writes, keys);
+    Ok(())
+}
+
+pub fn turn(world: &mut World, phone: usize, writes: u8, keys: u8) {
+    let identity = Identity::from_seed(world.phones[phone].dice.secrets()[0]);
+    world.diary.note(|| format!("d{phone} turns dishonest"));
+    world.checker.turned_dishonest(phone);
+    world.liar = Some(Liar { phone, is_lying: true, writes, keys, identity });
+}
+
+impl World {
+    pub fn is_liar(&self, phone: usize) -> bool {
+        self.liar.as_ref().is_some_and(|liar| liar.phone == phone)
+    }
+
+    pub fn let_liar_edit(&mut self, phone: usize, message: &mut ToRelay) {
+        let Some(liar) = self.liar.as_ref().filter(|liar| liar.phone == phone && liar.is_lying) else {
+            return;
+        };
+        let ToRelay::Submit { submission: Submission { entry, wraps }, .. } = message else { return };
+        let (rng, mut lies) = (&mut self.rng, Vec::new());
+        let purpose = Purpose::Part(entry.author, entry.stamp.id);
+        match &mut entry.body {
+            Body::Write(write) if rng.u8(..4) < liar.writes => {
+                let Ok(expected) = self.checker.expecting() else { return };
+                let key = |part: &Part| self.checker.keys.get(&(part.audience, part.epoch));
+                lies.extend(spoil_write(rng, write, purpose, key, &expected.at(0).catalog));
+            }
+            Body::Roster(roster) => {
+                if let Change::Open(opening) = &mut roster.change
+                    && let Some((_, back)) = opening.back.as_mut().filter(|_| rng.u8(..8) < liar.keys)
+                {
+                    back.nonce[0] ^= 1;
+                    lies.push("bad back chain");
+                }
+                for wrap in
+                    wraps.iter_mut().filter(|wrap| wrap.recipient != entry.author && rng.u8(..4) < liar.keys)
+                {
+                    wrap.bytes = wrap.bytes.iter().rev().copied().collect();
+                    lies.push("bad wrap");
+                }
+            }
+            Body::Write(_) => {}
+        }
+        *entry = Entry::sign(self.store, &liar.identity, entry.stamp, entry.body.clone());
+        for lie in lies {
+            self.diary.note(|| format!("d{phone} lies: {lie}"));
+            self.diary.count(format!("member: {lie}"));
+        }
+    }
+}
+
+fn spoil_write<'a>(
+    rng: &mut Rng,
+    write: &mut Write,
+    purpose: Purpose,
+    key: impl Fn(&Part) -> Option<&'a AudienceKey>,
+    catalog: &Catalog,
+) -> Option<&'static str> {
+    let Slot::Shown(part) = rng.choice(&mut write.slots)? else { return None };
+    let key = key(part)?;
+    let (body, lie) = match rng.u8(..9) {
+        0 => return Some("garbage ciphertext").inspect(|_| part.sealed.nonce[0] ^= 1),
+        1 => return Some("false head").inspect(|_| part.seen.hash[0] ^= 1),
+        2 if part.guard.is_some() => return Some("no guard").inspect(|_| part.guard = None),
+        3 => (vec![CHANGES, 0xff, rng.u8(..)], "garbage part"),
+        4 => (
+            [&[MIGRATION], &b"CREATE TABLE mine (id TEXT PRIMARY KEY)"[..]].concat(),
+            "migration without the right",
+        ),
+        _ => {
+            let mut changes =
+                circlestore_rows::Part::decode(key.open(purpose, &part.sealed)?.get(1..)?).ok()?;
+            let lie = spoil_changes(rng, &mut changes.changes, part.audience, catalog)?;
+            ([&[CHANGES], &changes.encode()[..]].concat(), lie)
+        }
+    };
+    part.sealed = key.seal(purpose, &body, &mut StdRng::seed_from_u64(rng.u64(..)));
+    Some(lie)
+}
+
+fn spoil_changes(
+    rng: &mut Rng,
+    changes: &mut Vec<RowChange>,
+    audience: Audience,
+    catalog: &Catalog,
+) -> Option<&'static str> {
+    let (key, first) = (vec![Value::from("k1")], changes.first()?.clone());
+    let foreign = TableId(catalog.tables.iter().position(|table| !table.holds(audience))? as u16);
+    let (change, lie) = match (rng.u8(..5), first) {
+        (0, first) => (first, "impossible change"),
+        (1, _) => (RowChange::Delete { table: TableId(200), key }, "impossible change"),
+        (2, RowChange::Update { table, key, .. }) => {
+            changes.clear();
+            (RowChange::Update { table, key, values: vec![(0, "k9".into())] }, "impossible change")
+        }
+        (2, first) => {
+            (RowChange::Insert { table: first.table(), values: vec![Value::Null; 20] }, "impossible change")
+        }
+        _ => (RowChange::Delete { table: foreign, key }, "stray"),
+    };
+    changes.push(change);
+    Some(lie)
+}

@@ -1,0 +1,185 @@
+//! People come and go. Most changes are made by someone who has the right, and some by anyone.
+
+use std::time::Duration;
+
+use circlestore::{Audience, CircleId, Code, Device, DeviceId, Error, Invitation, UserId, WriteId};
+use circlestore_protocol::Identity;
+
+use crate::{
+    catalog::select,
+    check::{Made, members::Members},
+    mix::pick,
+    violation::Checked,
+    world::World,
+};
+
+const MOST_DEVICES: usize = 8;
+const MOST_CIRCLES: usize = 4;
+
+/// Has an app put a change in its outbox.
+pub fn queue(
+    world: &mut World,
+    phone: usize,
+    what: &str,
+    is_entitled: bool,
+    change: impl FnOnce(&Device) -> circlestore::Result<WriteId>,
+) -> Checked {
+    match world.use_app(phone, change)? {
+        Some(Ok(id)) => {
+            world.diary.note(|| format!("d{phone} queues {id}: {what}"));
+            world.checker.app_made(phone, world.phones[phone].device(), id, Made::Change { is_entitled })?;
+        }
+        Some(Err(Error::Schema(_))) | None => {}
+        Some(Err(error)) => return Err(error.into()),
+    }
+    world.go_on(phone, Ok(()))
+}
+
+/// Usually a device that `may`, and whether it does.
+fn actor(world: &mut World, may: impl Fn(&Members, DeviceId) -> bool) -> Option<(usize, bool)> {
+    let may = |world: &World, phone: usize| may(&world.checker.members, world.phones[phone].device().id());
+    let anyone = world.rng.u8(..6) == 0;
+    let phone =
+        world.any_phone(|world, phone| (anyone || may(world, phone)) && world.phones[phone].is_usable())?;
+    Some((phone, may(world, phone)))
+}
+
+fn any_circle(world: &mut World) -> Option<CircleId> {
+    world.rng.choice(world.checker.members.circles.keys().copied())
+}
+
+fn any_users(world: &mut World) -> Vec<UserId> {
+    let count = pick(&mut world.rng, &[1, 1, 2]);
+    let mut users = world.rng.choose_multiple(world.checker.members.devices.values().copied(), count);
+    users.dedup();
+    users
+}
+
+fn make_code(
+    world: &mut World,
+    phone: usize,
+    make: impl FnOnce(&Device) -> circlestore::Result<Invitation>,
+) -> Checked {
+    let mut made = None;
+    queue(world, phone, "a code", true, |device| make(device).map(|invitation| made.insert(invitation).id))?;
+    if let Some(Invitation { code, .. }) = made {
+        world.checker.knows_code(phone, &code);
+        world.codes.push(code);
+    }
+    Ok(())
+}
+
+fn validity(world: &mut World) -> Duration {
+    pick(&mut world.rng, &[Invitation::WEEK, Invitation::WEEK, Invitation::WEEK, Duration::from_secs(2)])
+}
+
+pub fn invite(world: &mut World) -> Checked {
+    let Some((phone, true)) = actor(world, Members::is_admin) else { return Ok(()) };
+    let (admin, valid_for) = (world.rng.u8(..4) == 0, validity(world));
+    invite_from(world, phone, admin, valid_for)
+}
+
+pub fn invite_from(world: &mut World, phone: usize, admin: bool, valid_for: Duration) -> Checked {
+    make_code(world, phone, |device| device.invite("Ada", admin, valid_for))
+}
+
+pub fn link(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    let valid_for = validity(world);
+    make_code(world, phone, |device| device.link(valid_for))
+}
+
+/// Now and then a code is tried that is not saved yet, is dead, or is being used by someone else.
+pub fn join(world: &mut World) -> Checked {
+    let (careless, shared) = (world.rng.u8(..10) == 0, world.rng.u8(..10) == 0);
+    let works =
+        |code: &Code| careless || world.checker.members.is_live_code(Identity::from_seed(code.seed).id());
+    let has_room = world.phones.iter().filter(|phone| !phone.has_ended).count() < MOST_DEVICES;
+    let Some(index) = world.codes.iter().position(works).filter(|_| has_room) else { return Ok(()) };
+    let code = if shared { world.codes[index].clone() } else { world.codes.remove(index) };
+    join_with(world, &code)
+}
+
+pub fn join_with(world: &mut World, code: &Code) -> Checked {
+    let phone = world.add_phone(|connection, entropy| Device::join_in(connection, entropy, code))??;
+    world.diary.note(|| format!("d{phone} sets out to join"));
+    world.checker.knows_code(phone, code);
+    Ok(())
+}
+
+pub fn create_circle(world: &mut World) -> Checked {
+    let has_room = world.checker.members.circles.len() < MOST_CIRCLES;
+    let Some(phone) = world.any_usable_phone().filter(|_| has_room) else { return Ok(()) };
+    let diary = world.diary.clone();
+    queue(world, phone, "a circle", true, |device| {
+        let circle = device.create_circle("Care team")?;
+        diary.name(circle, format!("c{:.3}", circle));
+        let newest = select(device, "SELECT id FROM circlestore_outbox ORDER BY seq DESC LIMIT 1", &[]);
+        Ok(newest.ok().and_then(|mut rows| rows.pop()).and_then(|[id]| id.parse().ok()).unwrap_or_default())
+    })
+}
+
+pub fn add(world: &mut World) -> Checked {
+    let Some(circle) = any_circle(world) else { return Ok(()) };
+    let users = any_users(world);
+    add_to(world, circle, &users)
+}
+
+pub fn add_to(world: &mut World, circle: CircleId, users: &[UserId]) -> Checked {
+    let Some((phone, may)) = actor(world, |members, device| members.manages(device, circle)) else {
+        return Ok(());
+    };
+    let manager = world.rng.bool();
+    let what = format!("add {users:?} to {circle}, manager: {manager}");
+    queue(world, phone, &what, may, |device| device.add_members(circle, users, manager))
+}
+
+pub fn remove(world: &mut World) -> Checked {
+    let (Some(circle), users) = (any_circle(world), any_users(world)) else { return Ok(()) };
+    let Some((phone, may)) = actor(world, |members, device| members.may_remove(device, circle, &users))
+    else {
+        return Ok(());
+    };
+    let what = format!("remove {users:?} from {circle}");
+    queue(world, phone, &what, may, |device| device.remove_members(circle, &users))
+}
+
+pub fn leave(world: &mut World) -> Checked {
+    let Some(circle) = any_circle(world) else { return Ok(()) };
+    let Some((phone, may)) = actor(world, |members, device| members.reads(device, circle.into())) else {
+        return Ok(());
+    };
+    queue(world, phone, &format!("leave {circle}"), may, |device| device.leave_circle(circle))
+}
+
+pub fn revoke_user(world: &mut World) -> Checked {
+    let users = any_users(world);
+    let Some((phone, may)) = actor(world, Members::is_admin) else { return Ok(()) };
+    let spares_admins = !users.iter().any(|user| world.checker.members.admins.contains(user));
+    queue(world, phone, &format!("revoke {users:?}"), may && spares_admins, |device| {
+        device.revoke(&users, &[])
+    })
+}
+
+pub fn revoke_device(world: &mut World) -> Checked {
+    let Some((&lost, &owner)) = world.rng.choice(&world.checker.members.devices) else { return Ok(()) };
+    let may =
+        |members: &Members, device| members.is_admin(device) || members.devices.get(&device) == Some(&owner);
+    let Some((phone, may)) = actor(world, may) else { return Ok(()) };
+    let is_entitled = may && !world.checker.members.is_admin(lost);
+    queue(world, phone, &format!("revoke {lost}"), is_entitled, |device| device.revoke(&[], &[lost]))
+}
+
+/// A manager who is impatient with a bad key. Others may hold it, and have written with it.
+pub fn reset(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    let audiences = world.phones[phone].device().status()?.audiences;
+    let Some((&audience, _)) = audiences.iter().find(|(_, it)| it.error.is_some()) else { return Ok(()) };
+    reset_from(world, phone, audience)
+}
+
+pub fn reset_from(world: &mut World, phone: usize, audience: Audience) -> Checked {
+    let (members, id) = (&world.checker.members, world.phones[phone].device().id());
+    let may = audience.circle().map_or(members.is_admin(id), |circle| members.manages(id, circle));
+    queue(world, phone, &format!("reset {audience}"), may, |device| device.reset(audience))
+}

@@ -1,0 +1,65 @@
+//! What people and accidents do to the world. Each action picks its own victims, and does nothing if none fits.
+
+pub mod faults;
+mod forgeries;
+pub mod liar;
+pub mod membership;
+mod statements;
+pub mod writes;
+
+pub use self::liar::Liar;
+use crate::{violation::Checked, world::World};
+
+pub struct Action {
+    pub name: &'static str,
+    /// How often it is picked, beside the others.
+    pub weight: u32,
+    /// Each run multiplies the weight by one of these.
+    pub swarm: &'static [u32],
+    pub run: fn(&mut World) -> Checked,
+}
+
+const ALWAYS: &[u32] = &[1, 1, 2];
+const OFTEN: &[u32] = &[0, 1, 1, 4];
+const SOMETIMES: &[u32] = &[0, 0, 1, 4];
+const SELDOM: &[u32] = &[0, 0, 0, 0, 1, 3];
+
+const fn action(
+    name: &'static str,
+    weight: u32,
+    swarm: &'static [u32],
+    run: fn(&mut World) -> Checked,
+) -> Action {
+    Action { name, weight, swarm, run }
+}
+
+pub const ACTIONS: &[Action] = &[
+    action("write", 80, ALWAYS, writes::write),
+    action("spanning write", 30, OFTEN, writes::spanning_write),
+    action("run of writes", 8, OFTEN, writes::run_of_writes),
+    action("crowd a guard", 2, SELDOM, writes::crowd_a_guard),
+    action("forbidden write", 3, OFTEN, writes::forbidden_write),
+    action("migrate", 2, SOMETIMES, writes::migrate),
+    action("invite", 2, SOMETIMES, membership::invite),
+    action("link", 3, OFTEN, membership::link),
+    action("join", 8, ALWAYS, membership::join),
+    action("create circle", 1, SOMETIMES, membership::create_circle),
+    action("add", 10, ALWAYS, membership::add),
+    action("remove", 6, OFTEN, membership::remove),
+    action("leave", 2, SOMETIMES, membership::leave),
+    action("revoke user", 1, SOMETIMES, membership::revoke_user),
+    action("revoke device", 2, SOMETIMES, membership::revoke_device),
+    action("reset", 4, SOMETIMES, membership::reset),
+    action("go offline", 6, OFTEN, faults::go_offline),
+    action("cut", 4, OFTEN, faults::cut),
+    action("stall", 4, OFTEN, faults::stall),
+    action("leave an old connection", 5, SOMETIMES, faults::leave_an_old_connection),
+    action("crash device", 3, SOMETIMES, faults::crash_device),
+    action("fail disk", 3, SOMETIMES, faults::fail_disk),
+    action("back up", 4, OFTEN, faults::back_up),
+    action("restore", 3, SOMETIMES, faults::restore),
+    action("crash relay", 2, SOMETIMES, faults::crash_relay),
+    action("fail engine", 2, SOMETIMES, faults::fail_engine),
+    action("turn a member", 8, SELDOM, liar::turn_a_member),
+    action("forge", 4, SOMETIMES, forgeries::forge),
+];

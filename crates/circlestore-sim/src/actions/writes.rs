@@ -1,0 +1,239 @@
+//! Apps write.
+
+use std::{collections::BTreeSet, rc::Rc};
+
+use circlestore::{Audience, AudienceState, Committed, WriteId};
+use serde::Deserialize;
+
+use super::{membership::queue, statements::Writer};
+use crate::{
+    catalog::{Catalog, Row, select, texts},
+    check::Made,
+    mix::pick,
+    violation::{Checked, ensure},
+    world::World,
+};
+
+/// The rules that a write may break on its own device.
+const RULES: [&str; 5] =
+    ["DuplicateKey", "UniqueTaken", "ParentMissing", "RowStillReferenced", "CheckFailed"];
+
+/// One of the changes in an outbox item's `content`.
+#[derive(Deserialize)]
+struct Described {
+    audience: String,
+    table: String,
+    change: String,
+    content: serde_json::Value,
+}
+
+impl Described {
+    fn is(&self, change: &str, row: &Row) -> bool {
+        let id = self.content["id"].to_string().replace('"', "'");
+        (&*self.change, &self.table, &id) == (change, &row.table, &row.id)
+            && self.audience == row.audience.to_string()
+    }
+}
+
+pub fn write(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    write_anywhere(world, phone, 1)
+}
+
+pub fn spanning_write(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    let audiences = world.rng.usize(2..=3);
+    write_anywhere(world, phone, audiences)
+}
+
+/// Writes that follow faster than any verdict, and so build on each other.
+pub fn run_of_writes(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    (0..world.rng.u8(2..6)).try_for_each(|_| {
+        let audiences = pick(&mut world.rng, &[1, 1, 2]);
+        write_anywhere(world, phone, audiences)
+    })
+}
+
+/// One device's spanning writes, in a circle that the others keep busy.
+pub fn crowd_a_guard(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    let Some(&circle) = ready_audiences(world, phone)?.get(1) else { return Ok(()) };
+    (0..2).try_for_each(|_| write_to(world, phone, &[Audience::Store, circle]))?;
+    for _ in 0..16 {
+        let is_rival = |world: &World, it: usize| {
+            it != phone && ready_audiences(world, it).is_ok_and(|it| it.contains(&circle))
+        };
+        let Some(rival) = world.any_phone(is_rival) else { break };
+        write_to(world, rival, &[circle])?;
+        world.let_pass(world.phones[phone].latency / 2 + 1)?;
+    }
+    Ok(())
+}
+
+pub fn ready_audiences(world: &World, phone: usize) -> Checked<Vec<Audience>> {
+    let audiences = world.phones[phone].device().status()?.audiences.into_iter();
+    Ok(audiences.filter(|(_, it)| it.state == AudienceState::Ready).map(|(audience, _)| audience).collect())
+}
+
+fn write_anywhere(world: &mut World, phone: usize, count: usize) -> Checked {
+    let ready = ready_audiences(world, phone)?;
+    let audiences = world.rng.choose_multiple(ready, count);
+    write_to(world, phone, &audiences)
+}
+
+/// The tables that a device has, unless it may be on either side of a reset.
+pub fn catalog_of(world: &World, phone: usize) -> Checked<Option<Rc<Catalog>>> {
+    let status = world.phones[phone].device().status()?;
+    let is_known = !status.revoked && status.position.0 >= world.checker.last_reset.max(1);
+    Ok(if is_known { Some(world.checker.expecting()?.at(status.position.0).catalog.clone()) } else { None })
+}
+
+pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Checked {
+    let Some(catalog) = catalog_of(world, phone)? else { return Ok(()) };
+    world.writes += 1;
+    let (rows, mut rng) = (catalog.rows_of(world.phones[phone].device())?, world.rng.fork());
+    let statements: Vec<_> =
+        audiences.iter().flat_map(|audience| vec![*audience; pick(&mut rng, &[1, 1, 2, 3])]).collect();
+    let (marker, diary) = (format!("w{}.", world.writes), world.diary.clone());
+    let mut writer = Writer { rng: &mut rng, catalog: &catalog, rows, marker, keys: world.mix.keys };
+    let result = world.use_app(phone, |device| {
+        device.transaction(|transaction| {
+            let mut touched = Vec::new();
+            for audience in statements {
+                let sql = writer.statement(audience);
+                diary
+                    .note(|| format!("d{phone} runs {}", sql.split(" RETURNING").next().unwrap_or_default()));
+                touched
+                    .extend(transaction.execute(&sql, &[])?.rows.into_iter().map(texts).map(Row::from_texts));
+                writer.rows.extend(touched.last().filter(|_| !sql.starts_with("DELETE")).cloned());
+            }
+            Ok(touched)
+        })
+    })?;
+    match result {
+        Some(Ok(Committed { value, write: Some(id) })) => committed(world, phone, id, &value)?,
+        Some(Err(error)) => {
+            world.diary.note(|| format!("d{phone} is refused: {error}"));
+            world.diary.count(format!("commit refused: {}", error.name()));
+            ensure!(
+                RULES.contains(&error.name()),
+                Outcome,
+                "d{phone} refuses a write with {}: {error}",
+                error.name()
+            );
+        }
+        _ => {}
+    }
+    world.go_on(phone, Ok(()))
+}
+
+/// `touched` holds, for each row that a statement returned, its origin in place of its values.
+pub fn committed(world: &mut World, phone: usize, id: WriteId, touched: &[Row]) -> Checked {
+    world.diary.note(|| format!("d{phone} commits {id}"));
+    world.diary.count("write");
+    let device = world.phones[phone].device();
+    let sql =
+        "SELECT id, content FROM circlestore_outbox WHERE kind = 'write' AND state IN ('pending', 'saved')";
+    let parse = |[id, content]: [String; 2]| Some((id.parse().ok()?, serde_json::from_str(&content).ok()?));
+    let mut undecided: Vec<(WriteId, Vec<Described>)> =
+        select(device, sql, &[])?.into_iter().filter_map(parse).collect();
+    let own = undecided.pop().filter(|(last, _)| *last == id).map(|(_, changes)| changes).unwrap_or_default();
+    ensure!(!own.is_empty(), Saved, "d{phone} does not list {id} last in its outbox");
+
+    let updated: Vec<_> =
+        touched.iter().filter(|row| own.iter().any(|change| change.is("update", row))).collect();
+    let inserts = |change: &Described| {
+        updated.iter().any(|row| change.is("insert", row) && change.content["origin"] == *row.values)
+    };
+    let builds_on =
+        undecided.iter().filter(|(_, changes)| changes.iter().any(inserts)).map(|(id, _)| *id).collect();
+    let changes = own.iter().filter_map(|change| change.audience.parse().ok()).collect();
+    world.checker.app_made(phone, device, id, Made::Write { changes, builds_on })
+}
+
+/// A write that breaks an audience rule, which must fail by name and change nothing.
+pub fn forbidden_write(world: &mut World) -> Checked {
+    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
+    let Some(catalog) = catalog_of(world, phone)? else { return Ok(()) };
+    let rows = catalog.rows_of(world.phones[phone].device())?;
+    let offences = offences(world, phone, &catalog, &rows)?;
+    let Some((sql, name)) = world.rng.choice(offences) else { return Ok(()) };
+    let Some(result) = world.use_app(phone, |device| device.execute(&sql, &[]))? else { return Ok(()) };
+    let outcome = result.map_or_else(|error| error.name(), |_| "no error");
+    ensure!(outcome == name, Outcome, "d{phone} gives {outcome}, not {name}, for {sql}");
+    ensure!(
+        catalog.rows_of(world.phones[phone].device())? == rows,
+        Order,
+        "d{phone} keeps some of the refused {sql}"
+    );
+    world.diary.count(format!("commit refused: {name}"));
+    Ok(())
+}
+
+fn offences(
+    world: &World,
+    phone: usize,
+    catalog: &Catalog,
+    rows: &BTreeSet<Row>,
+) -> Checked<Vec<(String, &'static str)>> {
+    let listed = world.phones[phone].device().status()?.audiences;
+    let mut offences = Vec::new();
+    for table in catalog.tables.iter().filter(|table| table.in_circles) {
+        for circle in world.checker.members.circles.keys().map(|circle| Audience::Circle(*circle)) {
+            let insert = format!("INSERT INTO {} (audience) VALUES ('{circle}')", table.name);
+            match listed.get(&circle).map(|it| it.state) {
+                None => offences.push((insert, "NotAMember")),
+                Some(AudienceState::Reloading) => offences.push((insert, "CircleReloading")),
+                Some(AudienceState::Ready) => offences.extend(across_circles(table, circle, rows)),
+            }
+        }
+    }
+    if let Some(Row { table, id, .. }) = rows.first() {
+        offences.push((format!("UPDATE {table} SET id = -1 WHERE id = {id}"), "KeyIsImmutable"));
+    }
+    Ok(offences)
+}
+
+fn across_circles(
+    table: &crate::catalog::Table,
+    circle: Audience,
+    rows: &BTreeSet<Row>,
+) -> Option<(String, &'static str)> {
+    let reference =
+        table.references.iter().find(|it| it.audience.as_ref().is_some_and(|column| column != "audience"))?;
+    let parent = rows
+        .iter()
+        .find(|row| row.table == reference.parent && ![circle, Audience::Store].contains(&row.audience))?;
+    let columns = format!("audience, {}, {}", reference.audience.as_ref()?, reference.column);
+    let sql = format!(
+        "INSERT INTO {} ({columns}) VALUES ('{circle}', '{}', {})",
+        table.name, parent.audience, parent.id
+    );
+    Some((sql, "ReferenceOutsideAudience"))
+}
+
+/// The names are few, so two admins may make the same migration.
+pub fn migrate(world: &mut World) -> Checked {
+    let is_admin = |world: &World, it: usize| {
+        world.phones[it].is_usable() && world.checker.members.is_admin(world.phones[it].device().id())
+    };
+    let Some(phone) = world.any_phone(is_admin) else { return Ok(()) };
+    let Some(catalog) = catalog_of(world, phone)? else { return Ok(()) };
+    let (table, n) = (&catalog.tables[world.rng.usize(..catalog.tables.len())], world.rng.u8(..2));
+    let (name, key) = (
+        &table.name,
+        if table.plain_columns().next().is_some_and(|id| id.is_text) { "TEXT" } else { "INTEGER" },
+    );
+    let pairing = if table.in_circles { "audience, " } else { "" };
+    let ddl = match world.rng.u8(..3) {
+        0 => format!("ALTER TABLE {name} ADD COLUMN extra{n} INTEGER NOT NULL DEFAULT 7"),
+        1 => format!("CREATE INDEX {name}_by_text ON {name} (text)"),
+        _ => format!(
+            "CREATE TABLE later{n} (audience TEXT NOT NULL REFERENCES circlestore_circles, \
+             id TEXT NOT NULL DEFAULT (uuid7()), origin TEXT, text TEXT, parent {key}, PRIMARY KEY (audience, id), \
+             FOREIGN KEY ({pairing}parent) REFERENCES {name} ON DELETE CASCADE)"
+        ),
+    };
+    queue(world, phone, &ddl, true, |device| device.migrate(&ddl))
+}

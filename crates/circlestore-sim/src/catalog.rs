@@ -1,0 +1,172 @@
+//! A schema's tables as plain SQLite describes them, so that neither workload nor checker leans on the schema checker.
+//!
+//! The simulation's schemas keep a few habits. A key is `id`, after `audience` if the table has one. A reference names
+//! a primary key. Each UNIQUE and CHECK reads a nullable column that is in no reference.
+
+use std::collections::BTreeSet;
+
+use circlestore::{Audience, Device, Value};
+use rusqlite::Connection;
+
+use crate::violation::Checked;
+
+#[derive(Debug, Clone)]
+pub struct Column {
+    pub name: String,
+    pub is_text: bool,
+    pub not_null: bool,
+    pub generated: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct Reference {
+    /// SQLite's number for it among its table's.
+    pub id: i64,
+    pub parent: String,
+    /// The column that names the parent's audience, if the parent has one.
+    pub audience: Option<String>,
+    pub column: String,
+    pub on_delete: String,
+}
+
+#[derive(Debug, Clone)]
+pub struct Table {
+    pub name: String,
+    pub columns: Vec<Column>,
+    pub references: Vec<Reference>,
+    pub in_store: bool,
+    pub in_circles: bool,
+}
+
+impl Table {
+    fn read(connection: &Connection, name: String) -> rusqlite::Result<Self> {
+        let columns = "SELECT name, type = 'TEXT', \"notnull\", hidden > 0 FROM pragma_table_xinfo(?)";
+        let column = |row: &rusqlite::Row<'_>| {
+            Ok(Column {
+                name: row.get(0)?,
+                is_text: row.get(1)?,
+                not_null: row.get(2)?,
+                generated: row.get(3)?,
+            })
+        };
+        let columns =
+            connection.prepare_cached(columns)?.query_map([&name], column)?.collect::<Result<_, _>>()?;
+
+        let references = "SELECT id, \"table\", group_concat(\"from\" ORDER BY seq), on_delete \
+                          FROM pragma_foreign_key_list(?) GROUP BY id";
+        let reference = |row: &rusqlite::Row<'_>| {
+            let mut from: Vec<_> = row.get::<_, String>(2)?.split(',').map(str::to_owned).collect();
+            let (column, audience) = (from.pop().unwrap_or_default(), from.pop());
+            Ok(Reference { id: row.get(0)?, parent: row.get(1)?, audience, column, on_delete: row.get(3)? })
+        };
+        let mut references: Vec<_> = connection
+            .prepare_cached(references)?
+            .query_map([&name], reference)?
+            .collect::<Result<_, _>>()?;
+        let system = references.extract_if(.., |it| it.parent.starts_with("circlestore_")).next();
+        let in_store = system.as_ref().is_none_or(|it| it.parent == "circlestore_audiences");
+        Ok(Self { name, columns, references, in_store, in_circles: system.is_some() })
+    }
+
+    pub fn holds(&self, audience: Audience) -> bool {
+        if audience == Audience::Store { self.in_store } else { self.in_circles }
+    }
+
+    /// The columns that are stored, but for the audience.
+    pub fn plain_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(|column| !column.generated && column.name != "audience")
+    }
+
+    pub fn is_in_a_reference(&self, column: &Column) -> bool {
+        self.references
+            .iter()
+            .any(|it| it.column == column.name || it.audience.as_ref() == Some(&column.name))
+    }
+
+    /// An expression for a row's audience.
+    pub fn audience(&self) -> &'static str {
+        if self.in_circles { "audience" } else { "'store'" }
+    }
+}
+
+/// A row as SQL shows it.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Row {
+    pub audience: Audience,
+    pub table: String,
+    /// As a SQL literal.
+    pub id: String,
+    /// Every column, as a JSON array.
+    pub values: String,
+}
+
+impl Row {
+    pub fn from_texts([audience, table, id, values]: [String; 4]) -> Self {
+        Self { audience: audience.parse().expect("an audience column holds an audience"), table, id, values }
+    }
+
+    pub fn key(&self) -> (Audience, &str, &str) {
+        (self.audience, &self.table, &self.id)
+    }
+}
+
+/// The tables, in the order of their creation, which is how parts number them.
+#[derive(Debug, Clone, Default)]
+pub struct Catalog {
+    pub tables: Vec<Table>,
+    /// A query for the texts of every [`Row`].
+    pub all_rows: String,
+    /// A query for the rows whose parent is missing.
+    pub dangling: String,
+}
+
+impl Catalog {
+    pub fn read(connection: &Connection) -> rusqlite::Result<Self> {
+        let names = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE 'circlestore%' ORDER BY rowid";
+        let tables: Vec<_> = connection
+            .prepare_cached(names)?
+            .query_and_then([], |row| Table::read(connection, row.get(0)?))?
+            .collect::<Result<_, _>>()?;
+        let all_rows = tables.iter().map(|table| {
+            let columns: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
+            let (name, audience, columns) = (&table.name, table.audience(), columns.join(", "));
+            format!("SELECT {audience}, '{name}', quote(id), json_array({columns}) FROM {name}")
+        });
+        let dangling = tables.iter().flat_map(|table| table.references.iter().map(|it| dangling(table, it)));
+        let (all_rows, dangling) = (union(all_rows), union(dangling));
+        Ok(Self { tables, all_rows, dangling })
+    }
+
+    /// Every row that a device shows its app.
+    pub fn rows_of(&self, device: &Device) -> Checked<BTreeSet<Row>> {
+        Ok(select(device, &self.all_rows, &[])?.into_iter().map(Row::from_texts).collect())
+    }
+}
+
+fn dangling(Table { name, .. }: &Table, Reference { parent, audience, column, .. }: &Reference) -> String {
+    let (set, found) = match audience {
+        Some(audience) => (format!("{audience} || {column}"), format!("audience = child.{audience} AND ")),
+        None => (column.clone(), String::new()),
+    };
+    format!(
+        "SELECT '{name} ' || id FROM {name} AS child WHERE {set} IS NOT NULL \
+         AND NOT EXISTS (SELECT 1 FROM {parent} WHERE {found} id = child.{column})"
+    )
+}
+
+fn union(queries: impl Iterator<Item = String>) -> String {
+    queries.collect::<Vec<_>>().join(" UNION ALL ")
+}
+
+/// Reads from a device as an app would, with every value as text, and NULL as none.
+pub fn select<const N: usize>(device: &Device, sql: &str, parameters: &[Value]) -> Checked<Vec<[String; N]>> {
+    Ok(device.query(sql, parameters)?.rows.into_iter().map(texts).collect())
+}
+
+pub fn texts<const N: usize>(mut row: Vec<Value>) -> [String; N] {
+    std::array::from_fn(|index| match std::mem::take(&mut row[index]) {
+        Value::Null => String::new(),
+        Value::Text(text) => text,
+        other => other.to_json().to_string(),
+    })
+}

@@ -1,0 +1,188 @@
+//! What every reader must hold at each position.
+//!
+//! One oracle is given the store's parts and nothing else, so its verdicts are an outsider's. A second also holds every
+//! circle. If it cannot follow the first, then a hidden row has vetoed something.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use circlestore::{Audience, DeviceId, Value, WriteId};
+use circlestore_rows::{Change, Part};
+
+use super::oracle::{Effect, Oracle};
+use crate::{
+    catalog::{Catalog, Row},
+    violation::{Checked, violation},
+};
+
+/// A write in the log, opened.
+pub struct Opened {
+    pub author: DeviceId,
+    pub id: WriteId,
+    pub withdrawn: bool,
+    /// `None` is a part that does not open or parse, or whose epoch was given up.
+    pub parts: BTreeMap<Audience, Option<Part>>,
+    /// Set if it is an admin's migration.
+    pub migration: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct State {
+    pub catalog: Rc<Catalog>,
+    pub rows: Rc<BTreeSet<Row>>,
+}
+
+/// The kinds of row in `circlestore_conflicts`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kept {
+    Lost,
+    RowDeleted,
+    ParentDeleted,
+}
+
+/// Something that an audience's conflicts must keep, and the texts that its content must hold.
+#[derive(Debug)]
+pub struct Owed {
+    pub kind: Kept,
+    pub texts: Vec<String>,
+}
+
+/// Whether each part applied.
+pub type Verdicts = BTreeMap<Audience, bool>;
+
+pub struct Expected {
+    outsider: Oracle,
+    insider: Oracle,
+    lost: BTreeSet<(DeviceId, WriteId, Audience)>,
+    /// The state after each position that changed it.
+    states: BTreeMap<u64, State>,
+    pub owed: BTreeMap<(u64, Audience), Vec<Owed>>,
+    pub orphans: usize,
+}
+
+impl Expected {
+    pub fn new(schema: &str) -> Checked<Self> {
+        let (outsider, insider) = (Oracle::new(schema)?, Oracle::new(schema)?);
+        let states = [(0, State { catalog: outsider.catalog.clone(), rows: Rc::default() })].into();
+        Ok(Self { outsider, insider, states, lost: BTreeSet::new(), owed: BTreeMap::new(), orphans: 0 })
+    }
+
+    pub fn at(&self, position: u64) -> &State {
+        self.states.range(..=position).next_back().map(|(_, state)| state).expect("position 0 has a state")
+    }
+
+    pub fn add_circle(&self, circle: Audience) -> Checked {
+        Ok(self.insider.add_circle(circle)?)
+    }
+
+    pub fn decide(&mut self, position: u64, write: &Opened) -> Checked<Verdicts> {
+        let (verdicts, effect) = match &write.migration {
+            Some(ddl) => {
+                let applies = self.outsider.migrate(ddl)? && self.insider.migrate(ddl)?;
+                ([(Audience::Store, applies)].into(), Effect::default())
+            }
+            None => self.decide_parts(position, write)?,
+        };
+        if verdicts.values().any(|applied| *applied) {
+            let mut rows = self.insider.rows()?;
+            if verdicts.get(&Audience::Store) == Some(&true) {
+                rows.retain(|row| row.audience != Audience::Store);
+                rows.extend(self.outsider.rows()?);
+            }
+            self.states.insert(position, State { catalog: self.outsider.catalog.clone(), rows: rows.into() });
+        }
+        self.owe_losses(position, write, &verdicts);
+        self.owe_casualties(position, write, &verdicts, effect);
+        Ok(verdicts)
+    }
+
+    fn decide_parts(&self, position: u64, write: &Opened) -> Checked<(Verdicts, Effect)> {
+        let spans = write.parts.len() > 1;
+        let mut winners = Vec::new();
+        if let Some(store) = self.admitted(write, Audience::Store)
+            && self.outsider.apply(&[store], false)?.is_some()
+        {
+            winners.push(store);
+        }
+        let store = winners.clone();
+        let circles = write.parts.keys().filter(|audience| **audience != Audience::Store);
+        let store_part_lost = store.is_empty() && write.parts.contains_key(&Audience::Store);
+        for circle in circles.filter(|_| !store_part_lost).filter_map(|circle| self.admitted(write, *circle))
+        {
+            if self.insider.would_apply(&[&store[..], &[circle]].concat(), spans)? {
+                winners.push(circle);
+            }
+        }
+        let effect = self.insider.apply(&winners, spans)?.ok_or_else(|| {
+            violation!(
+                Agreement,
+                "the write at {position} applies for an outsider, but a hidden row forbids it"
+            )
+        })?;
+        let applied = |audience: &Audience| winners.iter().any(|(winner, _)| winner == audience);
+        Ok((write.parts.keys().map(|audience| (*audience, applied(audience))).collect(), effect))
+    }
+
+    /// The audience's part, unless it has lost whatever its changes are.
+    fn admitted<'a>(&self, write: &'a Opened, audience: Audience) -> Option<(Audience, &'a Part)> {
+        let part = write.parts.get(&audience)?.as_ref()?;
+        let lost = |id: &WriteId| {
+            [Audience::Store, audience].iter().any(|it| self.lost.contains(&(write.author, *id, *it)))
+        };
+        (!write.withdrawn && !part.after.iter().any(lost)).then_some((audience, part))
+    }
+
+    fn owe_losses(&mut self, position: u64, write: &Opened, verdicts: &Verdicts) {
+        for (&audience, part) in write.parts.iter().filter(|(audience, _)| !verdicts[audience]) {
+            self.lost.insert((write.author, write.id, audience));
+            let mut texts: Vec<_> = part.iter().flat_map(|part| &part.changes).map(texts_of).collect();
+            texts.resize(texts.len().max(1), Vec::new());
+            texts.into_iter().for_each(|texts| self.owe(position, audience, Kept::Lost, texts));
+        }
+    }
+
+    /// Where a circle's own part deletes, its writer may have meant any row that went. Elsewhere each must be kept.
+    fn owe_casualties(&mut self, position: u64, write: &Opened, verdicts: &Verdicts, effect: Effect) {
+        self.orphans += effect.orphans;
+        for (audience, change) in &effect.missed {
+            self.owe(position, *audience, Kept::RowDeleted, texts_of(change));
+        }
+        let changes = |audience| {
+            let part = write.parts.get(&audience).filter(|_| verdicts[&audience]);
+            part.into_iter().flatten().flat_map(|part| &part.changes)
+        };
+        let deletes = |audience| changes(audience).any(|change| matches!(change, Change::Delete { .. }));
+        let (before, after) = (self.at(position - 1).rows.clone(), self.at(position).rows.clone());
+        let left: BTreeSet<_> = after.iter().map(Row::key).collect();
+        for row in before.iter().chain(&effect.inserted).filter(|row| !left.contains(&row.key())) {
+            if row.audience != Audience::Store && !deletes(row.audience) {
+                let is_untouched = changes(row.audience).next().is_none();
+                let texts =
+                    if is_untouched { texts_in(row) } else { vec![row.id.trim_matches('\'').to_owned()] };
+                self.owe(position, row.audience, Kept::ParentDeleted, texts);
+            }
+        }
+    }
+
+    fn owe(&mut self, position: u64, audience: Audience, kind: Kept, texts: Vec<String>) {
+        self.owed.entry((position, audience)).or_default().push(Owed { kind, texts });
+    }
+}
+
+fn texts_of(change: &Change) -> Vec<String> {
+    let values: Vec<&Value> = match change {
+        Change::Insert { values, .. } | Change::Delete { key: values, .. } => values.iter().collect(),
+        Change::Update { key, values, .. } => {
+            key.iter().chain(values.iter().map(|(_, value)| value)).collect()
+        }
+    };
+    values.into_iter().filter_map(Value::as_text).map(str::to_owned).collect()
+}
+
+/// A circle row's texts, after its audience.
+fn texts_in(row: &Row) -> Vec<String> {
+    let values: Vec<serde_json::Value> = serde_json::from_str(&row.values).unwrap_or_default();
+    values.iter().skip(1).filter_map(|value| value.as_str().map(str::to_owned)).collect()
+}

@@ -1,0 +1,200 @@
+//! Following the durable log, with every key that any device made.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use circlestore_protocol::{
+    Audience, AudienceKey, Change, DeviceId, Entry, Epoch, Hash, Kind, Purpose, RosterChange, Write,
+};
+use circlestore_relay::record::Filing;
+use circlestore_rows::Part;
+
+use super::{
+    Checker,
+    expected::{Expected, Opened},
+};
+use crate::{
+    diary::describe_entry,
+    violation::{Checked, ensure, violation},
+};
+
+/// The first byte of a part's body.
+pub const CHANGES: u8 = 0;
+pub const MIGRATION: u8 = 1;
+
+impl Checker {
+    /// Reads what is new in the log. Returns the devices that lost an audience in it.
+    pub fn follow(&mut self, log: &[Arc<Filing>]) -> Checked<Vec<usize>> {
+        let mut losers = Vec::new();
+        if self.is_watching {
+            let known = self.log.last().map(|filing| filing.record.link);
+            let kept = log.get(self.log.len().wrapping_sub(1)).map(|filing| filing.record.link);
+            ensure!(known == kept, Saved, "the durable log has lost or changed position {}", self.head());
+            for filing in &log[self.log.len()..] {
+                self.log.push(filing.clone());
+                losers.extend(self.follow_entry(self.head(), &filing.record.entry)?);
+            }
+        }
+        Ok(losers.into_iter().filter_map(|device| self.index_of(device)).collect())
+    }
+
+    fn follow_entry(&mut self, position: u64, entry: &Entry) -> Checked<Vec<DeviceId>> {
+        self.diary.note(|| format!("LOG {position}: {}", describe_entry(entry)));
+        self.diary.count("entry");
+        let earlier = self.positions.insert((entry.author, entry.stamp.id), position);
+        ensure!(earlier.is_none(), Order, "{} is in the log twice", entry.stamp.id);
+        self.check_logged(entry)?;
+        entry.write().map(|write| self.follow_write(position, entry, write)).transpose()?;
+        entry.roster().map_or(Ok(Vec::new()), |roster| self.follow_change(position, entry.author, roster))
+    }
+
+    fn follow_change(
+        &mut self,
+        position: u64,
+        author: DeviceId,
+        roster: &RosterChange,
+    ) -> Checked<Vec<DeviceId>> {
+        let audience = roster.audience;
+        let name = format!("{:?}", roster.change);
+        self.diary.count(format!("change: {}", name.split(['(', ' ']).next().unwrap_or_default()));
+        match &roster.change {
+            Change::Found { commitment, schema, .. } => {
+                let key = self.find_key(author, audience, Epoch(0), *commitment)?;
+                self.schema =
+                    String::from_utf8_lossy(&key.open(Purpose::Schema, schema).unwrap_or_default()).into();
+                self.start_expecting()?;
+            }
+            Change::Create { commitment, .. } => {
+                self.find_key(author, audience, Epoch(0), *commitment)?;
+                self.expected.iter().try_for_each(|expected| expected.add_circle(audience))?;
+            }
+            Change::Open(opening) => {
+                self.find_key(author, audience, opening.epoch, opening.commitment)?;
+                self.give_up(position, audience, &opening.void)?;
+            }
+            _ => {}
+        }
+        let losers = self.members.follow(position, author, roster)?;
+        self.name_users();
+        Ok(losers)
+    }
+
+    fn find_key(
+        &mut self,
+        author: DeviceId,
+        audience: Audience,
+        epoch: Epoch,
+        commitment: Hash,
+    ) -> Checked<AudienceKey> {
+        let secrets =
+            self.index_of(author).map(|index| self.watched[index].dice.secrets()).unwrap_or_default();
+        let mut keys = secrets.iter().rev().filter_map(|secret| AudienceKey::from_slice(secret));
+        let key = keys.find(|key| key.commitment(audience, epoch) == commitment);
+        let key = key
+            .ok_or_else(|| violation!(Secrecy, "the key of {audience}, epoch {}, is not random", epoch.0))?;
+        ensure!(
+            !self.keys.values().any(|used| *used == key),
+            Secrecy,
+            "{audience} opens an epoch with a used key"
+        );
+        self.keys.insert((audience, epoch), key.clone());
+        self.watched
+            .iter_mut()
+            .filter(|it| it.id == author)
+            .for_each(|it| it.held.push((self.log.len() as u64, key.clone())));
+        Ok(key)
+    }
+
+    /// A reset rewrites history for every reader, so the oracles start again.
+    fn give_up(&mut self, position: u64, audience: Audience, epochs: &[Epoch]) -> Checked {
+        if epochs.is_empty() {
+            return Ok(());
+        }
+        self.diary.count("reset");
+        self.void.extend(epochs.iter().map(|epoch| (audience, *epoch)));
+        self.last_reset = position;
+        self.agreed = Default::default();
+        self.start_expecting()
+    }
+
+    fn start_expecting(&mut self) -> Checked {
+        let mut expected = Expected::new(&self.schema)?;
+        self.members.circles.keys().try_for_each(|circle| expected.add_circle((*circle).into()))?;
+        for (position, entry) in (1..).zip(self.log.iter().map(|filing| &filing.record.entry)) {
+            if let Some(write) = entry.write().filter(|write| write.has_changes()) {
+                let verdicts = expected.decide(position, &self.open(entry, write))?;
+                self.verdicts.extend(verdicts.into_values().map(|applied| (position, applied)));
+            }
+        }
+        self.expected = Some(expected);
+        Ok(())
+    }
+
+    fn follow_write(&mut self, position: u64, entry: &Entry, write: &Write) -> Checked {
+        for audience in write.parts().map(|part| part.audience) {
+            let is_member = self.members.reads(entry.author, audience);
+            ensure!(is_member, Outcome, "the write at {position} is by an outsider of {audience}");
+        }
+        if !write.has_changes() {
+            return Ok(());
+        }
+        let opened = self.open(entry, write);
+        let expected =
+            self.expected.as_mut().ok_or_else(|| violation!(Order, "the log starts with a write"))?;
+        let orphans = expected.orphans;
+        let verdicts = expected.decide(position, &opened)?;
+        self.diary
+            .note(|| format!("    {verdicts:?} {:?}", opened.parts.values().flatten().collect::<Vec<_>>()));
+        let kinds = [
+            (expected.orphans > orphans, "orphan rule"),
+            (opened.withdrawn, "withdrawn write"),
+            (write.is_spanning(), "spanning write"),
+            (write.parts().any(|part| part.guard.is_some()), "guarded write"),
+            (opened.migration.is_some(), "migration"),
+        ];
+        kinds.iter().filter(|(holds, _)| *holds).for_each(|(_, kind)| self.diary.count(*kind));
+        self.verdicts.extend(verdicts.values().map(|applied| (position, *applied)));
+        if self.index_of(entry.author).is_some_and(|author| self.watched[author].is_honest) {
+            let is_whole = verdicts.values().min() == verdicts.values().max();
+            ensure!(is_whole, Order, "the write at {position} applies in part: {verdicts:?}");
+            self.check_content(&opened, &verdicts)?;
+        }
+        Ok(())
+    }
+
+    fn open(&self, entry: &Entry, write: &Write) -> Opened {
+        let (mut parts, mut migration) = (BTreeMap::new(), None);
+        let by_admin = self.index_of(entry.author).and_then(|author| self.watched[author].user);
+        let by_admin = by_admin.is_some_and(|user| self.members.admins.contains(&user));
+        for part in write.parts() {
+            let epoch = (part.audience, part.epoch);
+            let key = self.keys.get(&epoch).filter(|_| !self.void.contains(&epoch));
+            let body =
+                key.and_then(|key| key.open(Purpose::Part(entry.author, entry.stamp.id), &part.sealed));
+            let mut changes = None;
+            match body.as_deref() {
+                Some([CHANGES, bytes @ ..]) => changes = Part::decode(bytes).ok(),
+                Some([MIGRATION, ddl @ ..]) if by_admin => {
+                    migration = Some(String::from_utf8_lossy(ddl).into())
+                }
+                _ => {}
+            }
+            parts.insert(part.audience, changes);
+        }
+        Opened {
+            author: entry.author,
+            id: entry.stamp.id,
+            withdrawn: write.kind == Kind::Withdrawn,
+            parts,
+            migration,
+        }
+    }
+
+    fn name_users(&mut self) {
+        for watched in self.watched.iter_mut().filter(|watched| watched.user.is_none()) {
+            watched.user = self.members.devices.get(&watched.id).copied();
+        }
+        for (index, watched) in self.watched.iter().enumerate() {
+            watched.user.iter().for_each(|user| self.diary.name(user, format!("u{index}")));
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Who reads what, worked out from the log by the plainest reading of the design. It never asks the real rosters.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use circlestore_protocol::{Audience, Change, CircleId, DeviceId, Invitee, RosterChange, UserId};
+
+use crate::violation::{Checked, ensure, violation};
+
+/// The end of a stay that has none yet.
+pub const STILL: u64 = u64::MAX;
+
+#[derive(Clone, Copy)]
+struct Code {
+    maker: DeviceId,
+    user: UserId,
+    admin: bool,
+}
+
+#[derive(Default)]
+pub struct Members {
+    /// The devices that have not been revoked.
+    pub devices: BTreeMap<DeviceId, UserId>,
+    pub admins: BTreeSet<UserId>,
+    /// Each circle's members, longest-standing first, and whether they manage it.
+    pub circles: BTreeMap<CircleId, Vec<(UserId, bool)>>,
+    /// The positions at which each device has been a reader of each audience.
+    pub stays: BTreeMap<(DeviceId, Audience), Vec<Range<u64>>>,
+    /// The position of the latest removal or revocation.
+    pub last_departure: u64,
+    codes: BTreeMap<DeviceId, Code>,
+}
+
+impl Members {
+    /// Takes the change at `position`, and returns the devices that it cost an audience.
+    pub fn follow(
+        &mut self,
+        position: u64,
+        author: DeviceId,
+        roster: &RosterChange,
+    ) -> Checked<Vec<DeviceId>> {
+        ensure!(
+            self.allows(author, roster),
+            Outcome,
+            "the change at {position} is beyond its author's rights"
+        );
+        match (roster.audience, &roster.change) {
+            (Audience::Store, change) => self.change_store(author, change)?,
+            (Audience::Circle(circle), change) => self.change_circle(author, circle, change),
+        }
+        if matches!(roster.change, Change::Remove { .. } | Change::Revoke { .. }) {
+            self.last_departure = position;
+        }
+        let users: BTreeSet<_> = self.devices.values().collect();
+        ensure!(
+            self.admins.iter().any(|admin| users.contains(admin)),
+            Outcome,
+            "no admin is left at {position}"
+        );
+        for members in self.circles.values_mut() {
+            members.retain(|(user, _)| users.contains(user));
+            let has_manager = members.iter().any(|(_, manages)| *manages);
+            members.iter_mut().take(1).for_each(|(_, manages)| *manages |= !has_manager);
+        }
+        Ok(self.update_stays(position))
+    }
+
+    /// Who opens an epoch is left to the check of secrecy, which judges it by its effect.
+    fn allows(&self, author: DeviceId, RosterChange { audience, change, .. }: &RosterChange) -> bool {
+        match (change, audience.circle()) {
+            (Change::Found { .. } | Change::Join { .. }, _) => true,
+            (Change::Invite { invitee: Invitee::NewUser { .. }, .. }, _) => self.is_admin(author),
+            (Change::Add { .. }, Some(circle)) => self.manages(author, circle),
+            (Change::Remove { users, .. }, Some(circle)) => self.may_remove(author, circle, users),
+            (Change::Revoke { users, devices }, _) => {
+                let owner = |id| self.devices.get(id).or(self.codes.get(id).map(|code| &code.user));
+                let mut owners = users.iter().chain(devices.iter().filter_map(owner));
+                self.is_admin(author) || owners.all(|user| self.devices.get(&author) == Some(user))
+            }
+            _ => self.devices.contains_key(&author),
+        }
+    }
+
+    fn change_store(&mut self, author: DeviceId, change: &Change) -> Checked {
+        match change {
+            Change::Found { .. } => self.enrol(author, UserId(author.0), true),
+            Change::Invite { keys, invitee, .. } => {
+                let (user, admin) = match invitee {
+                    Invitee::OwnDevice => (self.devices[&author], false),
+                    Invitee::NewUser { admin, .. } => (UserId(keys.id().0), *admin),
+                };
+                self.codes.insert(keys.id(), Code { maker: author, user, admin });
+            }
+            Change::Join { invite, .. } => {
+                let code = self
+                    .codes
+                    .remove(invite)
+                    .ok_or_else(|| violation!(Outcome, "{author} used a dead code"))?;
+                self.enrol(author, code.user, code.admin);
+            }
+            Change::Revoke { users, devices } => {
+                let stays = |id: &DeviceId, user: &UserId| !devices.contains(id) && !users.contains(user);
+                self.devices.retain(|id, user| stays(id, user));
+                self.codes.retain(|id, code| stays(id, &code.user) && self.devices.contains_key(&code.maker));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn enrol(&mut self, device: DeviceId, user: UserId, admin: bool) {
+        self.devices.insert(device, user);
+        self.admins.extend(admin.then_some(user));
+    }
+
+    fn change_circle(&mut self, author: DeviceId, circle: CircleId, change: &Change) {
+        let members = self.circles.entry(circle).or_default();
+        match change {
+            Change::Create { .. } => members.push((self.devices[&author], true)),
+            Change::Add { users, manager, .. } => {
+                for user in users.iter().collect::<BTreeSet<_>>() {
+                    match members.iter_mut().find(|(member, _)| member == user) {
+                        Some((_, manages)) => *manages |= manager,
+                        None => members.push((*user, *manager)),
+                    }
+                }
+            }
+            Change::Remove { users, .. } => members.retain(|(user, _)| !users.contains(user)),
+            _ => {}
+        }
+    }
+
+    fn update_stays(&mut self, position: u64) -> Vec<DeviceId> {
+        let mut readers = BTreeSet::new();
+        for (device, user) in &self.devices {
+            let circles = self.circles.iter().filter(|(_, members)| members.iter().any(|(it, _)| it == user));
+            let audiences = circles.map(|(circle, _)| Audience::Circle(*circle)).chain([Audience::Store]);
+            readers.extend(audiences.map(|audience| (*device, audience)));
+        }
+        let mut losers = Vec::new();
+        for (reader, stays) in &mut self.stays {
+            if let Some(stay) = stays.last_mut().filter(|stay| stay.end == STILL && !readers.remove(reader)) {
+                stay.end = position;
+                losers.push(reader.0);
+            }
+        }
+        readers.into_iter().for_each(|reader| self.stays.entry(reader).or_default().push(position..STILL));
+        losers.dedup();
+        losers
+    }
+
+    pub fn stays_of(&self, device: DeviceId, audience: Audience) -> &[Range<u64>] {
+        self.stays.get(&(device, audience)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn reads_at(&self, device: DeviceId, audience: Audience, position: u64) -> bool {
+        self.stays_of(device, audience).iter().any(|stay| stay.contains(&position))
+    }
+
+    pub fn reads(&self, device: DeviceId, audience: Audience) -> bool {
+        self.reads_at(device, audience, STILL - 1)
+    }
+
+    pub fn audiences_of(&self, device: DeviceId) -> BTreeSet<Audience> {
+        let all =
+            self.stays.keys().filter(|(reader, audience)| *reader == device && self.reads(device, *audience));
+        all.map(|(_, audience)| *audience).collect()
+    }
+
+    /// Whether a device lost an audience after `position`.
+    pub fn lost_since(&self, device: DeviceId, audience: Audience, position: u64) -> bool {
+        self.stays_of(device, audience).iter().any(|stay| stay.end != STILL && stay.end > position)
+    }
+
+    pub fn is_admin(&self, device: DeviceId) -> bool {
+        self.devices.get(&device).is_some_and(|user| self.admins.contains(user))
+    }
+
+    pub fn manages(&self, device: DeviceId, circle: CircleId) -> bool {
+        let members = self.circles.get(&circle).map_or(&[][..], Vec::as_slice);
+        self.devices.get(&device).is_some_and(|user| members.contains(&(*user, true)))
+    }
+
+    pub fn may_remove(&self, device: DeviceId, circle: CircleId, users: &[UserId]) -> bool {
+        let leaves =
+            self.reads(device, circle.into()) && users.iter().all(|user| *user == self.devices[&device]);
+        leaves
+            || self.manages(device, circle)
+            || (self.is_admin(device) && self.circles.contains_key(&circle))
+    }
+
+    pub fn is_live_code(&self, code: DeviceId) -> bool {
+        self.codes.contains_key(&code)
+    }
+}

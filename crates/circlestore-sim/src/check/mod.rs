@@ -1,0 +1,153 @@
+//! The checker. It sees the durable log, what relays say, and what each app is shown, and it holds every key.
+//!
+//! From the system it takes only the formats and the ciphers. Who is a member comes from `members`, and what the rows
+//! must be from plain SQLite, in `oracle` and `expected`.
+
+mod expected;
+pub mod log;
+pub mod members;
+mod oracle;
+mod outbox;
+mod readers;
+mod secrecy;
+mod wire;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use circlestore::{Audience, Code, Device, DeviceId, Epoch, UserId, WriteId};
+use circlestore_protocol::{AudienceKey, Entry};
+use circlestore_relay::record::Filing;
+
+pub use self::outbox::Made;
+use self::{expected::Expected, members::Members};
+use crate::{
+    diary::Diary,
+    violation::{Checked, ensure},
+    world::entropy::Dice,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Restart {
+    Crash,
+    FromBackup,
+}
+
+/// What the checker knows of one device.
+struct Watched {
+    id: DeviceId,
+    /// Set once it is in the log.
+    user: Option<UserId>,
+    dice: Arc<Dice>,
+    is_honest: bool,
+    /// The seeds of the codes that it made or used.
+    codes: Vec<[u8; 32]>,
+    held: Vec<secrecy::Held>,
+    items: BTreeMap<WriteId, outbox::Item>,
+    sight: readers::Sight,
+}
+
+pub struct Checker {
+    diary: Diary,
+    /// Once a relay has begun to deceive, there is no one log to check against.
+    pub is_watching: bool,
+    watched: Vec<Watched>,
+    pub members: Members,
+    pub log: Vec<Arc<Filing>>,
+    pub keys: BTreeMap<(Audience, Epoch), AudienceKey>,
+    positions: BTreeMap<(DeviceId, WriteId), u64>,
+    schema: String,
+    expected: Option<Expected>,
+    /// Whether a part at a position applied. Only a reset or a dishonest writer gives a position both.
+    verdicts: BTreeSet<(u64, bool)>,
+    void: BTreeSet<(Audience, Epoch)>,
+    pub last_reset: u64,
+    agreed: readers::Agreed,
+}
+
+impl Checker {
+    pub fn new(diary: Diary) -> Self {
+        let (watched, members, log, keys, positions, schema, expected, verdicts, void, last_reset, agreed) =
+            Default::default();
+        Self {
+            diary,
+            is_watching: true,
+            watched,
+            members,
+            log,
+            keys,
+            positions,
+            schema,
+            expected,
+            verdicts,
+            void,
+            last_reset,
+            agreed,
+        }
+    }
+
+    pub fn add_device(&mut self, id: DeviceId, dice: Arc<Dice>) {
+        self.diary.name(id, format!("d{}", self.watched.len()));
+        let (user, codes, held, items, sight) = Default::default();
+        self.watched.push(Watched { id, user, dice, is_honest: true, codes, held, items, sight });
+    }
+
+    pub fn knows_code(&mut self, phone: usize, code: &Code) {
+        self.watched[phone].codes.push(code.seed);
+    }
+
+    pub fn turned_dishonest(&mut self, phone: usize) {
+        self.watched[phone].is_honest = false;
+    }
+
+    pub fn found_on_disk(&mut self, phone: usize, keys: Vec<(Audience, Epoch, AudienceKey)>) {
+        let head = self.head();
+        self.watched[phone].held.extend(keys.into_iter().map(|(.., key)| (head, key)));
+    }
+
+    pub fn code_failed(&self, phone: usize) -> Checked {
+        self.diary.count("code refused");
+        ensure!(
+            self.watched[phone].user.is_none(),
+            Outcome,
+            "d{phone} has joined, and reports that its code failed"
+        );
+        Ok(())
+    }
+
+    pub fn restarted(&mut self, phone: usize, device: &Device, restart: Restart) -> Checked {
+        self.watched[phone].sight = readers::Sight::default();
+        self.recover_outbox(phone, device, restart)?;
+        self.look_at(phone, device)
+    }
+
+    /// The last checks of a device that has had every chance to sync.
+    pub fn check_healed(&mut self, phone: usize, device: &Device) -> Checked {
+        self.watched[phone].sight = readers::Sight::default();
+        self.look_at(phone, device)?;
+        self.check_drained(phone, device)?;
+        self.watched[phone].user.map_or(Ok(()), |_| self.check_arrived(phone, device))
+    }
+
+    pub fn check_secrets(&self) -> Checked {
+        (0..self.watched.len()).try_for_each(|phone| self.check_secrecy(phone))
+    }
+
+    pub fn head(&self) -> u64 {
+        self.log.len() as u64
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (u64, &Entry)> {
+        (1..).zip(self.log.iter().map(|filing| &filing.record.entry))
+    }
+
+    fn index_of(&self, device: DeviceId) -> Option<usize> {
+        self.watched.iter().position(|watched| watched.id == device)
+    }
+
+    fn position_of(&self, phone: usize, id: WriteId) -> Option<u64> {
+        self.positions.get(&(self.watched[phone].id, id)).copied()
+    }
+}

@@ -1,0 +1,245 @@
+//! Plain SQLite with `foreign_keys = ON`, given parts. Its own constraints and delete actions reach the verdict.
+//!
+//! A part is net changes, judged together, and SQLite judges each statement. So changed rows first take only their keys
+//! and references, then the deletes run, and only then do the rows that are left take their other values.
+
+use std::{collections::BTreeSet, rc::Rc};
+
+use circlestore::{Audience, Value};
+use circlestore_rows::{Change, Part};
+use rusqlite::{Connection, ErrorCode, params_from_iter, types::Value as Stored};
+
+use crate::catalog::{Catalog, Column, Row, Table};
+
+/// Why parts did not apply.
+enum Stop {
+    Lost,
+    Failed(rusqlite::Error),
+}
+
+impl From<rusqlite::Error> for Stop {
+    fn from(error: rusqlite::Error) -> Self {
+        if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) {
+            Self::Lost
+        } else {
+            Self::Failed(error)
+        }
+    }
+}
+
+/// What parts that applied did, beyond the rows.
+#[derive(Default)]
+pub struct Effect {
+    /// The updates whose rows were gone.
+    pub missed: Vec<(Audience, Change)>,
+    /// The keys of the rows that were inserted, whether or not they were still there at the end.
+    pub inserted: Vec<Row>,
+    /// How many rows the orphan rule took.
+    pub orphans: usize,
+}
+
+/// One change, in the names of the catalog.
+struct Edit<'a> {
+    table: &'a Table,
+    audience: Audience,
+    id: &'a Value,
+    values: Vec<(&'a Column, &'a Value)>,
+    change: &'a Change,
+}
+
+pub struct Oracle {
+    connection: Connection,
+    pub catalog: Rc<Catalog>,
+}
+
+impl Oracle {
+    pub fn new(schema: &str) -> rusqlite::Result<Self> {
+        let connection = Connection::open_in_memory()?;
+        connection.set_prepared_statement_cache_capacity(256);
+        connection.execute_batch(&format!(
+            "PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY; BEGIN; PRAGMA defer_foreign_keys = ON;
+             CREATE TABLE circlestore_circles (id TEXT PRIMARY KEY);
+             CREATE TABLE circlestore_audiences (id TEXT PRIMARY KEY);
+             INSERT INTO circlestore_audiences VALUES ('store'); {schema}"
+        ))?;
+        // Triggers ran on the writer, and what they did is in its parts.
+        connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        Ok(Self { catalog: Catalog::read(&connection)?.into(), connection })
+    }
+
+    pub fn add_circle(&self, circle: Audience) -> rusqlite::Result<()> {
+        self.connection.execute_batch(&format!(
+            "INSERT INTO circlestore_circles VALUES ('{circle}'); INSERT INTO circlestore_audiences VALUES ('{circle}')"
+        ))
+    }
+
+    /// Whether SQLite takes the statement.
+    pub fn migrate(&mut self, ddl: &str) -> rusqlite::Result<bool> {
+        let applies = self.connection.execute(ddl, []).is_ok();
+        self.catalog = Catalog::read(&self.connection)?.into();
+        Ok(applies)
+    }
+
+    pub fn rows(&self) -> rusqlite::Result<BTreeSet<Row>> {
+        let mut select = self.connection.prepare_cached(&self.catalog.all_rows)?;
+        select
+            .query_map([], |row| Ok(Row::from_texts([row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?])))?
+            .collect()
+    }
+
+    /// Applies all of the parts, or none.
+    pub fn apply(&self, parts: &[(Audience, &Part)], orphan_rule: bool) -> rusqlite::Result<Option<Effect>> {
+        self.attempt(parts, orphan_rule, true)
+    }
+
+    pub fn would_apply(&self, parts: &[(Audience, &Part)], orphan_rule: bool) -> rusqlite::Result<bool> {
+        Ok(self.attempt(parts, orphan_rule, false)?.is_some())
+    }
+
+    fn attempt(
+        &self,
+        parts: &[(Audience, &Part)],
+        orphan_rule: bool,
+        keep: bool,
+    ) -> rusqlite::Result<Option<Effect>> {
+        self.run("SAVEPOINT write", [])?;
+        let effect = match self.merge(parts, orphan_rule) {
+            Ok(effect) => Some(effect),
+            Err(Stop::Lost) => None,
+            Err(Stop::Failed(error)) => return Err(error),
+        };
+        if effect.is_none() || !keep {
+            self.run("ROLLBACK TO write", [])?;
+        }
+        self.run("RELEASE write", [])?;
+        Ok(effect)
+    }
+
+    fn merge(&self, parts: &[(Audience, &Part)], orphan_rule: bool) -> Result<Effect, Stop> {
+        let changes =
+            parts.iter().flat_map(|(audience, part)| part.changes.iter().map(|change| (*audience, change)));
+        let edits: Option<Vec<_>> = changes.map(|(audience, change)| self.read(audience, change)).collect();
+        let edits = edits.filter(|edits| touch_each_row_once(edits)).ok_or(Stop::Lost)?;
+        let (deletes, others): (Vec<_>, Vec<_>) =
+            edits.iter().partition(|it| matches!(it.change, Change::Delete { .. }));
+
+        let (mut effect, mut postponed) = (Effect::default(), Vec::new());
+        for edit in others {
+            if let Change::Insert { .. } = edit.change {
+                effect.inserted.push(self.insert_key(edit)?);
+            }
+            match self.write_references(edit)? {
+                Some(rest) => postponed.push((edit, rest)),
+                None => effect.missed.push((edit.audience, edit.change.clone())),
+            }
+        }
+        for edit in deletes {
+            self.run(&format!("DELETE FROM {} {}", edit.table.name, edit.filter()), [edit.id])?;
+        }
+        effect.orphans = self.settle_missing_parents(orphan_rule)?;
+        postponed.into_iter().try_for_each(|(edit, rest)| self.update(edit, &rest))?;
+        Ok(effect)
+    }
+
+    /// Nothing, for a change that no honest writer makes.
+    fn read<'a>(&'a self, audience: Audience, change: &'a Change) -> Option<Edit<'a>> {
+        let table =
+            self.catalog.tables.get(usize::from(change.table().0)).filter(|table| table.holds(audience))?;
+        let (id, values): (_, Vec<_>) = match change {
+            Change::Insert { values, .. } if values.len() > table.plain_columns().count() => return None,
+            Change::Insert { values, .. } => {
+                (values.first()?, table.plain_columns().zip(values).skip(1).collect())
+            }
+            Change::Update { key, values, .. } => {
+                let named = values.iter().map(|(column, value)| Some((table.columns.get(*column)?, value)));
+                (key.first()?, named.collect::<Option<_>>()?)
+            }
+            Change::Delete { key, .. } => (key.first()?, Vec::new()),
+        };
+        let changes_key = values.iter().any(|(column, _)| ["audience", "id"].contains(&column.name.as_str()));
+        (!changes_key && !id.is_null()).then_some(Edit { table, audience, id, values, change })
+    }
+
+    fn insert_key(&self, Edit { table, audience, id, .. }: &Edit<'_>) -> rusqlite::Result<Row> {
+        let (columns, values) =
+            if table.in_circles { ("audience, id", format!("'{audience}', ?")) } else { ("id", "?".into()) };
+        let sql = format!("INSERT INTO {} ({columns}) VALUES ({values}) RETURNING quote(id)", table.name);
+        let id = self.connection.prepare_cached(&sql)?.query_one([id], |row| row.get(0))?;
+        Ok(Row { audience: *audience, table: table.name.clone(), id, values: String::new() })
+    }
+
+    /// Blanks the row's other columns, and returns what they are to hold. Nothing, if the row is gone.
+    fn write_references<'a>(&self, edit: &Edit<'a>) -> rusqlite::Result<Option<Vec<(&'a Column, Stored)>>> {
+        let columns: Vec<_> = edit.table.plain_columns().skip(1).collect();
+        let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
+        let sql = format!("SELECT {} FROM {} {}", names.join(", "), edit.table.name, edit.filter());
+        let mut select = self.connection.prepare_cached(&sql)?;
+        let mut found = select.query([edit.id])?;
+        let Some(old) = found.next()? else { return Ok(None) };
+        let (mut now, mut later) = (Vec::new(), Vec::new());
+        for (index, column) in columns.into_iter().enumerate() {
+            let new = edit.values.iter().find(|(it, _)| it.name == column.name);
+            let value = new.map_or_else(|| old.get(index), |(_, value)| Ok(stored(value)))?;
+            if column.not_null || edit.table.is_in_a_reference(column) {
+                now.push((column, value));
+            } else {
+                now.push((column, Stored::Null));
+                later.push((column, value));
+            }
+        }
+        drop(found);
+        self.update(edit, &now).map(|()| Some(later))
+    }
+
+    fn update(&self, edit: &Edit<'_>, values: &[(&Column, Stored)]) -> rusqlite::Result<()> {
+        let assignments: Vec<_> = values.iter().map(|(column, _)| format!("{} = ?", column.name)).collect();
+        let sql = format!("UPDATE {} SET {} {}", edit.table.name, assignments.join(", "), edit.filter());
+        self.run(&sql, params_from_iter(values.iter().map(|(_, value)| value).chain([&stored(edit.id)])))
+    }
+
+    /// A missing parent nulls a SET NULL reference, and takes an orphan with it. Otherwise the parts lose.
+    fn settle_missing_parents(&self, orphan_rule: bool) -> Result<usize, Stop> {
+        let mut check = self.connection.prepare_cached("PRAGMA foreign_key_check")?;
+        let broken = check.query_map([], |row| Ok((row.get(0)?, row.get(1)?, row.get(3)?)))?;
+        let broken: Vec<(String, i64, i64)> = broken.collect::<Result<_, _>>()?;
+        let mut orphans = 0;
+        for (name, rowid, id) in broken {
+            let table = self.catalog.tables.iter().find(|table| table.name == name).ok_or(Stop::Lost)?;
+            let reference = table.references.iter().find(|reference| reference.id == id).ok_or(Stop::Lost)?;
+            let repair = match reference.on_delete.as_str() {
+                "SET NULL" => format!("UPDATE {name} SET {} = NULL WHERE rowid = ?", reference.column),
+                "CASCADE" if orphan_rule => format!("DELETE FROM {name} WHERE rowid = ?"),
+                _ => return Err(Stop::Lost),
+            };
+            self.run(&repair, [rowid])?;
+            orphans += usize::from(reference.on_delete == "CASCADE");
+        }
+        Ok(orphans)
+    }
+
+    fn run(&self, sql: &str, parameters: impl rusqlite::Params) -> rusqlite::Result<()> {
+        self.connection.prepare_cached(sql)?.execute(parameters).map(drop)
+    }
+}
+
+impl Edit<'_> {
+    fn filter(&self) -> String {
+        format!("WHERE {} = '{}' AND id = ?", self.table.audience(), self.audience)
+    }
+}
+
+fn touch_each_row_once(edits: &[Edit<'_>]) -> bool {
+    let same =
+        |a: &Edit<'_>, b: &Edit<'_>| (a.audience, &a.table.name, a.id) == (b.audience, &b.table.name, b.id);
+    edits.iter().enumerate().all(|(index, edit)| !edits[..index].iter().any(|earlier| same(earlier, edit)))
+}
+
+fn stored(value: &Value) -> Stored {
+    match value.clone() {
+        Value::Null => Stored::Null,
+        Value::Integer(integer) => Stored::Integer(integer),
+        Value::Real(real) => Stored::Real(real),
+        Value::Text(text) => Stored::Text(text),
+        Value::Blob(bytes) => Stored::Blob(bytes),
+    }
+}

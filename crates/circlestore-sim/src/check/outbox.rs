@@ -1,0 +1,265 @@
+//! Every write and change that an app made: it is kept, logged once and in order, and its outcome is true.
+
+use std::collections::BTreeSet;
+
+use circlestore::{Audience, Device, Event, WriteId};
+use circlestore_protocol::{Change, Entry};
+
+use super::{
+    Checker, Restart,
+    expected::{Opened, Verdicts},
+};
+use crate::{
+    catalog::select,
+    violation::{Checked, ensure, violation},
+};
+
+/// What an app asked for.
+#[derive(Debug, Clone)]
+pub enum Made {
+    Write {
+        /// The audience of each row that it changes.
+        changes: Vec<Audience>,
+        /// The same device's writes that inserted rows which it updates.
+        builds_on: Vec<WriteId>,
+    },
+    Change {
+        /// Whether it was within its author's rights, at the head of the log.
+        is_entitled: bool,
+    },
+    /// The disk failed during its commit, so the app never learned whether it had worked.
+    Unanswered,
+}
+
+pub struct Item {
+    made: Made,
+    order: usize,
+    /// The device's position then.
+    made_at: u64,
+    was_rejected: bool,
+    /// A backup that was restored has it undecided, and so may try it again.
+    is_revived: bool,
+    /// A backup that was restored is older.
+    is_forgotten: bool,
+}
+
+impl Item {
+    pub fn is_write(&self) -> bool {
+        matches!(self.made, Made::Write { .. })
+    }
+}
+
+/// A row of `circlestore_outbox`.
+struct Listed {
+    id: WriteId,
+    kind: String,
+    state: String,
+    error: String,
+}
+
+impl Listed {
+    fn is_undecided(&self) -> bool {
+        self.state == "pending" || self.state == "saved"
+    }
+}
+
+fn list(device: &Device) -> Checked<Vec<Listed>> {
+    let rows = select(device, "SELECT id, kind, state, error FROM circlestore_outbox", &[])?.into_iter();
+    Ok(rows
+        .map(|[id, kind, state, error]| Listed { id: id.parse().unwrap_or_default(), kind, state, error })
+        .collect())
+}
+
+impl Checker {
+    pub fn app_made(&mut self, phone: usize, device: &Device, id: WriteId, made: Made) -> Checked {
+        let items = &mut self.watched[phone].items;
+        let (order, made_at) = (items.len(), device.status()?.position.0);
+        items.insert(
+            id,
+            Item { made, order, made_at, was_rejected: false, is_revived: false, is_forgotten: false },
+        );
+        self.diary.name(id, format!("d{phone}.{order}"));
+        Ok(())
+    }
+
+    pub fn app_heard(&mut self, phone: usize, event: &Event) -> Checked {
+        match event {
+            _ if !self.is_watching => {}
+            Event::Outbox { id, state, error } => {
+                self.diary
+                    .note(|| format!("d{phone} shows {id} {} {}", state.name(), error.unwrap_or_default()));
+                error.iter().for_each(|error| self.diary.count(format!("{}: {error}", state.name())));
+                self.check_state(phone, *id, state.name(), error.unwrap_or_default())?;
+            }
+            Event::AccessLost(audience) => {
+                self.diary.count("purge");
+                let was_removed = self.members.lost_since(self.watched[phone].id, *audience, 0);
+                ensure!(was_removed, Secrecy, "d{phone} purges {audience}, and was never removed from it");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn recover_outbox(&mut self, phone: usize, device: &Device, restart: Restart) -> Checked {
+        let listed = list(device)?;
+        for Listed { id, .. } in &listed {
+            if !self.watched[phone].items.contains_key(id) {
+                self.app_made(phone, device, *id, Made::Unanswered)?;
+            }
+        }
+        for (id, item) in self.watched[phone].items.iter_mut().filter(|_| restart == Restart::FromBackup) {
+            match listed.iter().find(|listed| listed.id == *id) {
+                Some(listed) => item.is_revived |= listed.is_undecided(),
+                None => item.is_forgotten = true,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the device may be showing undecided writes.
+    pub(super) fn check_outbox(&mut self, phone: usize, device: &Device, position: u64) -> Checked<bool> {
+        let listed = list(device)?;
+        let ids: BTreeSet<_> = listed.iter().map(|listed| listed.id).collect();
+        let watched = &self.watched[phone];
+        let missing = watched.items.iter().find(|(id, item)| !item.is_forgotten && !ids.contains(id));
+        ensure!(
+            missing.is_none(),
+            Saved,
+            "d{phone} has lost {:?} from its outbox",
+            missing.map(|(id, _)| id)
+        );
+        for Listed { id, state, error, .. } in &listed {
+            self.check_state(phone, *id, state, error)?;
+            let is_passed = self.position_of(phone, *id).is_some_and(|logged| logged <= position);
+            ensure!(
+                state != "pending" || !is_passed,
+                Outcome,
+                "d{phone} has read past {id}, and shows it pending"
+            );
+        }
+        Ok(listed.iter().any(|listed| listed.kind == "write" && listed.is_undecided()))
+    }
+
+    pub(super) fn check_drained(&self, phone: usize, device: &Device) -> Checked {
+        // A device that loses an audience while it lacks a key of it can never learn the verdict, and says so.
+        match list(device)?.into_iter().find(|listed| listed.is_undecided() && listed.error != "BadKey") {
+            Some(Listed { id, state, .. }) => {
+                Err(violation!(Liveness, "d{phone} ends with {id} still {state}"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn check_state(&mut self, phone: usize, id: WriteId, state: &str, error: &str) -> Checked {
+        let position = self.position_of(phone, id);
+        match (state, position) {
+            ("pending", _) => {}
+            ("rejected", None) => self.check_rejection(phone, id, error)?,
+            ("rejected", Some(at)) => {
+                return Err(violation!(Outcome, "d{phone} shows {id} rejected, but it is at {at}"));
+            }
+            (_, None) => {
+                return Err(violation!(Saved, "d{phone} shows {id} {state}, but it is not in the log"));
+            }
+            ("saved", _) => {}
+            (_, Some(at)) => {
+                let is_change = self.log[at as usize - 1].record.entry.write().is_none();
+                let is_true = if is_change {
+                    state == "applied"
+                } else {
+                    self.verdicts.contains(&(at, state == "applied"))
+                };
+                ensure!(
+                    is_true,
+                    Outcome,
+                    "d{phone} shows {id}, at {at}, as {state} {error}, and the oracle disagrees"
+                );
+            }
+        }
+        let is_named = matches!(state, "lost" | "rejected") <= !error.is_empty();
+        ensure!(is_named, Outcome, "d{phone} shows {id} {state}, and gives no reason");
+        Ok(())
+    }
+
+    fn check_rejection(&mut self, phone: usize, id: WriteId, error: &str) -> Checked {
+        let (device, members) = (self.watched[phone].id, &self.members);
+        let Some(item) = self.watched[phone].items.get_mut(&id) else { return Ok(()) };
+        let lost = |audience: &Audience| members.lost_since(device, *audience, item.made_at);
+        let has_cause = match &item.made {
+            Made::Write { changes, .. } => {
+                error == "AccessLost" && changes.iter().chain([&Audience::Store]).any(lost)
+            }
+            Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
+            Made::Unanswered => true,
+        };
+        ensure!(has_cause, Outcome, "d{phone} rejects {id} as {error}, and the log shows no cause");
+        item.was_rejected = true;
+        Ok(())
+    }
+
+    pub(super) fn check_logged(&self, entry: &Entry) -> Checked {
+        let (id, phone) = (entry.stamp.id, self.index_of(entry.author));
+        let Some((phone, item)) = phone.and_then(|phone| Some((phone, self.watched[phone].items.get(&id)?)))
+        else {
+            ensure!(
+                !entry.write().is_some_and(|write| write.has_changes()),
+                Order,
+                "the log holds the write {id}, which no app made"
+            );
+            return Ok(());
+        };
+        ensure!(
+            !item.was_rejected || item.is_revived,
+            Outcome,
+            "{id} was shown as rejected, and then enters the log"
+        );
+        let is_open = |(id, it): &(&WriteId, &Item)| {
+            it.order < item.order
+                && !it.was_rejected
+                && !it.is_forgotten
+                && self.position_of(phone, **id).is_none()
+        };
+        // A reset is no write, and may have to pass those that wait for it.
+        let is_reset = entry.roster().is_some_and(|roster| matches!(roster.change, Change::Open(_)));
+        let overtaken =
+            self.watched[phone].items.iter().find(is_open).filter(|_| !is_reset).map(|(id, _)| id);
+        ensure!(
+            overtaken.is_none(),
+            Order,
+            "{id} enters the log before {overtaken:?}, which was made earlier"
+        );
+        Ok(())
+    }
+
+    /// An honest write reaches the log whole, and never lands on a row that took the place of one of its own.
+    pub(super) fn check_content(&self, write: &Opened, verdicts: &Verdicts) -> Checked {
+        let Some(phone) = self.index_of(write.author) else { return Ok(()) };
+        let Some(Made::Write { changes, builds_on }) =
+            self.watched[phone].items.get(&write.id).map(|it| &it.made)
+        else {
+            return Ok(());
+        };
+        let sent = write
+            .parts
+            .iter()
+            .flat_map(|(audience, part)| part.iter().flat_map(|it| &it.changes).map(move |_| audience));
+        ensure!(
+            sent.eq(changes),
+            Order,
+            "{} reaches the log with other changes than it was made with",
+            write.id
+        );
+        let applied =
+            |id: &WriteId| self.position_of(phone, *id).is_some_and(|at| self.verdicts.contains(&(at, true)));
+        let fallen =
+            builds_on.iter().find(|id| !applied(id)).filter(|_| verdicts.values().any(|applied| *applied));
+        ensure!(
+            fallen.is_none(),
+            Agreement,
+            "{} applies, and edits a row of {fallen:?}, which did not",
+            write.id
+        );
+        Ok(())
+    }
+}

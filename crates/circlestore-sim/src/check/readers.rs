@@ -1,0 +1,241 @@
+//! What a device shows its app, read with SQL and held against the oracle and against every other device.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore::{Audience, AudienceState, Device, Status};
+use circlestore_protocol::Hash;
+
+use super::{
+    Checker,
+    expected::{Expected, Kept},
+    members::STILL,
+};
+use crate::{
+    catalog::select,
+    violation::{Checked, ensure, violation},
+};
+
+/// An error, and the rest of its row of `circlestore_conflicts`.
+type Conflict = (String, String);
+
+/// What the first reader to be looked at held, for each position and audience.
+#[derive(Default)]
+pub struct Agreed {
+    digests: BTreeMap<(u64, Audience), Hash>,
+    conflicts: BTreeMap<(u64, Audience), Vec<Conflict>>,
+}
+
+/// A device at the last look.
+#[derive(Default)]
+pub struct Sight {
+    position: u64,
+    listed: BTreeSet<Audience>,
+    ready: BTreeSet<Audience>,
+}
+
+impl Sight {
+    fn of(status: &Status) -> Self {
+        let ready = status.audiences.iter().filter(|(_, audience)| audience.state == AudienceState::Ready);
+        let listed = status.audiences.keys().copied().collect();
+        Self { position: status.position.0, listed, ready: ready.map(|(audience, _)| *audience).collect() }
+    }
+}
+
+impl Checker {
+    pub fn look_at(&mut self, phone: usize, device: &Device) -> Checked {
+        if !self.is_watching {
+            return Ok(());
+        }
+        let status = device.status()?;
+        let sight = Sight::of(&status);
+        let shows_own_writes = self.check_outbox(phone, device, sight.position)?;
+        self.check_audiences(phone, &status, &sight)?;
+        // Before the latest reset, a device may or may not have heard of it, and either history is right.
+        if sight.position >= self.last_reset.max(1) {
+            self.diary.count(if shows_own_writes {
+                "look at digests and references"
+            } else {
+                "look at all rows"
+            });
+            self.check_rows(phone, device, &sight, shows_own_writes)?;
+            self.check_conflicts(phone, device, &sight)?;
+            self.check_digests(phone, &status, &sight)?;
+        }
+        self.watched[phone].sight = sight;
+        Ok(())
+    }
+
+    fn check_audiences(&self, phone: usize, status: &Status, sight: &Sight) -> Checked {
+        let (id, before, position) = (self.watched[phone].id, &self.watched[phone].sight, sight.position);
+        for &audience in before.listed.difference(&sight.listed) {
+            let lost = |audience| self.members.lost_since(id, audience, before.position.min(position));
+            let was_removed = lost(audience) || lost(Audience::Store);
+            ensure!(was_removed, Secrecy, "d{phone} hides {audience} with no removal in the log");
+        }
+        for &audience in &sight.ready {
+            // A circle is in view on the device that creates it before it is in the log.
+            let stays = self.members.stays_of(id, audience);
+            let is_removed = stays.first().is_some_and(|first| first.start <= position)
+                && !self.members.reads_at(id, audience, position);
+            ensure!(!is_removed, Secrecy, "d{phone} still shows {audience} at {position}, after its removal");
+        }
+        let bad_key =
+            status.audiences.iter().find(|(_, audience)| audience.error.is_some()).map(|(id, _)| id);
+        bad_key.iter().for_each(|_| self.diary.count("look at a bad key"));
+        let all_are_honest = self.watched.iter().all(|watched| watched.is_honest);
+        ensure!(
+            bad_key.is_none() || !all_are_honest,
+            Saved,
+            "d{phone} lacks a key of {bad_key:?}, and nobody has lied"
+        );
+        Ok(())
+    }
+
+    fn check_rows(&self, phone: usize, device: &Device, sight: &Sight, shows_own_writes: bool) -> Checked {
+        let (position, state) = (sight.position, self.expecting()?.at(sight.position));
+        let shown = state.catalog.rows_of(device)?;
+        let stray = shown.iter().find(|row| !sight.ready.contains(&row.audience));
+        ensure!(stray.is_none(), Secrecy, "d{phone} shows a row of an audience that is not ready: {stray:?}");
+        if shows_own_writes {
+            let dangling = select::<1>(device, &state.catalog.dangling, &[])?;
+            ensure!(
+                dangling.is_empty(),
+                Agreement,
+                "d{phone} at {position} has dangling references: {dangling:?}"
+            );
+            return Ok(());
+        }
+        let mut due = state.rows.iter().filter(|row| sight.ready.contains(&row.audience));
+        let (lacks, extra) = (due.find(|row| !shown.contains(row)), shown.difference(&state.rows).next());
+        ensure!(
+            lacks.or(extra).is_none(),
+            Agreement,
+            "d{phone} at {position} lacks {lacks:?} and wrongly has {extra:?}"
+        );
+        Ok(())
+    }
+
+    fn check_digests(&mut self, phone: usize, status: &Status, sight: &Sight) -> Checked {
+        for audience in &sight.ready {
+            let (position, digest) = (sight.position, status.audiences[audience].digest);
+            let agreed = *self.agreed.digests.entry((position, *audience)).or_insert(digest);
+            ensure!(
+                agreed == digest,
+                Agreement,
+                "d{phone} at {position} has another digest of {audience} than others"
+            );
+        }
+        Ok(())
+    }
+
+    /// Reads the conflicts that are new since the last look, or all of them if an audience has come or gone.
+    fn check_conflicts(&mut self, phone: usize, device: &Device, sight: &Sight) -> Checked {
+        let before = &self.watched[phone].sight;
+        let after = if before.ready == sight.ready && before.position <= sight.position {
+            before.position
+        } else {
+            0
+        };
+        let sql = "SELECT position, audience, error, concat_ws(' ', write, author, table_name, change, content) \
+                   FROM circlestore_conflicts WHERE position > ? ORDER BY audience, position, ordinal";
+        let mut held = BTreeMap::<(u64, Audience), Vec<Conflict>>::new();
+        for [position, audience, error, rest] in select(device, sql, &[after.cast_signed().into()])? {
+            let place = (position.parse().unwrap_or(STILL), audience.parse().unwrap_or(Audience::Store));
+            held.entry(place).or_default().push((error, rest));
+        }
+        let is_due = |(position, audience): &(u64, Audience)| {
+            *position <= sight.position && sight.ready.contains(audience)
+        };
+        let early = held.keys().find(|place| !is_due(place));
+        ensure!(early.is_none(), Secrecy, "d{phone} shows conflicts that it cannot have: {early:?}");
+        for place in self.expecting()?.owed.keys().filter(|place| place.0 > after && is_due(place)) {
+            held.entry(*place).or_default();
+        }
+        for (place, conflicts) in held {
+            check_kept(self.expecting()?, place, &conflicts).map_err(|fault| {
+                violation!(
+                    Agreement,
+                    "d{phone} {fault} for {} at {}, where it has {conflicts:?}",
+                    place.1,
+                    place.0
+                )
+            })?;
+            let agreed = self.agreed.conflicts.entry(place).or_insert_with(|| {
+                conflicts.iter().for_each(|(error, _)| self.diary.count(format!("conflict: {error}")));
+                conflicts.clone()
+            });
+            ensure!(
+                *agreed == conflicts,
+                Agreement,
+                "d{phone} has {conflicts:?} at {place:?}, and others {agreed:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// After healing, a device is at the head, with all of its audiences and their members, and no others.
+    pub(super) fn check_arrived(&self, phone: usize, device: &Device) -> Checked {
+        let (id, sight) = (self.watched[phone].id, &self.watched[phone].sight);
+        let due = self.members.audiences_of(id);
+        ensure!(
+            sight.ready == due && sight.listed == due,
+            Liveness,
+            "d{phone} ends with {:?}, not {due:?}",
+            sight.ready
+        );
+        ensure!(
+            due.is_empty() || sight.position == self.head(),
+            Liveness,
+            "d{phone} ends at {}",
+            sight.position
+        );
+        if due.is_empty() {
+            let left = self.expecting()?.at(sight.position).catalog.rows_of(device).unwrap_or_default();
+            ensure!(left.is_empty(), Secrecy, "d{phone} is revoked, and keeps {left:?}");
+        }
+        let sql = "SELECT audience, user, role FROM circlestore_members WHERE audience != 'store'";
+        let shown: BTreeSet<[String; 3]> = select(device, sql, &[])?.into_iter().collect();
+        let circles = self.members.circles.iter();
+        let circles = circles
+            .filter(|(circle, _)| self.members.is_admin(id) || due.contains(&Audience::Circle(**circle)));
+        let members = circles.flat_map(|(circle, members)| {
+            members.iter().map(move |(user, manages)| {
+                [circle.to_string(), user.to_string(), if *manages { "manager" } else { "member" }.to_owned()]
+            })
+        });
+        let members: BTreeSet<_> = members.collect();
+        ensure!(
+            shown == members,
+            Outcome,
+            "d{phone} lists the members {shown:?}, and the log says {members:?}"
+        );
+        Ok(())
+    }
+
+    pub fn expecting(&self) -> Checked<&Expected> {
+        self.expected.as_ref().ok_or_else(|| violation!(Saved, "a device has read a log that is empty"))
+    }
+}
+
+/// Nothing is dropped silently, and nothing that applied is listed as lost.
+fn check_kept(expected: &Expected, place: (u64, Audience), conflicts: &[Conflict]) -> Result<(), String> {
+    let kind_of = |(error, _): &Conflict| match error.as_str() {
+        "RowDeleted" => Kept::RowDeleted,
+        "ParentDeleted" => Kept::ParentDeleted,
+        _ => Kept::Lost,
+    };
+    let owed = expected.owed.get(&place).map_or(&[][..], Vec::as_slice);
+    for kind in [Kept::Lost, Kept::RowDeleted] {
+        let due = owed.iter().filter(|owed| owed.kind == kind).count();
+        if conflicts.iter().filter(|conflict| kind_of(conflict) == kind).count() != due {
+            return Err(format!("does not keep {due} conflicts of the kind {kind:?}"));
+        }
+    }
+    for owed in owed {
+        let keeps = |conflict: &Conflict| owed.texts.iter().all(|text| conflict.1.contains(text));
+        if !conflicts.iter().any(|conflict| kind_of(conflict) == owed.kind && keeps(conflict)) {
+            return Err(format!("does not keep {owed:?}"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! An outsider with the relay's whole disk, and every key that her device ever held, reads nothing that was written
+//! while she was out. A member who rejoins may read it all, so each absence is judged with the keys from before its end.
+
+use std::ops::Range;
+
+use circlestore_protocol::{Audience, AudienceKey, Change, Entry, Identity, Invitee, Purpose, Sealed};
+
+use super::{Checker, members::STILL};
+use crate::violation::{Checked, ensure};
+
+/// A key, and the position from which a device had it.
+pub type Held = (u64, AudienceKey);
+
+impl Checker {
+    pub(super) fn check_secrecy(&self, phone: usize) -> Checked {
+        let absences = self.absences(phone);
+        if absences.is_empty() {
+            return Ok(());
+        }
+        let held = self.keys_within_reach(phone);
+        for (audience, absence) in absences {
+            let keys = self.with_back_chains(held.iter().filter(|(since, _)| *since < absence.end));
+            for (position, entry) in self.entries().filter(|(position, _)| absence.contains(position)) {
+                for (purpose, sealed) in sealed_for(audience, entry) {
+                    self.diary.count("sealed bytes tried with an outsider's keys");
+                    let opens = keys.iter().any(|key| key.open(purpose, sealed).is_some());
+                    ensure!(
+                        !opens,
+                        Secrecy,
+                        "d{phone} can decrypt the entry at {position}, written while it was out of {audience}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The stretches of the log, from the device's enrolment on, in which it was out of an audience.
+    fn absences(&self, phone: usize) -> Vec<(Audience, Range<u64>)> {
+        let id = self.watched[phone].id;
+        let Some(enrolled) = self.members.stays_of(id, Audience::Store).first() else { return Vec::new() };
+        let mut absences = Vec::new();
+        for audience in
+            self.members.circles.keys().map(|circle| Audience::Circle(*circle)).chain([Audience::Store])
+        {
+            let stays = self.members.stays_of(id, audience);
+            let starts = [enrolled.start].into_iter().chain(stays.iter().map(|stay| stay.end));
+            let ends = stays.iter().map(|stay| stay.start).chain([STILL]);
+            absences.extend(starts.zip(ends).map(|(start, end)| (audience, start..end)));
+        }
+        absences.retain(|(audience, absence)| {
+            self.entries()
+                .any(|(at, entry)| absence.contains(&at) && !sealed_for(*audience, entry).is_empty())
+        });
+        absences
+    }
+
+    /// What it made or had on disk, and what it can unwrap, as itself or as a code that it made or used. If it was ever
+    /// removed, it tries every wrap that the relay stored, whoever that was for.
+    fn keys_within_reach(&self, phone: usize) -> Vec<Held> {
+        let watched = &self.watched[phone];
+        let was_removed =
+            self.members.stays.keys().any(|(_, audience)| self.members.lost_since(watched.id, *audience, 0));
+        let seeds = watched.dice.secrets().into_iter().take(1).chain(watched.codes.iter().copied());
+        let mut held = watched.held.clone();
+        for identity in seeds.map(Identity::from_seed) {
+            let tries_all = was_removed && identity.id() == watched.id;
+            let wraps = self.log.iter().flat_map(|filing| &filing.wraps);
+            let wraps = wraps.filter(|filed| tries_all || filed.wrap.recipient == identity.id());
+            held.extend(wraps.filter_map(|filed| Some((filed.position.0, filed.wrap.open(&identity)?))));
+        }
+        held
+    }
+
+    fn with_back_chains<'a>(&self, held: impl Iterator<Item = &'a Held>) -> Vec<AudienceKey> {
+        let links = self.entries().filter_map(|(_, entry)| match &entry.roster()?.change {
+            Change::Open(opening) => opening.back.as_ref().map(|(_, sealed)| sealed),
+            _ => None,
+        });
+        let links: Vec<_> = links.collect();
+        let (mut keys, mut fresh) = (Vec::new(), held.map(|(_, key)| key.clone()).collect::<Vec<_>>());
+        while let Some(key) = fresh.pop() {
+            if !keys.contains(&key) {
+                let opened = links.iter().filter_map(|link| key.open(Purpose::BackChain, link));
+                fresh.extend(opened.filter_map(|bytes| AudienceKey::from_slice(&bytes)));
+                keys.push(key);
+            }
+        }
+        keys
+    }
+}
+
+/// All that an entry seals for an audience.
+fn sealed_for(audience: Audience, entry: &Entry) -> Vec<(Purpose, &Sealed)> {
+    let part = entry.write().and_then(|write| write.part(audience));
+    let part = part.map(|part| (Purpose::Part(entry.author, entry.stamp.id), &part.sealed));
+    let change =
+        entry.roster().filter(|roster| roster.audience == audience).and_then(|roster| match &roster.change {
+            Change::Create { name, .. } | Change::Invite { invitee: Invitee::NewUser { name, .. }, .. } => {
+                Some((Purpose::Name, name))
+            }
+            Change::Open(opening) => opening.back.as_ref().map(|(_, sealed)| (Purpose::BackChain, sealed)),
+            _ => None,
+        });
+    part.into_iter().chain(change).collect()
+}

@@ -1,0 +1,216 @@
+//! A relay's lies that no device can see through at once: it drops or reorders writes, rolls its log back, or forks it.
+//! Each must come to light with the next write of someone who saw the truth, and must hide no audience meanwhile.
+//!
+//! A deceived device holds wrong rows until then, so this is a run's last act, after the checker has finished.
+
+use circlestore::{Audience, Standing};
+use circlestore_protocol::{
+    Position,
+    message::{Mark, Placed, ToDevice, ToRelay},
+};
+use circlestore_relay::engine::Memory;
+
+use crate::{
+    actions::writes::ready_audiences,
+    mix::pick,
+    violation::{Checked, ensure},
+    world::{World, relays::Relays},
+};
+
+/// How the relay edits what passes between it and its victim.
+#[derive(Default)]
+pub struct Deceit {
+    victim: Option<usize>,
+    /// What the victim is sent at a position in place of the truth.
+    substitutes: Vec<(Position, Option<Placed>)>,
+    /// The relay's own log. It answers as if the victim had followed that, whatever the victim says.
+    pretence: Vec<Mark>,
+}
+
+impl Deceit {
+    pub fn has_begun(&self) -> bool {
+        self.victim.is_some()
+    }
+
+    pub fn edit_request(&self, phone: usize, message: &mut ToRelay) {
+        if let (ToRelay::Hello(hello), Some(last), true) =
+            (message, self.pretence.last(), self.victim == Some(phone))
+        {
+            for mark in [&mut hello.roster, &mut hello.data] {
+                *mark = *self.pretence.iter().find(|own| own.position == mark.position).unwrap_or(last);
+            }
+        }
+    }
+
+    pub fn edit_reply(&self, phone: usize, message: &mut ToDevice) {
+        let entries = match message {
+            ToDevice::Private(entries) if self.victim == Some(phone) => entries,
+            ToDevice::Block(block) if self.victim == Some(phone) => &mut block.entries,
+            _ => return,
+        };
+        let edit =
+            |placed: Placed| match self.substitutes.iter().find(|(position, _)| *position == placed.position)
+            {
+                Some((_, substitute)) => substitute.clone(),
+                None => Some(placed),
+            };
+        *entries = std::mem::take(entries).into_iter().filter_map(edit).collect();
+    }
+}
+
+/// The victim, and another reader of one of its audiences.
+#[derive(Clone, Copy)]
+struct Cast {
+    victim: usize,
+    witness: usize,
+    audience: Audience,
+}
+
+type Plot = fn(&mut World, Cast) -> Checked;
+
+const PLOTS: [(&str, Plot); 4] =
+    [("drop", drop_a_write), ("reorder", reorder), ("roll back", roll_back), ("fork", fork)];
+
+pub fn deceive(world: &mut World) -> Checked {
+    let Some(cast) = cast(world)? else { return Ok(()) };
+    let (Cast { victim, audience, .. }, (name, plot)) = (cast, pick(&mut world.rng, &PLOTS));
+    world.diary.note(|| format!("the relay sets out to {name} in {audience}, for d{victim}"));
+    world.diary.count(format!("relay: {name}"));
+    for phone in world.present().into_iter().filter(|phone| ![victim, cast.witness].contains(phone)) {
+        retire(world, phone);
+    }
+    world.checker.is_watching = false;
+    // Both have an open epoch's key from here on, so the log gains nothing but writes.
+    testify(world, cast.witness, audience)?;
+    world.deceit.victim = Some(victim);
+    let before = ready_audiences(world, victim)?;
+
+    world.phones[victim].errors.clear();
+    plot(world, cast)?;
+    world.phones[victim].offline_until = 0;
+    let has_noticed = |world: &World| {
+        ["RelayTampered", "RelayRolledBack"].iter().any(|it| world.phones[victim].errors.contains(it))
+    };
+    for _ in 0..100 {
+        if !has_noticed(world) {
+            world.let_pass(100)?;
+        }
+    }
+    ensure!(has_noticed(world), Detection, "d{victim} does not notice the relay {name} in {audience}");
+    ensure!(
+        ready_audiences(world, victim)? == before,
+        Secrecy,
+        "the relay's {name} hides an audience on d{victim}"
+    );
+    Ok(())
+}
+
+fn cast(world: &mut World) -> Checked<Option<Cast>> {
+    let mut phones = world.present();
+    phones.retain(|phone| world.phones[*phone].standing() == Standing::Current && !world.is_liar(*phone));
+    world.rng.shuffle(&mut phones);
+    let [victim, witness, ..] = phones[..] else { return Ok(None) };
+    let (mut shared, theirs) = (ready_audiences(world, victim)?, ready_audiences(world, witness)?);
+    shared.retain(|audience| theirs.contains(audience));
+    Ok(world.rng.choice(shared).map(|audience| Cast { victim, witness, audience }))
+}
+
+fn drop_a_write(world: &mut World, cast: Cast) -> Checked {
+    send_away(world, cast.victim);
+    let dropped = testify(world, cast.witness, cast.audience)?;
+    world.deceit.substitutes.push((dropped.position, None));
+    testify(world, cast.witness, cast.audience).map(drop)
+}
+
+/// The victim's own write and the witness's, made at once, change places. Neither had seen the other.
+fn reorder(world: &mut World, Cast { victim, witness, audience }: Cast) -> Checked {
+    let now = world.now();
+    world
+        .connection_of(victim)
+        .into_iter()
+        .for_each(|connection| connection.down.stalled_until = now + 2_000);
+    write(world, victim, audience)?;
+    write(world, witness, audience)?;
+    world.let_pass(1_500)?;
+    send_away(world, victim);
+    world.settle()?;
+    let (first, second) = (placed(world, 1), placed(world, 0));
+    world.deceit.substitutes = vec![
+        (first.position, Some(Placed { position: first.position, entry: second.entry })),
+        (second.position, Some(Placed { position: second.position, entry: first.entry })),
+    ];
+    testify(world, witness, audience).map(drop)
+}
+
+fn roll_back(world: &mut World, cast: Cast) -> Checked {
+    let backup = world.relays.engine.backup();
+    testify(world, cast.victim, cast.audience)?;
+    retire(world, cast.witness);
+    switch_to(world, backup);
+    if world.rng.bool() {
+        pretend(world);
+    }
+    Ok(())
+}
+
+/// Each of the two writes on a branch of its own. The relay then puts the victim on the witness's.
+fn fork(world: &mut World, Cast { victim, witness, audience }: Cast) -> Checked {
+    let other_branch = world.relays.engine.backup();
+    send_away(world, witness);
+    testify(world, victim, audience)?;
+    send_away(world, victim);
+    switch_to(world, other_branch);
+    world.phones[witness].offline_until = 0;
+    (0..2).try_for_each(|_| testify(world, witness, audience).map(drop))?;
+    pretend(world);
+    Ok(())
+}
+
+fn pretend(world: &mut World) {
+    world.deceit.pretence =
+        world.relays.engine.filings(world.store).iter().map(|it| it.record.tip().mark()).collect();
+}
+
+fn switch_to(world: &mut World, engine: Memory) {
+    (0..world.mix.relays).for_each(|relay| world.sever(relay));
+    let now = world.now();
+    world.relays = Relays::new(engine, world.mix.relays, &world.mix.limits, &mut world.rng, now);
+}
+
+fn send_away(world: &mut World, phone: usize) {
+    world.phones[phone].offline_until = u64::MAX;
+    world.hang_up(phone);
+}
+
+fn retire(world: &mut World, phone: usize) {
+    world.phones[phone].has_ended = true;
+    world.hang_up(phone);
+}
+
+/// Makes a write, waits until it is decided, and returns it from the log.
+fn testify(world: &mut World, phone: usize, audience: Audience) -> Checked<Placed> {
+    write(world, phone, audience)?;
+    world.settle()?;
+    Ok(placed(world, 0))
+}
+
+fn write(world: &mut World, phone: usize, audience: Audience) -> Checked {
+    let catalog = world.checker.expecting()?.at(0).catalog.clone();
+    let table = catalog
+        .tables
+        .iter()
+        .find(|table| table.holds(audience))
+        .expect("each schema has both kinds of table");
+    let (column, value) =
+        if table.in_circles { ("audience", audience.to_string()) } else { ("text", String::new()) };
+    world.phones[phone]
+        .device()
+        .execute(&format!("INSERT INTO {} ({column}) VALUES ('{value}')", table.name), &[])?;
+    world.go_on(phone, Ok(()))
+}
+
+/// The entry so many places before the log's last.
+fn placed(world: &World, back: usize) -> Placed {
+    let record = &world.relays.engine.filings(world.store)[world.log_length() - 1 - back].record;
+    Placed { position: record.position(), entry: record.entry.clone() }
+}

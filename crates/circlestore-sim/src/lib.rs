@@ -1,0 +1,33 @@
+//! A deterministic simulation of Circlestore's real device and relay code, and a checker that shares no logic with it.
+//!
+//! One seed decides everything: the schema, the mix of actions, each delay, crash and lie, and every key.
+//!
+//! - `world` is the devices, their disks, the network and the relays, on one simulated clock.
+//! - `actions` is what people and accidents do to the world. To add one, write a function and list it.
+//! - `check` watches the log, the wire and each device's SQL, and knows the promises.
+//! - `story` is one run: a start, the actions, healing, the last checks, and a relay that turns dishonest.
+//!
+//! ```
+//! let report = circlestore_sim::run(7);
+//! assert_eq!(report.violation, None);
+//! assert_eq!(report.fingerprint, circlestore_sim::run(7).fingerprint);
+//! ```
+
+mod actions;
+mod catalog;
+mod check;
+mod coverage;
+mod deceit;
+mod diary;
+mod healing;
+mod mix;
+#[cfg(test)]
+mod regressions;
+mod story;
+mod sweep;
+mod violation;
+mod world;
+
+pub use story::{Report, replay, run};
+pub use sweep::{Summary, Sweep, work};
+pub use violation::{Promise, Violation};

@@ -1,0 +1,103 @@
+//! What kind of run a seed gets. Each leaves out many actions and piles on a few, since some bugs need one thing to
+//! happen often and another not at all.
+
+use circlestore_relay::Limits;
+use fastrand::Rng;
+
+use crate::actions::{ACTIONS, Action};
+
+const CARE: &str = include_str!("../schemas/care.sql");
+const SCHEMAS: [&str; 4] =
+    [CARE, CARE, include_str!("../schemas/tasks.sql"), include_str!("../schemas/rota.sql")];
+
+/// Delete actions in [`CARE`] that, made RESTRICT, would let a hidden row veto an outsider's delete.
+const VETOES: [&str; 2] = ["REFERENCES visit ON DELETE CASCADE", "REFERENCES note ON DELETE CASCADE"];
+
+pub struct Mix {
+    pub schema: &'static str,
+    /// A schema that must be refused. If it is not, the run uses it, and shows what goes wrong.
+    pub unsound_schema: Option<String>,
+    pub users: usize,
+    pub circles: usize,
+    pub steps: usize,
+    /// The longest usual pause between two actions, in milliseconds.
+    pub pace: u64,
+    /// The longest delay on an ordinary link.
+    pub latency: u64,
+    /// How many keys and claims the writers compete for.
+    pub keys: u32,
+    /// Whether faults begin before the store exists.
+    pub rough_start: bool,
+    pub relays: usize,
+    /// The longest that an append takes to become durable.
+    pub commit: u64,
+    pub limits: Limits,
+    weights: Vec<u32>,
+}
+
+impl Mix {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let (schema, veto) = (pick(rng, &SCHEMAS), pick(rng, &VETOES));
+        let unsound = || schema.replace(veto, &veto.replace("CASCADE", "RESTRICT"));
+        let weight = |action: &Action| action.weight * pick(rng, action.swarm);
+        Self {
+            weights: ACTIONS.iter().map(weight).collect(),
+            schema,
+            unsound_schema: (schema == CARE && rng.u8(..4) == 0).then(unsound),
+            users: rng.usize(2..=4),
+            circles: rng.usize(1..=3),
+            steps: rng.usize(40..=160),
+            pace: pick(rng, &[2, 10, 40, 150]),
+            latency: pick(rng, &[2, 10, 50]),
+            keys: rng.u32(2..=5),
+            rough_start: rng.u8(..4) == 0,
+            relays: pick(rng, &[1, 1, 2]),
+            commit: pick(rng, &[1, 4, 20]),
+            limits: limits(rng),
+        }
+    }
+
+    /// One relay that sends the smallest pages, short delays, and no accident that a test does not stage.
+    #[cfg(test)]
+    pub fn calm() -> Self {
+        let limits = Limits { page_bytes: 1, blocks_per_second: 1_000_000, ..Limits::default() };
+        let drawn = Self::draw(&mut Rng::with_seed(0));
+        Self {
+            schema: CARE,
+            unsound_schema: None,
+            rough_start: false,
+            latency: 2,
+            relays: 1,
+            commit: 1,
+            limits,
+            ..drawn
+        }
+    }
+
+    pub fn next_action(&self, rng: &mut Rng) -> &'static Action {
+        let mut ticket = rng.u32(..self.weights.iter().sum::<u32>());
+        let wins = |weight: &u32| ticket.checked_sub(*weight).map(|rest| ticket = rest).is_none();
+        &ACTIONS[self.weights.iter().position(wins).expect("the ticket is below the sum")]
+    }
+
+    pub fn describe(&self) -> String {
+        let weights = ACTIONS.iter().zip(&self.weights).filter(|(_, weight)| **weight > 0);
+        let weights: Vec<_> = weights.map(|(action, weight)| format!("{} {weight}", action.name)).collect();
+        format!("{}\n{}\n{:?}", self.schema, weights.join(", "), self.limits)
+    }
+}
+
+/// Small pages and tails send short logs down the paths that only long ones take.
+fn limits(rng: &mut Rng) -> Limits {
+    Limits {
+        blocks_per_second: pick(rng, &[1_000_000, 1_000_000, 200]),
+        page_bytes: pick(rng, &[1, 1_000, 1 << 18]),
+        tail_bytes: pick(rng, &[1_000, 1 << 20]),
+        snapshot_bytes: pick(rng, &[2_000, 1 << 20]),
+        ..Limits::default()
+    }
+}
+
+pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}

@@ -1,0 +1,150 @@
+//! The bugs that the simulation has found, each staged by hand so that it stays covered when the seeds change.
+
+mod scene;
+
+use circlestore::{Audience::Store, Device, Invitation, NewStore};
+use circlestore_protocol::message::ToDevice;
+
+use self::scene::{FOUNDER, stage};
+use crate::{
+    actions::{
+        liar,
+        membership::{join_with, link, queue},
+    },
+    violation::Checked,
+    world::{World, disk::Failure},
+};
+
+const NURSE: usize = 1;
+const LIAR: usize = 2;
+
+#[test]
+fn a_commit_that_fails_does_not_move_the_cursor() {
+    stage(2, |world, _| {
+        world.phones[NURSE].disk.set_fuse(Some((Failure::Full, 0)));
+        world.hire().map(drop)
+    });
+}
+
+#[test]
+fn a_removal_read_just_before_a_crash_still_purges() {
+    stage(2, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.connection_of(NURSE).unwrap().down.stalled_until = u64::MAX;
+        world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
+        world.let_pass(100)?;
+        world.deliver_only(NURSE, |message| matches!(message, ToDevice::Rosters { .. }))?;
+        world.crash(NURSE, Failure::Kill)
+    });
+}
+
+#[test]
+fn a_new_device_lists_the_members_of_circles_older_than_itself() {
+    stage(1, |world, _| {
+        link(world)?;
+        world.settle()?;
+        let code = world.codes.remove(0);
+        join_with(world, &code)?;
+        world.until(|world| world.checker.members.devices.len() == 2)?;
+        world.hang_up(1);
+        world.until(|world| world.connection_of(1).is_some_and(|it| it.up.next_arrival().is_some()))?;
+        world.connection_of(1).unwrap().down.stalled_until = u64::MAX;
+        world.let_pass(100)?;
+        world.deliver_only(1, |message| matches!(message, ToDevice::Welcome { .. }))
+    });
+}
+
+#[test]
+fn a_join_that_lands_from_an_old_connection_is_not_reported_as_a_dead_code() {
+    // The old connection delivers at each moment of the next try in turn.
+    for delay in (0..300).step_by(10) {
+        stage(1, |world, _| {
+            let code = world.code()?;
+            join_with(world, &code)?;
+            for _ in 0..3 {
+                world
+                    .until(|world| world.connection_of(1).is_none_or(|it| it.up.next_arrival().is_none()))?;
+                world
+                    .until(|world| world.connection_of(1).is_some_and(|it| it.up.next_arrival().is_some()))?;
+            }
+            world.connection_of(1).unwrap().up.stalled_until = world.now() + delay;
+            world.hang_up(1);
+            world.let_pass(1_000)
+        });
+    }
+}
+
+#[test]
+fn an_add_waits_to_hear_of_a_user_who_has_only_just_joined() {
+    stage(1, |world, circle| {
+        let code = world.code()?;
+        world.connection_of(FOUNDER).unwrap().down.stalled_until = u64::MAX;
+        join_with(world, &code)?;
+        world.until(|world| world.phones[NURSE].is_usable())?;
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], false))
+    });
+}
+
+#[test]
+fn a_founder_is_an_admin_before_the_first_sync() {
+    stage(1, |world, _| {
+        let store =
+            NewStore { relays: vec![], schema: world.mix.schema.into(), user: "Ada".into(), token: None };
+        let connection = rusqlite::Connection::open_in_memory()?;
+        let device = Device::create_in(connection, world.phones[FOUNDER].dice.clone(), &store)?;
+        Ok(device.invite("Grace", false, Invitation::WEEK).map(drop)?)
+    });
+}
+
+/// The liar opens an epoch of an audience whose last one is closed, writes in it, and is never seen again.
+fn write_with_a_withheld_key(world: &mut World, audience: circlestore::Audience) -> Checked {
+    liar::turn(world, LIAR, 0, 4);
+    let head = world.checker.head();
+    world.insert(LIAR, &[audience])?;
+    world.until(|world| world.checker.entries().any(|(at, entry)| at > head && entry.write().is_some()))?;
+    world.phones[LIAR].has_ended = true;
+    world.hang_up(LIAR);
+    Ok(())
+}
+
+#[test]
+fn a_reset_passes_a_spanning_write_that_waits_for_the_stores_key() {
+    stage(3, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.change(NURSE, |device| device.revoke(&[nurse], &[]))?;
+        world.settle()?;
+        write_with_a_withheld_key(world, Store)?;
+        world.settle()?;
+        world.insert(FOUNDER, &[Store, circle.into()])
+    });
+}
+
+#[test]
+fn a_write_whose_circle_is_lost_while_it_lacks_a_key_says_why_it_has_no_verdict() {
+    stage(3, |world, circle| {
+        world.change(FOUNDER, |device| device.leave_circle(circle))?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        write_with_a_withheld_key(world, circle.into())?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.change(NURSE, |device| device.leave_circle(circle))
+    });
+}
+
+#[test]
+fn a_rejection_survives_a_power_cut() {
+    stage(2, |world, circle| {
+        let (founder, nurse) = (world.user(FOUNDER), world.user(NURSE));
+        queue(world, NURSE, "no right", false, |device| device.remove_members(circle, &[founder]))?;
+        world.settle()?;
+        let mut image = world.phones[NURSE].disk.halt();
+        image.lose_all_unsynced();
+        world.take_offline(NURSE);
+        world.phones[NURSE].boot(image)?;
+        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], true))?;
+        world.settle()
+    });
+}

@@ -1,0 +1,121 @@
+//! A calm world, in which a test stages one accident. The checker watches as it does in any run.
+
+use circlestore::{Audience, CircleId, Code, Device, Invitation, UserId, WriteId};
+use fastrand::Rng;
+
+use crate::{
+    actions::{
+        membership::{invite_from, join_with, queue},
+        writes::committed,
+    },
+    diary::Diary,
+    mix::Mix,
+    story::{conclude, found},
+    violation::Checked,
+    world::World,
+};
+
+pub const FOUNDER: usize = 0;
+
+/// Runs `act` in a store of so many users, who are all in one circle. Then heals, and makes the last checks.
+pub fn stage(users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
+    let (mut rng, diary) = (Rng::with_seed(1), Diary::new(true));
+    let mut world = World::with_mix(rng.fork(), Mix::calm(), diary.clone());
+    let play = || {
+        found(&mut world)?;
+        (1..users).try_for_each(|_| world.hire().map(drop))?;
+        let circle = world.team(FOUNDER)?;
+        act(&mut world, circle)?;
+        world.heal()?;
+        conclude(&mut world)
+    };
+    if let Err(violation) = play() {
+        panic!("{}\n{}", diary.trace().join("\n"), diary.with_names(&violation.to_string()));
+    }
+}
+
+impl World {
+    pub fn user(&self, phone: usize) -> UserId {
+        self.phones[phone].device().user().unwrap()
+    }
+
+    /// A saved code for a new user.
+    pub fn code(&mut self) -> Checked<Code> {
+        invite_from(self, FOUNDER, false, Invitation::WEEK)?;
+        self.settle()?;
+        Ok(self.codes.remove(0))
+    }
+
+    pub fn hire(&mut self) -> Checked<usize> {
+        let code = self.code()?;
+        join_with(self, &code)?;
+        self.settle().map(|()| self.phones.len() - 1)
+    }
+
+    /// A circle of all users.
+    pub fn team(&mut self, manager: usize) -> Checked<CircleId> {
+        let circle = self.phones[manager].device().create_circle("Team")?;
+        let users: Vec<_> = (0..self.phones.len()).map(|phone| self.user(phone)).collect();
+        self.change(manager, |device| device.add_members(circle, &users, false))?;
+        self.settle().map(|()| circle)
+    }
+
+    /// Queues a change that must not be rejected without cause.
+    pub fn change(
+        &mut self,
+        phone: usize,
+        change: impl FnOnce(&Device) -> circlestore::Result<WriteId>,
+    ) -> Checked {
+        queue(self, phone, "a change", true, change)
+    }
+
+    /// One write, with a new row in each of the audiences.
+    pub fn insert(&mut self, phone: usize, audiences: &[Audience]) -> Checked {
+        let insert = |audience: &Audience| match audience {
+            Audience::Store => "INSERT INTO patient DEFAULT VALUES;".to_owned(),
+            circle => format!("INSERT INTO note (audience) VALUES ('{circle}');"),
+        };
+        let write = self.phones[phone]
+            .device()
+            .execute(&audiences.iter().map(insert).collect::<String>(), &[])?
+            .write;
+        committed(self, phone, write.unwrap(), &[])?;
+        self.go_on(phone, Ok(()))
+    }
+
+    pub fn take_offline(&mut self, phone: usize) {
+        self.phones[phone].offline_until = u64::MAX;
+        self.hang_up(phone);
+    }
+
+    /// Lets time pass until the very millisecond in which `has_happened` holds.
+    pub fn until(&mut self, has_happened: impl Fn(&mut Self) -> bool) -> Checked {
+        let deadline = self.now() + 10_000;
+        while !has_happened(self) {
+            assert!(self.now() < deadline, "the scene does not get that far");
+            self.let_pass(1)?;
+        }
+        Ok(())
+    }
+
+    /// The relay's next messages for a device arrive up to the last that `is_last` picks, and then the link breaks.
+    pub fn deliver_only(
+        &mut self,
+        phone: usize,
+        is_last: impl Fn(&circlestore_protocol::message::ToDevice) -> bool,
+    ) -> Checked {
+        loop {
+            let connection = self.connection_of(phone).unwrap();
+            connection.down.stalled_until = 0;
+            self.collect_from_relays()?;
+            let message = self.connection_of(phone).unwrap().down.pop(u64::MAX).flatten().unwrap();
+            let was_last = is_last(&message);
+            let result = self.hand_over(phone, vec![message]);
+            self.go_on(phone, result)?;
+            if was_last {
+                self.hang_up(phone);
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! One run, from the founding of a store to the last check.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use circlestore::{Device, Invitation, NewStore};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Violation,
+    actions::{faults, membership},
+    deceit::deceive,
+    diary::{Counts, Diary},
+    mix::pick,
+    violation::{Checked, violation},
+    world::World,
+};
+
+/// What one seed led to.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    /// The seed.
+    pub seed: u64,
+    /// The promise that was broken, if any.
+    pub violation: Option<Violation>,
+    /// How often each kind of thing happened.
+    pub counts: Counts,
+    /// A hash of every message, and its time.
+    pub fingerprint: String,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64) -> Report {
+    report(seed, &Diary::new(false))
+}
+
+/// Runs one seed exactly as [`run`] does, and also tells what happened, line by line.
+pub fn replay(seed: u64) -> (Report, Vec<String>) {
+    let diary = Diary::new(true);
+    (report(seed, &diary), diary.trace())
+}
+
+fn report(seed: u64, diary: &Diary) -> Report {
+    let outcome = catch_unwind(AssertUnwindSafe(|| play(&mut World::new(seed, diary.clone()))));
+    let outcome = outcome.unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(violation!(Soundness, "a panic: {}", text.unwrap_or_default()))
+    });
+    let violation = outcome.err().map(|it| Violation { message: diary.with_names(&it.message), ..it });
+    Report { seed, violation, counts: diary.counts(), fingerprint: diary.fingerprint() }
+}
+
+fn play(world: &mut World) -> Checked {
+    world.diary.note(|| world.mix.describe());
+    found(world)?;
+    populate(world)?;
+    for _ in 0..world.mix.steps {
+        let action = world.mix.next_action(&mut world.rng);
+        (action.run)(world)?;
+        let longest = world.mix.pace * pick(&mut world.rng, &[0, 1, 1, 1, 1, 1, 1, 8]);
+        let pause = world.rng.u64(..=longest);
+        world.let_pass(pause)?;
+    }
+    world.heal()?;
+    conclude(world)?;
+    deceive(world)
+}
+
+pub(crate) fn found(world: &mut World) -> Checked {
+    let schemas = world.mix.unsound_schema.clone().into_iter().chain([world.mix.schema.to_owned()]);
+    for schema in schemas {
+        let store = NewStore { relays: Vec::new(), schema, user: "Founder".into(), token: None };
+        match world.add_phone(|connection, entropy| Device::create_in(connection, entropy, &store))? {
+            Ok(_) => break,
+            Err(error) if error.name() == "HiddenVeto" => world.diary.count("schema refused: HiddenVeto"),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    bring_up(world)
+}
+
+fn populate(world: &mut World) -> Checked {
+    for _ in 1..world.mix.users {
+        let admin = world.rng.u8(..5) == 0;
+        membership::invite_from(world, 0, admin, Invitation::WEEK)?;
+    }
+    world.settle()?;
+    std::mem::take(&mut world.codes).iter().try_for_each(|code| membership::join_with(world, code))?;
+    bring_up(world)?;
+    (0..world.mix.circles).try_for_each(|_| membership::create_circle(world))?;
+    world.settle()?;
+    for circle in world.checker.members.circles.keys().copied().collect::<Vec<_>>() {
+        let users: Vec<_> =
+            world.checker.members.devices.values().copied().filter(|_| world.rng.u8(..3) > 0).collect();
+        membership::add_to(world, circle, &users)?;
+    }
+    world.settle()
+}
+
+/// Lets new devices enrol, on a rough start with an accident at any step of that.
+fn bring_up(world: &mut World) -> Checked {
+    for _ in 0..if world.mix.rough_start { 6 } else { 0 } {
+        let pause = world.rng.u64(..=8 * world.mix.latency + 30);
+        world.let_pass(pause)?;
+        let faults = [
+            faults::leave_an_old_connection,
+            faults::cut,
+            faults::crash_device,
+            faults::fail_disk,
+            faults::crash_relay,
+        ];
+        pick(&mut world.rng, &faults)(world)?;
+    }
+    world.settle()
+}
+
+pub(crate) fn conclude(world: &mut World) -> Checked {
+    for phone in 0..world.phones.len() {
+        let is_banished = world.is_liar(phone) && world.phones[phone].has_ended;
+        if !is_banished {
+            world.checker.check_healed(phone, world.phones[phone].device())?;
+        }
+    }
+    world.checker.check_secrets()
+}

@@ -1,0 +1,105 @@
+//! Many seeds on many cores. Each core gets a process, since SQLite's allocator has one lock for all threads.
+
+use std::{
+    fmt,
+    io::{self, BufRead, BufReader, Write},
+    ops::Range,
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    sync::mpsc,
+};
+
+use crate::{Report, Violation, coverage::REQUIRED, diary::Counts, run};
+
+/// A range of seeds to run.
+#[derive(Debug, Clone)]
+pub struct Sweep {
+    /// The `circlestore-sim` binary.
+    pub program: PathBuf,
+    /// The seeds.
+    pub seeds: Range<u64>,
+    /// How many processes.
+    pub jobs: usize,
+    /// It stops once this many seeds have failed.
+    pub most_failures: usize,
+}
+
+/// What a [`Sweep`] found.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// How many seeds ran.
+    pub seeds: u64,
+    /// The seeds that failed, lowest first.
+    pub failures: Vec<(u64, Violation)>,
+    /// How often each kind of thing happened in all.
+    pub counts: Counts,
+}
+
+impl Summary {
+    /// The kinds of thing that should have happened, and did not.
+    pub fn never_happened(&self) -> Vec<&'static str> {
+        REQUIRED.iter().copied().filter(|kind| !self.counts.contains_key(*kind)).collect()
+    }
+
+    fn add(&mut self, report: Report) {
+        self.seeds += 1;
+        report.counts.into_iter().for_each(|(kind, count)| *self.counts.entry(kind).or_default() += count);
+        self.failures.extend(report.violation.map(|violation| (report.seed, violation)));
+        self.failures.sort_by_key(|(seed, _)| *seed);
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.counts.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>10}  {kind}"))?;
+        self.failures.iter().try_for_each(|(seed, violation)| writeln!(f, "seed {seed}: {violation}"))?;
+        write!(f, "{} seeds, {} failed", self.seeds, self.failures.len())
+    }
+}
+
+impl Sweep {
+    /// Runs the seeds, and tells `progress` of each as it ends.
+    pub fn run(&self, mut progress: impl FnMut(&Report)) -> io::Result<Summary> {
+        let (reports, received) = mpsc::channel();
+        let workers = (0..self.jobs as u64).map(|job| self.start(job, reports.clone()));
+        let workers = workers.collect::<io::Result<Vec<_>>>()?;
+        drop(reports);
+        let mut summary = Summary::default();
+        while summary.failures.len() < self.most_failures
+            && let Ok(report) = received.recv()
+        {
+            progress(&report);
+            summary.add(report);
+        }
+        workers
+            .into_iter()
+            .try_for_each(|mut worker| worker.kill().and_then(|()| worker.wait()).map(drop))?;
+        let is_complete = summary.seeds == self.seeds.end.saturating_sub(self.seeds.start);
+        if is_complete || !summary.failures.is_empty() {
+            Ok(summary)
+        } else {
+            Err(io::Error::other("a worker died"))
+        }
+    }
+
+    fn start(&self, job: u64, reports: mpsc::Sender<Report>) -> io::Result<Child> {
+        let arguments =
+            [self.seeds.start + job, self.seeds.end, self.jobs as u64].map(|number| number.to_string());
+        let mut command = Command::new(&self.program);
+        let mut worker = command
+            .arg("work")
+            .args(arguments)
+            .env("RAYON_NUM_THREADS", "1")
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let lines = BufReader::new(worker.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?).lines();
+        let mut parsed = lines.map_while(|line| serde_json::from_str(&line.ok()?).ok());
+        std::thread::spawn(move || parsed.try_for_each(|report| reports.send(report)).is_ok());
+        Ok(worker)
+    }
+}
+
+/// One process's share of a [`Sweep`]: a line of JSON for each seed.
+pub fn work(seeds: Range<u64>, step: usize) -> io::Result<()> {
+    seeds.step_by(step).try_for_each(|seed| writeln!(io::stdout(), "{}", serde_json::to_string(&run(seed))?))
+}

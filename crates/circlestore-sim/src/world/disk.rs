@@ -1,0 +1,254 @@
+//! A disk in memory, under the real SQLite. It knows which writes were synced, and can fail at any one of them.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    sync::{Arc, Once},
+};
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags};
+use sqlite_plugin::{
+    flags::{AccessFlags, LockLevel, OpenOpts},
+    vars::{SQLITE_CANTOPEN, SQLITE_FULL, SQLITE_IOCAP_POWERSAFE_OVERWRITE, SQLITE_IOERR},
+    vfs::{RegisterOpts, Vfs, VfsHandle, VfsResult, register_static},
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// The process dies. All that it wrote reaches the disk.
+    Kill,
+    /// Each file loses some of its latest writes, back to its last sync at most.
+    PowerLoss,
+    /// One write fails, and the process lives.
+    Full,
+}
+
+/// What a file was before one write.
+#[derive(Clone)]
+struct Undo {
+    length: usize,
+    offset: usize,
+    bytes: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    bytes: Vec<u8>,
+    unsynced: Vec<Undo>,
+}
+
+impl File {
+    fn remember(&mut self, offset: usize, end: usize) {
+        let bytes = self.bytes.get(offset..end.min(self.bytes.len())).unwrap_or_default().to_vec();
+        self.unsynced.push(Undo { length: self.bytes.len(), offset, bytes });
+    }
+
+    fn lose_after(&mut self, kept: usize) {
+        for Undo { length, offset, bytes } in self.unsynced.drain(..).skip(kept).rev() {
+            self.bytes.resize(length, 0);
+            self.bytes.iter_mut().skip(offset).zip(bytes).for_each(|(byte, old)| *byte = old);
+        }
+    }
+}
+
+/// A copy of a disk's files.
+#[derive(Clone, Default)]
+pub struct Image(BTreeMap<String, File>);
+
+impl Image {
+    pub fn lose_power(&mut self, rng: &mut Rng) {
+        if rng.bool() {
+            return self.lose_all_unsynced();
+        }
+        self.0.values_mut().for_each(|file| file.lose_after(rng.usize(..=file.unsynced.len())));
+    }
+
+    pub fn lose_all_unsynced(&mut self) {
+        self.0.values_mut().for_each(|file| file.lose_after(0));
+    }
+}
+
+#[derive(Default)]
+struct Platter {
+    image: Image,
+    /// The failure to come, and how many more operations succeed before it.
+    fuse: Option<(Failure, u32)>,
+    failure: Option<Failure>,
+}
+
+impl Platter {
+    fn operate(&mut self, is_write: bool) -> VfsResult<()> {
+        match &mut self.fuse {
+            Some((Failure::Full, _)) if !is_write => {}
+            Some((failure, 0)) => (self.failure, self.fuse) = (Some(*failure), None),
+            Some((_, left)) => *left -= 1,
+            None => {}
+        }
+        match self.failure {
+            Some(Failure::Full) if is_write => Err(SQLITE_FULL),
+            Some(Failure::Kill | Failure::PowerLoss) => Err(SQLITE_IOERR),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Serves one connection, so it needs no locks.
+#[derive(Clone)]
+pub struct Disk(Arc<Mutex<Platter>>);
+
+thread_local! {
+    /// The disk whose connection is being opened. SQLite opens all of a connection's named files by then.
+    static OPENING: RefCell<Option<Disk>> = const { RefCell::new(None) };
+}
+
+impl Disk {
+    pub fn holding(image: Image) -> Self {
+        Self(Arc::new(Mutex::new(Platter { image, ..Platter::default() })))
+    }
+
+    pub fn connect(&self) -> rusqlite::Result<Connection> {
+        static REGISTER: Once = Once::new();
+        REGISTER.call_once(|| {
+            register_static(c"simulated".into(), Simulated, RegisterOpts { make_default: false })
+                .expect("SQLite takes the file system");
+        });
+        OPENING.set(Some(self.clone()));
+        let connection = Connection::open_with_flags_and_vfs("device", OpenFlags::default(), "simulated")?;
+        connection.execute_batch(
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 1024; PRAGMA temp_store = MEMORY;
+             PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 300; SELECT 1 FROM sqlite_schema",
+        )?;
+        OPENING.set(None);
+        Ok(connection)
+    }
+
+    pub fn image(&self) -> Image {
+        self.0.lock().image.clone()
+    }
+
+    /// Sets or clears a failure that strikes after so many more writes and syncs.
+    pub fn set_fuse(&self, fuse: Option<(Failure, u32)>) {
+        self.0.lock().fuse = fuse;
+    }
+
+    /// The failure that has struck, if any. A full disk has room again afterwards.
+    pub fn take_failure(&self) -> Option<Failure> {
+        let mut platter = self.0.lock();
+        platter.failure.take_if(|failure| *failure == Failure::Full).or(platter.failure)
+    }
+
+    /// Takes the files away, and lets nothing more be written, not even by closing the connection.
+    pub fn halt(&self) -> Image {
+        let mut platter = self.0.lock();
+        platter.failure = Some(Failure::Kill);
+        std::mem::take(&mut platter.image)
+    }
+
+    fn opening() -> VfsResult<Self> {
+        OPENING.with_borrow(Clone::clone).ok_or(SQLITE_CANTOPEN)
+    }
+}
+
+struct Simulated;
+
+struct Handle {
+    disk: Disk,
+    path: String,
+}
+
+impl Handle {
+    fn look<T>(&self, look: impl FnOnce(&[u8]) -> T) -> VfsResult<T> {
+        self.disk.0.lock().image.0.get(&self.path).map(|file| look(&file.bytes)).ok_or(SQLITE_IOERR)
+    }
+
+    fn change(&self, is_write: bool, change: impl FnOnce(&mut File)) -> VfsResult<()> {
+        let mut platter = self.disk.0.lock();
+        platter.operate(is_write)?;
+        platter.image.0.get_mut(&self.path).map(change).ok_or(SQLITE_IOERR)
+    }
+}
+
+impl VfsHandle for Handle {
+    fn readonly(&self) -> bool {
+        false
+    }
+
+    fn in_memory(&self) -> bool {
+        false
+    }
+}
+
+impl Vfs for Simulated {
+    type Handle = Handle;
+
+    fn open(&self, path: Option<&str>, _: OpenOpts) -> VfsResult<Handle> {
+        let handle = Handle { disk: Disk::opening()?, path: path.ok_or(SQLITE_CANTOPEN)?.to_owned() };
+        handle.disk.0.lock().image.0.entry(handle.path.clone()).or_default();
+        Ok(handle)
+    }
+
+    fn delete(&self, path: &str) -> VfsResult<()> {
+        Disk::opening()?.0.lock().image.0.remove(path);
+        Ok(())
+    }
+
+    fn access(&self, path: &str, _: AccessFlags) -> VfsResult<bool> {
+        Ok(Disk::opening()?.0.lock().image.0.contains_key(path))
+    }
+
+    fn file_size(&self, handle: &mut Handle) -> VfsResult<usize> {
+        handle.look(<[u8]>::len)
+    }
+
+    fn truncate(&self, handle: &mut Handle, size: usize) -> VfsResult<()> {
+        handle.change(false, |file| {
+            file.remember(size, usize::MAX);
+            file.bytes.resize(size, 0);
+        })
+    }
+
+    fn write(&self, handle: &mut Handle, offset: usize, data: &[u8]) -> VfsResult<usize> {
+        let end = offset + data.len();
+        let written = handle.change(true, |file| {
+            file.remember(offset, end);
+            file.bytes.resize(file.bytes.len().max(end), 0);
+            file.bytes[offset..end].copy_from_slice(data);
+        });
+        written.map(|()| data.len())
+    }
+
+    fn read(&self, handle: &mut Handle, offset: usize, data: &mut [u8]) -> VfsResult<usize> {
+        handle.look(|bytes| {
+            let rest = bytes.get(offset..).unwrap_or_default();
+            let length = rest.len().min(data.len());
+            data[..length].copy_from_slice(&rest[..length]);
+            length
+        })
+    }
+
+    fn sync(&self, handle: &mut Handle) -> VfsResult<()> {
+        handle.change(false, |file| file.unsynced.clear())
+    }
+
+    fn device_characteristics(&self, _: &mut Handle) -> VfsResult<i32> {
+        Ok(SQLITE_IOCAP_POWERSAFE_OVERWRITE)
+    }
+
+    fn lock(&self, _: &mut Handle, _: LockLevel) -> VfsResult<()> {
+        Ok(())
+    }
+
+    fn unlock(&self, _: &mut Handle, _: LockLevel) -> VfsResult<()> {
+        Ok(())
+    }
+
+    fn check_reserved_lock(&self, _: &mut Handle) -> VfsResult<bool> {
+        Ok(false)
+    }
+
+    fn close(&self, _: Handle) -> VfsResult<()> {
+        Ok(())
+    }
+}

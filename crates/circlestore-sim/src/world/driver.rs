@@ -1,0 +1,147 @@
+//! The loop around each device's [`circlestore::Syncer`], as a real app runs it, and what a crash does to it.
+
+use circlestore::{Device, Error, Standing, Tampering};
+use circlestore_protocol::message::ToDevice;
+
+use super::{World, disk::Failure};
+use crate::{
+    check::Restart,
+    diary::describe_reply,
+    violation::{Checked, ensure},
+};
+
+/// How long a device bears a relay's silence.
+const PATIENCE_MS: u64 = 3_000;
+
+impl World {
+    /// When a device next has something to do of its own accord.
+    pub(super) fn wake_at(&mut self, index: usize) -> Option<u64> {
+        let silent_at = self.connection_of(index).map(|connection| connection.heard_at + PATIENCE_MS);
+        let phone = &self.phones[index];
+        match silent_at {
+            Some(silent_at) => Some(phone.app.syncer.wake_at().map_or(silent_at, |at| at.min(silent_at))),
+            None => (!phone.has_ended).then_some(phone.dial_at.max(phone.offline_until)),
+        }
+    }
+
+    pub(super) fn drive(&mut self, phone: usize) -> Checked {
+        let now = self.now();
+        let is_due = self.wake_at(phone).is_some_and(|at| at <= now);
+        let Some(connection) = self.connection_of(phone) else {
+            return if is_due { self.dial(phone) } else { Ok(()) };
+        };
+        let arrived: Vec<_> = std::iter::from_fn(|| connection.down.pop(now)).collect();
+        if !arrived.is_empty() {
+            connection.heard_at = now;
+        }
+        let is_over = connection.heard_at + PATIENCE_MS <= now || arrived.iter().any(Option::is_none);
+        let messages: Vec<_> = arrived.into_iter().flatten().collect();
+        if !messages.is_empty() {
+            let result = self.hand_over(phone, messages);
+            self.go_on(phone, result)?;
+        } else if is_due {
+            self.go_on(phone, Ok(()))?;
+        }
+        if is_over {
+            self.hang_up(phone);
+        }
+        Ok(())
+    }
+
+    fn dial(&mut self, index: usize) -> Checked {
+        let phone = &mut self.phones[index];
+        phone.app.syncer.set_cadence(phone.cadence_ms);
+        phone.app.syncer.connected()?;
+        self.open_connection(index);
+        Ok(())
+    }
+
+    pub fn hand_over(&mut self, phone: usize, messages: Vec<ToDevice>) -> circlestore::Result<()> {
+        for message in &messages {
+            if !matches!(message, ToDevice::Block(block) if block.after == block.through.position) {
+                self.diary.note(|| format!("d{phone} gets {}", describe_reply(message)));
+            }
+        }
+        let now = self.now();
+        self.phones[phone].app.syncer.handle(now, messages)
+    }
+
+    /// What follows each step of a syncer: it sends what it has, or its error ends the connection.
+    pub fn go_on(&mut self, phone: usize, step: circlestore::Result<()>) -> Checked {
+        let (now, is_connected) = (self.now(), self.connection_of(phone).is_some());
+        let syncer = &mut self.phones[phone].app.syncer;
+        let polled = step.and_then(|()| if is_connected { syncer.poll(now) } else { Ok(Vec::new()) });
+        let events = std::mem::take(&mut *self.phones[phone].app.events.lock());
+        events.iter().try_for_each(|event| self.checker.app_heard(phone, event))?;
+        match (self.phones[phone].disk.take_failure(), polled) {
+            (Some(failure), _) => return self.suffer(phone, failure),
+            (None, Ok(messages)) => messages.into_iter().for_each(|message| self.send(phone, message)),
+            (None, Err(error)) => self.sync_failed(phone, &error)?,
+        }
+        let standing = self.phones[phone].standing();
+        if is_connected && matches!(standing, Standing::Reconnect | Standing::Revoked) {
+            self.phones[phone].has_ended |= standing == Standing::Revoked;
+            self.hang_up(phone);
+        }
+        if !events.is_empty() && self.rng.u8(..4) == 0 { self.look_at(phone) } else { Ok(()) }
+    }
+
+    fn sync_failed(&mut self, phone: usize, error: &Error) -> Checked {
+        self.diary.note(|| format!("d{phone} fails with {}: {error}", error.name()));
+        self.phones[phone].errors.insert(error.name());
+        self.hang_up(phone);
+        match error {
+            Error::RelayUnreachable(_) => {}
+            Error::RelayTampered(Tampering::Fork) if self.is_liar(phone) => {}
+            Error::RelayTampered(_) | Error::RelayRolledBack => {
+                ensure!(self.deceit.has_begun(), Detection, "d{phone} accuses an honest relay: {error}");
+            }
+            _ if error.name() == "InviteEnded" => {
+                self.checker.code_failed(phone)?;
+                self.phones[phone].has_ended = true;
+            }
+            _ => {
+                ensure!(false, Soundness, "d{phone} cannot sync: {}: {error}", error.name());
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs something that the app does. Gives nothing back if the disk failed under it.
+    pub fn use_app<T>(
+        &mut self,
+        phone: usize,
+        work: impl FnOnce(&Device) -> circlestore::Result<T>,
+    ) -> Checked<Option<circlestore::Result<T>>> {
+        let result = work(self.phones[phone].device());
+        match self.phones[phone].disk.take_failure() {
+            Some(failure) => self.suffer(phone, failure).map(|()| None),
+            None => Ok(Some(result)),
+        }
+    }
+
+    fn suffer(&mut self, phone: usize, failure: Failure) -> Checked {
+        self.diary.count(format!("device: {failure:?} in mid-transaction"));
+        if failure != Failure::Full {
+            return self.crash(phone, failure);
+        }
+        self.diary.note(|| format!("d{phone} finds its disk full"));
+        self.hang_up(phone);
+        self.checker.restarted(phone, self.phones[phone].device(), Restart::Crash)
+    }
+
+    pub fn crash(&mut self, phone: usize, failure: Failure) -> Checked {
+        self.diary.note(|| format!("d{phone} crashes: {failure:?}"));
+        let mut image = self.phones[phone].disk.halt();
+        if failure == Failure::PowerLoss {
+            image.lose_power(&mut self.rng);
+        }
+        self.hang_up(phone);
+        self.phones[phone].boot(image)?;
+        self.checker.restarted(phone, self.phones[phone].device(), Restart::Crash)
+    }
+
+    pub fn look_at(&mut self, phone: usize) -> Checked {
+        self.checker.look_at(phone, self.phones[phone].device())
+    }
+}

@@ -1,0 +1,57 @@
+//! A device's randomness and clock.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use circlestore::Entropy;
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+/// The time of day when a run starts.
+pub const DAWN_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// Milliseconds since the run started.
+#[derive(Clone, Default)]
+pub struct Clock(Arc<AtomicU64>);
+
+impl Clock {
+    pub fn now(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub fn set(&self, now: u64) {
+        self.0.store(now, Relaxed);
+    }
+}
+
+/// Seeded randomness that remembers every draw of a key's length: so the checker knows each key that a device made.
+pub struct Dice {
+    rng: Mutex<Rng>,
+    secrets: Mutex<Vec<[u8; 32]>>,
+    clock: Clock,
+    skew_ms: i64,
+}
+
+impl Dice {
+    pub fn new(rng: &mut Rng, clock: Clock) -> Self {
+        Self { rng: rng.fork().into(), secrets: Mutex::default(), clock, skew_ms: rng.i64(-2_000..2_000) }
+    }
+
+    /// Oldest first. The very first is the seed of the device's identity.
+    pub fn secrets(&self) -> Vec<[u8; 32]> {
+        self.secrets.lock().clone()
+    }
+}
+
+impl Entropy for Dice {
+    fn fill(&self, bytes: &mut [u8]) {
+        self.rng.lock().fill(bytes);
+        self.secrets.lock().extend(<[u8; 32]>::try_from(&*bytes));
+    }
+
+    fn unix_ms(&self) -> u64 {
+        (DAWN_UNIX_MS + self.clock.now()).saturating_add_signed(self.skew_ms)
+    }
+}

@@ -1,0 +1,163 @@
+//! Devices, relays and the network between them, on one clock that jumps from each event to the next.
+
+pub mod disk;
+mod driver;
+pub mod entropy;
+mod network;
+pub mod phone;
+pub mod relays;
+
+use std::sync::Arc;
+
+use circlestore::{Code, Device, Entropy, StoreId};
+use circlestore_relay::engine::Memory;
+use fastrand::Rng;
+use rusqlite::Connection;
+
+use self::{
+    disk::{Disk, Image},
+    entropy::{Clock, Dice},
+    phone::{App, Phone},
+    relays::Relays,
+};
+use crate::{
+    actions::Liar,
+    check::Checker,
+    deceit::Deceit,
+    diary::Diary,
+    mix::{Mix, pick},
+    violation::Checked,
+};
+
+/// The relays' timers are their own, so the clock never jumps further than this.
+const LONGEST_JUMP_MS: u64 = 50;
+
+pub struct World {
+    pub rng: Rng,
+    pub mix: Mix,
+    pub diary: Diary,
+    pub checker: Checker,
+    pub store: StoreId,
+    pub phones: Vec<Phone>,
+    pub relays: Relays,
+    /// The codes that nobody has tried yet.
+    pub codes: Vec<Code>,
+    pub liar: Option<Liar>,
+    pub deceit: Deceit,
+    /// How many writes have been tried. Each puts its number in its rows.
+    pub writes: u32,
+    connections: Vec<network::Connection>,
+    clock: Clock,
+}
+
+impl World {
+    pub fn new(seed: u64, diary: Diary) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let mix = Mix::draw(&mut rng);
+        Self::with_mix(rng, mix, diary)
+    }
+
+    pub fn with_mix(mut rng: Rng, mix: Mix, diary: Diary) -> Self {
+        let relays = Relays::new(Memory::default(), mix.relays, &mix.limits, &mut rng, 0);
+        let checker = Checker::new(diary.clone());
+        let (store, phones, codes, liar, deceit, writes, connections, clock) = Default::default();
+        Self {
+            rng,
+            mix,
+            diary,
+            checker,
+            store,
+            phones,
+            relays,
+            codes,
+            liar,
+            deceit,
+            writes,
+            connections,
+            clock,
+        }
+    }
+
+    pub fn now(&self) -> u64 {
+        self.clock.now()
+    }
+
+    /// Adds a device on a new disk, unless `make` refuses.
+    pub fn add_phone(
+        &mut self,
+        make: impl FnOnce(Connection, Arc<dyn Entropy>) -> circlestore::Result<Device>,
+    ) -> Checked<circlestore::Result<usize>> {
+        let (disk, dice) =
+            (Disk::holding(Image::default()), Arc::new(Dice::new(&mut self.rng, self.clock.clone())));
+        let device = match make(disk.connect()?, dice.clone()) {
+            Ok(device) => device,
+            Err(error) => return Ok(Err(error)),
+        };
+        self.store = device.store();
+        self.checker.add_device(device.id(), dice.clone());
+        let latency = self.mix.latency * pick(&mut self.rng, &[1, 1, 1, 5]);
+        let cadence_ms = pick(&mut self.rng, &[0, 0, 0, 300]);
+        let (backup, dial_at, offline_until, has_ended, errors) = Default::default();
+        let app = App::start(device)?;
+        self.phones.push(Phone {
+            app,
+            disk,
+            dice,
+            backup,
+            latency,
+            cadence_ms,
+            dial_at,
+            offline_until,
+            has_ended,
+            errors,
+        });
+        Ok(Ok(self.phones.len() - 1))
+    }
+
+    /// Any device of which `fits` holds.
+    pub fn any_phone(&mut self, fits: impl Fn(&Self, usize) -> bool) -> Option<usize> {
+        let (count, first) = (self.phones.len(), self.rng.usize(..self.phones.len()));
+        (0..count).map(|step| (first + step) % count).find(|phone| fits(self, *phone))
+    }
+
+    pub fn any_usable_phone(&mut self) -> Option<usize> {
+        self.any_phone(|world, phone| world.phones[phone].is_usable())
+    }
+
+    pub fn let_pass(&mut self, ms: u64) -> Checked {
+        let end = self.now() + ms;
+        while self.now() < end {
+            let next = self.next_event().clamp(self.now() + 1, end);
+            self.relays.advance(next - self.now());
+            self.clock.set(next);
+            self.diary.set_time(next);
+            self.do_what_is_due()?;
+        }
+        Ok(())
+    }
+
+    fn next_event(&mut self) -> u64 {
+        let phones = (0..self.phones.len()).filter_map(|phone| self.wake_at(phone)).min();
+        let arrivals = self.connections.iter().flat_map(|it| [it.up.next_arrival(), it.down.next_arrival()]);
+        arrivals.chain([phones, self.relays.commit_at]).flatten().fold(self.now() + LONGEST_JUMP_MS, u64::min)
+    }
+
+    fn do_what_is_due(&mut self) -> Checked {
+        self.deliver_to_relays();
+        let (now, has_commit) = (self.now(), self.relays.commit_at.is_some_and(|at| at <= self.now()));
+        self.relays.serve_engine(&mut self.rng, now, self.mix.commit);
+        if has_commit {
+            self.follow_log()?;
+        }
+        self.collect_from_relays()?;
+        (0..self.phones.len()).try_for_each(|phone| self.drive(phone))
+    }
+
+    /// A device that loses access has its disk copied before it can hear of that, and drop its keys.
+    fn follow_log(&mut self) -> Checked {
+        for phone in self.checker.follow(&self.relays.engine.filings(self.store))? {
+            self.checker.found_on_disk(phone, self.phones[phone].keys_on_disk()?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! Connections. As in TCP, each direction keeps its order, and either end may go on long after the other has gone.
+
+use std::collections::VecDeque;
+
+use circlestore_protocol::{
+    codec::{decode, encode},
+    message::{ToDevice, ToRelay},
+};
+use circlestore_relay::ConnectionId;
+
+use super::World;
+use crate::{
+    diary::{describe_reply, describe_request},
+    violation::{Checked, violation},
+};
+
+/// One direction of a connection. `None` is its close.
+pub struct Pipe<T> {
+    queue: VecDeque<(u64, Option<T>)>,
+    /// Nothing arrives before this.
+    pub stalled_until: u64,
+}
+
+impl<T> Pipe<T> {
+    fn new() -> Self {
+        Self { queue: VecDeque::new(), stalled_until: 0 }
+    }
+
+    pub fn push(&mut self, at: u64, message: Option<T>) {
+        self.queue.push_back((at, message));
+    }
+
+    pub fn next_arrival(&self) -> Option<u64> {
+        self.queue.front().map(|(at, _)| self.stalled_until.max(*at))
+    }
+
+    pub fn pop(&mut self, now: u64) -> Option<Option<T>> {
+        self.next_arrival().filter(|at| *at <= now)?;
+        self.queue.pop_front().map(|(_, message)| message)
+    }
+
+    pub fn lose_all(&mut self) {
+        self.queue.clear();
+    }
+}
+
+pub struct Connection {
+    pub phone: usize,
+    /// False once the device has given it up.
+    pub is_attached: bool,
+    /// The relay and its name for the connection, until it has closed its end.
+    pub far_end: Option<(usize, ConnectionId)>,
+    pub up: Pipe<ToRelay>,
+    pub down: Pipe<ToDevice>,
+    pub heard_at: u64,
+}
+
+impl World {
+    pub(super) fn open_connection(&mut self, phone: usize) {
+        let relay = self.rng.usize(..self.relays.running.len());
+        let far_end = Some((relay, self.relays.running[relay].connect()));
+        let (up, down, heard_at) = (Pipe::new(), Pipe::new(), self.now());
+        self.connections.push(Connection { phone, is_attached: true, far_end, up, down, heard_at });
+    }
+
+    pub fn connection_of(&mut self, phone: usize) -> Option<&mut Connection> {
+        self.connections.iter_mut().find(|connection| connection.is_attached && connection.phone == phone)
+    }
+
+    /// The device gives its connection up. What it has sent is still on its way.
+    pub fn hang_up(&mut self, phone: usize) {
+        let now = self.now();
+        if let Some(connection) = self.connection_of(phone) {
+            connection.is_attached = false;
+            connection.down = Pipe::new();
+            // A relay learns of a close late, and so goes on with what it has been sent.
+            connection.up.push(now + 1_000, None);
+        }
+        self.phones[phone].dial_at = now + self.rng.u64(1..100);
+    }
+
+    /// Closes every connection of a relay that is about to die.
+    pub fn sever(&mut self, relay: usize) {
+        let now = self.now();
+        for connection in &mut self.connections {
+            if connection.far_end.take_if(|(to, _)| *to == relay).is_some() {
+                connection.down.push(now + 1, None);
+            }
+        }
+    }
+
+    pub fn unstall(&mut self) {
+        for connection in &mut self.connections {
+            (connection.up.stalled_until, connection.down.stalled_until) = (0, 0);
+        }
+    }
+
+    pub fn has_old_submissions(&self) -> bool {
+        let mut old = self.connections.iter().filter(|connection| !connection.is_attached);
+        old.any(|connection| connection.up.queue.iter().any(|(_, message)| message.is_some()))
+    }
+
+    pub(super) fn send(&mut self, phone: usize, mut message: ToRelay) {
+        self.let_liar_edit(phone, &mut message);
+        self.diary.note(|| format!("d{phone} sends {}", describe_request(&message)));
+        let at = self.arrival(phone);
+        if let Some(connection) = self.connection_of(phone) {
+            connection.up.push(at, Some(message));
+        }
+    }
+
+    pub(super) fn deliver_to_relays(&mut self) {
+        let now = self.now();
+        for connection in &mut self.connections {
+            while let Some(mut message) = connection.up.pop(now) {
+                let Some((relay, id)) = connection.far_end else { continue };
+                let Some(message) = &mut message else {
+                    self.relays.running[relay].disconnect(id);
+                    connection.far_end = None;
+                    continue;
+                };
+                if !connection.is_attached
+                    && matches!(message, ToRelay::Submit { .. } | ToRelay::Enrol { .. })
+                {
+                    self.diary.count("submission on an old connection");
+                    self.diary.note(|| format!("an old connection brings {}", describe_request(message)));
+                }
+                self.deceit.edit_request(connection.phone, message);
+                let bytes = encode(message);
+                self.diary.witness(&bytes);
+                self.relays.running[relay].send(id, bytes);
+            }
+        }
+        self.connections.retain(|connection| connection.is_attached || connection.far_end.is_some());
+    }
+
+    pub fn collect_from_relays(&mut self) -> Checked {
+        for index in 0..self.connections.len() {
+            let Connection { phone, far_end: Some((relay, id)), .. } = self.connections[index] else {
+                continue;
+            };
+            // A relay feels a stalled link as a reader that is slow.
+            if self.connections[index].down.stalled_until > self.now() {
+                continue;
+            }
+            while let Some(bytes) = self.relays.running[relay].receive(id) {
+                self.diary.witness(&bytes);
+                let mut message =
+                    decode(&bytes).map_err(|error| violation!(Soundness, "from a relay: {error}"))?;
+                self.checker.relay_said(phone, &message)?;
+                self.deceit.edit_reply(phone, &mut message);
+                self.push_down(index, Some(message));
+            }
+            if !self.relays.running[relay].is_open(id) {
+                self.relays.running[relay].disconnect(id);
+                self.connections[index].far_end = None;
+                self.push_down(index, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn push_down(&mut self, index: usize, message: Option<ToDevice>) {
+        let at = self.arrival(self.connections[index].phone);
+        let connection = &mut self.connections[index];
+        if connection.is_attached {
+            connection.down.push(at, message);
+        } else if let Some(message @ ToDevice::Saved(_)) = message {
+            self.diary.count("acknowledgement lost");
+            self.diary.note(|| format!("d{} misses {}", connection.phone, describe_reply(&message)));
+        }
+    }
+
+    fn arrival(&mut self, phone: usize) -> u64 {
+        self.now() + self.rng.u64(1..=self.phones[phone].latency)
+    }
+}

@@ -1,0 +1,81 @@
+//! One device, with the disk under it and the app around it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use circlestore::{Device, Event, Standing, Subscription, Syncer};
+use circlestore_protocol::{Audience, AudienceKey, Epoch};
+use parking_lot::Mutex;
+
+use super::{
+    disk::{Disk, Image},
+    entropy::Dice,
+};
+use crate::violation::Checked;
+
+/// What a crash wipes.
+pub struct App {
+    pub device: Device,
+    pub syncer: Syncer,
+    pub events: Arc<Mutex<Vec<Event>>>,
+    _subscription: Subscription,
+}
+
+impl App {
+    pub fn start(device: Device) -> Checked<Self> {
+        let events = Arc::<Mutex<Vec<Event>>>::default();
+        let heard = events.clone();
+        let _subscription = device.subscribe(move |event| heard.lock().push(event.clone()));
+        Ok(Self { syncer: Syncer::new(&device)?, device, events, _subscription })
+    }
+}
+
+pub struct Phone {
+    pub app: App,
+    pub disk: Disk,
+    pub dice: Arc<Dice>,
+    pub backup: Option<Image>,
+    pub latency: u64,
+    pub cadence_ms: u32,
+    /// It makes no connection before this.
+    pub dial_at: u64,
+    pub offline_until: u64,
+    /// It was revoked, its code did not work, or its owner has gone for good.
+    pub has_ended: bool,
+    /// The names of the errors that syncing has given its app.
+    pub errors: BTreeSet<&'static str>,
+}
+
+impl Phone {
+    pub fn device(&self) -> &Device {
+        &self.app.device
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.app.syncer.standing()
+    }
+
+    /// Whether its app can write.
+    pub fn is_usable(&self) -> bool {
+        !self.has_ended && self.device().status().is_ok_and(|status| status.position.0 > 0 && !status.revoked)
+    }
+
+    /// Starts the app again on a disk with these files.
+    pub fn boot(&mut self, image: Image) -> Checked {
+        self.disk = Disk::holding(image);
+        self.app = App::start(Device::open_in(self.disk.connect()?, self.dice.clone())?)?;
+        Ok(())
+    }
+
+    /// The keys that a thief would find in a copy of the disk.
+    pub fn keys_on_disk(&self) -> Checked<Vec<(Audience, Epoch, AudienceKey)>> {
+        let copy = Disk::holding(self.disk.image()).connect()?;
+        let mut select = copy.prepare("SELECT audience, epoch, key FROM circlestore__keys")?;
+        let rows = select
+            .query_map([], |row| Ok((row.get::<_, String>(0)?, row.get(1)?, row.get::<_, Vec<u8>>(2)?)))?;
+        let rows = rows.collect::<Result<Vec<_>, _>>()?.into_iter();
+        let key = |(audience, epoch, key): (String, u32, Vec<u8>)| {
+            Some((audience.parse().ok()?, Epoch(epoch), AudienceKey::from_slice(&key)?))
+        };
+        Ok(rows.filter_map(key).collect())
+    }
+}
