@@ -1,0 +1,246 @@
+import { CirclestoreError } from "./error.js";
+import { CLOSED, type Command, type Host, toError } from "./host.js";
+import { isolated, type Listeners } from "./listeners.js";
+import { transact } from "./transaction.js";
+import { Turns } from "./turns.js";
+import type * as T from "./types.js";
+import { decodeRows, encodeValue, type JsonRows } from "./values.js";
+
+/** No event comes when another process does the syncing, so whoever waits for an item also looks this often. */
+const LOOK_AGAIN_MS = 1000;
+
+export interface Identity {
+  id: string;
+  store: string;
+  user: string;
+}
+
+/**
+ * One device's copy of a store. Reads and writes never wait for the network, and run in the order of the calls.
+ * Wherever a circle or a user is asked for, its id or its name will do.
+ */
+export class Device {
+  /** This device's id. */
+  readonly id: string;
+  /** The store's id. */
+  readonly store: string;
+  /** The id of the user whose device this is. */
+  readonly user: string;
+  readonly #host: Host;
+  readonly #listeners: Listeners;
+  readonly #turns = new Turns();
+  #closing?: Promise<void>;
+
+  /** Use `create`, `join` or `open`. */
+  constructor(host: Host, listeners: Listeners, identity: Identity) {
+    ({ id: this.id, store: this.store, user: this.user } = identity);
+    this.#host = host;
+    this.#listeners = listeners;
+    listeners.onHandOver = () => listeners.watches.forEach((_, watch) => this.#startWatch(watch));
+  }
+
+  /** Reads the confirmed rows, with this device's undecided writes on top. */
+  async query<R = T.Row>(sql: string, parameters: readonly T.Parameter[] = []): Promise<R[]> {
+    return decodeRows(await this.#run<JsonRows>("query", { sql, parameters: parameters.map(encodeValue) }));
+  }
+
+  /** Runs one or more statements as one write, which is durable on this device when the promise resolves. */
+  async execute<R = T.Row>(
+    sql: string,
+    parameters: readonly T.Parameter[] = [],
+  ): Promise<T.Result<R> & T.Written> {
+    const done = await this.#run<JsonRows & T.Written>("execute", {
+      sql,
+      parameters: parameters.map(encodeValue),
+    });
+    return { rows: decodeRows(done), changes: done.changes, write: done.write };
+  }
+
+  /**
+   * Runs `work` as one write, which every reader will see whole or not at all. If it throws, nothing changes.
+   * The device is locked meanwhile, so `work` must await only the transaction.
+   */
+  transaction<V>(work: (transaction: T.Transaction) => Promise<V> | V): Promise<T.Written & { value: V }> {
+    return this.#inTurn(() => transact(this.#host, { command: "begin" }, work));
+  }
+
+  /** Calls `onRows` with the query's rows, and again whenever they change, whoever changed them. */
+  watch<R = T.Row>(
+    sql: string,
+    parameters: readonly T.Parameter[],
+    onRows: (rows: R[]) => void,
+    onError: (error: CirclestoreError) => void = rethrow,
+  ): T.Unsubscribe {
+    const watch = crypto.randomUUID();
+    const command = { command: "watch", watch, sql, parameters: parameters.map(encodeValue) };
+    this.#listeners.watches.set(watch, { command, onRows: (rows) => onRows(decodeRows(rows)), onError });
+    this.#startWatch(watch);
+    return () => {
+      if (this.#listeners.watches.delete(watch)) this.#run("unwatch", { watch }).catch(() => {});
+    };
+  }
+
+  /** Calls `listener` with each event. */
+  subscribe(listener: (event: T.DeviceEvent) => void): T.Unsubscribe {
+    return this.#listeners.subscribe(listener);
+  }
+
+  /** Queues a change to the schema, and returns its outbox id. Only an admin may. */
+  migrate(ddl: string): Promise<string> {
+    return this.#run("migrate", { ddl });
+  }
+
+  /** Makes a code for a new user. It works once it is `saved`, and by default for a week. Only an admin may. */
+  invite(name: string, options: { admin?: boolean; validForMs?: number } = {}): Promise<T.Invitation> {
+    return this.#run("invite", { name, ...options });
+  }
+
+  /** Makes a code for another device of this user. */
+  link(options: { validForMs?: number } = {}): Promise<T.Invitation> {
+    return this.#run("link", options);
+  }
+
+  /** Creates a circle, which this user manages and can write to at once, and returns the circle's id. */
+  createCircle(name: string): Promise<string> {
+    return this.#run("createCircle", { name });
+  }
+
+  /** Adds users, who get the circle's whole history. Like the next three, it returns the change's outbox id. */
+  addMembers(circle: string, users: readonly string[], options: { manager?: boolean } = {}): Promise<string> {
+    return this.#run("addMembers", { circle, users, ...options });
+  }
+
+  /** Removes users from a circle. Its managers may, and any admin. */
+  removeMembers(circle: string, users: readonly string[]): Promise<string> {
+    return this.#run("removeMembers", { circle, users });
+  }
+
+  /** Leaves a circle, with all of this user's devices. */
+  leaveCircle(circle: string): Promise<string> {
+    return this.#run("leaveCircle", { circle });
+  }
+
+  /** Ends users and devices in one change. An admin may end any, and every user their own. */
+  revoke(whom: { users?: readonly string[]; devices?: readonly string[] }): Promise<string> {
+    return this.#run("revoke", whom);
+  }
+
+  /** Lets a user's devices publish the store's checkpoints, or stops them. Only an admin may. */
+  trustKeeper(user: string, trusted = true): Promise<string> {
+    return this.#run("trustKeeper", { user, trusted });
+  }
+
+  /** The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks. */
+  reset(audience: string): Promise<string> {
+    return this.#run("reset", { audience });
+  }
+
+  /** This device's writes and membership changes, oldest first. */
+  outbox(): Promise<T.OutboxItem[]> {
+    return this.query("SELECT id, kind, state, error, content FROM circlestore_outbox");
+  }
+
+  /** Waits until an item is durable on the relays, and throws its reason if it is rejected instead. */
+  async saved(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
+    const item = await this.#awaitItem(id, ["pending"], options.signal);
+    if (item.state !== "rejected") return item;
+    throw new CirclestoreError(
+      item.error!,
+      `the ${item.kind} was rejected; its content is still in the outbox`,
+    );
+  }
+
+  /** Waits until an item is `applied`, `lost` or `rejected`. */
+  verdict(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
+    return this.#awaitItem(id, ["pending", "saved"], options.signal);
+  }
+
+  /** Takes a finished item out of the outbox. Returns whether there was one. */
+  dismiss(id: string): Promise<boolean> {
+    return this.#run("dismiss", { id });
+  }
+
+  /** Where this device stands, read with no network. */
+  status(): Promise<T.Status> {
+    return this.#run("status");
+  }
+
+  /** The relays that this device tries, in turn. */
+  relays(): Promise<string[]> {
+    return this.#run("relays");
+  }
+
+  /** Replaces the relays, from the next time that the device goes online. */
+  async setRelays(relays: readonly string[]): Promise<void> {
+    await this.#run("setRelays", { relays });
+  }
+
+  /** Whether the device is in touch with a relay. */
+  get connection(): T.Connection {
+    return this.#listeners.connection;
+  }
+
+  /** Starts or stops syncing in the background. While offline, writes stay `pending`. */
+  setOnline(online: boolean): Promise<void> {
+    return this.#inTurn(() => this.#host.setOnline(online));
+  }
+
+  /**
+   * Waits until nothing is pending or undecided, and the device has all that was saved before the call.
+   * With no timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
+   */
+  async sync(options: { timeoutMs?: number } = {}): Promise<void> {
+    const started = await this.#inTurn(async () => ({ done: this.#host.sync(options.timeoutMs) }));
+    return started.done;
+  }
+
+  /** Finishes the calls made so far, and lets go of the database. Pending writes stay in it. */
+  close(): Promise<void> {
+    this.#listeners.watches.clear();
+    return (this.#closing ??= this.#turns.take(() => this.#host.close()));
+  }
+
+  #run<V>(command: string, fields: object = {}): Promise<V> {
+    return this.#send({ ...fields, command });
+  }
+
+  #send<V>(command: Command): Promise<V> {
+    return this.#inTurn(() => this.#host.run(command) as Promise<V>);
+  }
+
+  #inTurn<V>(work: () => Promise<V>): Promise<V> {
+    return this.#closing ? Promise.reject(toError(CLOSED)) : this.#turns.take(work);
+  }
+
+  #startWatch(watch: string): void {
+    const { watches } = this.#listeners;
+    this.#send(watches.get(watch)!.command).catch((error) =>
+      isolated(() => watches.get(watch)?.onError(error)),
+    );
+  }
+
+  async #awaitItem(id: string, passing: T.ItemState[], signal?: AbortSignal): Promise<T.OutboxItem> {
+    let wake = () => {};
+    const timer = setInterval(() => wake(), LOOK_AGAIN_MS);
+    const unsubscribe = this.subscribe((event) => event.type === "outbox" && event.id === id && wake());
+    const abort = () => wake();
+    signal?.addEventListener("abort", abort);
+    try {
+      for (;;) {
+        signal?.throwIfAborted();
+        const woken = new Promise<void>((resolve) => (wake = resolve));
+        const item = await this.#run<T.OutboxItem>("outboxItem", { id });
+        if (!passing.includes(item.state)) return item;
+        await woken;
+      }
+    } finally {
+      clearInterval(timer);
+      unsubscribe();
+      signal?.removeEventListener("abort", abort);
+    }
+  }
+}
+
+function rethrow(error: CirclestoreError): never {
+  throw error;
+}

@@ -1,0 +1,89 @@
+/** A broken schema rule. */
+export type SchemaErrorName =
+  | "KeySpansAudiences"
+  | "StoreReferencesCircle"
+  | "ReferenceAcrossCircles"
+  | "HiddenVeto"
+  | "NonDeterministicRule"
+  | "MissingPrimaryKey"
+  | "UnsupportedSchema";
+
+/** Why a write lost, or a row was set aside. A write that cannot hold here fails at once with the same name. */
+export type VerdictName =
+  | "DuplicateKey"
+  | "UniqueTaken"
+  | "ParentMissing"
+  | "RowStillReferenced"
+  | "CheckFailed"
+  | "DependsOnLostWrite"
+  | "AnotherPartLost"
+  | "Malformed"
+  | "ParentDeleted"
+  | "RowDeleted";
+
+/** Why this device refused a statement or a commit. */
+export type CommitErrorName =
+  | "NotAMember"
+  | "CircleReloading"
+  | "StoreReloading"
+  | "ReferenceOutsideAudience"
+  | "KeyIsImmutable"
+  | "WriteTooLarge"
+  | "InvalidSql"
+  | "InvalidText"
+  | "SqlNotAllowed"
+  | "RolledBack";
+
+/** Why an outbox item never entered the log. */
+export type RejectionName =
+  "AccessLost" | "NotPermitted" | "UnknownUser" | "Superseded" | "LastAdmin" | "InviteEnded";
+
+/** Why syncing failed. */
+export type SyncErrorName =
+  | "RelayUnreachable"
+  | "RelayTampered"
+  | "RelayRolledBack"
+  | "BadKey"
+  | "BadCheckpoint"
+  | "Diverged"
+  | "SyncTimeout"
+  | "UnknownStore"
+  | "MayNotCreate"
+  | "UnsupportedVersion";
+
+/** Trouble with the device itself, or with an argument. */
+export type DeviceErrorName =
+  | "NoDevice"
+  | "DeviceExists"
+  | "NotJoined"
+  | "NewerFormat"
+  | "WrongKey"
+  | "DatabaseDamaged"
+  | "DiskFull"
+  | "StorageFailed"
+  | "Busy"
+  | "Closed"
+  | "Crashed"
+  | "BadArgument"
+  | "BadCertificate"
+  | "BadCode"
+  | "BadName"
+  | "BadRelayUrl"
+  | "InsecureRelay"
+  | "AmbiguousName"
+  | "UnknownCircle"
+  | "UnknownItem";
+
+/** The same words as in Rust and on the command line. */
+export type ErrorName =
+  SchemaErrorName | VerdictName | CommitErrorName | RejectionName | SyncErrorName | DeviceErrorName;
+
+/** Every failure of the SDK. Switch on `name`; `message` says what to do next. */
+export class CirclestoreError extends Error {
+  constructor(
+    override readonly name: ErrorName,
+    message: string,
+  ) {
+    super(message);
+  }
+}

@@ -1,0 +1,60 @@
+/** What a `Device` needs of its platform: a way to the Rust core, whose words `circlestore-bindings` defines. */
+
+import { CirclestoreError, type ErrorName } from "./error.js";
+import type { Connection, DeviceEvent, NewStore } from "./types.js";
+import type { JsonRows } from "./values.js";
+
+export type Command = { command: string } & Record<string, unknown>;
+
+export interface Failure {
+  name: ErrorName;
+  message: string;
+}
+
+export type Answer = { value: unknown } | { failure: Failure };
+
+/** What the core says unasked. */
+export type Notice =
+  | Exclude<DeviceEvent, { type: "connection" }>
+  | { type: "connection"; state: Connection; failure: Failure | null }
+  | { type: "rows"; watch: string; rows: JsonRows }
+  | { type: "watchFailed"; watch: string; failure: Failure }
+  /** The browser's own: another tab's core has taken over, and knows no live query. */
+  | { type: "handedOver" };
+
+export type Enrolment =
+  | { how: "open" }
+  | ({ how: "create" } & NewStore)
+  | { how: "join"; code: string; relays?: readonly string[] };
+
+export interface Opening {
+  enrolment: Enrolment;
+  /** In Base64. */
+  key?: string;
+  allowPlain?: boolean;
+  cadenceMs?: number;
+  rootCertificates?: string;
+}
+
+export interface Host {
+  /** Runs a command. The caller waits for the answer before it sends another. */
+  run(command: Command): Promise<unknown>;
+  /** Waits until the device is current. Commands go on meanwhile. */
+  sync(timeoutMs: number | undefined): Promise<void>;
+  /** With no argument, connects unless another tab has chosen otherwise. */
+  setOnline(online?: boolean): Promise<void>;
+  close(): Promise<void>;
+}
+
+export type OpenHost = (name: string, opening: Opening, hear: (notice: Notice) => void) => Promise<Host>;
+
+export function toError({ name, message }: Failure): CirclestoreError {
+  return new CirclestoreError(name, message);
+}
+
+export function unwrap(answer: Answer): unknown {
+  if ("failure" in answer) throw toError(answer.failure);
+  return answer.value;
+}
+
+export const CLOSED: Failure = { name: "Closed", message: "this device has been closed; open it again" };

@@ -1,0 +1,61 @@
+/** Everyone who is waiting to hear from a device: subscribers and live queries. */
+
+import type { CirclestoreError } from "./error.js";
+import { type Command, type Notice, toError } from "./host.js";
+import type { Connection, DeviceEvent, Unsubscribe } from "./types.js";
+import type { JsonRows } from "./values.js";
+
+export interface Watch {
+  command: Command;
+  onRows(rows: JsonRows): void;
+  onError(error: CirclestoreError): void;
+}
+
+export class Listeners {
+  connection: Connection = "offline";
+  readonly watches = new Map<string, Watch>();
+  onHandOver = () => {};
+  readonly #subscribers = new Set<(event: DeviceEvent) => void>();
+
+  subscribe(listener: (event: DeviceEvent) => void): Unsubscribe {
+    const own = (event: DeviceEvent) => listener(event);
+    this.#subscribers.add(own);
+    return () => void this.#subscribers.delete(own);
+  }
+
+  hear(notice: Notice): void {
+    switch (notice.type) {
+      case "rows":
+        return isolated(() => this.watches.get(notice.watch)?.onRows(notice.rows));
+      case "watchFailed":
+        return isolated(() => this.watches.get(notice.watch)?.onError(toError(notice.failure)));
+      case "handedOver":
+        return this.onHandOver();
+      case "connection":
+        if (notice.state === this.connection && !notice.failure) return;
+        this.connection = notice.state;
+        return this.#tell({
+          type: "connection",
+          state: notice.state,
+          error: notice.failure && toError(notice.failure),
+        });
+      default:
+        return this.#tell(notice);
+    }
+  }
+
+  #tell(event: DeviceEvent): void {
+    for (const listener of [...this.#subscribers]) isolated(() => listener(event));
+  }
+}
+
+/** A listener's exception is reported as uncaught, and keeps nothing from the other listeners. */
+export function isolated(call: () => void): void {
+  try {
+    call();
+  } catch (error) {
+    queueMicrotask(() => {
+      throw error;
+    });
+  }
+}

@@ -1,0 +1,44 @@
+/** The three ways to get a device, the same on every platform. */
+
+import { Device, type Identity } from "./device.js";
+import type { Enrolment, OpenHost } from "./host.js";
+import { Listeners } from "./listeners.js";
+import type { JoinOptions, NewStore, Options } from "./types.js";
+import { toBase64 } from "./values.js";
+
+/** `name` is a folder in Node. In a browser it tells one origin's devices apart. */
+export interface Ways {
+  /** Creates a store on the relays, with a new device as its first admin. */
+  create(name: string, store: NewStore, options?: Options): Promise<Device>;
+  /** Enrols a new device with a code, and loads what it may read. If that is cut short, call it again. */
+  join(name: string, code: string, options?: JoinOptions): Promise<Device>;
+  /** Opens a device that was created or joined before. It needs no network, and throws `NoDevice` if there is none. */
+  open(name: string, options?: Options): Promise<Device>;
+}
+
+export function waysOn(openHost: OpenHost): Ways {
+  async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
+    const { key, allowPlain, cadenceMs, rootCertificates, onEvent, online } = options;
+    const listeners = new Listeners();
+    if (onEvent) listeners.subscribe(onEvent);
+    const opening = { enrolment, key: key && toBase64(key), allowPlain, cadenceMs, rootCertificates };
+    const host = await openHost(name, opening, (notice) => listeners.hear(notice));
+    try {
+      if (enrolment.how !== "open") {
+        await host.setOnline(true);
+        await host.sync(undefined);
+      }
+      const identity = (await host.run({ command: "identity" })) as Identity;
+      await host.setOnline(online);
+      return new Device(host, listeners, identity);
+    } catch (error) {
+      await host.close();
+      throw error;
+    }
+  }
+  return {
+    create: (name, store, options) => start(name, { ...store, how: "create" }, options),
+    join: (name, code, options) => start(name, { how: "join", code, relays: options?.relays }, options),
+    open: (name, options) => start(name, { how: "open" }, options),
+  };
+}

@@ -1,0 +1,78 @@
+/** A transaction that stays open while the app's callback awaits its statements. */
+
+import { CirclestoreError } from "./error.js";
+import type { Command, Host } from "./host.js";
+import { Turns } from "./turns.js";
+import type { Parameter, Result, Transaction, Written } from "./types.js";
+import { decodeRows, encodeValue, type JsonRows } from "./values.js";
+
+/** An open transaction holds up syncing and every other call, so one that does nothing for this long is ended. */
+export const IDLE_TRANSACTION_MS = 5000;
+
+const IDLE =
+  `the transaction was idle for ${IDLE_TRANSACTION_MS / 1000} s and has been rolled back; ` +
+  "inside it, await only its own statements, not the device or the network";
+
+/** The caller must have the host to itself until this settles. */
+export async function transact<T>(
+  host: Host,
+  begin: Command,
+  work: (transaction: Transaction) => Promise<T> | T,
+): Promise<Written & { value: T }> {
+  await host.run(begin);
+  const open = new OpenTransaction(host);
+  try {
+    const value = await Promise.race([work(open), open.idle]);
+    return { value, ...((await open.end("commit")) as Written) };
+  } catch (error) {
+    await open.end("rollback").catch(() => {});
+    throw error;
+  }
+}
+
+class OpenTransaction implements Transaction {
+  readonly idle: Promise<never>;
+  readonly #host: Host;
+  readonly #turns = new Turns();
+  #giveUp = () => {};
+  #timer?: ReturnType<typeof setTimeout>;
+  #hasEnded = false;
+
+  constructor(host: Host) {
+    this.#host = host;
+    this.idle = new Promise((_, reject) => {
+      this.#giveUp = () => reject(new CirclestoreError("RolledBack", IDLE));
+    });
+    this.idle.catch(() => {});
+    this.#timer = setTimeout(this.#giveUp, IDLE_TRANSACTION_MS);
+  }
+
+  async execute<R>(sql: string, parameters: readonly Parameter[] = []): Promise<Result<R>> {
+    if (this.#hasEnded)
+      throw new CirclestoreError("RolledBack", "the transaction has ended; start a new one");
+    const command = { command: "step", sql, parameters: parameters.map(encodeValue) };
+    const rows = (await this.#turns.take(() => this.#step(command))) as JsonRows;
+    return { rows: decodeRows<R>(rows), changes: rows.changes };
+  }
+
+  async query<R>(sql: string, parameters?: readonly Parameter[]): Promise<R[]> {
+    return (await this.execute<R>(sql, parameters)).rows;
+  }
+
+  end(command: "commit" | "rollback"): Promise<unknown> {
+    this.#hasEnded = true;
+    return this.#turns.take(() => {
+      clearTimeout(this.#timer);
+      return this.#host.run({ command });
+    });
+  }
+
+  async #step(command: Command): Promise<unknown> {
+    clearTimeout(this.#timer);
+    try {
+      return await this.#host.run(command);
+    } finally {
+      this.#timer = setTimeout(this.#giveUp, IDLE_TRANSACTION_MS);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+/** The plain data that the API takes and returns. Ids are text, as they are in the system tables. */
+
+import type { CirclestoreError, ErrorName } from "./error.js";
+
+/** A value that SQL returns. An integer is a `number` where that is exact, and a `bigint` beyond 2^53. */
+export type Value = null | number | bigint | string | Uint8Array;
+
+/** A value for a `?` placeholder. A whole `number` binds as an integer, and a boolean as 0 or 1. */
+export type Parameter = Value | boolean;
+
+/** A row, by column name. */
+export type Row = Record<string, Value>;
+
+/** What some statements did. */
+export interface Result<R = Row> {
+  /** The rows of the last statement that has any columns. */
+  rows: R[];
+  /** How many rows were inserted, updated or deleted. */
+  changes: number;
+}
+
+/** What is durable on this device. */
+export interface Written {
+  /** The write's id in the outbox, or null if no row changed. */
+  write: string | null;
+}
+
+/** An open transaction. It sees its own changes; references are checked when it commits. */
+export interface Transaction {
+  execute<R = Row>(sql: string, parameters?: readonly Parameter[]): Promise<Result<R>>;
+  query<R = Row>(sql: string, parameters?: readonly Parameter[]): Promise<R[]>;
+}
+
+/** `pending` is durable on this device and `saved` on the relays. The other three are final. */
+export type ItemState = "pending" | "saved" | "applied" | "lost" | "rejected";
+
+/** A row of `circlestore_outbox`: a write or a membership change of this device. */
+export interface OutboxItem {
+  id: string;
+  kind: string;
+  state: ItemState;
+  /** Why it lost or was rejected. */
+  error: ErrorName | null;
+  /** What it says, as JSON. */
+  content: string;
+}
+
+export type AudienceState = "reloading" | "ready";
+
+/** Where a device stands. */
+export interface Status {
+  /** How far it has applied the log. */
+  position: number;
+  /** How many outbox items have no outcome yet. */
+  pending: number;
+  revoked: boolean;
+  /** By circle id, and `store`. Readers at the same position have the same digest. */
+  audiences: Record<
+    string,
+    { state: AudienceState; epoch: number | null; digest: string; error: ErrorName | null }
+  >;
+}
+
+/** `offline` is by request. A device that has lost its relay is `connecting`. */
+export type Connection = "offline" | "connecting" | "connected";
+
+/** Something that syncing did. Events follow the commit that they describe. */
+export type DeviceEvent =
+  /** An item of this device's outbox moved on. */
+  | { type: "outbox"; id: string; state: ItemState; error: ErrorName | null }
+  /** A write by any device was decided. Each audience's verdict is null if it applied, or why it lost. */
+  | {
+      type: "decided";
+      author: string;
+      id: string;
+      position: number;
+      verdicts: Record<string, ErrorName | null>;
+    }
+  /** A circle began to load, or appeared. */
+  | { type: "circle"; id: string; state: AudienceState }
+  /** This device was removed, and the audience's rows have left it. Nobody deleted them. */
+  | { type: "accessLost"; audience: string }
+  /** How far an audience has replayed the log. */
+  | { type: "progress"; audience: string; position: number; head: number }
+  /** How much of an audience's checkpoints has been loaded. */
+  | { type: "loading"; audience: string; done: number; total: number }
+  /** The connection changed. `error` says why it was lost. */
+  | { type: "connection"; state: Connection; error: CirclestoreError | null };
+
+/** A one-time code. It works once its outbox item is saved. */
+export interface Invitation {
+  code: string;
+  id: string;
+}
+
+/** What it takes to create a store. */
+export interface NewStore {
+  relays: readonly string[];
+  /** SQLite DDL. Any INSERT statements in it become the store's first write. */
+  schema: string;
+  /** The name of the first admin. */
+  user: string;
+  /** The operator's token for creating stores, where the relay asks for one. */
+  token?: string;
+}
+
+/** How to open a device. */
+export interface Options {
+  /** False opens it without connecting. Creating and joining always connect. */
+  online?: boolean;
+  /** 32 bytes that encrypt the database. Without them a browser keeps a key of its own, and Node uses none. */
+  key?: Uint8Array;
+  /** Allows `ws://` to another machine. */
+  allowPlain?: boolean;
+  /** The least time between live updates. */
+  cadenceMs?: number;
+  /** Node only: a PEM file of root certificates to trust beside the system's. */
+  rootCertificates?: string;
+  /** Hears events from the start, such as the progress of a join. */
+  onEvent?: (event: DeviceEvent) => void;
+}
+
+export interface JoinOptions extends Options {
+  /** Replaces the relays that the code names. */
+  relays?: readonly string[];
+}
+
+/** Ends a subscription or a live query. */
+export type Unsubscribe = () => void;

@@ -1,0 +1,53 @@
+/** SQL values as JSON, without loss. The Rust side is `circlestore-bindings/src/value.rs`. */
+
+import { CirclestoreError } from "./error.js";
+import type { Parameter, Value } from "./types.js";
+
+export type JsonValue = null | number | string | { integer: string } | { real: string } | { blob: string };
+
+export interface JsonRows {
+  columns: string[];
+  rows: JsonValue[][];
+  changes: number;
+}
+
+/** `String.fromCharCode` takes its bytes on the stack. */
+const BYTES_AT_ONCE = 8192;
+
+export function encodeValue(value: Parameter): JsonValue {
+  if (value === null || typeof value === "string") return value;
+  if (typeof value === "boolean") return Number(value);
+  if (typeof value === "bigint") return { integer: value.toString() };
+  if (typeof value === "number") return Number.isSafeInteger(value) ? value : { real: value.toString() };
+  if (value instanceof Uint8Array) return { blob: toBase64(value) };
+  const advice = "use null, a number, a bigint, a string, a boolean or a Uint8Array";
+  throw new CirclestoreError("BadArgument", `${String(value)} is not a SQL value; ${advice}`);
+}
+
+export function decodeValue(value: JsonValue): Value {
+  if (value === null || typeof value !== "object") return value;
+  if ("integer" in value) return BigInt(value.integer);
+  if ("real" in value) return Number(value.real);
+  return fromBase64(value.blob);
+}
+
+export function decodeRows<R>({ columns, rows }: JsonRows): R[] {
+  return rows.map(
+    (row) => Object.fromEntries(row.map((value, at) => [columns[at], decodeValue(value)])) as R,
+  );
+}
+
+export function toBase64(bytes: Uint8Array): string {
+  let text = "";
+  for (let at = 0; at < bytes.length; at += BYTES_AT_ONCE) {
+    text += String.fromCharCode.apply(null, bytes.subarray(at, at + BYTES_AT_ONCE) as unknown as number[]);
+  }
+  return btoa(text);
+}
+
+function fromBase64(base64: string): Uint8Array {
+  const text = atob(base64);
+  const bytes = new Uint8Array(text.length);
+  for (let at = 0; at < text.length; at++) bytes[at] = text.charCodeAt(at);
+  return bytes;
+}
