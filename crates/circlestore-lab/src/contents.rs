@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const PAGE_ROWS: usize = 10_000;
 
 /// The rows of one audience, in any order.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Summary {
     pub rows: u64,
     pub hash: [u64; 2],

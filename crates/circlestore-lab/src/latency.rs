@@ -17,12 +17,25 @@ impl Default for Latency {
 }
 
 impl Latency {
+    /// One that keeps two digits instead of three, in a tenth of the memory.
+    pub fn coarse() -> Self {
+        Self { micros: Histogram::new(2).expect("two digits are allowed"), missing: 0 }
+    }
+
     pub fn record(&mut self, wait: Duration) {
         self.record_micros(wait.as_micros() as u64, 1);
     }
 
     pub fn record_micros(&mut self, micros: u64, count: u64) {
         self.micros.record_n(micros, count).expect("the histogram grows as it needs");
+    }
+
+    pub fn record_missing(&mut self, count: u64) {
+        self.missing += count;
+    }
+
+    pub fn missing(&self) -> u64 {
+        self.missing
     }
 
     pub fn count(&self) -> u64 {

@@ -1,14 +1,20 @@
 //! Measures Circlestore from outside, with real processes, sockets and disks.
 //!
 //! - [`bench`] times the main job on a few devices, beside plain SQLite.
+//! - [`fleet`] runs thousands of devices and records a [`history`], which [`check`] tests against the five
+//!   promises and [`report`] turns into figures.
 //! - [`data`] draws the rows and writes of a [`workload`] file from its seed.
 
 mod bench;
+mod check;
 mod contents;
 mod data;
+mod fleet;
+mod history;
 mod latency;
 mod link;
 mod relay_process;
+mod report;
 mod usage;
 mod workload;
 
@@ -23,6 +29,8 @@ use clap::Parser;
 enum Command {
     /// Times the main job beside plain SQLite, and checks every answer
     Bench(bench::Arguments),
+    /// Runs a fleet of devices under a workload, and checks the five promises
+    Run(fleet::Arguments),
     /// The relay that a run starts for itself
     #[command(hide = true)]
     Relay(circlestore_relay::Config),
@@ -38,6 +46,7 @@ enum Command {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Bench(arguments) => bench::run(&arguments)?,
+        Command::Run(arguments) => return fleet::run(&arguments),
         Command::Relay(config) => relay_process::serve(config)?,
         Command::CatchUp { database, plain } => bench::catch_up::child(&database, plain.as_deref())?,
     }

@@ -2,8 +2,9 @@
 
 use std::{
     io::{BufRead, BufReader},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +13,8 @@ use circlestore_relay::{Config, Relay};
 /// Dropping it kills the relay.
 pub struct RelayProcess {
     child: Child,
+    data: PathBuf,
+    flags: Vec<String>,
     pub url: String,
 }
 
@@ -25,15 +28,20 @@ impl RelayProcess {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["relay", "--listen", address, "--data"]).arg(data).args(flags);
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let mut relay = Self { child, url: String::new() };
+        let mut relay = Self { child, data: data.into(), flags: flags.into(), url: String::new() };
         BufReader::new(relay.child.stdout.take().context("no pipe")?).read_line(&mut relay.url)?;
         ensure!(relay.url.pop() == Some('\n'), "the relay did not start");
         Ok(relay)
     }
 
-    /// Its host and port.
-    pub fn address(&self) -> &str {
-        self.url.split_once("://").map_or(&self.url, |(_, address)| address)
+    /// Kills it with no warning, and after a pause starts another in its place.
+    pub fn crash(&mut self, pause: Duration) -> Result<()> {
+        self.child.kill()?;
+        self.child.wait()?;
+        std::thread::sleep(pause);
+        let address = self.url.split_once("://").context("the relay's address has no scheme")?.1;
+        *self = Self::start_at(&self.data, address, &self.flags)?;
+        Ok(())
     }
 
     pub fn pid(&self) -> u32 {

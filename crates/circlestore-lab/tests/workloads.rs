@@ -22,3 +22,21 @@ fn the_benchmark_ends_with_the_rows_of_plain_sqlite_on_both_devices() {
     assert!(succeeded);
     assert!(figures["rows_checked"].as_f64().unwrap() > 500.0, "{figures}");
 }
+
+#[test]
+fn the_smoke_workload_keeps_every_promise_across_two_processes() {
+    let (succeeded, report) = lab("run", "smoke.toml", &["--shards", "2"]);
+    assert!(succeeded && report["violations"] == 0, "{}", report["broken"]);
+    assert_eq!(report["devices"], serde_json::json!({ "full": 6, "light": 94 }));
+    for class in ["store", "circle", "spanning"] {
+        assert!(report["visible_p99_ms"][class].as_f64().is_some_and(|wait| wait > 0.0), "{class}");
+    }
+    assert!(report["happened"]["epochs_opened"].as_u64().unwrap() > 1);
+}
+
+#[test]
+fn a_relay_that_is_killed_under_load_loses_nothing_and_shows_as_a_stall() {
+    let (succeeded, report) = lab("run", "smoke.toml", &["--set", "events = [{ at = 3, kill_relay = 2 }]"]);
+    assert!(succeeded && report["violations"] == 0, "{}", report["broken"]);
+    assert!(report["longest_stall_ms"].as_f64().is_some_and(|stall| stall > 1000.0), "{report}");
+}

@@ -10,11 +10,11 @@ use circlestore::Event;
 use circlestore_protocol::codec::encode;
 
 use super::{Figures, Rig, Sizes, rig::PATIENCE};
-use crate::{data::Class, link::Meter};
+use crate::{data::Class, link::Proxy};
 
 pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
-    let meter = || runtime.block_on(Meter::start(rig.relay.address().to_owned()));
+    let meter = || runtime.block_on(Proxy::start(&rig.relay.url, None));
     let (writers, readers) = (meter()?, meter()?);
     rig.writer.set_relays(std::slice::from_ref(&writers.url))?;
     rig.reader.set_relays(std::slice::from_ref(&readers.url))?;

@@ -7,10 +7,13 @@ mod skew;
 mod source;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use circlestore::schema::{Schema, Table};
+use circlestore::{
+    Value,
+    schema::{Schema, Table, TableId},
+};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 
@@ -129,12 +132,13 @@ pub struct Data {
     pub schema: Schema,
     description: Description,
     shapes: BTreeMap<Class, Vec<String>>,
+    cascades: BTreeSet<TableId>,
 }
 
 impl Data {
     pub fn new(seed: u64, description: Description) -> Result<Self> {
         let schema = Schema::check(&description.schema)?;
-        let mut data = Self { seed, schema, description, shapes: BTreeMap::new() };
+        let mut data = Self { seed, schema, description, shapes: BTreeMap::new(), cascades: BTreeSet::new() };
         for (name, table) in &data.description.tables {
             data.check_table(name, table).with_context(|| format!("in [data.tables.{name}]"))?;
         }
@@ -142,6 +146,7 @@ impl Data {
             let class = data.check_shape(shape).with_context(|| format!("in [data.writes.{name}]"))?;
             data.shapes.entry(class).or_default().push(name.clone());
         }
+        data.cascades = data.find_cascades();
         Ok(data)
     }
 
@@ -158,6 +163,18 @@ impl Data {
     /// The tables that the workload describes, in the schema's order.
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
         self.schema.tables.iter().filter(|table| self.description.tables.contains_key(&table.name))
+    }
+
+    /// Whether one of the workload's deletes can take rows of this table with it.
+    pub fn may_cascade_to(&self, table: TableId) -> bool {
+        self.cascades.contains(&table)
+    }
+
+    /// The key of a row that a write of the run inserted, and not the store's builder.
+    pub fn new_key<'a>(&self, table: &Table, row: &'a [Value]) -> Option<&'a str> {
+        let key =
+            self.description.tables.get(&table.name).and_then(|_| row[write::key_column(table)].as_text());
+        key.filter(|key| source::is_of_the_run(key))
     }
 
     /// How many rows a table starts with in a circle, or in the store.
@@ -196,6 +213,19 @@ impl Data {
 
     fn table(&self, name: &str) -> &Table {
         self.schema.table_named(name).expect("every name was checked")
+    }
+
+    fn find_cascades(&self) -> BTreeSet<TableId> {
+        let steps = self.description.writes.values().filter(|it| it.weight > 0.0).flat_map(|it| &it.steps);
+        let mut parents: Vec<_> =
+            steps.filter(|it| it.action == Action::Delete).map(|it| self.table(&it.table)).collect();
+        let mut reached = BTreeSet::new();
+        while let Some(parent) = parents.pop() {
+            parents.extend(
+                self.schema.children(parent).map(|(child, _)| child).filter(|it| reached.insert(it.id)),
+            );
+        }
+        reached
     }
 
     fn check_table(&self, name: &str, described: &TableDescription) -> Result<()> {

@@ -133,6 +133,12 @@ fn first_row_draws(data: &Data, table: &Table, circle: Option<u32>, row: u64) ->
     draws(data.seed, &table.name, (circle.map_or(0, |circle| u64::from(circle) + 1) << 40) | row)
 }
 
+/// Whether a key was made after all of the first rows'.
+pub fn is_of_the_run(key: &str) -> bool {
+    let unix_ms = uuid::Uuid::try_parse(key).map_or(0, |uuid| uuid.as_u128() >> 80);
+    unix_ms > u128::from(FIRST_ROWS_MS) + u128::from(u32::MAX)
+}
+
 fn key(unix_ms: u64, draws: &mut Draws) -> String {
     uuid::Builder::from_unix_timestamp_millis(unix_ms, &draws.random()).into_uuid().to_string()
 }

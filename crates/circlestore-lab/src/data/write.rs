@@ -2,7 +2,7 @@
 
 use circlestore::{
     Audience, CircleId, Device, Value, WriteId,
-    schema::{ColumnId, Schema, Table, TableId, quote},
+    schema::{ColumnId, ReferenceKind, Schema, Table, TableId, quote},
 };
 use circlestore_rows::{Change, Part};
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ pub fn value_columns(table: &Table) -> impl Iterator<Item = ColumnId> {
 }
 
 /// The column of the primary key that is not the audience.
-fn key_column(table: &Table) -> ColumnId {
+pub fn key_column(table: &Table) -> ColumnId {
     let mut columns = table.primary_key.iter().map(|key| key.column);
     columns.find(|id| table.audience.is_none_or(|it| it.column != *id)).expect("the table was checked")
 }
@@ -130,6 +130,19 @@ impl Write {
             Ok(())
         });
         committed.map(|committed| committed.write)
+    }
+
+    /// Whether another write to its circle could make it lose, in which case a spanning write needs a guard.
+    pub fn can_lose_in_circle(&self, schema: &Schema) -> bool {
+        self.edits.iter().filter(|edit| edit.circle.is_some()).any(|edit| {
+            let table = &schema[edit.table];
+            let has_parent_in_circle = table.references.iter().any(|it| it.kind != ReferenceKind::Crossing);
+            match edit.action {
+                Action::Insert => has_parent_in_circle || !table.uniques.is_empty(),
+                Action::Update => edit.values.iter().any(|(id, _)| table.columns[*id].constrained),
+                Action::Delete => true,
+            }
+        })
     }
 
     /// Its parts, in the order of their audiences.

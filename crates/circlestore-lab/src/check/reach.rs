@@ -1,0 +1,91 @@
+//! Promise 1: what was acknowledged is in the log, and the log reached everyone who may read it.
+
+use std::collections::HashSet;
+
+use super::{Access, Findings, Log, access::FOR_GOOD, require};
+use crate::history::{Device, History, Position, Scope};
+
+pub fn check(history: &History, log: &Log, access: &Access, findings: &mut Findings) {
+    let (start, end) = (history.start, history.end);
+    let is_whole = history.log.iter().map(|it| it.position).eq((start + 1..).take(history.log.len()));
+    let is_long_enough = start + history.log.len() as u64 >= end;
+    require!(findings, SavedReachesAll, is_whole && is_long_enough, "the log has a gap before {end}");
+    for (position, name) in &history.sightings {
+        let is_there = log.at(*position).is_some_and(|logged| logged.name == *name);
+        require!(findings, SavedReachesAll, is_there, "{name:?} came at {position}, and is not there now");
+    }
+    for block in &history.blocks {
+        let (after, through) = (block.after, block.through);
+        let is_complete = block.positions == log.writes(Scope::STORE, after, through);
+        require!(
+            findings,
+            SavedReachesAll,
+            is_complete,
+            "a block from {after} to {through} is not the log's"
+        );
+    }
+    for device in &history.devices {
+        check_acknowledgements(device, log, findings);
+        check_deliveries(device, history, log, access, findings);
+    }
+}
+
+fn check_acknowledgements(device: &Device, log: &Log, findings: &mut Findings) {
+    for sent in device.sent.iter().filter(|sent| sent.saved.is_some()) {
+        let (id, told, found) = (sent.id, sent.position, log.position_of(device, sent));
+        let is_kept = found.is_some() && (told.is_none() || told == found);
+        require!(findings, SavedReachesAll, is_kept, "{device} saved {id:x} at {told:?}; it is at {found:?}");
+    }
+}
+
+fn check_deliveries(device: &Device, history: &History, log: &Log, access: &Access, findings: &mut Findings) {
+    let (reached, limit, complaints) =
+        (device.reached, access.limit(device.user, history.end), &device.complaints);
+    require!(findings, SavedReachesAll, complaints.is_empty(), "{device} complained: {complaints:?}");
+    require!(findings, SavedReachesAll, reached >= limit, "{device} stopped at {reached}, short of {limit}");
+    let missed = missed_in_circles(device, history, log, access);
+    let (count, first) = (missed.len(), missed.first());
+    require!(findings, SavedReachesAll, count == 0, "{device} missed {count} circle writes, from {first:?}");
+    if device.database.is_some() {
+        let decided: HashSet<_> =
+            device.deliveries.iter().filter(|it| it.scope == Scope::STORE).map(|it| it.position).collect();
+        for position in log.changes(Scope::STORE, history.start, reached.min(limit)) {
+            let has_it = decided.contains(position) || has_jumped(device, *position);
+            require!(findings, SavedReachesAll, has_it, "{device} passed over the write at {position}");
+        }
+    }
+}
+
+/// The circles' writes that a device should have been delivered, and was not.
+///
+/// A light device that ends in a circle must have all of it, live or as history. A full device tells its app nothing
+/// of the history that it loads, so it owes each write from its first live one on, and its rows must show the rest.
+pub fn missed_in_circles(
+    device: &Device,
+    history: &History,
+    log: &Log,
+    access: &Access,
+) -> Vec<(Scope, Position)> {
+    let in_circles = device.deliveries.iter().filter(|delivery| delivery.scope != Scope::STORE);
+    let delivered: HashSet<_> = in_circles.map(|delivery| (delivery.scope, delivery.position)).collect();
+    let mut missed = Vec::new();
+    for (scope, stays) in access.audiences(device.user).filter(|(scope, _)| *scope != Scope::STORE) {
+        let lacks = |position: &&Position| {
+            !delivered.contains(&(scope, **position)) && !has_jumped(device, **position)
+        };
+        let has_all = device.database.is_none() && stays.iter().any(|stay| stay.end == FOR_GOOD);
+        let everything = 0..FOR_GOOD;
+        for stay in if has_all { std::slice::from_ref(&everything) } else { stays } {
+            let owed = log.changes(scope, stay.start.max(device.started), stay.end.min(history.end)).iter();
+            let was_loading =
+                |position: &&Position| device.database.is_some() && stay.start > 0 && lacks(position);
+            missed.extend(owed.skip_while(was_loading).filter(lacks).map(|position| (scope, *position)));
+        }
+    }
+    missed
+}
+
+fn has_jumped(device: &Device, position: Position) -> bool {
+    let mut jumps = device.database.iter().flat_map(|database| &database.jumps);
+    jumps.any(|(after, through)| *after < position && position <= *through)
+}

@@ -1,0 +1,138 @@
+//! One shard's devices while they run.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering},
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, anyhow};
+use circlestore::{AudienceState, Device};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+use super::{
+    full::Full,
+    light::{self, Shared, Unstarted},
+    schedule::{Order, Planned},
+    site::{Directory, Site},
+    world::{Gauge, Timed, World},
+};
+use crate::history::{History, Micros, Position};
+
+const POLL: Duration = Duration::from_millis(50);
+
+struct Member {
+    orders: UnboundedSender<Timed>,
+    gauge: Arc<Gauge>,
+    full: Option<Device>,
+}
+
+pub struct Crew {
+    world: Arc<World>,
+    shared: Arc<Shared>,
+    members: HashMap<u32, Member>,
+    threads: Vec<JoinHandle<Result<History>>>,
+}
+
+impl Crew {
+    /// Starts the light devices on a few threads, and each full one on its own.
+    pub fn start(
+        world: &Arc<World>,
+        directory: &Arc<Directory>,
+        site: Site,
+        light: &[u32],
+        full: &[(u32, Device)],
+        threads: usize,
+    ) -> Self {
+        let start = site.away_at.position.0;
+        let shared = Arc::new(Shared::new(world.clone(), directory.clone(), site));
+        let mut crew = Self { world: world.clone(), shared, members: HashMap::new(), threads: Vec::new() };
+        for thread in 0..threads {
+            let numbers = light.iter().skip(thread).step_by(threads);
+            let (shared, devices) = (crew.shared.clone(), numbers.map(|it| crew.enlist(*it, None)).collect());
+            crew.threads.push(std::thread::spawn(move || Ok(light::run(&shared, devices)?)));
+        }
+        for (number, device) in full.iter().cloned() {
+            let Unstarted { orders, gauge, .. } = crew.enlist(number, Some(device.clone()));
+            let full =
+                Full { world: world.clone(), directory: directory.clone(), device, number, gauge, start };
+            crew.threads.push(std::thread::spawn(move || full.live(orders)));
+        }
+        crew
+    }
+
+    fn enlist(&mut self, number: u32, full: Option<Device>) -> Unstarted {
+        let ((sender, orders), gauge) = (unbounded_channel(), Arc::<Gauge>::default());
+        self.members.insert(number, Member { orders: sender, gauge: gauge.clone(), full });
+        Unstarted { number, orders, gauge }
+    }
+
+    /// Gives this shard's devices their orders, each when it is due. At `ended` it opens every app.
+    pub fn conduct(&self, plan: &[Planned], began: Micros, ended: Micros) {
+        for planned in plan {
+            if let Some(member) = self.members.get(&planned.device) {
+                self.world.clock.sleep_until(began + planned.at);
+                member.order(began + planned.at, planned.order.clone());
+            }
+        }
+        self.world.clock.sleep_until(ended);
+        self.members.values().for_each(|member| member.order(ended, Order::Open));
+    }
+
+    /// Waits until the chosen devices have nothing left to do, and have read this far. Returns how many have not.
+    pub fn settle(
+        &self,
+        position: Position,
+        patience: Duration,
+        chosen: impl Fn(u32) -> bool,
+    ) -> Result<usize> {
+        let mut waiting: Vec<_> =
+            self.members.iter().filter(|(it, _)| chosen(**it)).map(|(_, it)| it).collect();
+        let began = Instant::now();
+        loop {
+            let mut still = Vec::new();
+            for member in waiting {
+                if !member.is_settled(position)? {
+                    still.push(member);
+                }
+            }
+            if still.is_empty() || began.elapsed() > patience {
+                return Ok(still.len());
+            }
+            waiting = still;
+            std::thread::sleep(POLL);
+        }
+    }
+
+    pub fn stop(self) -> Result<History> {
+        drop(self.members);
+        let mut history = History::default();
+        for thread in self.threads {
+            history.absorb(thread.join().map_err(|_| anyhow!("a device's thread panicked"))??);
+        }
+        history.sightings.append(&mut self.shared.sightings.lock());
+        Ok(history)
+    }
+}
+
+impl Member {
+    fn order(&self, due: Micros, order: Order) {
+        self.gauge.unfinished.fetch_add(1, Ordering::AcqRel);
+        // A device that has stopped has failed, and says why when it is joined.
+        let _ = self.orders.send((due, order));
+    }
+
+    fn is_settled(&self, position: Position) -> Result<bool> {
+        if self.gauge.unfinished.load(Ordering::Acquire) > 0 {
+            return Ok(false);
+        }
+        let Some(device) = &self.full else {
+            let is_there = self.gauge.position.load(Ordering::Acquire) >= position;
+            return Ok(is_there && !self.gauge.is_loading.load(Ordering::Acquire));
+        };
+        let status = device.status()?;
+        let is_ready = status.audiences.values().all(|audience| audience.state == AudienceState::Ready);
+        Ok(status.pending == 0 && is_ready && (status.revoked || status.position.0 >= position))
+    }
+}

@@ -1,0 +1,169 @@
+//! The device that builds the store before a run, and reads the log back after it.
+//!
+//! It creates every circle and stays in it, so it can open every part. It is offline while the load runs, and is
+//! not counted among the fleet.
+
+mod audit;
+mod enrolment;
+mod past;
+mod pipeline;
+
+use anyhow::{Context, Result};
+use circlestore_protocol::{
+    Audience, CircleId, Composer, Epoch, Identity, Intent, Keyring, Position, Rosters, Stamp, Submission,
+    Unready, WriteId, message::Mark,
+};
+use rayon::prelude::*;
+
+use self::pipeline::Pipeline;
+use super::{
+    population::Population,
+    site::{Directory, Secret, Site},
+    socket::Dialer,
+};
+
+/// How many entries are built on all cores before they are sent.
+const BATCH: usize = 4096;
+
+pub struct Founder<'a> {
+    population: &'a Population,
+    pipeline: Pipeline<'a>,
+    secret: Secret,
+    identity: Identity,
+    last: Stamp,
+    rosters: Rosters,
+    keyring: Keyring,
+    directory: Directory,
+    stamps: Vec<Stamp>,
+    /// Up to here it has applied every roster change.
+    read: Mark,
+}
+
+impl<'a> Founder<'a> {
+    /// Founds a store with this schema.
+    pub async fn found(
+        population: &'a Population,
+        dialer: &'a Dialer,
+        schema: &str,
+        token: Option<String>,
+    ) -> Result<Self> {
+        let identity = Identity::generate(&mut rand::rng());
+        let store = identity.keys().store();
+        let mut founder = Self {
+            population,
+            pipeline: Pipeline::new(dialer, store),
+            secret: Secret(rand::random()),
+            identity,
+            last: Stamp::first(new_id()),
+            rosters: Rosters::new(store),
+            keyring: Keyring::default(),
+            directory: Directory::default(),
+            stamps: vec![Stamp::default(); population.light as usize],
+            read: Mark::default(),
+        };
+        let found = Intent::Found { name: "founder".into(), schema: schema.into() };
+        let submission =
+            founder.composer(&founder.identity).change(founder.last, &found, &mut rand::rng())?;
+        let position = founder.pipeline.enrol(token, &submission).await.context("cannot create a store")?;
+        founder.apply(vec![(position, submission)])?;
+        Ok(founder)
+    }
+
+    /// Creates every circle, and adds its manager and its other members.
+    pub async fn create_circles(&mut self) -> Result<()> {
+        let members = &self.population.members;
+        let names = (0..members.len()).map(|number| Intent::Create { name: format!("team {number}") });
+        for stamp in self.change(names.collect()).await? {
+            self.directory.add_circle(CircleId::created_by(self.identity.id(), stamp.id));
+        }
+        let add = |circle: &CircleId, users: &[u32], manager| {
+            let (users, decided_at) = (self.directory.user_ids(users), Position::START);
+            (!users.is_empty()).then_some(Intent::Add { circle: *circle, users, manager, decided_at })
+        };
+        let circles = self.directory.circles.iter().zip(members);
+        let adds =
+            circles.flat_map(|(id, members)| [add(id, &members[..1], true), add(id, &members[1..], false)]);
+        self.change(adds.flatten().collect()).await.map(drop)
+    }
+
+    pub fn directory(&mut self) -> &mut Directory {
+        &mut self.directory
+    }
+
+    /// Where the log ends now.
+    pub async fn head(&self) -> Result<Mark> {
+        self.pipeline.head(&self.identity).await
+    }
+
+    pub fn site(&self, away_at: Mark, head: Mark) -> Result<Site> {
+        let audiences =
+            [Audience::Store].into_iter().chain(self.directory.circles.iter().map(|it| (*it).into()));
+        let keys =
+            audiences.map(|it| Ok(*self.keyring.get(it, Epoch(0)).context("a key is missing")?.as_bytes()));
+        let (rosters, directory, stamps) =
+            (self.rosters.clone(), self.directory.clone(), self.stamps.clone());
+        Ok(Site {
+            secret: self.secret,
+            rosters,
+            directory,
+            keys: keys.collect::<Result<_>>()?,
+            stamps,
+            away_at,
+            head,
+        })
+    }
+
+    fn composer<'b>(&'b self, identity: &'b Identity) -> Composer<'b> {
+        Composer { identity, rosters: &self.rosters, keyring: &self.keyring }
+    }
+
+    /// Makes roster changes, none of which depends on another. Returns their stamps.
+    async fn change(&mut self, intents: Vec<Intent>) -> Result<Vec<Stamp>> {
+        let mut stamps = Vec::new();
+        for batch in intents.chunks(BATCH) {
+            let build =
+                |composer: Composer, stamp, intent: &Intent| composer.change(stamp, intent, &mut rand::rng());
+            let saved = self.submit(batch, build).await?;
+            stamps.extend(saved.iter().map(|(_, submission)| submission.entry.stamp));
+            self.apply(saved)?;
+        }
+        Ok(stamps)
+    }
+
+    /// Builds one entry of its own for each item, and waits until all are saved.
+    async fn submit<T: Sync>(
+        &mut self,
+        items: &[T],
+        build: impl Fn(Composer, Stamp, &T) -> Result<Submission, Unready> + Sync,
+    ) -> Result<Vec<(Position, Submission)>> {
+        let stamps: Vec<_> = items.iter().map(|_| advance(&mut self.last)).collect();
+        let composer = self.composer(&self.identity);
+        let built = items.par_iter().zip(stamps).map(|(item, stamp)| build(composer, stamp, item));
+        let submissions = built.collect::<Result<Vec<_>, _>>()?;
+        let positions = self.pipeline.submit(&self.identity, &submissions).await?;
+        Ok(positions.into_iter().zip(submissions).collect())
+    }
+
+    /// Takes in saved roster changes that the lab made itself, and the founder's wraps among them.
+    fn apply(&mut self, mut saved: Vec<(Position, Submission)>) -> Result<()> {
+        saved.sort_by_key(|(position, _)| *position);
+        for (position, Submission { entry, wraps }) in saved {
+            let signer = self.rosters.signer(&entry)?;
+            self.rosters.apply(&entry.trust(self.rosters.id(), signer), position)?;
+            for wrap in wraps.iter().filter(|wrap| wrap.recipient == self.identity.id()) {
+                self.keyring.accept(&self.identity, &self.rosters, wrap);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn new_id() -> WriteId {
+    WriteId(rand::random())
+}
+
+/// The stamp of a device's next entry, which becomes its last.
+fn advance(last: &mut Stamp) -> Stamp {
+    *last = last.followed_by(new_id());
+    *last
+}

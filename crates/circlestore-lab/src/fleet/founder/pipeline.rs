@@ -1,0 +1,122 @@
+//! Getting entries saved quickly, with no interest in anything else that a relay sends.
+
+use std::{cell::Cell, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use circlestore_protocol::{
+    Identity, Position, StoreId, Submission,
+    limits::IN_FLIGHT_ENTRIES,
+    message::{Mark, ToDevice, ToRelay},
+};
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::socket::{Dialer, Socket, hello};
+
+const WINDOW: usize = IN_FLIGHT_ENTRIES / 2;
+const TRIES: usize = 40;
+const PAUSE: Duration = Duration::from_millis(250);
+/// How long a relay may be silent. Nothing here is timed, and the machine may be very busy.
+const SILENCE: Duration = Duration::from_secs(20);
+
+pub struct Pipeline<'a> {
+    dialer: &'a Dialer,
+    store: StoreId,
+    /// The latest place in the log that it has heard of. A session that starts there is sent the least.
+    latest: Cell<Mark>,
+}
+
+impl<'a> Pipeline<'a> {
+    pub fn new(dialer: &'a Dialer, store: StoreId) -> Self {
+        Self { dialer, store, latest: Cell::default() }
+    }
+
+    /// Saves a `Found` or a `Join`.
+    pub async fn enrol(&self, token: Option<String>, submission: &Submission) -> Result<Position> {
+        self.persist(async |mut socket, _| {
+            let (store, token, submission) = (self.store, token.clone(), submission.clone());
+            socket.send([ToRelay::Enrol { store, token, submission }]).await?;
+            match self.receive(&mut socket).await? {
+                ToDevice::Saved(receipt) => Ok(receipt.position),
+                other => bail!("the relay answered {other:?}"),
+            }
+        })
+        .await
+    }
+
+    /// Saves one device's entries, and returns their positions.
+    pub async fn submit(&self, identity: &Identity, submissions: &[Submission]) -> Result<Vec<Position>> {
+        let mut positions = Vec::new();
+        self.persist(async |mut socket, nonce| {
+            socket.send([hello(self.store, identity, nonce, self.latest.get(), self.latest.get())]).await?;
+            let mut sent = positions.len();
+            while positions
+                .last()
+                .is_none_or(|last| positions.len() < submissions.len() || self.is_before(*last))
+            {
+                match self.receive(&mut socket).await? {
+                    ToDevice::Saved(receipt) => positions.push(receipt.position),
+                    ToDevice::Refused { refusal, .. } => bail!("the relay refused an entry: {refusal:?}"),
+                    _ => {}
+                }
+                let next = &submissions[sent..submissions.len().min(positions.len() + WINDOW)];
+                socket
+                    .send(next.iter().map(|it| ToRelay::Submit { attempt: 0, submission: it.clone() }))
+                    .await?;
+                sent += next.len();
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(positions)
+    }
+
+    pub async fn head(&self, identity: &Identity) -> Result<Mark> {
+        self.persist(async |mut socket, nonce| {
+            socket.send([hello(self.store, identity, nonce, self.latest.get(), self.latest.get())]).await?;
+            loop {
+                if let ToDevice::Welcome { head, .. } = self.receive(&mut socket).await? {
+                    return Ok(head);
+                }
+            }
+        })
+        .await
+    }
+
+    /// Tries `work` on one connection after another, until it succeeds.
+    pub async fn persist<T>(&self, mut work: impl AsyncFnMut(Socket, [u8; 16]) -> Result<T>) -> Result<T> {
+        let first = rand::random_range(0..self.dialer.relays());
+        let mut tries = 0;
+        loop {
+            let dialed = timeout(SILENCE, self.dialer.dial(first + tries, None)).await;
+            let result = match dialed.context("the relay is silent").flatten() {
+                Ok((socket, nonce)) => work(socket, nonce).await,
+                Err(error) => Err(error),
+            };
+            tries += 1;
+            if result.is_ok() || tries == TRIES {
+                return result;
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    pub async fn receive(&self, socket: &mut Socket) -> Result<ToDevice> {
+        let message = timeout(SILENCE, socket.receive()).await.context("the relay is silent")??;
+        match &message {
+            ToDevice::Welcome { head, .. } => self.heard_of(*head),
+            ToDevice::Block(block) => self.heard_of(block.through),
+            _ => {}
+        }
+        Ok(message)
+    }
+
+    fn is_before(&self, position: Position) -> bool {
+        self.latest.get().position < position
+    }
+
+    fn heard_of(&self, mark: Mark) {
+        if self.is_before(mark.position) {
+            self.latest.set(mark);
+        }
+    }
+}

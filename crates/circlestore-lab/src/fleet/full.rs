@@ -1,0 +1,219 @@
+//! A full device: the real library with its own SQLite copy, used as an app would use it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::{Arc, atomic::Ordering},
+};
+
+use anyhow::Result;
+use circlestore::{Audience, AudienceState, Device, Event, ItemState, WriteId};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{
+    schedule::{Change, Order},
+    site::{Directory, number_of},
+    world::{Gauge, Timed, World},
+};
+use crate::{
+    contents::{self, Readable, Summary},
+    data::Occasion,
+    history::{
+        self, Database, Delivery, History, Micros, Name, Outcome, Position, Refused, Reload, Scope, Sent,
+    },
+};
+
+type NewKeys = BTreeMap<Scope, BTreeSet<String>>;
+
+pub struct Full {
+    pub world: Arc<World>,
+    pub directory: Arc<Directory>,
+    pub device: Device,
+    pub number: u32,
+    pub gauge: Arc<Gauge>,
+    /// Where the history starts.
+    pub start: Position,
+}
+
+/// What the device has told its app.
+#[derive(Default)]
+struct Told {
+    record: history::Device,
+    sightings: BTreeSet<(Position, Name)>,
+    saved: HashMap<u64, Micros>,
+    ended: HashMap<u64, (Micros, Outcome)>,
+    loading: BTreeMap<Scope, Micros>,
+    jumps: Vec<(Position, Position)>,
+}
+
+impl Full {
+    /// Follows its orders until they end, and returns what it recorded.
+    pub fn live(&self, mut orders: UnboundedReceiver<Timed>) -> Result<History> {
+        let record = self.world.record(self.number);
+        let is_open = record.is_live();
+        let told = Arc::new(Mutex::new(Told { record, ..Told::default() }));
+        let (listener, directory, clock, start) =
+            (told.clone(), self.directory.clone(), self.world.clock, self.start);
+        let subscription =
+            self.device.subscribe(move |event| listener.lock().hear(event, &directory, start, clock.now()));
+        let mut following = is_open.then(|| self.device.follow());
+        while let Some((due, order)) = orders.blocking_recv() {
+            match order {
+                Order::Write(occasion) => self.write(due, occasion, &told),
+                Order::Change(change) => self.change(due, &change, &told),
+                Order::Close { .. } => {
+                    told.lock().record.close(due);
+                    following = None;
+                }
+                Order::Open => {
+                    told.lock().record.open(due);
+                    following.get_or_insert_with(|| self.device.follow());
+                }
+            }
+            self.gauge.unfinished.fetch_sub(1, Ordering::AcqRel);
+        }
+        drop((following, subscription));
+        self.conclude(std::mem::take(&mut *told.lock()))
+    }
+
+    fn write(&self, due: Micros, occasion: Occasion, told: &Mutex<Told>) {
+        let (data, made) = (&self.world.data, self.world.clock.now());
+        let mut write = data.write(occasion);
+        let result =
+            write.commit(&self.device, &write.statements(&data.schema, &self.directory.circles, true));
+        told.lock().made(Sent { made, ..self.world.sent_write(due, occasion.class, &write) }, result);
+    }
+
+    fn change(&self, due: Micros, change: &Change, told: &Mutex<Told>) {
+        let (sent, directory) = (self.world.sent_change(due, change), &self.directory);
+        let id = |circle: &u32| directory.circles[*circle as usize];
+        let result = match change {
+            Change::Add { circle, users } => {
+                self.device.add_members(id(circle), &directory.user_ids(users), false)
+            }
+            Change::Remove { circle, users } => {
+                self.device.remove_members(id(circle), &directory.user_ids(users))
+            }
+            Change::Revoke { users } => self.device.revoke(&directory.user_ids(users), &[]),
+        };
+        told.lock().made(sent, result.map(Some));
+    }
+
+    fn conclude(&self, told: Told) -> Result<History> {
+        let Told { mut record, sightings, saved, mut ended, jumps, .. } = told;
+        for sent in &mut record.sent {
+            sent.ended = ended.remove(&sent.id);
+            let in_the_log =
+                sent.ended.as_ref().filter(|(_, outcome)| !matches!(outcome, Outcome::Rejected(_)));
+            sent.saved = saved.get(&sent.id).copied().or(in_the_log.map(|(at, _)| *at));
+        }
+        let status = self.device.status()?;
+        record.reached = status.position.0;
+        let (contents, mut keys) = self.read_rows()?;
+        let new_rows =
+            contents.iter().map(|(scope, it)| (*it, keys.remove(scope).unwrap_or_default())).collect();
+        let is_outside =
+            |number: &usize| !status.audiences.contains_key(&self.directory.circles[*number].into());
+        let trespass =
+            (0..self.directory.circles.len()).find(is_outside).and_then(|it| self.trespass(it as u32));
+        record.database = Some(Database { contents, jumps, trespass });
+        Ok(History { devices: vec![record], sightings, new_rows, ..History::default() })
+    }
+
+    /// Each audience's rows and conflicts, and the keys of those rows that the run made.
+    fn read_rows(&self) -> Result<(BTreeMap<Scope, Summary>, NewKeys)> {
+        let (data, mut keys) = (&self.world.data, NewKeys::new());
+        let scope = |text: &str| self.directory.scope(text.parse().unwrap_or(Audience::Store));
+        let mut contents = contents::read(&self.device, &data.schema, |table, audience, row| {
+            if let Some(key) = data.new_key(table, row) {
+                keys.entry(scope(audience)).or_default().insert(key.to_owned());
+            }
+        })?;
+        let conflicts =
+            "SELECT audience, write, author, error, table_name, content FROM circlestore_conflicts";
+        for row in self.device.select(conflicts, &[])? {
+            contents.entry(row[0].as_text().unwrap_or_default().into()).or_default().add("conflicts", &row);
+        }
+        Ok((contents.into_iter().map(|(audience, summary)| (scope(&audience), summary)).collect(), keys))
+    }
+
+    /// Tries to insert rows into a circle that the device is not in.
+    fn trespass(&self, circle: u32) -> Option<Option<String>> {
+        let data = &self.world.data;
+        let mut write = data
+            .tables()
+            .filter(|it| data.first_rows(it, Some(circle)) > 0)
+            .map(|table| data.first_write(table, Some(circle), 0..1))
+            .next()?;
+        let result =
+            write.commit(&self.device, &write.statements(&data.schema, &self.directory.circles, true));
+        Some(result.err().map(|error| error.name().to_owned()))
+    }
+}
+
+impl Told {
+    fn made(&mut self, sent: Sent, result: circlestore::Result<Option<WriteId>>) {
+        match result {
+            Ok(None) => {}
+            Ok(Some(id)) => self.record.sent.push(Sent { id: number_of(id), ..sent }),
+            Err(error) => {
+                self.record.refused.push(Refused { scopes: sent.scopes, error: error.name().into() })
+            }
+        }
+    }
+
+    fn hear(&mut self, event: &Event, directory: &Directory, start: Position, now: Micros) {
+        match event {
+            Event::Outbox { id, state, error } => {
+                self.moved_on(number_of(*id), *state, error.unwrap_or_default(), now)
+            }
+            Event::Decided { author, id, position, verdicts } if position.0 > start => {
+                self.sightings.insert((position.0, directory.name(*author, *id)));
+                for (audience, loss) in verdicts {
+                    let (scope, loss) = (directory.scope(*audience), loss.map(Box::from));
+                    let replayed = self.loading.contains_key(&scope);
+                    self.record.deliveries.push(Delivery {
+                        position: position.0,
+                        scope,
+                        at: now,
+                        replayed,
+                        loss,
+                    });
+                }
+            }
+            Event::Circle { id, state } => {
+                let circle = directory.scope((*id).into());
+                if *state == AudienceState::Reloading {
+                    self.loading.entry(circle).or_insert(now);
+                } else if let Some(began) = self.loading.remove(&circle) {
+                    self.record.reloads.push(Reload { circle, began, ready: now });
+                }
+            }
+            Event::AccessLost(Audience::Store) => self.record.became_current(now),
+            Event::AccessLost(circle) => drop(self.loading.remove(&directory.scope(*circle))),
+            Event::Progress { audience: Audience::Store, position, head } if position >= head => {
+                self.record.became_current(now);
+            }
+            Event::Connected => self.record.connections += 1,
+            Event::Disconnected(error) if error.name() != "RelayUnreachable" => {
+                self.record.complaints.push(format!("{}: {error}", error.name()));
+                self.record.complaints.dedup();
+            }
+            _ => {}
+        }
+    }
+
+    fn moved_on(&mut self, id: u64, state: ItemState, error: &str, now: Micros) {
+        let outcome = match state {
+            ItemState::Pending => return,
+            ItemState::Saved => {
+                self.saved.entry(id).or_insert(now);
+                return;
+            }
+            ItemState::Applied => Outcome::Applied,
+            ItemState::Lost => Outcome::Lost(error.into()),
+            ItemState::Rejected => Outcome::Rejected(error.into()),
+        };
+        self.ended.insert(id, (now, outcome));
+    }
+}

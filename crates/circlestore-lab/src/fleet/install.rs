@@ -1,0 +1,53 @@
+//! Joining a shard's full devices, each as a person would, with a code.
+
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use circlestore::{Code, Device, Options};
+use rayon::prelude::*;
+
+use super::{socket::Relays, world::World};
+use crate::link::Proxy;
+
+/// Far longer than a first install takes. It turns a hang into an error.
+const PATIENCE: Duration = Duration::from_secs(3600);
+
+pub struct Installed {
+    pub devices: Vec<(u32, Device)>,
+    /// How long each took from its code to being current.
+    pub seconds: Vec<f64>,
+    /// Carries the traffic of those with a slow link.
+    _links: tokio::runtime::Runtime,
+}
+
+/// A device installs over a direct connection, and has its own link from then on.
+pub fn install(world: &World, relays: &Relays, codes: Vec<(u32, &Code)>, folder: &Path) -> Result<Installed> {
+    let root_certificates = relays.authority.as_ref().map(|_| folder.join("authority.pem"));
+    if let (Some(path), Some(pem)) = (&root_certificates, &relays.authority) {
+        std::fs::write(path, pem)?;
+    }
+    let options = Options { allow_plain: true, root_certificates, ..Options::default() };
+    let links = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let mut urls = Vec::new();
+    for class in &world.settings.links {
+        let proxy = |url: &String| Ok(links.block_on(Proxy::start(url, Some(*class)))?.url);
+        urls.push(relays.urls.iter().map(proxy).collect::<Result<Vec<_>>>()?);
+    }
+    let join = |(number, code): (u32, &Code)| {
+        let began = Instant::now();
+        let device = Device::prepare_join(&folder.join(format!("device-{number}")), code, options.clone())?;
+        device.sync(Some(PATIENCE)).with_context(|| format!("full device {number} cannot join"))?;
+        if let Some(class) = world.population.link(number, &world.settings.links) {
+            device.set_relays(&urls[class])?;
+        }
+        Ok(((number, device), began.elapsed().as_secs_f64()))
+    };
+    // The library verifies on the global pool, whose threads must therefore not be the ones that wait for it.
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(cores.div_ceil(3)).build()?;
+    let (devices, seconds) = pool.install(|| codes.into_par_iter().map(join).collect::<Result<_>>())?;
+    Ok(Installed { devices, seconds, _links: links })
+}

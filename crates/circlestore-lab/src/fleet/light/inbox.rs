@@ -1,0 +1,192 @@
+//! What a light device does with each message. An error here is the relay's fault, and goes into the history.
+
+use std::sync::atomic::Ordering;
+
+use anyhow::{Result, bail, ensure};
+use circlestore_protocol::{
+    Audience, Change, Position, Wrap,
+    codec::decode,
+    message::{Farewell, History, Mark, Placed, Receipt, ToDevice, ToRelay},
+};
+
+use super::{Light, Load, shared::Checked};
+use crate::history::{Delivery, Micros, Reload};
+
+/// What a message means for the connection.
+pub enum Heard {
+    More,
+    Welcome { heartbeat_ms: u32 },
+    Bye,
+    Revoked,
+}
+
+impl Light {
+    pub fn hear(&mut self, bytes: &[u8], now: Micros) -> Result<Heard> {
+        let hash = blake3::hash(bytes);
+        if self.read_block(hash, now)? {
+            return Ok(Heard::More);
+        }
+        match decode(bytes)? {
+            ToDevice::Block(block) => {
+                let checked = Checked::new(block, &self.shared, &self.keyring)?;
+                self.blocks.borrow_mut().0.insert(hash, checked);
+                self.read_block(hash, now)?;
+            }
+            ToDevice::Private(entries) => {
+                let deliveries = self.open_circle_parts(entries, false, now)?;
+                self.private.extend(deliveries);
+            }
+            ToDevice::Rosters { entries, wraps } => self.read_rosters(entries, &wraps, now)?,
+            ToDevice::Own(receipts) => receipts.into_iter().for_each(|receipt| self.saved(receipt, now)),
+            ToDevice::Saved(receipt) => self.saved(receipt, now),
+            ToDevice::Refused { attempt, refusal, at, .. } => self.refused(attempt, refusal, at, now),
+            ToDevice::Turn { retry_ms } => self.outbox.turn(retry_ms, now),
+            ToDevice::History(page) => self.read_history(page, now)?,
+            ToDevice::Welcome { head, heartbeat_ms } => {
+                ensure!(head.position >= self.roster.position, "the log has gone back to {}", head.position);
+                self.welcome = Some(head.position);
+                self.move_roster(head);
+                return Ok(Heard::Welcome { heartbeat_ms });
+            }
+            ToDevice::Bye(Farewell::Unavailable) => return Ok(Heard::Bye),
+            ToDevice::Bye(Farewell::Revoked) => return Ok(Heard::Revoked),
+            other => bail!("the relay said {other:?}"),
+        }
+        Ok(Heard::More)
+    }
+
+    /// Returns false if no block with this hash has been checked.
+    fn read_block(&mut self, hash: blake3::Hash, now: Micros) -> Result<bool> {
+        let blocks = self.blocks.clone();
+        let mut blocks = blocks.borrow_mut();
+        let Some(block) = blocks.0.get_mut(&hash) else { return Ok(false) };
+        let (after, through, cursor) = (block.after, block.through.position, self.data.position);
+        ensure!(after == cursor && after <= through, "a block from {after} to {through} followed {cursor}");
+        if self.record.is_live() {
+            block.arrived(now.saturating_sub(self.record.one_way));
+        }
+        if self.outbox.awaits_receipts() {
+            let me = self.identity.id();
+            block
+                .receipts
+                .iter()
+                .filter(|(author, _)| *author == me)
+                .for_each(|(_, it)| self.saved(*it, now));
+        }
+        self.data = block.through;
+        self.move_roster(block.through);
+        self.record
+            .deliveries
+            .extend(self.private.drain(..).map(|delivery| Delivery { at: now, ..delivery }));
+        self.read_own_entries(now);
+        self.ask_for_history();
+        if self.welcome.is_some_and(|head| head <= through) {
+            self.record.became_current(now);
+        }
+        self.gauge.position.store(through.0, Ordering::Release);
+        Ok(true)
+    }
+
+    fn move_roster(&mut self, mark: Mark) {
+        if mark.position > self.roster.position {
+            self.roster = mark;
+        }
+        let (directory, position) = (&self.shared.directory, self.roster.position.0);
+        self.record
+            .keys
+            .extend(self.gained.drain(..).map(|(it, epoch)| (directory.scope(it), epoch.0, position)));
+    }
+
+    fn read_rosters(&mut self, entries: Vec<Placed>, wraps: &[Wrap], now: Micros) -> Result<()> {
+        for placed in entries {
+            self.notice_own(&placed, now);
+            if let Some(roster) = placed.entry.roster().filter(|_| placed.position > self.roster.position)
+                && let (Audience::Circle(circle), Change::Add { users, .. }) =
+                    (roster.audience, &roster.change)
+                && users.contains(&self.user)
+            {
+                let asked = self.loads.get(&circle).is_some_and(|load| load.asked);
+                self.loads.insert(
+                    circle,
+                    Load { added: placed.position, fetched: Position::START, asked, began: now },
+                );
+                self.gauge.is_loading.store(true, Ordering::Release);
+            }
+            self.shared.take_change(placed)?;
+        }
+        for wrap in wraps {
+            ensure!(wrap.recipient == self.identity.id(), "another device's wrap came");
+            let epochs = self.keyring.accept(&self.identity, &self.shared.rosters.read(), wrap);
+            self.gained.extend(epochs.into_iter().map(|epoch| (wrap.audience, epoch)));
+        }
+        Ok(())
+    }
+
+    fn notice_own(&mut self, Placed { position, entry }: &Placed, now: Micros) {
+        if entry.author == self.identity.id() {
+            self.saved(Receipt { stamp: entry.stamp, position: *position }, now);
+        }
+    }
+
+    fn open_circle_parts(
+        &mut self,
+        entries: Vec<Placed>,
+        replayed: bool,
+        at: Micros,
+    ) -> Result<Vec<Delivery>> {
+        let mut deliveries = Vec::new();
+        for placed in entries {
+            self.notice_own(&placed, at);
+            let position = placed.position;
+            let circles =
+                self.shared.open(placed, &self.keyring)?.into_iter().filter(|it| it.circle().is_some());
+            let scopes = circles.map(|circle| self.shared.directory.scope(circle));
+            let recorded = scopes.filter(|_| position > self.shared.away_at.position);
+            deliveries.extend(recorded.map(|scope| Delivery {
+                position: position.0,
+                scope,
+                at,
+                replayed,
+                loss: None,
+            }));
+        }
+        Ok(deliveries)
+    }
+
+    fn ask_for_history(&mut self) {
+        if self.loads.is_empty() {
+            return;
+        }
+        let (rosters, me, cursor) = (self.shared.rosters.read(), self.identity.id(), self.data.position);
+        self.loads.retain(|circle, load| {
+            let is_in = rosters.access(me, (*circle).into(), cursor).is_some();
+            if is_in && load.added <= cursor && !std::mem::replace(&mut load.asked, true) {
+                self.outgoing.push(ToRelay::Fetch { circle: *circle, after: load.fetched });
+            }
+            is_in || load.asked || load.added > cursor
+        });
+        self.gauge.is_loading.store(!self.loads.is_empty(), Ordering::Release);
+    }
+
+    fn read_history(
+        &mut self,
+        History { circle, after, through, entries }: History,
+        now: Micros,
+    ) -> Result<()> {
+        let deliveries = self.open_circle_parts(entries, true, now)?;
+        self.record.deliveries.extend(deliveries);
+        let Some(load) = self.loads.get_mut(&circle) else { bail!("a history came unasked") };
+        load.asked = false;
+        if load.fetched == after {
+            load.fetched = through;
+        }
+        if load.fetched >= self.data.position && load.added <= self.data.position {
+            let scope = self.shared.directory.scope(circle.into());
+            self.record.reloads.push(Reload { circle: scope, began: load.began, ready: now });
+            self.loads.remove(&circle);
+            self.gauge.is_loading.store(!self.loads.is_empty(), Ordering::Release);
+        }
+        self.ask_for_history();
+        Ok(())
+    }
+}

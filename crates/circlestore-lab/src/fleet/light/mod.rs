@@ -1,0 +1,119 @@
+//! A light device: a real socket, its own keys and cursors, real signed and sealed writes, and no rows.
+//!
+//! Thousands share a process. They share one copy of the rosters, which each reads at its own cursor, and a message
+//! or a signature that one has checked is not checked again. A device's keys are its own.
+
+mod inbox;
+mod outbox;
+mod session;
+mod shared;
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    rc::Rc,
+    sync::{Arc, atomic::Ordering},
+};
+
+use circlestore_protocol::{
+    Audience, AudienceKey, CircleId, Epoch, Identity, Keyring, Position, UserId,
+    message::{Mark, ToRelay},
+};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+pub use self::shared::Shared;
+use self::{outbox::Outbox, shared::Blocks};
+use super::world::{Gauge, Timed};
+use crate::history::{self, History, Micros};
+
+/// A light device that has yet to start.
+pub struct Unstarted {
+    pub number: u32,
+    pub orders: UnboundedReceiver<Timed>,
+    pub gauge: Arc<Gauge>,
+}
+
+struct Light {
+    shared: Arc<Shared>,
+    blocks: Rc<RefCell<Blocks>>,
+    gauge: Arc<Gauge>,
+    identity: Identity,
+    user: UserId,
+    keyring: Keyring,
+    roster: Mark,
+    data: Mark,
+    /// The head of this connection's `Welcome`, once that has come.
+    welcome: Option<Position>,
+    outbox: Outbox,
+    loads: BTreeMap<CircleId, Load>,
+    /// What belongs to the next block: deliveries, and the keys gained.
+    private: Vec<history::Delivery>,
+    gained: Vec<(Audience, Epoch)>,
+    outgoing: Vec<ToRelay>,
+    record: history::Device,
+}
+
+/// A circle whose history the device is fetching.
+struct Load {
+    added: Position,
+    fetched: Position,
+    asked: bool,
+    began: Micros,
+}
+
+/// Runs devices on this thread until their orders end, and returns what they recorded.
+pub fn run(shared: &Arc<Shared>, devices: Vec<Unstarted>) -> std::io::Result<History> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (tasks, blocks) = (tokio::task::LocalSet::new(), Rc::<RefCell<Blocks>>::default());
+    let start = |Unstarted { number, orders, gauge }| {
+        tasks.spawn_local(Light::new(shared.clone(), blocks.clone(), number, gauge).live(orders))
+    };
+    let running: Vec<_> = devices.into_iter().map(start).collect();
+    let devices = tasks.block_on(&runtime, async {
+        let mut records = Vec::new();
+        for device in running {
+            records.push(device.await?);
+        }
+        std::io::Result::Ok(records)
+    })?;
+    Ok(History { devices, blocks: blocks.take().into_history(), ..History::default() })
+}
+
+impl Light {
+    fn new(shared: Arc<Shared>, blocks: Rc<RefCell<Blocks>>, number: u32, gauge: Arc<Gauge>) -> Self {
+        let record = shared.world.record(number);
+        let user = shared.directory.users[record.user as usize];
+        let mut keyring = Keyring::default();
+        let circles: Vec<_> = shared.rosters.read().circles_of(user, shared.away_at.position).collect();
+        for audience in circles.into_iter().map(Audience::Circle).chain([Audience::Store]) {
+            let key = AudienceKey::from_slice(shared.first_key(audience));
+            key.into_iter().for_each(|key| keyring.restore(audience, Epoch(0), key));
+        }
+        let mark = if record.is_live() { shared.head } else { shared.away_at };
+        Self {
+            identity: shared.secret.device(number),
+            outbox: Outbox::after(shared.stamps[number as usize]),
+            shared,
+            blocks,
+            gauge,
+            user,
+            keyring,
+            roster: mark,
+            data: mark,
+            welcome: None,
+            loads: BTreeMap::new(),
+            private: Vec::new(),
+            gained: Vec::new(),
+            outgoing: Vec::new(),
+            record: history::Device { started: mark.position.0, ..record },
+        }
+    }
+
+    fn now(&self) -> Micros {
+        self.shared.world.clock.now()
+    }
+
+    fn finished_an_order(&self) {
+        self.gauge.unfinished.fetch_sub(1, Ordering::AcqRel);
+    }
+}

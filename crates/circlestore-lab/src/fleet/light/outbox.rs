@@ -1,0 +1,293 @@
+//! A light device's unsaved entries. Like a real device it seals late, and seals again under the same id.
+
+use std::collections::VecDeque;
+
+use circlestore_protocol::{
+    Audience, Body, Composer, Denial, Entry, Head, Intent, Kind, Part, Position, Purpose, Rejection, Rosters,
+    Slot, Stamp, Submission, Unready, Write, WriteId,
+    limits::IN_FLIGHT_ENTRIES,
+    message::{Receipt, Refusal, ToRelay},
+};
+
+use super::Light;
+use crate::{
+    data::{Class, Occasion},
+    fleet::{schedule::Change, sealing, site::number_of},
+    history::{Micros, Outcome, Refused, Sent},
+};
+
+/// The pause after a refusal that gave the device nothing new to build on.
+const FRUITLESS_PAUSE: Micros = 10_000;
+
+#[derive(Default)]
+pub struct Outbox {
+    items: VecDeque<Item>,
+    /// How many of the first items have been sent on this connection.
+    in_flight: usize,
+    last: Stamp,
+    attempt: u32,
+    /// Nothing is sent until the rosters have been read this far, and this time has come.
+    hold: Position,
+    pub paused_until: Option<Micros>,
+    turn: Turn,
+    /// Saved entries that the data cursor has yet to pass, with their places in the record.
+    unread: Vec<(Position, usize)>,
+}
+
+#[derive(Default, PartialEq)]
+enum Turn {
+    #[default]
+    NotAsked,
+    Asked,
+    Ours,
+}
+
+struct Item {
+    /// The whole stamp counts only while the item is in flight.
+    stamp: Stamp,
+    task: Task,
+    made_at: Position,
+    /// Its place in the record. An opening that the device makes by itself has none.
+    sent: Option<usize>,
+}
+
+enum Task {
+    Write { bodies: Vec<(Audience, Vec<u8>)>, guarded: bool },
+    Change(Intent),
+}
+
+enum Next {
+    Send(Submission),
+    Open(Audience),
+    Reject(Rejection),
+    Wait,
+}
+
+impl Outbox {
+    pub fn after(last: Stamp) -> Self {
+        Self { last, ..Self::default() }
+    }
+
+    pub fn awaits_receipts(&self) -> bool {
+        !self.items.is_empty()
+    }
+
+    pub fn is_in_flight(&self) -> bool {
+        self.in_flight > 0
+    }
+
+    /// Changes whenever a relay answers an entry.
+    pub fn progress(&self) -> (u64, u32) {
+        (self.last.number, self.attempt)
+    }
+
+    /// Forgets what was sent, so that all of it is built again.
+    pub fn restart(&mut self) {
+        self.items.retain(|item| item.sent.is_some());
+        (self.in_flight, self.attempt, self.turn) = (0, self.attempt + 1, Turn::NotAsked);
+    }
+
+    pub fn turn(&mut self, retry_ms: u32, now: Micros) {
+        self.turn = if retry_ms == 0 { Turn::Ours } else { Turn::NotAsked };
+        self.paused_until = Some(now + Micros::from(retry_ms) * 1000);
+    }
+
+    fn has_room(&self) -> bool {
+        let last = self.in_flight.checked_sub(1).map(|last| &self.items[last].task);
+        self.in_flight < self.items.len().min(IN_FLIGHT_ENTRIES) && !matches!(last, Some(Task::Change(_)))
+    }
+}
+
+impl Light {
+    pub fn write(&mut self, due: Micros, occasion: Occasion) {
+        let world = &self.shared.world;
+        let write = world.data.write(occasion);
+        let bodies = sealing::bodies(write.parts(&world.data.schema, &self.shared.directory.circles));
+        let guarded = occasion.class == Class::Spanning && write.can_lose_in_circle(&world.data.schema);
+        self.queue(world.sent_write(due, occasion.class, &write), Task::Write { bodies, guarded });
+    }
+
+    pub fn change(&mut self, due: Micros, change: &Change) {
+        let intent = change.intent(&self.shared.directory, self.roster.position);
+        self.queue(self.shared.world.sent_change(due, change), Task::Change(intent));
+    }
+
+    fn queue(&mut self, sent: Sent, task: Task) {
+        let id = WriteId(rand::random());
+        let item = Item {
+            stamp: Stamp::first(id),
+            task,
+            made_at: self.roster.position,
+            sent: Some(self.record.sent.len()),
+        };
+        if self.has_lost_access(&item, &self.shared.rosters.read()) {
+            self.record.refused.push(Refused { scopes: sent.scopes, error: "NotAMember".into() });
+            return self.finished_an_order();
+        }
+        self.record.sent.push(Sent { id: number_of(id), ..sent });
+        self.outbox.items.push_back(item);
+    }
+
+    pub fn saved(&mut self, Receipt { stamp, position }: Receipt, now: Micros) {
+        let outbox = &mut self.outbox;
+        if stamp.number > outbox.last.number {
+            outbox.last = stamp;
+        }
+        let Some(index) = outbox.items.iter().position(|item| item.stamp.id == stamp.id) else { return };
+        let Some(item) = outbox.items.remove(index) else { return };
+        outbox.in_flight -= usize::from(index < outbox.in_flight);
+        if let Task::Change(_) = item.task {
+            outbox.hold = outbox.hold.max(position);
+        }
+        if let Some(place) = item.sent {
+            (self.record.sent[place].saved, self.record.sent[place].position) = (Some(now), Some(position.0));
+            outbox.unread.push((position, place));
+        }
+    }
+
+    pub fn read_own_entries(&mut self, now: Micros) {
+        let cursor = self.data.position;
+        for (_, place) in
+            self.outbox.unread.extract_if(.., |(position, _)| *position <= cursor).collect::<Vec<_>>()
+        {
+            self.record.sent[place].ended = Some((now, Outcome::Read));
+            self.finished_an_order();
+        }
+    }
+
+    pub fn refused(&mut self, attempt: u32, refusal: Refusal, at: Position, now: Micros) {
+        if attempt != self.outbox.attempt {
+            return;
+        }
+        self.record.stale_refusals += u32::from(refusal == Denial::Stale.into());
+        self.record.guard_refusals += u32::from(refusal == Denial::GuardFailed.into());
+        self.outbox.restart();
+        self.outbox.hold = self.outbox.hold.max(at);
+        self.outbox.paused_until = match refusal {
+            Refusal::Busy { retry_ms } => Some(now + Micros::from(retry_ms) * 1000),
+            Refusal::Denied(Denial::Stale | Denial::GuardFailed) => None,
+            _ => Some(now + FRUITLESS_PAUSE),
+        };
+    }
+
+    /// Seals whatever may go out now.
+    pub fn flush(&mut self, now: Micros) {
+        self.outbox.paused_until.take_if(|until| *until <= now);
+        let is_held = self.roster.position < self.outbox.hold || self.outbox.paused_until.is_some();
+        while self.welcome.is_some() && !is_held && self.outbox.has_room() {
+            let next = self.plan_next();
+            match next {
+                Next::Send(submission) => {
+                    self.outbox.items[self.outbox.in_flight].stamp = submission.entry.stamp;
+                    self.outbox.in_flight += 1;
+                    self.outgoing.push(ToRelay::Submit { attempt: self.outbox.attempt, submission });
+                }
+                // What is in flight may change the answer.
+                _ if self.outbox.is_in_flight() => return,
+                Next::Open(audience) if self.may_open(audience) => {
+                    let task = Task::Change(Intent::Open { audience, void: Vec::new() });
+                    let (stamp, made_at) = (Stamp::first(WriteId(rand::random())), self.roster.position);
+                    self.outbox.items.push_front(Item { stamp, task, made_at, sent: None });
+                }
+                Next::Reject(rejection) => self.reject_first(rejection, now),
+                Next::Open(_) | Next::Wait => return,
+            }
+        }
+    }
+
+    /// Once the device has been revoked, and has heard of all that it had saved.
+    pub fn reject_all(&mut self) {
+        while !self.outbox.items.is_empty() {
+            self.reject_first(Rejection::AccessLost, self.now());
+        }
+    }
+
+    fn reject_first(&mut self, rejection: Rejection, now: Micros) {
+        if let Some(place) = self.outbox.items.pop_front().and_then(|item| item.sent) {
+            self.record.sent[place].ended = Some((now, Outcome::Rejected(rejection.name().into())));
+            self.finished_an_order();
+        }
+    }
+
+    fn may_open(&mut self, audience: Audience) -> bool {
+        if audience != Audience::Store || self.outbox.turn == Turn::Ours {
+            return true;
+        }
+        if std::mem::replace(&mut self.outbox.turn, Turn::Asked) == Turn::NotAsked {
+            self.outgoing.push(ToRelay::AskTurn);
+        }
+        false
+    }
+
+    fn has_lost_access(&self, item: &Item, rosters: &Rosters) -> bool {
+        let has_lost = |audience| {
+            let access = rosters.access(self.identity.id(), audience, self.roster.position);
+            access.is_none_or(|since| since.from > item.made_at)
+        };
+        match &item.task {
+            Task::Write { bodies, .. } => bodies.iter().any(|(audience, _)| has_lost(*audience)),
+            Task::Change(_) => has_lost(Audience::Store),
+        }
+    }
+
+    fn plan_next(&self) -> Next {
+        let (outbox, rosters) = (&self.outbox, self.shared.rosters.read());
+        let item = &outbox.items[outbox.in_flight];
+        let previous = outbox.in_flight.checked_sub(1).map_or(outbox.last, |last| outbox.items[last].stamp);
+        let (stamp, is_current) =
+            (previous.followed_by(item.stamp.id), self.data.position == self.roster.position);
+        match &item.task {
+            _ if self.has_lost_access(item, &rosters) && is_current => Next::Reject(Rejection::AccessLost),
+            _ if self.has_lost_access(item, &rosters) => Next::Wait,
+            Task::Write { guarded: true, .. } | Task::Change(_) if outbox.is_in_flight() => Next::Wait,
+            Task::Write { bodies, .. } if bodies.len() > 1 && !is_current => Next::Wait,
+            Task::Write { bodies, guarded } => self.seal(stamp, bodies, *guarded, &rosters),
+            Task::Change(intent) => self.compose(stamp, intent, &rosters),
+        }
+    }
+
+    /// The epochs are those at the device's own cursor, so it races a removal exactly as a real device does.
+    fn seal(&self, stamp: Stamp, bodies: &[(Audience, Vec<u8>)], guarded: bool, rosters: &Rosters) -> Next {
+        let mut slots = Vec::new();
+        for &(audience, ref body) in bodies {
+            let Some(epoch) = rosters.open_epoch(audience, self.roster.position) else {
+                let is_closed = rosters.open_epoch(audience, Rosters::NOW).is_none();
+                return if is_closed && self.has_read_all_of(audience, rosters) {
+                    Next::Open(audience)
+                } else {
+                    Next::Wait
+                };
+            };
+            let Some(key) = self.keyring.get(audience, epoch) else { return Next::Wait };
+            let sealed = key.seal(Purpose::Part(self.identity.id(), stamp.id), body, &mut rand::rng());
+            let guard = (guarded && audience != Audience::Store).then_some(self.data.position);
+            slots.push(Slot::Shown(Part { audience, epoch, guard, seen: Head::default(), sealed }));
+        }
+        let write = Write { kind: Kind::Changes, in_store: bodies[0].0 == Audience::Store, slots };
+        let entry = Entry::sign(self.shared.store, &self.identity, stamp, Body::Write(write));
+        Next::Send(Submission { entry, wraps: Vec::new() })
+    }
+
+    fn compose(&self, stamp: Stamp, intent: &Intent, rosters: &Rosters) -> Next {
+        match intent {
+            Intent::Open { audience, .. } if !self.has_read_all_of(*audience, rosters) => {
+                return Next::Reject(Rejection::Superseded);
+            }
+            Intent::Add { circle, .. } if !self.has_read_all_of((*circle).into(), rosters) => {
+                return Next::Wait;
+            }
+            _ => {}
+        }
+        let composer = Composer { identity: &self.identity, rosters, keyring: &self.keyring };
+        match composer.change(stamp, intent, &mut rand::rng()) {
+            Ok(submission) => Next::Send(submission),
+            Err(Unready::Denied(Denial::Rejected(rejection))) => Next::Reject(rejection),
+            Err(_) => Next::Wait,
+        }
+    }
+
+    /// A change is built on the shared rosters, so it waits until this device has been sent as much.
+    fn has_read_all_of(&self, audience: Audience, rosters: &Rosters) -> bool {
+        rosters.chain(audience).is_some_and(|chain| chain.last() <= self.roster.position)
+    }
+}

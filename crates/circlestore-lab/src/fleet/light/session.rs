@@ -1,0 +1,202 @@
+//! A light device's connections. It gives up on a relay, and comes back, by the same times as the real library.
+
+use std::{pin::pin, sync::atomic::Ordering, time::Duration};
+
+use anyhow::Result;
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::{Light, inbox::Heard};
+use crate::{
+    fleet::{
+        schedule::Order,
+        socket::{Socket, hello},
+        world::Timed,
+    },
+    history,
+};
+
+const MISSED_HEARTBEATS: u32 = 3;
+const GREETING: Duration = Duration::from_millis(1500);
+const LONGEST_BACK_OFF_MS: u64 = 5_000;
+/// How long a relay may leave entries unanswered.
+const UNANSWERED: Duration = Duration::from_secs(10);
+/// How long a socket that was dropped in silence stays open, with nobody reading it.
+const ABANDONED: Duration = Duration::from_secs(60);
+/// A device that finds this much wrong says no more.
+const COMPLAINTS: usize = 4;
+
+type Orders = UnboundedReceiver<Timed>;
+
+/// Why a device stops what it is doing.
+enum Break {
+    Failed,
+    Closed { silently: bool },
+    Opened,
+    Revoked,
+    RunOver,
+}
+
+impl Light {
+    pub async fn live(mut self, mut orders: Orders) -> history::Device {
+        let relays = self.shared.world.dialer.relays();
+        let (mut relay, mut failures) = (rand::random_range(0..relays), 0);
+        let mut next = if self.record.is_live() { Break::Opened } else { Break::Closed { silently: false } };
+        loop {
+            let rounds = (failures / relays as u32).min(7);
+            next = match next {
+                Break::Opened => Box::pin(self.connection(relay, rounds, &mut orders, &mut failures)).await,
+                Break::Failed => {
+                    (relay, failures) = (relay + 1, failures + 1);
+                    let pause =
+                        Duration::from_millis(rand::random_range(0..LONGEST_BACK_OFF_MS.min(50 << rounds)));
+                    self.meanwhile(sleep(pause), &mut orders).await.err().unwrap_or(Break::Opened)
+                }
+                Break::Closed { .. } => loop {
+                    if let Some(next) = self.obey(orders.recv().await) {
+                        break next;
+                    }
+                },
+                Break::Revoked => return self.stay_revoked(orders).await,
+                Break::RunOver => return self.into_record(),
+            };
+        }
+    }
+
+    async fn stay_revoked(mut self, mut orders: Orders) -> history::Device {
+        self.read_own_entries(self.now());
+        self.reject_all();
+        self.record.became_current(self.now());
+        self.gauge.is_loading.store(false, Ordering::Release);
+        self.gauge.position.store(u64::MAX, Ordering::Release);
+        while let Some((due, order)) = orders.recv().await {
+            match order {
+                Order::Close { .. } | Order::Open => self.finished_an_order(),
+                order => drop(self.obey(Some((due, order)))),
+            }
+        }
+        self.into_record()
+    }
+
+    fn into_record(self) -> history::Device {
+        history::Device { reached: self.data.position.0, ..self.record }
+    }
+
+    fn obey(&mut self, order: Option<Timed>) -> Option<Break> {
+        let was_closed = self.record.spells.last().is_some_and(|spell| spell.opened.is_none());
+        match order {
+            None => return Some(Break::RunOver),
+            Some((due, Order::Write(occasion))) => self.write(due, occasion),
+            Some((due, Order::Change(change))) => self.change(due, &change),
+            Some((due, Order::Close { silently })) => {
+                self.record.close(due);
+                self.finished_an_order();
+                return Some(Break::Closed { silently });
+            }
+            Some((due, Order::Open)) => {
+                self.record.open(due);
+                self.finished_an_order();
+                return was_closed.then_some(Break::Opened);
+            }
+        }
+        None
+    }
+
+    /// Takes orders until `work` is done, or one of them ends it.
+    async fn meanwhile<T>(&mut self, work: impl Future<Output = T>, orders: &mut Orders) -> Result<T, Break> {
+        let mut work = pin!(work);
+        loop {
+            tokio::select! {
+                done = &mut work => return Ok(done),
+                order = orders.recv() => self.obey(order).map_or(Ok(()), Err)?,
+            }
+        }
+    }
+
+    async fn connection(
+        &mut self,
+        relay: usize,
+        rounds: u32,
+        orders: &mut Orders,
+        failures: &mut u32,
+    ) -> Break {
+        let (world, greeting) = (self.shared.world.clone(), GREETING * (1 << rounds.min(4)));
+        let dial = Box::pin(timeout(greeting, world.dialer.dial(relay, world.link(self.record.number))));
+        let (mut socket, nonce) = match self.meanwhile(dial, orders).await {
+            Ok(Ok(Ok(dialed))) => dialed,
+            Ok(_) => return Break::Failed,
+            Err(next) => return next,
+        };
+        self.outgoing = vec![hello(self.shared.store, &self.identity, nonce, self.roster, self.data)];
+        let next = self.converse(&mut socket, greeting, orders).await.unwrap_or(Break::Failed);
+        if self.welcome.take().is_some_and(|head| head <= self.data.position) {
+            *failures = 0;
+        }
+        self.outbox.restart();
+        self.private.clear();
+        self.loads.values_mut().for_each(|load| load.asked = false);
+        if let Break::Closed { silently: true } = next {
+            tokio::spawn(async move {
+                sleep(ABANDONED).await;
+                drop(socket);
+            });
+        }
+        next
+    }
+
+    async fn converse(
+        &mut self,
+        socket: &mut Socket,
+        mut patience: Duration,
+        orders: &mut Orders,
+    ) -> Result<Break> {
+        let clock = self.shared.world.clock;
+        let (mut heard_at, mut now) = (Instant::now(), Instant::now());
+        let mut answered = (heard_at, self.outbox.progress());
+        // The timer is moved only when it must fire sooner, or has fired: most messages leave it alone.
+        let mut timer = pin!(sleep(patience));
+        loop {
+            self.flush(clock.at(now.into()));
+            if !self.outgoing.is_empty() {
+                timeout(UNANSWERED, socket.send(std::mem::take(&mut self.outgoing))).await??;
+            }
+            if !self.outbox.is_in_flight() || answered.1 != self.outbox.progress() || !self.record.is_live() {
+                answered = (now, self.outbox.progress());
+            }
+            let pause = self.outbox.paused_until.map(|until| until.saturating_sub(clock.at(now.into())));
+            let give_up = (heard_at + patience).min(answered.0 + UNANSWERED);
+            let wake = pause.map_or(give_up, |pause| give_up.min(now + Duration::from_micros(pause)));
+            if wake < timer.deadline() || timer.is_elapsed() {
+                timer.set(sleep_until(wake));
+            }
+            tokio::select! {
+                biased;
+                order = orders.recv() => if let Some(next) = self.obey(order) { return Ok(next) },
+                bytes = socket.receive_bytes() => {
+                    heard_at = Instant::now();
+                    match self.hear(&bytes?, clock.at(heard_at.into())) {
+                        Ok(Heard::More) => {}
+                        Ok(Heard::Welcome { heartbeat_ms }) => {
+                            self.record.connections += 1;
+                            patience = Duration::from_millis(heartbeat_ms.into()) * MISSED_HEARTBEATS;
+                        }
+                        Ok(Heard::Bye) => return Ok(Break::Failed),
+                        Ok(Heard::Revoked) => return Ok(Break::Revoked),
+                        Err(error) => return Ok(self.complain(&error)),
+                    }
+                }
+                () = &mut timer => if give_up <= Instant::now() { return Ok(Break::Failed) },
+            }
+            now = Instant::now();
+        }
+    }
+
+    fn complain(&mut self, error: &anyhow::Error) -> Break {
+        if self.record.complaints.len() < COMPLAINTS {
+            self.record.complaints.push(format!("{error:#}").chars().take(200).collect());
+        }
+        Break::Failed
+    }
+}

@@ -1,0 +1,91 @@
+//! Who has which devices and is in which circles, as every shard works it out from the seed.
+//!
+//! Device `n` below the number of users is user `n`'s first. The full devices have the last numbers, and belong to
+//! the first users. Circle 0 is the busiest, and a circle's first member manages it.
+
+use rand::{RngExt, seq::index::sample};
+
+use super::settings::Settings;
+use crate::{data::draws, link::LinkClass};
+
+/// The one admin, apart from the founder.
+pub const ADMIN: u32 = 0;
+const SUPERVISOR: u32 = 1;
+
+pub struct Population {
+    pub users: u32,
+    pub light: u32,
+    pub full: u32,
+    pub members: Vec<Vec<u32>>,
+    seed: u64,
+}
+
+impl Population {
+    pub fn new(settings: &Settings) -> Self {
+        let (people, draws) = (&settings.people, &mut draws(settings.seed, "circles", 0));
+        let [least, most] = people.circle_size.map(|size| size.min(people.users));
+        let mut members: Vec<Vec<u32>> = Vec::new();
+        for _ in 0..people.circles {
+            let size =
+                least as usize + people.circle_size_skew.pick((most - least + 1).into(), draws) as usize;
+            members.push(sample(draws, people.users as usize, size).iter().map(|user| user as u32).collect());
+        }
+        let supervised = sample(draws, members.len(), people.supervisor_circles as usize).into_iter();
+        let mut further: Vec<_> = supervised.map(|circle| (circle, SUPERVISOR)).collect();
+        for user in (0..people.full).flat_map(|user| std::iter::repeat_n(user, people.full_circles as usize))
+        {
+            further.push((settings.load.circle_skew.pick(people.circles.into(), draws) as usize, user));
+        }
+        for (circle, user) in further {
+            if !members[circle].contains(&user) {
+                members[circle].push(user);
+            }
+        }
+        let (users, full) = (people.users, people.full);
+        Self { users, light: people.devices - full, full, members, seed: settings.seed }
+    }
+
+    pub fn devices(&self) -> u32 {
+        self.light + self.full
+    }
+
+    pub fn is_full(&self, device: u32) -> bool {
+        device >= self.light
+    }
+
+    pub fn user_of(&self, device: u32) -> u32 {
+        device.checked_sub(self.light).unwrap_or(device % self.users)
+    }
+
+    pub fn light_devices(&self, user: u32) -> impl ExactSizeIterator<Item = u32> + use<> {
+        (user..self.light).step_by(self.users as usize)
+    }
+
+    pub fn full_device(&self, user: u32) -> Option<u32> {
+        (user < self.full).then_some(self.light + user)
+    }
+
+    /// The device with which a user changes memberships.
+    pub fn main_device(&self, user: u32) -> u32 {
+        self.full_device(user).unwrap_or(user)
+    }
+
+    /// Whether a device is among this share of all, for one purpose. The admin's never is, so that it can act.
+    pub fn is_among(&self, device: u32, share: f64, purpose: &str) -> bool {
+        device != self.main_device(ADMIN) && draws(self.seed, purpose, device.into()).random::<f64>() < share
+    }
+
+    /// Whether an event that closes or opens this share of the apps concerns the device.
+    pub fn goes_away(&self, device: u32, share: f64) -> bool {
+        self.is_among(device, share, "away")
+    }
+
+    /// The number of the device's link class. The devices that no class claims are connected directly.
+    pub fn link(&self, device: u32, classes: &[LinkClass]) -> Option<usize> {
+        let mut left: f64 = draws(self.seed, "link", device.into()).random();
+        classes.iter().position(|class| {
+            left -= class.share;
+            left < 0.0
+        })
+    }
+}

@@ -1,0 +1,276 @@
+//! Everything that the devices' apps will do, decided in advance so that the load is an open loop.
+
+use std::collections::BTreeSet;
+
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_distr::Exp1;
+
+use super::{
+    population::{ADMIN, Population},
+    settings::{Happening, Settings},
+};
+use crate::{
+    data::{Class, Draws, Occasion, draws},
+    history::Micros,
+};
+
+/// Writers act on a membership change this long after it is made, so some of them race it.
+const NOTICE: Micros = 250_000;
+/// How often a draw is repeated to find someone who has not been revoked, or is not yet a member.
+const TRIES: usize = 16;
+
+#[derive(Debug, Clone)]
+pub enum Order {
+    Write(Occasion),
+    Change(Change),
+    Close { silently: bool },
+    Open,
+}
+
+#[derive(Debug, Clone)]
+pub enum Change {
+    Add { circle: u32, users: Vec<u32> },
+    Remove { circle: u32, users: Vec<u32> },
+    Revoke { users: Vec<u32> },
+}
+
+#[derive(Debug, Clone)]
+pub struct Planned {
+    /// From the start of the load.
+    pub at: Micros,
+    pub device: u32,
+    pub order: Order,
+}
+
+/// Memberships as they will be if every change applies.
+struct Expected {
+    members: Vec<Vec<u32>>,
+    revoked: BTreeSet<u32>,
+}
+
+impl Expected {
+    fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Add { circle, users } => self.members[*circle as usize].extend(users),
+            Change::Remove { circle, users } => {
+                self.members[*circle as usize].retain(|it| !users.contains(it))
+            }
+            Change::Revoke { users } => self.revoked.extend(users),
+        }
+    }
+}
+
+struct Planner<'a> {
+    settings: &'a Settings,
+    population: &'a Population,
+    draws: Draws,
+    serial: u64,
+    plan: Vec<Planned>,
+}
+
+/// The whole fleet's orders, in order of time.
+pub fn plan(settings: &Settings, population: &Population) -> Vec<Planned> {
+    let draws = draws(settings.seed, "schedule", 0);
+    let mut planner = Planner { settings, population, draws, serial: 0, plan: Vec::new() };
+    let changes = planner.changes();
+    planner.queued_writes();
+    planner.writes(changes);
+    planner.sessions();
+    planner.outages();
+    planner.plan.sort_by_key(|planned| planned.at);
+    planner.plan
+}
+
+pub fn micros(seconds: f64) -> Micros {
+    (seconds * 1e6) as Micros
+}
+
+/// A class, as often as the workload's shares say.
+pub fn draw_class(settings: &Settings, draws: &mut Draws) -> Class {
+    *Class::ALL
+        .choose_weighted(draws, |class| settings.load.shares.of(*class))
+        .expect("the shares were checked")
+}
+
+impl Planner<'_> {
+    fn expected(&self) -> Expected {
+        Expected { members: self.population.members.clone(), revoked: BTreeSet::new() }
+    }
+
+    /// The times of a Poisson process whose rate, for each `unit` of seconds, changes in steps.
+    fn arrivals(&mut self, steps: &[[f64; 2]], unit: f64) -> Vec<Micros> {
+        let (mut times, last) = (Vec::new(), self.settings.load.seconds);
+        for (index, &[mut at, rate]) in steps.iter().enumerate() {
+            let end = steps.get(index + 1).map_or(last, |next| next[0].min(last));
+            loop {
+                at += self.draws.sample::<f64, _>(Exp1) * unit / rate;
+                if at >= end {
+                    break;
+                }
+                times.push(micros(at));
+            }
+        }
+        times
+    }
+
+    fn busy_circle(&mut self) -> u32 {
+        self.settings.load.circle_skew.pick(self.population.members.len() as u64, &mut self.draws) as u32
+    }
+
+    fn changes(&mut self) -> Vec<(Micros, Change)> {
+        let churn = self.arrivals(&self.settings.churn.per_hour, 3600.0).into_iter().map(|at| (at, None));
+        let events = self.settings.events.iter().map(|event| (micros(event.at), Some(&event.happening)));
+        let mut occasions: Vec<_> = churn.chain(events).collect();
+        occasions.sort_by_key(|(at, _)| *at);
+        let (mut expected, mut changes) = (self.expected(), Vec::new());
+        for (at, happening) in occasions {
+            let change = match happening {
+                None => self.churn(&expected),
+                Some(Happening::Revoke(count)) => Some(self.revocation(&expected, *count)),
+                Some(Happening::JoinBusiest(count)) => {
+                    let outsiders = (0..self.population.users).filter(|it| !expected.members[0].contains(it));
+                    Some(Change::Add { circle: 0, users: outsiders.take(*count as usize).collect() })
+                }
+                Some(_) => None,
+            };
+            let Some(change) = change else { continue };
+            let actor = match change {
+                Change::Add { circle, .. } | Change::Remove { circle, .. } => {
+                    expected.members[circle as usize][0]
+                }
+                Change::Revoke { .. } => ADMIN,
+            };
+            expected.apply(&change);
+            let (device, order) = (self.population.main_device(actor), Order::Change(change.clone()));
+            self.plan.push(Planned { at, device, order });
+            changes.push((at, change));
+        }
+        changes
+    }
+
+    /// An add or a removal, with equal odds. A circle's manager stays.
+    fn churn(&mut self, expected: &Expected) -> Option<Change> {
+        let (circle, Population { users, full, .. }) = (self.busy_circle(), self.population);
+        let wants_full = *full > 0 && self.draws.random_bool(self.settings.churn.full_share);
+        let (members, among) = (&expected.members[circle as usize], if wants_full { *full } else { *users });
+        let removable: Vec<_> = members[1..].iter().copied().filter(|user| *user < among).collect();
+        if let Some(user) = removable.choose(&mut self.draws).filter(|_| self.draws.random()) {
+            return Some(Change::Remove { circle, users: vec![*user] });
+        }
+        let mut candidates = (0..TRIES).map(|_| self.draws.random_range(0..among));
+        let user = candidates.find(|user| !members.contains(user) && !expected.revoked.contains(user))?;
+        Some(Change::Add { circle, users: vec![user] })
+    }
+
+    fn revocation(&mut self, expected: &Expected, count: u32) -> Change {
+        let stays = |user: &u32| *user != ADMIN && !expected.revoked.contains(user);
+        let mut users: Vec<_> = (0..self.population.users).filter(stays).collect();
+        users.shuffle(&mut self.draws);
+        users.truncate(count as usize);
+        Change::Revoke { users }
+    }
+
+    fn writes(&mut self, changes: Vec<(Micros, Change)>) {
+        let (mut expected, mut changes) = (self.expected(), changes.into_iter().peekable());
+        for at in self.arrivals(&self.settings.load.rate, 1.0) {
+            while let Some((_, change)) = changes.next_if(|(made, _)| made + NOTICE <= at) {
+                expected.apply(&change);
+            }
+            let class = draw_class(self.settings, &mut self.draws);
+            let writer = (0..TRIES).find_map(|_| {
+                let (circle, device) = self.writer(class, &expected);
+                (!expected.revoked.contains(&self.population.user_of(device))).then_some((circle, device))
+            });
+            if let Some((circle, device)) = writer {
+                self.write(at, device, class, circle);
+            }
+        }
+    }
+
+    /// A circle, and a device that may make a write of this class to it.
+    fn writer(&mut self, class: Class, expected: &Expected) -> (u32, u32) {
+        let (circle, population, load) = (self.busy_circle(), self.population, &self.settings.load);
+        let members = &expected.members[circle as usize];
+        if self.draws.random_bool(load.full_share) {
+            let full: Vec<_> = match class {
+                Class::Store => (population.light..population.devices()).collect(),
+                _ => members.iter().filter_map(|user| population.full_device(*user)).collect(),
+            };
+            if let Some(device) = full.choose(&mut self.draws) {
+                return (circle, *device);
+            }
+        }
+        let user = match class {
+            Class::Store => load.writer_skew.pick(population.users.into(), &mut self.draws) as u32,
+            _ => members[load.writer_skew.pick(members.len() as u64, &mut self.draws) as usize],
+        };
+        let mut devices = population.light_devices(user);
+        (circle, devices.nth(self.draws.random_range(0..devices.len())).unwrap_or(user))
+    }
+
+    fn write(&mut self, at: Micros, device: u32, class: Class, circle: u32) {
+        self.serial += 1;
+        // Only a device with rows can make sure that a spanning write's circle part will not lose.
+        let may_contend = class != Class::Spanning || self.population.is_full(device);
+        let occasion = Occasion { serial: self.serial, class, circle, at_ms: at / 1000, may_contend };
+        self.plan.push(Planned { at, device, order: Order::Write(occasion) });
+    }
+
+    fn queued_writes(&mut self) {
+        let (population, past) = (self.population, &self.settings.past);
+        let mut circles_of = vec![Vec::new(); population.users as usize];
+        for (circle, members) in (0..).zip(&population.members) {
+            members.iter().for_each(|user| circles_of[*user as usize].push(circle));
+        }
+        for device in (0..population.devices()).filter(|it| population.goes_away(*it, past.away_share)) {
+            for _ in 0..past.queued_writes {
+                let class = draw_class(self.settings, &mut self.draws);
+                let circle = circles_of[population.user_of(device) as usize].choose(&mut self.draws);
+                if circle.is_some() || class == Class::Store {
+                    self.write(0, device, class, circle.copied().unwrap_or_default());
+                }
+            }
+        }
+    }
+
+    fn sessions(&mut self) {
+        let (population, sessions) = (self.population, &self.settings.sessions);
+        let is_short = |device: &u32| {
+            population.is_among(*device, sessions.short_share, "short sessions")
+                && !population.goes_away(*device, self.settings.past.away_share)
+        };
+        for device in (0..population.devices()).filter(is_short) {
+            let (mut at, mut is_open) = (0.0, true);
+            loop {
+                let mean = if is_open { sessions.open_seconds } else { sessions.closed_seconds };
+                at += mean * self.draws.sample::<f64, _>(Exp1);
+                if at >= self.settings.load.seconds {
+                    break;
+                }
+                let silently = self.draws.random_bool(sessions.silent_share);
+                let order = if is_open { Order::Close { silently } } else { Order::Open };
+                self.plan.push(Planned { at: micros(at), device, order });
+                is_open = !is_open;
+            }
+        }
+    }
+
+    fn outages(&mut self) {
+        for event in &self.settings.events {
+            let (share, order) = match event.happening {
+                Happening::Close(share) => (share, Order::Close { silently: false }),
+                Happening::Open(share) => (share, Order::Open),
+                _ => continue,
+            };
+            let devices = (0..self.population.devices()).filter(|it| self.population.goes_away(*it, share));
+            self.plan.extend(devices.map(|device| Planned {
+                at: micros(event.at),
+                device,
+                order: order.clone(),
+            }));
+        }
+    }
+}

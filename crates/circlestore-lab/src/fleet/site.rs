@@ -1,0 +1,86 @@
+//! A store that has been built, with all that a light device needs to start at its head.
+
+use std::collections::HashMap;
+
+use circlestore_protocol::{
+    Audience, CircleId, DeviceId, Identity, Rosters, Stamp, UserId, WriteId, codec::digest, message::Mark,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Name, Scope};
+
+/// The secret from which a run's light devices and codes get their keys. Each run makes a new store.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Secret(pub [u8; 32]);
+
+impl Secret {
+    pub fn device(&self, number: u32) -> Identity {
+        Identity::from_seed(digest("lab device", &(self.0, number)).0)
+    }
+
+    /// The code by which that device joins.
+    pub fn code(&self, number: u32) -> Identity {
+        Identity::from_seed(digest("lab code", &(self.0, number)).0)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Site {
+    pub secret: Secret,
+    pub rosters: Rosters,
+    pub directory: Directory,
+    /// The first key of the store, then of each circle.
+    pub keys: Vec<[u8; 32]>,
+    /// Each light device's latest entry.
+    pub stamps: Vec<Stamp>,
+    /// How far the devices that are away have read, and how far the others have.
+    pub away_at: Mark,
+    pub head: Mark,
+}
+
+/// The ids behind the lab's numbers, and the other way round.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Directory {
+    pub users: Vec<UserId>,
+    pub circles: Vec<CircleId>,
+    device_numbers: HashMap<DeviceId, u32>,
+    user_numbers: HashMap<UserId, u32>,
+    circle_numbers: HashMap<CircleId, u32>,
+}
+
+impl Directory {
+    pub fn add_device(&mut self, id: DeviceId, number: u32) {
+        self.device_numbers.insert(id, number);
+    }
+
+    pub fn add_user(&mut self, id: UserId) {
+        self.user_numbers.insert(id, self.users.len() as u32);
+        self.users.push(id);
+    }
+
+    pub fn add_circle(&mut self, id: CircleId) {
+        self.circle_numbers.insert(id, self.circles.len() as u32);
+        self.circles.push(id);
+    }
+
+    pub fn name(&self, author: DeviceId, id: WriteId) -> Name {
+        Name { device: self.device_numbers.get(&author).copied().unwrap_or(u32::MAX), id: number_of(id) }
+    }
+
+    /// A circle that the run did not make gets a number that nobody is in.
+    pub fn scope(&self, audience: Audience) -> Scope {
+        Scope::of(audience.circle().map(|id| self.circle_numbers.get(&id).copied().unwrap_or(u32::MAX - 1)))
+    }
+
+    pub fn user_ids(&self, numbers: &[u32]) -> Vec<UserId> {
+        numbers.iter().map(|number| self.users[*number as usize]).collect()
+    }
+
+    pub fn user_numbers(&self, ids: &[UserId]) -> Vec<u32> {
+        ids.iter().filter_map(|id| self.user_numbers.get(id).copied()).collect()
+    }
+}
+
+pub fn number_of(id: WriteId) -> u64 {
+    u64::from_be_bytes(id.0)
+}

@@ -1,0 +1,124 @@
+//! A WebSocket to a relay, for the parts of the fleet that speak the protocol themselves.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use circlestore_protocol::{
+    Identity, StoreId,
+    codec::{decode, encode},
+    message::{Hello, Mark, ToDevice, ToRelay, VERSION},
+};
+use futures_util::{SinkExt, StreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{
+        self,
+        pki_types::{CertificateDer, ServerName, pem::PemObject},
+    },
+};
+use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
+use url::Url;
+
+use crate::link::LinkClass;
+
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
+
+/// Where the relays are.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Relays {
+    pub urls: Vec<String>,
+    /// PEM certificates to trust beside the system's.
+    pub authority: Option<String>,
+}
+
+pub struct Dialer {
+    urls: Vec<Url>,
+    tls: TlsConnector,
+}
+
+pub struct Socket(WebSocketStream<Box<dyn Stream>>);
+
+impl Dialer {
+    pub fn new(relays: &Relays) -> Result<Self> {
+        let parse = |url: &String| {
+            let parsed = Url::parse(url).ok().filter(|it| ["ws", "wss"].contains(&it.scheme()));
+            parsed.with_context(|| format!("{url} is not a ws:// or wss:// address"))
+        };
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        for certificate in
+            relays.authority.iter().flat_map(|pem| CertificateDer::pem_slice_iter(pem.as_bytes()))
+        {
+            roots.add(certificate?)?;
+        }
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        let builder =
+            rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        // Devices share no session tickets.
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Self { urls: relays.urls.iter().map(parse).collect::<Result<_>>()?, tls: Arc::new(config).into() })
+    }
+
+    pub fn relays(&self) -> usize {
+        self.urls.len()
+    }
+
+    /// Connects to the relay with this number, counting round, and returns its challenge too.
+    pub async fn dial(&self, relay: usize, link: Option<LinkClass>) -> Result<(Socket, [u8; 16])> {
+        let url = &self.urls[relay % self.urls.len()];
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let tcp = TcpStream::connect((host, url.port_or_known_default().unwrap_or_default())).await?;
+        tcp.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match link {
+            Some(link) => Box::new(link.behind(tcp)),
+            None => Box::new(tcp),
+        };
+        if url.scheme() == "wss" {
+            stream = Box::new(self.tls.connect(ServerName::try_from(host.to_owned())?, stream).await?);
+        }
+        let mut socket = Socket(ClientBuilder::new().uri(url.as_str())?.connect_on(stream).await?.0);
+        let ToDevice::Challenge { version, nonce } = socket.receive().await? else { bail!("no challenge") };
+        ensure!(version == VERSION, "the relay speaks version {version}");
+        Ok((socket, nonce))
+    }
+}
+
+/// The answer to a challenge. It takes no checkpoint, so every entry after the cursors is sent.
+pub fn hello(store: StoreId, identity: &Identity, nonce: [u8; 16], roster: Mark, data: Mark) -> ToRelay {
+    let (keys, signature) = (identity.keys(), identity.sign(Hello::proof(store, &nonce)));
+    ToRelay::Hello(Hello { store, keys, signature, roster, data, cadence_ms: 0, terms: None }.into())
+}
+
+impl Socket {
+    pub async fn send(&mut self, messages: impl IntoIterator<Item = ToRelay>) -> Result<()> {
+        for message in messages {
+            self.0.feed(Message::binary(encode(&message))).await?;
+        }
+        Ok(self.0.flush().await?)
+    }
+
+    /// The next message, still encoded. It is safe to cancel.
+    pub async fn receive_bytes(&mut self) -> Result<Bytes> {
+        loop {
+            let message = self.0.next().await.context("the relay hung up")??;
+            if message.is_binary() {
+                return Ok(message.into_payload().into());
+            }
+        }
+    }
+
+    pub async fn receive(&mut self) -> Result<ToDevice> {
+        match decode(&self.receive_bytes().await?)? {
+            ToDevice::Bye(farewell) => bail!("the relay said {farewell:?}"),
+            message => Ok(message),
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The stages of a run. Every shard goes through them all, and what only shard 0 does hangs on an `Option`.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use circlestore::Code;
+use circlestore_protocol::message::Mark;
+use tokio::runtime::Runtime;
+
+use super::{
+    Arguments,
+    crew::Crew,
+    founder::Founder,
+    glimpse,
+    install::{Installed, install},
+    population::Population,
+    schedule::{self, Planned, micros},
+    servers::Servers,
+    settings::Settings,
+    shards::Shards,
+    site::{Directory, Site},
+    socket::{Dialer, Relays},
+    world::World,
+};
+use crate::{
+    history::{Glimpse, History, Micros},
+    report::Conditions,
+    usage,
+};
+
+/// Time for every shard to hear when the load begins.
+const LEAD_IN: Micros = 500_000;
+const SAMPLE_GAP: Micros = 1_000_000;
+const CONNECTING: Duration = Duration::from_secs(600);
+const DEVICES_A_THREAD: usize = 1_500;
+
+pub struct Run<'a> {
+    arguments: &'a Arguments,
+    folder: &'a Path,
+    shards: Shards,
+    servers: Option<&'a Servers>,
+    relays: Relays,
+    world: Arc<World>,
+    runtime: Runtime,
+    conditions: Conditions,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        arguments: &'a Arguments,
+        mut shards: Shards,
+        lead: Option<(String, &'a Servers)>,
+        folder: &'a Path,
+    ) -> Result<Self> {
+        let servers = lead.as_ref().map(|(_, servers)| *servers);
+        let (text, relays): (String, Relays) =
+            shards.share(lead.map(|(text, it)| (text, it.relays.clone())))?;
+        let (settings, data) = Settings::parse(&text)?;
+        let (population, dialer) = (Population::new(&settings), Dialer::new(&relays)?);
+        let events =
+            settings.events.iter().map(|event| (event.at, format!("{:?}", event.happening))).collect();
+        let conditions =
+            Conditions { shards: shards.count, relays: relays.urls.clone(), events, ..Default::default() };
+        let world = Arc::new(World { settings, data, population, dialer, clock: shards.clock });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { arguments, folder, shards, servers, relays, world, runtime, conditions })
+    }
+
+    /// Only shard 0's result is the whole run's.
+    pub fn perform(mut self) -> Result<(History, Conditions)> {
+        let world = self.world.clone();
+        let (mut founder, codes) =
+            self.servers.map(|_| self.runtime.block_on(self.build(&world))).transpose()?.unzip();
+        let installed = self.install_full_devices(codes, founder.as_mut())?;
+        let site = founder.as_mut().map(|it| self.runtime.block_on(self.finish_building(it))).transpose()?;
+        let mut site: Site = self.shards.share(site)?;
+        let (start, directory) = (site.away_at.position.0, Arc::new(std::mem::take(&mut site.directory)));
+        let plan = schedule::plan(&world.settings, &world.population);
+        let crew = self.connect(site, &directory, &installed)?;
+
+        let began = self.shards.share(self.servers.map(|_| world.clock.now() + LEAD_IN))?;
+        let ended = began + micros(world.settings.load.seconds);
+        let glimpses = self.load(&crew, &plan, &directory, &installed, began, ended)?;
+        let end = self.settle(&crew, founder.as_ref())?;
+
+        self.say("reading every full device's rows");
+        let mut history = History {
+            began,
+            ended,
+            start,
+            end,
+            members: world.population.members.clone(),
+            ..History::default()
+        };
+        self.shards
+            .gather(History { glimpses, ..crew.stop()? })?
+            .into_iter()
+            .for_each(|it| history.absorb(it));
+        history.devices.sort_by_key(|device| device.number);
+        if let Some(founder) = &mut founder {
+            self.say("reading the log back");
+            history.log = self.runtime.block_on(founder.read_on())?;
+        }
+        Ok((history, self.conditions))
+    }
+
+    fn say(&self, stage: &str) {
+        if self.servers.is_some() {
+            eprintln!("[{:6.1} s] {stage}", self.world.clock.now() as f64 / 1e6);
+        }
+    }
+
+    async fn build<'w>(&self, world: &'w World) -> Result<(Founder<'w>, Vec<Code>)> {
+        let read = |path| std::fs::read_to_string(path).map(|token| token.trim().to_owned());
+        let token =
+            self.arguments.token_file.as_ref().map(read).transpose().context("cannot read the token")?;
+        let mut founder = Founder::found(&world.population, &world.dialer, world.data.ddl(), token).await?;
+        self.say("enrolling the light devices");
+        founder.enrol_light_devices().await?;
+        self.say("creating the circles");
+        founder.create_circles().await?;
+        self.say("inserting the first rows");
+        founder.insert_first_rows(&world.data).await?;
+        founder.write_to_busiest_circle(&world.data, world.settings.past.busiest_circle_writes).await?;
+        let codes = founder.invite_full_devices(&self.relays.urls).await?;
+        Ok((founder, codes))
+    }
+
+    fn install_full_devices(
+        &mut self,
+        codes: Option<Vec<Code>>,
+        founder: Option<&mut Founder>,
+    ) -> Result<Installed> {
+        self.conditions.build_seconds = self.world.clock.now() as f64 / 1e6;
+        self.say("installing the full devices");
+        let codes: Vec<Code> = self.shards.share(codes)?;
+        let own = (self.world.population.light..).zip(&codes).filter(|(number, _)| self.shards.has(*number));
+        let installed = install(&self.world, &self.relays, own.collect(), self.folder)?;
+        let ids: Vec<_> = installed.devices.iter().map(|(number, device)| (device.id(), *number)).collect();
+        let ids = self.shards.gather(ids)?.concat();
+        self.conditions.install_seconds = self.shards.gather(installed.seconds.clone())?.concat();
+        if let Some(founder) = founder {
+            ids.into_iter().for_each(|(id, number)| founder.directory().add_device(id, number));
+        }
+        Ok(installed)
+    }
+
+    async fn finish_building(&self, founder: &mut Founder<'_>) -> Result<Site> {
+        founder.read_on().await?;
+        let away_at: Mark = founder.read_to();
+        self.say("making the writes that absent devices miss");
+        founder.write_missed(&self.world.data, &self.world.settings).await?;
+        founder.site(away_at, founder.head().await?)
+    }
+
+    fn connect(&mut self, site: Site, directory: &Arc<Directory>, installed: &Installed) -> Result<Crew> {
+        self.say("connecting");
+        let (world, head) = (&self.world, site.head.position.0);
+        self.conditions.idle = self.servers.and_then(|servers| servers.sample(0));
+        let light: Vec<_> = (0..world.population.light).filter(|number| self.shards.has(*number)).collect();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads =
+            self.arguments.threads.map_or(light.len().div_ceil(DEVICES_A_THREAD).min(cores), usize::from);
+        let crew = Crew::start(world, directory, site, &light, &installed.devices, threads);
+        let late = crew.settle(head, CONNECTING, |number| !world.starts_away(number))?;
+        ensure!(late == 0, "{late} devices did not connect; a process may be out of files");
+        self.shards.gather(())?;
+        Ok(crew)
+    }
+
+    fn load(
+        &mut self,
+        crew: &Crew,
+        plan: &[Planned],
+        directory: &Directory,
+        installed: &Installed,
+        began: Micros,
+        ended: Micros,
+    ) -> Result<Vec<Glimpse>> {
+        self.say("the load begins");
+        let (world, servers) = (&*self.world, self.servers);
+        let own_cpu = || usage::cpu_seconds(std::process::id()).unwrap_or_default();
+        let cpu_before = own_cpu();
+        let (glimpses, samples) = std::thread::scope(|scope| {
+            let enact = |event| servers.map(|it| scope.spawn(move || it.enact(event, world.clock, began)));
+            let events: Vec<_> = world.settings.events.iter().filter_map(enact).collect();
+            let watcher = scope.spawn(|| glimpse::watch(world, directory, plan, began, &installed.devices));
+            let sample = move |at| {
+                world.clock.sleep_until(at);
+                servers?.sample(at)
+            };
+            let sampler = scope
+                .spawn(move || (began..=ended).step_by(SAMPLE_GAP as usize).filter_map(sample).collect());
+            crew.conduct(plan, began, ended);
+            events.into_iter().try_for_each(joined)?;
+            anyhow::Ok((joined(watcher)?, joined(sampler)))
+        })?;
+        self.conditions.samples = samples;
+        self.conditions.fleet_cpu_seconds = self.shards.gather(own_cpu() - cpu_before)?.iter().sum();
+        Ok(glimpses)
+    }
+
+    /// Lets every write be saved, then every device read to the end of the log, which it returns.
+    fn settle(&mut self, crew: &Crew, founder: Option<&Founder>) -> Result<u64> {
+        self.say("the load has ended");
+        let patience = Duration::from_secs_f64(self.world.settings.load.settle_seconds);
+        crew.settle(0, patience, |_| true)?;
+        self.shards.gather(())?;
+        let head = founder.map(|founder| self.runtime.block_on(founder.head())).transpose();
+        let end = self.shards.share(head.context("no relay gives the end of the log")?)?.position.0;
+        crew.settle(end, patience, |_| true)?;
+        // Reading rows is heavy, so nobody starts until no delivery is being timed.
+        self.shards.gather(())?;
+        self.shards.share(self.servers.map(drop))?;
+        Ok(end)
+    }
+}
+
+fn joined<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

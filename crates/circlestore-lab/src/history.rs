@@ -1,0 +1,276 @@
+//! What every device of a run sent, was told and was delivered, and what the log held afterwards.
+//!
+//! It is plain data in the lab's own terms: devices, users and circles are numbers, and times are microseconds on
+//! one clock. [`crate::check`] and [`crate::report`] read nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::{contents::Summary, data::Class};
+
+pub type Micros = u64;
+pub type Position = u64;
+
+/// An audience: a circle's number, or [`Scope::STORE`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Scope(pub u32);
+
+impl Scope {
+    pub const STORE: Self = Self(u32::MAX);
+
+    pub fn of(circle: Option<u32>) -> Self {
+        circle.map_or(Self::STORE, Self)
+    }
+}
+
+impl std::fmt::Display for Scope {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if *self == Self::STORE { f.write_str("the store") } else { write!(f, "circle {}", self.0) }
+    }
+}
+
+/// An entry, by its device and its id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name {
+    pub device: u32,
+    pub id: u64,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct History {
+    /// When the load began and ended.
+    pub began: Micros,
+    pub ended: Micros,
+    /// The history covers the log after `start`. Every device must have reached `end`.
+    pub start: Position,
+    pub end: Position,
+    /// Each circle's users at `start`.
+    pub members: Vec<Vec<u32>>,
+    /// The log as a member of every circle read it back, once the run was over.
+    pub log: Vec<Logged>,
+    /// In the order of their numbers. An author that is not among them is the store's founder.
+    pub devices: Vec<Device>,
+    pub blocks: Vec<Block>,
+    /// Every entry that any device was shown, with where it was shown to be.
+    pub sightings: BTreeSet<(Position, Name)>,
+    /// The keys of the rows made during the run, for each distinct state in which an audience ended.
+    #[serde(serialize_with = "as_pairs")]
+    pub new_rows: BTreeMap<Summary, BTreeSet<String>>,
+    pub glimpses: Vec<Glimpse>,
+}
+
+impl History {
+    /// Takes in what another shard recorded.
+    pub fn absorb(&mut self, other: Self) {
+        self.devices.extend(other.devices);
+        self.blocks.extend(other.blocks);
+        self.sightings.extend(other.sightings);
+        self.glimpses.extend(other.glimpses);
+        self.new_rows.extend(other.new_rows);
+    }
+
+    /// Everything that any app made, with its device.
+    pub fn sent(&self) -> impl Iterator<Item = (&Device, &Sent)> {
+        self.devices.iter().flat_map(|device| device.sent.iter().map(move |sent| (device, sent)))
+    }
+}
+
+/// JSON has no map with such keys, and between shards a map and its pairs are the same bytes.
+fn as_pairs<S: Serializer>(
+    map: &BTreeMap<Summary, BTreeSet<String>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(map)
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Logged {
+    pub position: Position,
+    pub name: Name,
+    pub body: Body,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// `changes` is false for the writes by which devices publish checkpoints.
+    Write {
+        parts: Vec<Part>,
+        changes: bool,
+    },
+    Add {
+        circle: Scope,
+        users: Vec<u32>,
+    },
+    Remove {
+        circle: Scope,
+        users: Vec<u32>,
+    },
+    Revoke {
+        users: Vec<u32>,
+    },
+    Open {
+        scope: Scope,
+        epoch: u32,
+    },
+    Other,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub scope: Scope,
+    /// The oldest of the audience's keys that really opens it.
+    pub opens_with: Option<u32>,
+    pub deletes: u32,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Device {
+    pub number: u32,
+    pub user: u32,
+    /// The delay of its link, each way.
+    pub one_way: Micros,
+    /// How far it had read when it began to record, and when the run ended.
+    pub started: Position,
+    pub reached: Position,
+    /// In the order in which its app made them.
+    pub sent: Vec<Sent>,
+    /// What its app could not commit.
+    pub refused: Vec<Refused>,
+    /// In the order of their arrival. A light device's store parts are in [`History::blocks`] instead.
+    pub deliveries: Vec<Delivery>,
+    /// The keys that a light device gained: audience, epoch, and how far it then had read.
+    pub keys: Vec<(Scope, u32, Position)>,
+    pub spells: Vec<Spell>,
+    pub reloads: Vec<Reload>,
+    pub connections: u32,
+    /// How often a relay refused a light device's entry for a closed epoch, and for a guard.
+    pub stale_refusals: u32,
+    pub guard_refusals: u32,
+    /// What it found wrong with what a relay sent.
+    pub complaints: Vec<String>,
+    /// Only a full device has this.
+    pub database: Option<Database>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Sent {
+    pub id: u64,
+    /// `None` for a membership change.
+    pub class: Option<Class>,
+    pub scopes: Vec<Scope>,
+    /// The rows that it inserts and that nothing in the workload can delete.
+    pub inserts: Vec<(Scope, String)>,
+    pub deletes: u32,
+    /// When the workload wanted it made, and when it was.
+    pub due: Micros,
+    pub made: Micros,
+    pub saved: Option<Micros>,
+    /// Where the relay told a light device that it is.
+    pub position: Option<Position>,
+    pub ended: Option<(Micros, Outcome)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Applied,
+    Lost(String),
+    Rejected(String),
+    /// A light device has read the log up to its entry. It has no rows to reach a verdict with.
+    Read,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Refused {
+    pub scopes: Vec<Scope>,
+    pub error: String,
+}
+
+/// One part of a write, opened by a light device or decided by a full one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Delivery {
+    pub position: Position,
+    pub scope: Scope,
+    pub at: Micros,
+    /// Whether it came with the history of a circle that the device was loading.
+    pub replayed: bool,
+    /// Why it lost, on a full device.
+    pub loss: Option<Box<str>>,
+}
+
+/// One distinct message with the store's writes, however many light devices were sent it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Block {
+    pub after: Position,
+    pub through: Position,
+    pub positions: Vec<Position>,
+    /// When it reached devices that were current, less their links' delay, and how many.
+    pub arrivals: Vec<(Micros, u32)>,
+}
+
+/// A time for which the workload kept an app closed.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Spell {
+    pub closed: Micros,
+    pub opened: Option<Micros>,
+    pub current: Option<Micros>,
+    /// Whether the app was closed again before it was current.
+    pub cut_short: bool,
+}
+
+/// The load of a circle that the device was added to.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Reload {
+    pub circle: Scope,
+    pub began: Micros,
+    pub ready: Micros,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Database {
+    /// What SQL returned at the end, conflicts included.
+    pub contents: BTreeMap<Scope, Summary>,
+    /// The stretches of the log that it crossed between two connections, by a checkpoint.
+    pub jumps: Vec<(Position, Position)>,
+    /// How its attempt to write to a circle that it is not in ended: an error's name, or nothing.
+    pub trespass: Option<Option<String>>,
+}
+
+/// One SQL statement's count of the rows of a write that was on its way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub device: u32,
+    pub found: u32,
+    pub rows: u32,
+}
+
+impl std::fmt::Display for Device {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} device {}", if self.database.is_some() { "full" } else { "light" }, self.number)
+    }
+}
+
+impl Device {
+    pub fn close(&mut self, now: Micros) {
+        match self.spells.last_mut() {
+            Some(Spell { opened: None, .. }) => return,
+            Some(spell) => spell.cut_short = spell.current.is_none(),
+            None => {}
+        }
+        self.spells.push(Spell { closed: now, opened: None, current: None, cut_short: false });
+    }
+
+    pub fn open(&mut self, now: Micros) {
+        self.spells.last_mut().map(|spell| spell.opened.get_or_insert(now));
+    }
+
+    pub fn became_current(&mut self, now: Micros) {
+        let open = self.spells.last_mut().filter(|spell| spell.opened.is_some());
+        open.map(|spell| spell.current.get_or_insert(now));
+    }
+
+    /// Whether its app is open and has caught up. A failure of the network or a relay does not change this.
+    pub fn is_live(&self) -> bool {
+        self.spells.last().is_none_or(|spell| spell.current.is_some())
+    }
+}

@@ -1,0 +1,109 @@
+//! Counts of what really happened, so that a reader can tell a hard run from one that only passed.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::{Figure, Percentiles};
+use crate::{
+    history::{Body, Device, History, Micros, Outcome, Spell},
+    latency::Latency,
+};
+
+#[derive(Debug, Serialize)]
+pub struct Devices {
+    pub full: usize,
+    pub light: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Tally {
+    /// From an app being opened until it is current and its queued writes are saved.
+    opened_to_current_ms: Percentiles,
+    /// From a device learning that it was added to a circle until it has all of it.
+    reload_on_full_ms: Percentiles,
+    reload_on_light_ms: Percentiles,
+    saved_per_second: Figure,
+    writes: BTreeMap<String, u64>,
+    changes: BTreeMap<String, u64>,
+    happened: BTreeMap<&'static str, u64>,
+}
+
+impl Devices {
+    pub fn new(history: &History) -> Self {
+        let full = history.devices.iter().filter(|device| device.database.is_some()).count();
+        Self { full, light: history.devices.len() - full }
+    }
+}
+
+impl Tally {
+    pub fn new(history: &History) -> Self {
+        let (mut opening, mut reloads) = (Latency::default(), [Latency::default(), Latency::default()]);
+        let (mut writes, mut changes) = (BTreeMap::new(), BTreeMap::new());
+        for device in &history.devices {
+            for spell in device.spells.iter().filter(|spell| !spell.cut_short) {
+                match spell.opened.map(|opened| (opened, caught_up(device, spell))) {
+                    Some((opened, Some(done))) => opening.record_micros(done.saturating_sub(opened), 1),
+                    Some((_, None)) => opening.record_missing(1),
+                    None => {}
+                }
+            }
+            let latency = &mut reloads[usize::from(device.database.is_some())];
+            device.reloads.iter().for_each(|reload| latency.record_micros(reload.ready - reload.began, 1));
+            count_outcomes(device, &mut writes, &mut changes);
+        }
+        let saved = history
+            .sent()
+            .filter(|(_, it)| it.class.is_some() && it.saved.is_some_and(|at| at <= history.ended));
+        Self {
+            opened_to_current_ms: (&opening).into(),
+            reload_on_full_ms: (&reloads[1]).into(),
+            reload_on_light_ms: (&reloads[0]).into(),
+            saved_per_second: Figure(saved.count() as f64 * 1e6 / (history.ended - history.began) as f64),
+            writes,
+            changes,
+            happened: happened(history),
+        }
+    }
+}
+
+fn caught_up(device: &Device, spell: &Spell) -> Option<Micros> {
+    let queued = device.sent.iter().filter(|sent| spell.closed <= sent.due && Some(sent.due) <= spell.opened);
+    let mut answers = queued.map(|sent| sent.saved.or(sent.ended.as_ref().map(|(at, _)| *at)));
+    answers.try_fold(spell.current?, |latest, answer| Some(latest.max(answer?)))
+}
+
+fn count_outcomes(device: &Device, writes: &mut BTreeMap<String, u64>, changes: &mut BTreeMap<String, u64>) {
+    for refused in &device.refused {
+        *writes.entry(format!("refused_{}", refused.error)).or_default() += 1;
+    }
+    for sent in &device.sent {
+        let outcome = match &sent.ended {
+            None => "unfinished".into(),
+            Some((_, Outcome::Applied)) => "applied".into(),
+            Some((_, Outcome::Read)) => "saved_by_light".into(),
+            Some((_, Outcome::Lost(loss))) => format!("lost_{loss}"),
+            Some((_, Outcome::Rejected(reason))) => format!("rejected_{reason}"),
+        };
+        *if sent.class.is_some() { &mut *writes } else { &mut *changes }.entry(outcome).or_default() += 1;
+    }
+}
+
+fn happened(history: &History) -> BTreeMap<&'static str, u64> {
+    let on_devices = |count: fn(&Device) -> u32| history.devices.iter().map(|it| u64::from(count(it))).sum();
+    let by_the_fleet = || history.log.iter().filter(|it| (it.name.device as usize) < history.devices.len());
+    let in_log = |count: fn(&Body) -> u32| by_the_fleet().map(|it| u64::from(count(&it.body))).sum();
+    let deletes = |body: &Body| {
+        if let Body::Write { parts, .. } = body { parts.iter().map(|it| it.deletes).sum() } else { 0 }
+    };
+    BTreeMap::from([
+        ("entries", in_log(|_| 1)),
+        ("connections", on_devices(|device| device.connections)),
+        ("epochs_opened", in_log(|body| matches!(body, Body::Open { .. }).into())),
+        ("old_key_races", on_devices(|device| device.stale_refusals)),
+        ("guard_failures", on_devices(|device| device.guard_refusals)),
+        ("deletes_committed", on_devices(|device| device.sent.iter().map(|sent| sent.deletes).sum())),
+        ("deletes_in_log", in_log(deletes)),
+        ("multi_row_glimpses", history.glimpses.len() as u64),
+    ])
+}

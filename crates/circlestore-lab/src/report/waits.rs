@@ -1,0 +1,137 @@
+//! How long each write took to be saved, decided and seen.
+//!
+//! A wait starts when the write was due, not when a busy device got round to it, and leaves out the delay of the
+//! links that it crossed. It counts only if the apps at both ends were open and current; a relay's failure excuses
+//! nothing. What never arrived counts, as infinite, whoever it was for.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    check::{Access, Log, missed_in_circles},
+    data::Class,
+    history::{Device, History, Micros, Outcome, Position, Scope, Sent},
+    latency::Latency,
+};
+
+/// One kind of wait: all of them, and those of the writes that were due in each second.
+#[derive(Default)]
+pub struct Series {
+    pub all: Latency,
+    pub by_second: BTreeMap<u64, Latency>,
+}
+
+#[derive(Default)]
+pub struct Waits {
+    began: Micros,
+    pub late_start: Latency,
+    pub saved: Series,
+    pub verdict: Series,
+    pub membership: Series,
+    /// Until SQL on a full device shows the write, and until a light device has opened it.
+    pub on_full: BTreeMap<Class, Series>,
+    pub on_light: BTreeMap<Class, Series>,
+}
+
+impl Series {
+    fn record(&mut self, second: u64, wait: Option<Micros>, count: u64) {
+        for latency in [&mut self.all, self.by_second.entry(second).or_insert_with(Latency::coarse)] {
+            match wait {
+                Some(wait) => latency.record_micros(wait, count),
+                None => latency.record_missing(count),
+            }
+        }
+    }
+}
+
+impl Waits {
+    pub fn new(history: &History, log: &Log, access: &Access) -> Self {
+        let mut waits = Self { began: history.began, ..Self::default() };
+        let mut behind = BTreeMap::<_, u64>::new();
+        for device in &history.devices {
+            let is_full = device.database.is_some();
+            device.sent.iter().for_each(|sent| waits.add_authors(device, sent, log));
+            waits.add_deliveries(device, log);
+            for (_, position) in missed_in_circles(device, history, log, access) {
+                waits.add_missing(log, position, is_full, 1);
+            }
+            *behind.entry((device.reached, access.limit(device.user, history.end), is_full)).or_default() +=
+                1;
+        }
+        for ((reached, limit, is_full), devices) in behind {
+            for position in log.changes(Scope::STORE, reached, limit) {
+                waits.add_missing(log, *position, is_full, devices);
+            }
+        }
+        for block in &history.blocks {
+            block
+                .positions
+                .iter()
+                .for_each(|position| waits.add_arrivals(log, *position, false, &block.arrivals));
+        }
+        waits
+    }
+
+    fn add_authors(&mut self, device: &Device, sent: &Sent, log: &Log) {
+        self.late_start.record_micros(sent.made.saturating_sub(sent.due), 1);
+        let (second, ended) = (self.second(sent), sent.ended.as_ref().map(|(at, _)| *at));
+        let record = |series: &mut Series, at: Option<Micros>| {
+            if at.is_none_or(|at| was_live(device, sent.due, at)) {
+                series.record(second, at.map(|at| at.saturating_sub(sent.due + 2 * device.one_way)), 1);
+            }
+        };
+        let Some(class) = sent.class else { return record(&mut self.membership, ended) };
+        if let Some((_, Outcome::Rejected(_))) = sent.ended {
+            return;
+        }
+        record(&mut self.saved, sent.saved);
+        if device.database.is_some() {
+            record(&mut self.verdict, ended);
+        }
+        if log.position_of(device, sent).is_none() {
+            self.seen(class, device.database.is_some()).record(second, None, 1);
+        }
+    }
+
+    /// A spanning write counts once on each reader, by its store part.
+    fn add_deliveries(&mut self, reader: &Device, log: &Log) {
+        for delivery in reader.deliveries.iter().filter(|delivery| !delivery.replayed) {
+            let Some((author, sent)) = log.sent_at(delivery.position) else { continue };
+            let counts = Some(&delivery.scope) == sent.scopes.last() && author.number != reader.number;
+            if counts && was_live(reader, sent.due, delivery.at) {
+                let at = delivery.at.saturating_sub(reader.one_way);
+                self.add_arrivals(log, delivery.position, reader.database.is_some(), &[(at, 1)]);
+            }
+        }
+    }
+
+    fn add_arrivals(&mut self, log: &Log, position: Position, is_full: bool, arrivals: &[(Micros, u32)]) {
+        let Some((author, sent @ Sent { class: Some(class), .. })) = log.sent_at(position) else { return };
+        if was_live(author, sent.due, sent.saved.unwrap_or(sent.due)) {
+            let (second, left) = (self.second(sent), sent.due + author.one_way);
+            let series = self.seen(*class, is_full);
+            arrivals.iter().for_each(|(at, count)| {
+                series.record(second, Some(at.saturating_sub(left)), (*count).into())
+            });
+        }
+    }
+
+    fn add_missing(&mut self, log: &Log, position: Position, is_full: bool, count: u64) {
+        if let Some((_, sent @ Sent { class: Some(class), .. })) = log.sent_at(position) {
+            let second = self.second(sent);
+            self.seen(*class, is_full).record(second, None, count);
+        }
+    }
+
+    fn seen(&mut self, class: Class, is_full: bool) -> &mut Series {
+        if is_full { &mut self.on_full } else { &mut self.on_light }.entry(class).or_default()
+    }
+
+    fn second(&self, sent: &Sent) -> u64 {
+        sent.due.saturating_sub(self.began) / 1_000_000
+    }
+}
+
+fn was_live(device: &Device, from: Micros, until: Micros) -> bool {
+    let latest = device.spells.iter().rfind(|spell| spell.closed <= until);
+    latest.is_none_or(|spell| spell.current.is_some_and(|current| current < from))
+}
