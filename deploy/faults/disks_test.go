@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -179,6 +180,38 @@ func TestABitFlippedWhileALeaderIsStoppedGetsItRebuilt(t *testing.T) {
 			r.assertNothingLost()
 		})
 	}
+}
+
+// shrinkDisks moves each node to a small file system of its own.
+func (r *rig) shrinkDisks() {
+	r.must(r.Kill(r.nodes...))
+	for _, node := range r.nodes {
+		dir := r.DataDir(node)
+		r.must(errors.Join(os.Rename(dir, dir+".large"), os.Mkdir(dir, 0o700)))
+		if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=600m"); err != nil {
+			r.Skipf("mounting a small disk needs root: %v", err)
+		}
+		r.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+		r.must(exec.Command("cp", "-aT", dir+".large", dir).Run())
+	}
+	r.must(r.Start(r.nodes...))
+}
+
+func TestALeaderWhoseDiskFillsMakesWayAndReturnsWhenThereIsRoom(t *testing.T) {
+	onBothEngines(t, func(r *rig) {
+		r.shrinkDisks()
+		leader, _, _ := r.awaitHealth()
+		filler := filepath.Join(r.DataDir(leader), "filler")
+		_ = exec.Command("cp", "--sparse=never", "/dev/zero", filler).Run()
+		r.await("the node to stop for its disk", func() error {
+			r.write(1 << 20)
+			return unless(r.reports(leader)[0].Obstacle == "the disk is full")
+		})
+		r.awaitWrites()
+		r.must(os.Remove(filler))
+		r.awaitHealth()
+		r.assertNothingLost()
+	})
 }
 
 func TestAClusterWhoseDisksAreAllEmptyIsNotFoundedAgainByItself(t *testing.T) {

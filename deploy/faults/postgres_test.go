@@ -51,6 +51,19 @@ func TestALaggingStandbyLeftAloneIsNotPromoted(t *testing.T) {
 	r.assertNothingLost()
 }
 
+func TestAPrimaryWhoseOnlyStandbyHangsVouchesForNobody(t *testing.T) {
+	r := newRig(t, topology.Postgres)
+	_, returning, hanging := r.awaitHealth()
+	r.must(r.Kill(returning))
+	r.Signal(syscall.SIGSTOP, hanging)
+	r.Process(hanging).Signal(syscall.SIGCONT) // Its gate says that it runs.
+	r.must(r.Start(returning))
+	r.assertHeld(returning)
+	r.Signal(syscall.SIGCONT, hanging)
+	r.awaitHealth()
+	r.assertNothingLost()
+}
+
 func TestAPrimaryWhosePatroniHangsAcknowledgesNothingWrong(t *testing.T) {
 	r := newRig(t, topology.Postgres)
 	primary, first, second := r.awaitHealth()

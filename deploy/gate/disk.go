@@ -79,10 +79,14 @@ func (d *Disk) setAside() error {
 
 // makeRoom tells whether there is space to start, giving up what was set aside if it must.
 func (d *Disk) makeRoom() bool {
-	return d.hasRoom() || os.RemoveAll(d.asideDir()) == nil && d.hasRoom()
+	return d.hasRoom(leastFreeBytes) || os.RemoveAll(d.asideDir()) == nil && d.hasRoom(leastFreeBytes)
 }
 
-func (d *Disk) hasRoom() bool {
+// IsFull tells whether a running engine should make way for the others. It takes less room to go on
+// than to start, so that a node does not come and go.
+func (d *Disk) IsFull() bool { return !d.hasRoom(leastFreeBytes / 4) }
+
+func (d *Disk) hasRoom(bytes uint64) bool {
 	var stats unix.Statfs_t
-	return unix.Statfs(d.Dir, &stats) == nil && stats.Bavail*uint64(stats.Bsize) >= leastFreeBytes
+	return unix.Statfs(d.Dir, &stats) == nil && stats.Bavail*uint64(stats.Bsize) >= bytes
 }

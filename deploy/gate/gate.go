@@ -41,9 +41,10 @@ type Gate struct {
 	engine   Engine
 	client   *Client
 
-	mutex  sync.Mutex
-	report Report
-	order  Order
+	mutex      sync.Mutex
+	report     Report
+	order      Order
+	aloneUntil time.Time
 }
 
 // New puts an engine behind a gate.
@@ -165,6 +166,7 @@ func (g *Gate) isVouchedFor(ctx context.Context, self Report, peers []Report) bo
 func (g *Gate) Report(ctx context.Context) Report {
 	g.mutex.Lock()
 	report := g.report
+	report.Alone = time.Now().Before(g.aloneUntil)
 	g.mutex.Unlock()
 	if report.State.IsRunning() {
 		report.Replication = g.engine.Observe(ctx)

@@ -27,6 +27,9 @@ const (
 	Alone Order = "alone"
 )
 
+// aloneFor bounds an Alone order, so that it cannot excuse some later promotion.
+const aloneFor = 2 * time.Minute
+
 // Questioner is an Engine that answers questions of its own from the other nodes.
 type Questioner interface {
 	Questions() map[string]Handler
@@ -102,7 +105,7 @@ func (g *Gate) answerOrder(r *http.Request) (any, error) {
 	case order == Found && waiting && g.report.Position.IsBlank(), order == Override && waiting:
 		g.order = order
 	case order == Alone && g.report.State.IsRunning():
-		g.report.Alone = true
+		g.aloneUntil = time.Now().Add(aloneFor)
 	default:
 		return nil, fmt.Errorf("%q does not apply to a node that is %s at %s", order, g.report.State, g.report.Position)
 	}

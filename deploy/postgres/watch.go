@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -23,8 +24,8 @@ const (
 
 var errChecksum = fmt.Errorf("%w: a page does not match its checksum", gate.ErrDamaged)
 
-// watch ends when the node must go back through the gate: a page is damaged, or the node has stopped
-// getting closer to the primary, as when the WAL that it needs is gone.
+// watch ends when the node must go back through the gate: a page is damaged, the disk is full, or the
+// node has stopped getting closer to the primary, as when the WAL that it needs is gone.
 func (n *Node) watch(ctx context.Context, caughtUp func()) error {
 	var reached, target gate.Position
 	for idleChecks := 0; idleChecks < stuckAfterChecks; idleChecks++ {
@@ -41,6 +42,9 @@ func (n *Node) watch(ctx context.Context, caughtUp func()) error {
 		switch {
 		case seen.checksumFailures:
 			return errChecksum
+		case n.disk.IsFull():
+			// A primary that has WAL files to reuse would refuse every insert, and never fail over.
+			return errors.New("the disk is full")
 		case err != nil:
 			if isRebuilding() {
 				idleChecks = 0
