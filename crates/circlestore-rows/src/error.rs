@@ -69,9 +69,14 @@ pub enum Error {
     /// A checkpoint does not parse, breaks a rule, or does not lead to the digest that it states.
     #[error("the checkpoint is not valid: {0}; load another, or replay the log")]
     BadCheckpoint(&'static str),
-    /// What an export began with no longer holds: the schema changed, or changes were not tracked throughout.
+    /// What an export began with no longer holds: the audience was not tracked throughout, or the ledger was pruned.
     #[error("the checkpoint being written is out of date; start it again")]
     ExportOvertaken,
+    /// A circle is further behind than the ledger reaches.
+    #[error(
+        "the store's ledger no longer reaches back to this circle; load a newer checkpoint of the circle"
+    )]
+    LedgerPruned,
     /// The store is being installed from a checkpoint, and has no tables yet.
     #[error("the store is still loading; wait until it is ready")]
     StoreReloading,
@@ -98,6 +103,7 @@ impl Error {
             Self::Schema(errors) => errors.name(),
             Self::BadCheckpoint(_) => "BadCheckpoint",
             Self::ExportOvertaken => "ExportOvertaken",
+            Self::LedgerPruned => "LedgerPruned",
             Self::StoreReloading => "StoreReloading",
             Self::Damaged(_) => "DatabaseDamaged",
             Self::Storage(error) => storage_name_and_advice(error).0,

@@ -1,6 +1,7 @@
 //! Keys and references as values, compared the way SQLite compares them.
 
 use circlestore_protocol::Audience;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Value,
@@ -9,8 +10,8 @@ use crate::{
 };
 
 /// One value of one unique key of one table. Two are equal exactly when SQLite's index would say so.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Key(Vec<u8>);
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Key(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Key {
     fn new<'v>(table: TableId, columns: &[KeyColumn], values: impl Iterator<Item = &'v Value>) -> Self {
@@ -42,7 +43,7 @@ impl Key {
 }
 
 /// The one spelling of all the values that compare equal to this one, if this is not already it.
-fn canonical(value: &Value, collation: Collation) -> Option<Value> {
+pub(crate) fn canonical(value: &Value, collation: Collation) -> Option<Value> {
     match (value, collation) {
         (Value::Real(real), _) => as_integer(*real).map(Value::Integer),
         (Value::Text(text), Collation::RTrim) => Some(text.trim_end_matches(' ').into()),

@@ -6,13 +6,15 @@
 //! - [`schema`] refuses any schema in which a reader could not check the rows it can read.
 //! - `app` runs the app's SQL in a sandbox, and turns its effect into a [`Draft`] of [`Part`]s.
 //! - `fold` decides a [`Write`], giving [`Verdicts`].
-//! - `state` is what both keep in SQLite.
+//! - `checkpoint` writes an audience's state as chunks ([`Export`]) and loads it again ([`Import`]).
+//! - `state` is what they all keep in SQLite.
 
 mod app;
 mod checkpoint;
 mod error;
 mod fold;
 mod key;
+mod order;
 mod part;
 mod rows;
 pub mod schema;

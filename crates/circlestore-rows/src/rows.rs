@@ -7,11 +7,13 @@ use rusqlite::{Connection, config::DbConfig};
 use crate::{
     Entropy, Result,
     app::Sandbox,
-    fold::AsidePositions,
+    fold::Replays,
     state::{
         self,
         catalog::Catalog,
+        changes::Changes,
         digest::Digests,
+        lives::Lives,
         tables::{Place, Tables},
     },
 };
@@ -30,7 +32,9 @@ pub struct Rows {
     /// SQLite's counter when the catalog was loaded. `None` while a change to the schema is uncommitted.
     pub(crate) schema_version: Option<i64>,
     pub(crate) digests: Digests,
-    pub(crate) aside: AsidePositions,
+    pub(crate) changes: Changes,
+    pub(crate) replays: Replays,
+    pub(crate) lives: Lives,
 }
 
 impl Rows {
@@ -48,7 +52,9 @@ impl Rows {
             catalog: Arc::default(),
             schema_version: None,
             digests: Digests::default(),
-            aside: AsidePositions::default(),
+            changes: Changes::default(),
+            replays: Replays::default(),
+            lives: Lives::default(),
         };
         rows.refresh_schema()?;
         Ok(rows)
@@ -125,7 +131,8 @@ impl Rows {
 
     pub(crate) fn drop_caches(&mut self) {
         self.digests = Digests::default();
-        self.aside = AsidePositions::default();
+        self.changes = Changes::default();
+        self.replays = Replays::default();
         self.sandbox.stop_recording();
     }
 
@@ -133,10 +140,14 @@ impl Rows {
         if !self.in_transaction() {
             return Err(crate::Error::RolledBack);
         }
+        if self.replays.any_lagging() {
+            return Err(crate::Error::Damaged("record of a lagging circle"));
+        }
         // The changes of an unfinished capture are in no write, so they must not become durable.
         self.abandon_capture()?;
         self.digests.flush(&self.connection)?;
-        self.aside.flush(&self.connection)?;
+        self.changes.flush(&self.connection)?;
+        std::mem::take(&mut self.replays).save(&self.connection)?;
         self.run("COMMIT")
     }
 }

@@ -53,6 +53,15 @@ impl Value {
         }
     }
 
+    /// Roughly the bytes that it takes.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Self::Text(text) => text.len(),
+            Self::Blob(bytes) => bytes.len(),
+            _ => 8,
+        }
+    }
+
     /// `None` for text that is not UTF-8, which SQLite can hold and a write cannot.
     pub(crate) fn from_sql(value: ValueRef<'_>) -> Option<Self> {
         Some(match value {

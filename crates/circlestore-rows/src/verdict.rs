@@ -41,6 +41,12 @@ impl Loss {
         }
     }
 
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        (0..)
+            .map_while(|variant| postcard::from_bytes::<Self>(&[variant]).ok())
+            .find(|loss| loss.name() == name)
+    }
+
     /// What the author can do about it.
     pub fn advice(self) -> &'static str {
         match self {

@@ -49,6 +49,9 @@ impl Rows {
     }
 
     fn run_app_sql(&self, caller: Caller, sql: &str, params: &[Value]) -> Result<ResultSet> {
+        if self.catalog.installing {
+            return Err(Error::StoreReloading);
+        }
         let wrong_parameters = || Error::WrongParameters { given: params.len() };
         let (mut result, mut unused) = (ResultSet::default(), params);
         self.each_statement(caller, sql, |statement, alone| {

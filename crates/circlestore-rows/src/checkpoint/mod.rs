@@ -1,143 +1,31 @@
-//! Checkpoints: the interface. The bodies follow.
-#![allow(unused_variables)]
+//! Checkpoints: an audience's state, or its net change, as sorted and compressed chunks.
+//!
+//! A checkpoint is a list of **runs**, and a run is a list of chunks that hold records in one order: by
+//! `section`, then by key. A **base** has everything. A **tier** has the final value of every key touched in a
+//! stretch, so it applies to the state at any position in that stretch. Later runs override earlier ones, so a
+//! loader merges all the runs of its cover and writes each key once, in key order.
+//!
+//! An [`Export`] is fuzzy: its first run is read over many transactions while the log goes on, and a closing
+//! run patches whatever changed meanwhile. An [`Import`] trusts nothing. It recomputes the digest from what it
+//! writes, and ends in [`Error::BadCheckpoint`](crate::Error::BadCheckpoint) unless that is the stated one.
+//!
+//! | module | what it knows |
+//! | --- | --- |
+//! | `section` | the kinds of record, and their order |
+//! | `block` | the bytes of some records, column by column |
+//! | `chunk` | compression, and the bounds on what a chunk may unpack to |
+//! | `export` | reading records from the tables |
+//! | `merge` | reading several runs as one |
+//! | `import`, `load` | the steps of a load, and what each record does |
 
-use circlestore_protocol::{Audience, CircleId, DeviceId, Hash, Position, WriteId};
-use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
+mod block;
+mod chunk;
+mod export;
+mod import;
+mod load;
+mod merge;
+mod section;
 
-use crate::{Loss, Result, Rows};
-
-/// A checkpoint being written, over many transactions.
-pub struct Export;
-
-impl Export {
-    /// A base if `from` is `None`, else a tier. `started` is the audience's position now.
-    pub fn new(audience: Audience, from: Option<Position>, started: Position, horizon: Position) -> Self {
-        todo!()
-    }
-
-    /// Rows written so far.
-    pub fn rows(&self) -> u64 {
-        todo!()
-    }
-}
-
-/// What an import does.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ImportMode {
-    /// Builds a circle out of sight, from a base and tiers.
-    Aside,
-    /// Installs the store from a base and tiers.
-    Install,
-    /// Takes the shown store from this position to a later one, in one transaction.
-    Jump(Position),
-}
-
-/// How an import goes on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Step {
-    /// It needs this run's chunk with this index.
-    Needs(usize, usize),
-    /// It has more to do.
-    More,
-    /// It is complete and checked.
-    Done,
-}
-
-/// Gives a run's chunk, or `None` if it has not arrived.
-pub type Chunks<'a> = dyn FnMut(&Connection, usize, usize) -> Result<Option<Vec<u8>>> + 'a;
-
-/// A cover being loaded.
-#[derive(Serialize, Deserialize)]
-pub struct Import;
-
-impl Import {
-    /// `runs` has each run's number of chunks, oldest first.
-    pub fn new(
-        audience: Audience,
-        mode: ImportMode,
-        runs: Vec<usize>,
-        through: Position,
-        digest: Hash,
-    ) -> Self {
-        todo!()
-    }
-
-    /// Rows loaded so far.
-    pub fn rows(&self) -> u64 {
-        todo!()
-    }
-
-    /// The first of the run's chunks that is still needed.
-    pub fn position_in(&self, run: usize) -> usize {
-        todo!()
-    }
-}
-
-impl Rows {
-    /// Starts noting which keys change after `from`.
-    pub fn track(&mut self, audience: Audience, from: Position) -> Result<()> {
-        Ok(())
-    }
-
-    /// The earliest position from which a tier can be exported.
-    pub fn tracked_since(&self, audience: Audience) -> Result<Option<Position>> {
-        Ok(None)
-    }
-
-    /// Forgets which keys changed up to `through`.
-    pub fn forget_changes(&mut self, audience: Audience, through: Position) -> Result<()> {
-        Ok(())
-    }
-
-    /// The next chunk of the first run.
-    pub fn export_slice(&self, export: &mut Export) -> Result<Option<Vec<u8>>> {
-        todo!()
-    }
-
-    /// The closing run.
-    pub fn export_patch(&self, export: &Export, now: Position) -> Result<Vec<Vec<u8>>> {
-        todo!()
-    }
-
-    /// Loads some more.
-    pub fn import_step(&mut self, import: &mut Import, chunks: &mut Chunks<'_>) -> Result<Step> {
-        todo!()
-    }
-
-    /// Marks a shown circle as standing at `position`, behind the store.
-    pub fn lag(&mut self, circle: CircleId, position: Position) -> Result<()> {
-        todo!()
-    }
-
-    /// One bounded step towards a short `swap_in`. True when ready.
-    pub fn prepare_swap(&mut self, circle: CircleId) -> Result<bool> {
-        Ok(true)
-    }
-
-    /// One bounded step of clearing up. True when nothing is left.
-    pub fn tidy(&mut self) -> Result<bool> {
-        Ok(true)
-    }
-
-    /// Forgets the ledger up to `through`.
-    pub fn prune_ledger(&mut self, through: Position) -> Result<()> {
-        Ok(())
-    }
-
-    /// The earliest position from which a circle can be replayed.
-    pub fn ledger_start(&self) -> Result<Position> {
-        Ok(Position::START)
-    }
-
-    /// Why the part at `position` lost, if it did.
-    pub fn verdict_of(
-        &self,
-        audience: Audience,
-        device: DeviceId,
-        write: WriteId,
-        position: Position,
-    ) -> Result<Option<Loss>> {
-        todo!()
-    }
-}
+pub use export::Export;
+pub use import::{Import, ImportMode, Step};
+pub use merge::Chunks;

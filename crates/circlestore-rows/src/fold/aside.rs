@@ -1,47 +1,85 @@
-//! Replaying a circle that this device joined late, out of the app's sight, while the store stays where it is.
+//! Replaying a circle that is behind the store, while the store stays where it is.
+//!
+//! A circle that this device joined late is replayed out of the app's sight. One that a jump of the store left
+//! behind is replayed where it is, in the jump's transaction.
 
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, CircleId, Position};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::Write;
+use super::{Write, agenda::Agenda, confirmed::Confirmed};
 use crate::{
     Error, Result, Rows, Verdicts,
     state::{
-        ledger::{Gone, Ledger},
-        tables::{Place, in_audience},
+        conflicts::Origin,
+        ledger::Ledger,
+        lost::Lost,
+        position_at, sql,
+        tables::{Place, Tables},
     },
 };
 
-/// How far the open transaction has brought loading circles.
+/// The circles that the open transaction has replayed.
 #[derive(Default)]
-pub(crate) struct AsidePositions(BTreeMap<CircleId, Position>);
+pub(crate) struct Replays(BTreeMap<CircleId, Replay>);
 
-impl AsidePositions {
+struct Replay {
+    place: Place,
+    position: Position,
+    agenda: Option<Agenda>,
+}
+
+impl Replays {
+    pub(crate) fn start(&mut self, circle: CircleId, place: Place, position: Position) {
+        self.0.insert(circle, Replay { place, position, agenda: None });
+    }
+
     pub(crate) fn forget(&mut self, circle: CircleId) {
         self.0.remove(&circle);
     }
 
-    pub(crate) fn flush(&mut self, connection: &Connection) -> Result<()> {
-        for (circle, position) in std::mem::take(&mut self.0) {
+    /// Whether the app would see a circle that is behind the store.
+    pub(crate) fn any_lagging(&self) -> bool {
+        self.0.values().any(|replay| replay.place == Place::Shown)
+    }
+
+    pub(crate) fn save(&self, connection: &Connection) -> Result<()> {
+        for (circle, replay) in self.0.iter().filter(|(_, replay)| replay.place == Place::Aside) {
             let mut save = connection.prepare_cached("REPLACE INTO circlestore__aside VALUES (?, ?)")?;
-            save.execute((circle.to_string(), position.0.cast_signed()))?;
+            save.execute((circle.to_string(), sql(replay.position)))?;
         }
         Ok(())
     }
 }
 
 impl Rows {
-    /// The position of the last write folded aside for this circle, or [`Position::START`].
+    /// How far a loading or lagging circle has come, or [`Position::START`].
     pub fn aside_position(&self, circle: CircleId) -> Result<Position> {
-        if let Some(&position) = self.aside.0.get(&circle) {
-            return Ok(position);
+        match self.replays.0.get(&circle) {
+            Some(replay) => Ok(replay.position),
+            None => Ok(self.saved_position(circle)?.unwrap_or_default()),
         }
-        let mut select =
-            self.connection.prepare_cached("SELECT position FROM circlestore__aside WHERE circle = ?")?;
-        let stored: Option<i64> = select.query_row([circle.to_string()], |row| row.get(0)).optional()?;
-        Ok(Position(stored.unwrap_or(0).cast_unsigned()))
+    }
+
+    /// Notes that a shown circle is still at `position`, after a jump of the store. [`fold_aside`] and
+    /// [`swap_in`] then work on it in place, and must bring it level before the transaction can commit.
+    ///
+    /// [`fold_aside`]: Self::fold_aside
+    /// [`swap_in`]: Self::swap_in
+    pub fn lag(&mut self, circle: CircleId, position: Position) -> Result<()> {
+        if position < self.ledger_start()? {
+            return Err(Error::LedgerPruned);
+        }
+        self.replays.start(circle, Place::Shown, position);
+        Ok(())
+    }
+
+    /// Reads the ledger for a replay from `position`, which its first write would otherwise do under the write
+    /// lock. A transaction that only reads is enough.
+    pub fn prepare_replay(&mut self, position: Position) -> Result<()> {
+        let tables = Tables { connection: &self.connection, catalog: &self.catalog, place: Place::Shown };
+        self.lives.cover(tables, position)
     }
 
     /// Decides the circle's part of the write at `position`, as its readers did then. Other parts are ignored.
@@ -59,54 +97,128 @@ impl Rows {
         if position <= self.aside_position(circle)? {
             return Err(Error::Damaged("record of a loading circle"));
         }
-        self.follow_deaths_aside(circle, Position(position.0 - 1))?;
-        let deaths = self.deaths_at(position)?;
-        let store_part_lost =
-            Ledger(&self.connection).lost(Audience::Store, write.device, write.id, position..=position)?;
-        let mut confirmed = self.confirmed(Place::Aside, write.origin(position), write.spanning);
-        verdicts.0.insert(audience, confirmed.decide(write, audience, part, store_part_lost, &deaths)?.err());
-        self.aside.0.insert(circle, position);
+        let mut replay = self.take_replay(circle, Position(position.0 - 1))?;
+        self.follow_deaths(circle, &mut replay, Position(position.0 - 1), usize::MAX)?;
+        let mut deaths = Vec::new();
+        if self.lives.deaths_after(replay.position).first() == Some(&position) {
+            deaths = Ledger(&self.connection).deaths_at(position)?.map(|(_, gone)| gone).unwrap_or_default();
+        }
+        let store_loss = match write.spanning {
+            true => {
+                Lost(&self.connection).find(Audience::Store, write.device, write.id, position..=position)?
+            }
+            false => None,
+        };
+        let mut confirmed = self.behind(replay.place, write.origin(position), write.spanning);
+        let decided = confirmed.decide(write, audience, part, store_loss.is_some(), &deaths)?;
+        let foreseen = decided.as_ref().map_or(&[][..], |merged| &merged.foreseen);
+        replay.agenda.iter_mut().for_each(|agenda| agenda.add(foreseen.iter().copied()));
+        verdicts.0.insert(audience, decided.err());
+        self.replays.0.insert(circle, Replay { position, ..replay });
         Ok(verdicts)
     }
 
+    /// Takes a loading circle, whose writes up to `position` have all been folded, a bounded step through the
+    /// store's deletes up to there. True once it has followed them all. It only shortens the next
+    /// [`fold_aside`](Self::fold_aside) or [`swap_in`](Self::swap_in), and needs what they need.
+    pub fn advance_aside(&mut self, circle: CircleId, position: Position) -> Result<bool> {
+        /// About 20 ms of lookups.
+        const DEATHS_IN_A_STEP: usize = 2000;
+        let mut replay = self.take_replay(circle, position)?;
+        let level = self.follow_deaths(circle, &mut replay, position, DEATHS_IN_A_STEP)?;
+        self.replays.0.insert(circle, replay);
+        Ok(level)
+    }
+
+    /// Follows them all, so that the circle's [`digest`](Self::digest) is the one that it had at `position`.
+    pub fn level_aside(&mut self, circle: CircleId, position: Position) -> Result<()> {
+        while !self.advance_aside(circle, position)? {}
+        Ok(())
+    }
+
     /// Shows a circle whose every write up to `position`, the store's position, has been folded aside.
-    /// Tentative writes must be undone.
+    /// Tentative writes must be undone. For a large circle, call [`prepare_swap`](Self::prepare_swap) first.
     pub fn swap_in(&mut self, circle: CircleId, position: Position) -> Result<()> {
-        self.follow_deaths_aside(circle, position)?;
-        self.aside.forget(circle);
-        let run = |sql: &str| self.tables(Place::Shown).execute(sql, std::iter::once(circle.to_string()));
-        for table in self.catalog.schema.tables.iter().filter(|table| table.audience.is_some()) {
-            let shown = self.catalog.statements(table.id, Place::Shown);
-            let (name, columns, twin, in_circle) =
-                (&shown.name, &shown.stored, table.aside_name(), in_audience(table));
-            run(&format!(
-                "INSERT OR ABORT INTO {name} ({columns}) SELECT {columns} FROM {twin} WHERE {in_circle}"
-            ))?;
-            run(&format!("DELETE FROM {twin} WHERE {in_circle}"))?;
-        }
-        run(
-            "INSERT INTO circlestore_conflicts SELECT * FROM circlestore__aside_conflicts WHERE audience = ?",
-        )?;
-        run("DELETE FROM circlestore__aside_conflicts WHERE audience = ?")?;
-        run("DELETE FROM circlestore__aside WHERE circle = ?")?;
-        Ok(())
-    }
-
-    fn follow_deaths_aside(&mut self, circle: CircleId, until: Position) -> Result<()> {
-        let mut reached = self.aside_position(circle)?;
-        if reached == Position::START {
-            // Before its first write a circle has no rows for a death to reach.
-            return Ok(());
-        }
-        while let Some((origin, deaths)) = Ledger(&self.connection).next_deaths(reached, until)? {
-            self.confirmed(Place::Aside, origin, false).follow(circle.into(), &deaths, Vec::new())?;
-            reached = origin.position;
+        let mut replay = self.take_replay(circle, position)?;
+        self.follow_deaths(circle, &mut replay, position, usize::MAX)?;
+        if replay.place == Place::Aside {
+            self.reveal(circle)?;
         }
         Ok(())
     }
 
-    fn deaths_at(&self, position: Position) -> Result<Vec<Gone>> {
-        let found = Ledger(&self.connection).next_deaths(Position(position.0 - 1), position)?;
-        Ok(found.map(|(_, deaths)| deaths).unwrap_or_default())
+    /// Where the circle's rows are.
+    pub(crate) fn place_of(&self, circle: CircleId) -> Result<Place> {
+        match self.replays.0.get(&circle) {
+            Some(replay) => Ok(replay.place),
+            None => Ok(self.saved_position(circle)?.map_or(Place::Shown, |_| Place::Aside)),
+        }
+    }
+
+    /// The position of the circle that is furthest behind.
+    pub(crate) fn earliest_replay(&self) -> Result<Option<Position>> {
+        self.replays.save(&self.connection)?;
+        let select = "SELECT position FROM circlestore__aside ORDER BY position LIMIT 1";
+        let saved = self.connection.query_row(select, [], |row| position_at(row, 0)).optional()?;
+        Ok(self.replays.0.values().map(|replay| replay.position).chain(saved).min())
+    }
+
+    fn saved_position(&self, circle: CircleId) -> Result<Option<Position>> {
+        let mut select =
+            self.connection.prepare_cached("SELECT position FROM circlestore__aside WHERE circle = ?")?;
+        Ok(select.query_row([circle.to_string()], |row| position_at(row, 0)).optional()?)
+    }
+
+    /// Before its first write a circle has no rows for a death to reach, so it starts wherever it is wanted.
+    fn take_replay(&mut self, circle: CircleId, start: Position) -> Result<Replay> {
+        let replay = match self.replays.0.remove(&circle) {
+            Some(replay) => replay,
+            None => Replay {
+                place: Place::Aside,
+                position: self.saved_position(circle)?.unwrap_or(start),
+                agenda: None,
+            },
+        };
+        if replay.position < self.ledger_start()? {
+            return Err(Error::LedgerPruned);
+        }
+        self.prepare_replay(replay.position)?;
+        Ok(replay)
+    }
+
+    /// Follows the deaths of at most `limit` writes. True if that was enough to reach `until`.
+    fn follow_deaths(
+        &mut self,
+        circle: CircleId,
+        replay: &mut Replay,
+        until: Position,
+        limit: usize,
+    ) -> Result<bool> {
+        let mut agenda = replay.agenda.take().filter(|agenda| agenda.is_current(&self.lives));
+        let mut reached = until.max(replay.position);
+        if self.lives.deaths_after(replay.position).first().is_some_and(|&first| first <= until) {
+            let draw_up = || Agenda::new(self.tables(replay.place), &self.lives, circle, replay.position);
+            let agenda = agenda.take().map_or_else(draw_up, Ok).map(|current| agenda.insert(current))?;
+            for followed in 0.. {
+                let Some(next) = agenda.next(&self.lives, replay.position).filter(|&next| next <= until)
+                else {
+                    break;
+                };
+                if followed == limit {
+                    reached = replay.position;
+                    break;
+                }
+                let (origin, gone) =
+                    Ledger(&self.connection).deaths_at(next)?.ok_or(Error::Damaged("ledger"))?;
+                self.behind(replay.place, origin, false).follow(circle.into(), &gone, Vec::new())?;
+                replay.position = next;
+            }
+        }
+        (replay.agenda, replay.position) = (agenda, reached);
+        Ok(reached >= until)
+    }
+
+    fn behind(&mut self, place: Place, origin: Origin, spanning: bool) -> Confirmed<'_> {
+        self.confirmed(place, origin, spanning, true)
     }
 }

@@ -6,9 +6,10 @@ use super::{Fold, Write, merge::Merged, verdict};
 use crate::{
     Change, Error, Failure, Part, Result, Rows, Verdicts,
     state::{
+        changes::Changes,
         conflicts::{self, Conflict, Origin},
         digest::Digests,
-        ledger::Gone,
+        ledger::{Gone, Ledger},
         tables::{Place, Tables},
     },
 };
@@ -19,12 +20,12 @@ impl Rows {
     /// The store's part is decided first, alone. Then each circle, alone, whether it has a part or only
     /// rows that the store's deletes reach.
     pub fn fold(&mut self, position: Position, write: &Write<'_>) -> Result<Verdicts> {
-        let mut confirmed = self.confirmed(Place::Shown, write.origin(position), write.spanning);
+        let mut confirmed = self.confirmed(Place::Shown, write.origin(position), write.spanning, false);
         let (mut parts, mut verdicts) = (write.by_audience(), Verdicts::default());
         let mut deaths = Vec::new();
         if let Some(part) = parts.remove(&Audience::Store) {
             let decided = confirmed.decide(write, Audience::Store, part, false, &[])?;
-            verdicts.0.insert(Audience::Store, decided.map(|died| deaths = died).err());
+            verdicts.0.insert(Audience::Store, decided.map(|merged| deaths = merged.deaths).err());
         }
         let store_part_lost = !verdicts.applied();
         for (&circle, &part) in &parts {
@@ -37,10 +38,21 @@ impl Rows {
         Ok(verdicts)
     }
 
-    pub(super) fn confirmed(&mut self, place: Place, origin: Origin, spanning: bool) -> Confirmed<'_> {
+    pub(super) fn confirmed(
+        &mut self,
+        place: Place,
+        origin: Origin,
+        spanning: bool,
+        behind: bool,
+    ) -> Confirmed<'_> {
         let tables = Tables { connection: &self.connection, catalog: &self.catalog, place };
-        let fold = Fold { tables, position: origin.position, orphan_rule: spanning };
-        Confirmed { fold, origin, digests: &mut self.digests }
+        let fold = Fold {
+            tables,
+            position: origin.position,
+            orphan_rule: spanning,
+            later: behind.then_some(&self.lives),
+        };
+        Confirmed { fold, origin, digests: &mut self.digests, changes: &mut self.changes }
     }
 }
 
@@ -49,10 +61,11 @@ pub(super) struct Confirmed<'a> {
     pub(super) fold: Fold<'a>,
     origin: Origin,
     digests: &'a mut Digests,
+    changes: &'a mut Changes,
 }
 
 impl Confirmed<'_> {
-    /// Decides one part and records the outcome. If the store's part applies, returns what died in it.
+    /// Decides one part and records the outcome.
     pub(super) fn decide(
         &mut self,
         write: &Write<'_>,
@@ -60,12 +73,18 @@ impl Confirmed<'_> {
         part: Option<&Part>,
         store_part_lost: bool,
         store_deaths: &[Gone],
-    ) -> Result<Result<Vec<Gone>, Failure>> {
+    ) -> Result<Result<Merged, Failure>> {
         let changes = self.fold.admit(write, audience, part, store_part_lost);
         match verdict(changes.and_then(|changes| self.apply(audience, changes, store_deaths)))? {
             Ok(merged) => self.record(audience, merged).map(Ok),
             Err(failure) => {
-                self.fold.ledger().record_loss(audience, write.device, self.origin)?;
+                self.fold.lost().record(
+                    audience,
+                    write.device,
+                    self.origin,
+                    failure.loss,
+                    self.digests.of(audience),
+                )?;
                 let lost = Conflict::lost(
                     &self.fold.tables.catalog.schema,
                     self.origin.position,
@@ -98,20 +117,23 @@ impl Confirmed<'_> {
         Ok(merged)
     }
 
-    fn record(&mut self, audience: Audience, merged: Merged) -> Result<Vec<Gone>> {
+    fn record(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
         if merged.edits.is_empty() && merged.conflicts.is_empty() {
-            return Ok(Vec::new());
+            return Ok(merged);
         }
         let Tables { connection, catalog, place } = self.fold.tables;
         let digest = self.digests.of(audience);
         merged.edits.iter().for_each(|edit| digest.follow(catalog, edit));
-        conflicts::record(connection, place, audience, self.origin, merged.conflicts, digest)?;
-        for (key, born) in &merged.lives {
-            self.fold.ledger().record_life(key, self.origin.position, *born)?;
-        }
-        if !merged.deaths.is_empty() {
-            self.fold.ledger().record_deaths(self.origin, &merged.deaths)?;
-        }
-        Ok(merged.deaths)
+        conflicts::record(
+            connection,
+            place,
+            audience,
+            self.origin,
+            std::mem::take(&mut merged.conflicts),
+            digest,
+        )?;
+        self.changes.note(connection, catalog, (audience, self.origin.position), &merged.edits)?;
+        Ledger(connection).record(self.origin, &merged.births, &merged.deaths)?;
+        Ok(merged)
     }
 }

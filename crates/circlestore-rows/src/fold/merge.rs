@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 
 use super::{Fold, shape::malformed};
 use crate::{
@@ -48,6 +48,7 @@ pub(super) struct Merge<'a> {
     /// The links whose parent is gone, with their values.
     pub(super) broken_links: BTreeMap<Link, Vec<Value>>,
     pub(super) conflicts: Vec<Conflict>,
+    pub(super) foreseen: Vec<Position>,
     lives: BTreeMap<Key, Life>,
 }
 
@@ -56,10 +57,12 @@ pub(super) struct Merge<'a> {
 pub(super) struct Merged {
     pub(super) edits: Vec<Edit>,
     pub(super) conflicts: Vec<Conflict>,
-    /// For the store: the values that circles may reference and that were born (true) or died.
-    pub(super) lives: Vec<(Key, bool)>,
+    /// For the store: the values that circles may reference and that were born.
+    pub(super) births: Vec<Key>,
     /// For the store: the deaths that circles must follow.
     pub(super) deaths: Vec<Gone>,
+    /// For a circle that is behind the store: where the store values that it has come to reference will die.
+    pub(super) foreseen: Vec<Position>,
 }
 
 impl<'a> Merge<'a> {
@@ -72,6 +75,7 @@ impl<'a> Merge<'a> {
             written_links: BTreeMap::new(),
             broken_links: BTreeMap::new(),
             conflicts: Vec::new(),
+            foreseen: Vec::new(),
             lives: BTreeMap::new(),
         }
     }
@@ -152,7 +156,8 @@ impl<'a> Merge<'a> {
 
     pub(super) fn finish(self) -> Merged {
         let edits = self.rows.into_values().filter(|edit| edit.old != edit.new).collect();
-        let mut merged = Merged { edits, conflicts: self.conflicts, ..Merged::default() };
+        let mut merged =
+            Merged { edits, conflicts: self.conflicts, foreseen: self.foreseen, ..Merged::default() };
         if self.audience == Audience::Store {
             let died = |key: &Key| self.lives.get(key).is_some_and(|life| life.gained < 0);
             let crossing = self
@@ -160,8 +165,8 @@ impl<'a> Merge<'a> {
                 .into_iter()
                 .filter(|((id, key), _)| died(key) && can_cross(&self.catalog.schema, *id));
             merged.deaths = crossing.map(|((reference, _), values)| Gone { reference, values }).collect();
-            let lives = self.lives.into_iter().filter(|(_, life)| life.in_ledger && life.gained != 0);
-            merged.lives = lives.map(|(key, life)| (key, life.gained > 0)).collect();
+            let born = self.lives.into_iter().filter(|(_, life)| life.in_ledger && life.gained > 0);
+            merged.births = born.map(|(key, _)| key).collect();
         }
         merged
     }

@@ -10,6 +10,7 @@
 //!
 //! `confirmed`, `tentative` and `aside` differ only in where the rows are and what is recorded.
 
+mod agenda;
 mod aside;
 mod confirmed;
 mod merge;
@@ -19,17 +20,13 @@ mod tentative;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use aside::AsidePositions;
+pub(crate) use aside::Replays;
 use circlestore_protocol::{Audience, DeviceId, Position, UserId, WriteId};
 use merge::{Merge, Merged};
 
 use crate::{
     Change, Error, Failure, Loss, Part, Result,
-    state::{
-        conflicts::Origin,
-        ledger::{Gone, Ledger},
-        tables::Tables,
-    },
+    state::{conflicts::Origin, ledger::Gone, lives::Lives, lost::Lost, tables::Tables},
 };
 
 /// A write as one device sees it.
@@ -66,11 +63,13 @@ struct Fold<'a> {
     position: Position,
     /// Whether a circle's row whose parent is missing is set aside, instead of making its part lose.
     orphan_rule: bool,
+    /// What has happened to the store since, if it is ahead.
+    later: Option<&'a Lives>,
 }
 
 impl<'a> Fold<'a> {
-    fn ledger(&self) -> Ledger<'a> {
-        Ledger(self.tables.connection)
+    fn lost(&self) -> Lost<'a> {
+        Lost(self.tables.connection)
     }
 
     /// The part's changes, unless it has lost whatever they are.
@@ -93,7 +92,9 @@ impl<'a> Fold<'a> {
         }
         let before = Position::START..=Position(self.position.0.saturating_sub(1));
         for &earlier in &part.after {
-            let lost = |audience| self.ledger().lost(audience, write.device, earlier, before.clone());
+            let lost = |audience| {
+                self.lost().find(audience, write.device, earlier, before.clone()).map(|loss| loss.is_some())
+            };
             if lost(Audience::Store)? || (audience != Audience::Store && lost(audience)?) {
                 return Err(depends_on(earlier));
             }

@@ -3,7 +3,7 @@
 //! All cascades run to their end, then surviving children are nulled, then the rest may object. Each stage's
 //! result is a set, so it does not matter which of two paths reaches a row first.
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 
 use super::merge::{Link, Linked, Merge};
 use crate::{
@@ -76,12 +76,15 @@ impl Merge<'_> {
     }
 
     /// The parents that written rows name and that were gone before this write, if the part can bear it.
-    fn missing_parents(&self) -> Result<Vec<Gone>> {
+    fn missing_parents(&mut self) -> Result<Vec<Gone>> {
         let orphan_rule = self.fold.orphan_rule && self.audience != Audience::Store;
-        let mut missing = Vec::new();
+        let (mut missing, mut foreseen) = (Vec::new(), Vec::new());
         for (link, linked) in &self.written_links {
             let survives = linked.rows.iter().any(|key| self.rows[key].new.is_some());
-            if !survives || self.broken_links.contains_key(link) || self.finds_parent(link, linked)? {
+            if !survives
+                || self.broken_links.contains_key(link)
+                || self.finds_parent(link, linked, &mut foreseen)?
+            {
                 continue;
             }
             match self.catalog.reference(link.0).on_delete {
@@ -91,20 +94,22 @@ impl Merge<'_> {
             }
             missing.push(Gone { reference: link.0, values: linked.values.clone() });
         }
+        self.foreseen = foreseen;
         Ok(missing)
     }
 
-    /// A loading circle is behind the store, so it asks the ledger how the store was.
-    fn finds_parent(&self, link: &Link, linked: &Linked) -> Result<bool> {
+    /// A circle that is behind the store asks the ledger: a value was alive if its next event is a death.
+    fn finds_parent(&self, link: &Link, linked: &Linked, foreseen: &mut Vec<Position>) -> Result<bool> {
         if linked.parent_audience == self.audience {
             return self.has_parent(link, &linked.values);
         }
-        let then = match self.fold.tables.place {
-            Place::Aside => self.fold.ledger().was_alive(&link.1, self.fold.position)?,
-            Place::Shown => None,
-        };
         let store = Tables { place: Place::Shown, ..self.fold.tables };
-        then.map_or_else(|| store.has_parent(link.0, &linked.values), Ok)
+        let next = self.fold.later.map(|lives| lives.next_event(store, &link.1, self.fold.position));
+        let Some(event) = next.transpose()?.flatten() else {
+            return store.has_parent(link.0, &linked.values);
+        };
+        foreseen.extend(event.died.then_some(event.position));
+        Ok(event.died)
     }
 
     /// Finds every child before nulling any, since two references can share a column.

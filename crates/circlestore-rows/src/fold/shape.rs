@@ -10,6 +10,7 @@ use crate::{
     Change, Error, Loss, Result, Value,
     key::as_integer,
     schema::{Affinity, ColumnId, Table},
+    state::tables::Tables,
     value::Row,
 };
 
@@ -49,7 +50,7 @@ impl<'a> Fold<'a> {
     ) -> Result<()> {
         for value in values {
             let id = columns.next().ok_or_else(|| malformed(table, "has too many values"))?;
-            self.check_value(table, id, value)?;
+            self.tables.check_value(table, id, value)?;
             row[id] = value.clone();
         }
         match columns.next() {
@@ -64,13 +65,16 @@ impl<'a> Fold<'a> {
         }
         values.iter().try_for_each(|(id, value)| match table.columns.get(*id) {
             Some(column) if column.since <= self.position && !column.generated && !column.immutable => {
-                self.check_value(table, *id, value)
+                self.tables.check_value(table, *id, value)
             }
             _ => Err(malformed(table, "updates a column that is unknown or cannot change")),
         })
     }
+}
 
-    fn check_value(&self, table: &Table, id: ColumnId, value: &Value) -> Result<()> {
+impl Tables<'_> {
+    /// Refuses a value that SQLite would not store as it is.
+    pub(crate) fn check_value(&self, table: &Table, id: ColumnId, value: &Value) -> Result<()> {
         let converted = match (table.columns[id].affinity, value) {
             (_, Value::Real(real)) if real.is_nan() => true,
             (Affinity::Blob, _) | (_, Value::Null | Value::Blob(_)) | (Affinity::Text, Value::Text(_)) => {
@@ -87,7 +91,7 @@ impl<'a> Fold<'a> {
 
     /// The comparison gives the text numeric affinity, exactly as storing it would.
     fn reads_as_number(&self, text: &str) -> Result<bool> {
-        let mut compare = self.tables.connection.prepare_cached("SELECT CAST(?1 AS NUMERIC) = ?1")?;
+        let mut compare = self.connection.prepare_cached("SELECT CAST(?1 AS NUMERIC) = ?1")?;
         Ok(compare.query_row([text], |row| row.get(0))?)
     }
 }

@@ -21,7 +21,8 @@ impl Rows {
         write: &Write<'_>,
         lost_before: &dyn Fn(WriteId) -> bool,
     ) -> Result<(Verdicts, Undo)> {
-        let fold = Fold { tables: self.tables(Place::Shown), position: LATEST, orphan_rule: false };
+        let fold =
+            Fold { tables: self.tables(Place::Shown), position: LATEST, orphan_rule: false, later: None };
         let parts = write.by_audience();
         let (mut undo, mut deaths) = (Undo::default(), Vec::new());
         for (&audience, &part) in &parts {

@@ -138,6 +138,11 @@ impl Schema {
         &self.install
     }
 
+    /// The definitions of the schema file and of each migration, with their positions.
+    pub(crate) fn history(&self) -> &[(Position, String)] {
+        &self.history
+    }
+
     /// The table with this id, which may come from a peer.
     pub fn table(&self, id: TableId) -> Option<&Table> {
         self.tables.get(usize::from(id.0))

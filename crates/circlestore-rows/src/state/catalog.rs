@@ -13,11 +13,18 @@ use crate::{
     value::{Row, pack},
 };
 
+/// A table that exists while the store is being installed. Being part of SQLite's schema, it is noticed by
+/// other processes as any migration is.
+const INSTALLING: &str = "circlestore__installing";
+
 /// A schema, ready for use. Before one is installed it has no tables.
 #[derive(Default)]
 pub(crate) struct Catalog {
     pub(crate) schema: Schema,
     pub(crate) installed: bool,
+    /// Whether an import is still filling the store's tables.
+    pub(crate) installing: bool,
+    pub(crate) history_hash: [u8; 32],
     tables: Vec<Derived>,
 }
 
@@ -38,12 +45,14 @@ pub(crate) struct ReferencedKey {
 
 impl Catalog {
     pub(crate) fn load(connection: &Connection) -> Result<Self> {
+        let installing = connection.table_exists(None, INSTALLING)?;
         let body: Option<Vec<u8>> =
             connection.query_row("SELECT body FROM circlestore__schema", [], |row| row.get(0)).optional()?;
-        let Some(body) = body else { return Ok(Self::default()) };
+        let Some(body) = body else { return Ok(Self { installing, ..Self::default() }) };
         let schema: Schema = postcard::from_bytes(&body).map_err(|_| Error::Damaged("schema"))?;
         let tables = schema.tables.iter().map(|table| Derived::new(&schema, table)).collect::<Result<_>>()?;
-        Ok(Self { schema, installed: true, tables })
+        let history_hash = blake3::hash(&pack(Vec::new(), &schema.history())).into();
+        Ok(Self { schema, installed: !installing, installing, history_hash, tables })
     }
 
     pub(crate) fn statements(&self, table: TableId, place: Place) -> &Statements {
@@ -154,8 +163,7 @@ impl Rows {
     /// Creates the store's first schema, inside a transaction. Any earlier one goes, with all its rows.
     pub fn install(&mut self, ddl: &str) -> Result<()> {
         let schema = Schema::check(ddl)?;
-        self.purge_all()?;
-        self.drop_schema()?;
+        self.uninstall()?;
         self.change_schema(&schema, schema.install_sql())
     }
 
@@ -168,7 +176,25 @@ impl Rows {
         }
     }
 
-    fn change_schema(&mut self, schema: &Schema, statements: &[String]) -> Result<()> {
+    /// Closes the tables to the app, or opens them.
+    pub(crate) fn set_installing(&mut self, installing: bool) -> Result<()> {
+        self.schema_version = None;
+        self.connection.execute_batch(&match installing {
+            true => format!("CREATE TABLE IF NOT EXISTS {INSTALLING} (marker)"),
+            false => format!("DROP TABLE IF EXISTS {INSTALLING}"),
+        })?;
+        self.load_catalog()
+    }
+
+    /// Leaves neither rows nor a schema.
+    pub(crate) fn uninstall(&mut self) -> Result<()> {
+        self.purge_own_tables()?;
+        self.drop_schema()?;
+        self.connection.execute("DELETE FROM circlestore__schema", [])?;
+        self.set_installing(false)
+    }
+
+    pub(crate) fn change_schema(&mut self, schema: &Schema, statements: &[String]) -> Result<()> {
         self.schema_version = None;
         statements.iter().try_for_each(|statement| self.connection.execute_batch(statement))?;
         let save = "REPLACE INTO circlestore__schema (rowid, body) VALUES (1, ?)";

@@ -121,10 +121,16 @@ pub(crate) fn record(
             conflict.change.into(),
             Value::Text(conflict.content),
         ];
-        let insert = format!("INSERT INTO {} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", table_name(place));
-        connection.prepare_cached(&insert)?.execute(params_from_iter(&row))?;
-        digest.add_conflict(&row);
+        insert(connection, place, &row, digest)?;
     }
+    Ok(())
+}
+
+/// Takes a row of `circlestore_conflicts`.
+pub(crate) fn insert(connection: &Connection, place: Place, row: &Row, digest: &mut Sum) -> Result<()> {
+    let insert = format!("INSERT INTO {} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", table_name(place));
+    connection.prepare_cached(&insert)?.execute(params_from_iter(row))?;
+    digest.add_conflict(row);
     Ok(())
 }
 

@@ -1,4 +1,5 @@
-//! An audience's digest: a hash of the set of its confirmed rows and conflicts, kept up row by row.
+//! An audience's digest: a hash of the set of its confirmed rows, conflicts and lost parts, kept up row by
+//! row. The store's also covers the schema's history and the ledger. That is all that a checkpoint carries.
 //!
 //! It is LtHash (Lewi, Kim, Maykov and Weis, 2019): each element is expanded to 1,024 lanes of 16 bits, and
 //! lanes are added. A plain XOR or sum of 32-byte hashes would let a writer, who chooses rows, craft two
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, Hash};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{catalog::Catalog, conflicts, edit::Edit, tables::Place};
+use super::{catalog::Catalog, conflicts, edit::Edit, ledger::Ledger, lost::Lost, tables::Place};
 use crate::{
     Result, Rows,
     schema::TableId,
@@ -43,6 +44,11 @@ impl Sum {
         self.combine(&expand(&pack(vec![b'c'], row)), u16::wrapping_add);
     }
 
+    /// Takes a row of `circlestore__lost`.
+    pub(crate) fn add_lost(&mut self, row: &Row) {
+        self.combine(&expand(&pack(vec![b'l'], row)), u16::wrapping_add);
+    }
+
     fn add_row(&mut self, catalog: &Catalog, table: TableId, row: &Row) {
         self.combine(&expand(&row_element(catalog, table, row)), u16::wrapping_add);
     }
@@ -59,10 +65,6 @@ impl Sum {
             *bytes = lane.to_le_bytes();
         }
         bytes
-    }
-
-    fn hash(&self) -> Hash {
-        Hash(blake3::derive_key("circlestore 2027-01 digest of an audience", &self.to_bytes()))
     }
 }
 
@@ -119,22 +121,28 @@ impl Digests {
 }
 
 impl Rows {
-    /// The digest of an audience's confirmed rows and conflicts. For a loading circle, of those so far.
+    /// The digest of an audience's confirmed state. For a loading circle, of its state so far.
     pub fn digest(&self, audience: Audience) -> Result<Hash> {
-        Ok(self.digests.total(&self.connection, audience)?.hash())
+        self.conclude(audience, &self.digests.total(&self.connection, audience)?)
     }
 
     /// The same digest, from a scan of every row. Tentative writes must be undone.
     pub fn recompute_digest(&self, audience: Audience) -> Result<Hash> {
         let mut sum = Sum::default();
+        let place = audience.circle().map_or(Ok(Place::Shown), |circle| self.place_of(circle))?;
         for table in self.catalog.schema.tables.iter().filter(|table| table.can_hold(audience)) {
-            for &place in Place::all_of(table) {
-                self.tables(place).scan(table, audience, |row| sum.add_row(&self.catalog, table.id, &row))?;
-            }
+            self.tables(place).scan(table, audience, |row| sum.add_row(&self.catalog, table.id, &row))?;
         }
-        for place in [Place::Shown, Place::Aside] {
-            conflicts::scan(&self.connection, place, audience, |row| sum.add_conflict(&row))?;
+        conflicts::scan(&self.connection, place, audience, |row| sum.add_conflict(&row))?;
+        Lost(&self.connection).scan(audience, |row| sum.add_lost(&row))?;
+        self.conclude(audience, &sum)
+    }
+
+    fn conclude(&self, audience: Audience, sum: &Sum) -> Result<Hash> {
+        let mut state = sum.to_bytes().to_vec();
+        if audience == Audience::Store {
+            state = pack(state, &(self.catalog.history_hash, Ledger(&self.connection).head()?));
         }
-        Ok(sum.hash())
+        Ok(Hash(blake3::derive_key("circlestore 2027-01 digest of an audience", &state)))
     }
 }

@@ -68,6 +68,11 @@ impl Tables<'_> {
         }
     }
 
+    /// Makes one edit, which must keep every rule by itself.
+    pub(crate) fn write_one(&self, edit: &Edit) -> Result<()> {
+        self.take(edit.step())
+    }
+
     pub(crate) fn remember(&self, steps: &[Step<'_>], undo: &mut Undo) {
         undo.0.extend(steps.iter().map(|step| step.to_undo(&self.catalog.schema[step.table])));
     }
@@ -136,13 +141,18 @@ impl Tables<'_> {
         match self.execute(sql, params) {
             Ok(1) => Ok(()),
             Ok(_) => Err(Error::Damaged("record of its own writes")),
-            Err(error) => Err(match Error::broken_rule(&error) {
-                Some(loss) => loss.because(error.to_string()),
-                None if Error::is_the_statements_fault(&error) => {
-                    Loss::CheckFailed.because(format!("an expression of {} failed: {error}", table.name))
-                }
-                None => error.into(),
-            }),
+            Err(error) => Err(refusal(&table.name, error)),
         }
+    }
+}
+
+/// The rule that SQLite found broken in a table or an index, or else the failure of the database.
+pub(super) fn refusal(of: &str, error: rusqlite::Error) -> Error {
+    match Error::broken_rule(&error) {
+        Some(loss) => loss.because(error.to_string()),
+        None if Error::is_the_statements_fault(&error) => {
+            Loss::CheckFailed.because(format!("an expression of {of} failed: {error}"))
+        }
+        None => error.into(),
     }
 }

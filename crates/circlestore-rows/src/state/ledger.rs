@@ -1,14 +1,22 @@
-//! All that a circle's fold may know about the store: which parts lost, and when referenced values were
-//! born and died. With it a circle can be replayed from any position without rewinding the store.
+//! When the store values that circles may reference were born and died. With that, and with which parts
+//! lost, a circle can be replayed without rewinding the store.
+//!
+//! The ledger is only appended to, and pruned from its start. Its pages form a hash chain whose head is in the
+//! store's digest, so devices that have pruned different amounts still agree, and a loader can check any tail.
 
-use std::ops::RangeInclusive;
-
-use circlestore_protocol::{Audience, DeviceId, Position, UserId, WriteId};
-use rusqlite::{Connection, OptionalExtension};
+use circlestore_protocol::{Position, UserId, WriteId};
+use rusqlite::{Connection, OptionalExtension, Params};
 use serde::{Deserialize, Serialize};
 
-use super::conflicts::Origin;
-use crate::{Error, Result, Value, key::Key, schema::ReferenceId, value::pack};
+use super::{
+    catalog::{Catalog, can_cross},
+    conflicts::Origin,
+    position_at, sql,
+};
+use crate::{Error, Result, Rows, Value, key::Key, schema::ReferenceId, value::pack};
+
+/// Few enough for a page to stay inside one of SQLite's. Pages are hashed, so every device uses this number.
+const EVENTS_IN_A_PAGE: usize = 32;
 
 /// A value that no row has any more, as one reference to it sees it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -17,75 +25,149 @@ pub(crate) struct Gone {
     pub(crate) values: Vec<Value>,
 }
 
-pub(crate) struct Ledger<'a>(pub(crate) &'a Connection);
+/// Some of what one write did.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Page {
+    Born(Vec<Key>),
+    Died { write: WriteId, author: UserId, gone: Vec<Gone> },
+}
 
-impl Ledger<'_> {
-    pub(crate) fn record_loss(&self, audience: Audience, device: DeviceId, origin: Origin) -> Result<()> {
-        let mut insert = self.0.prepare_cached("INSERT INTO circlestore__lost VALUES (?, ?, ?, ?)")?;
-        insert.execute((audience.to_string(), device.0, origin.write.0, sql(origin.position)))?;
-        Ok(())
+impl Page {
+    /// Parses a page from a peer. `None` unless this schema's fold could have written it.
+    pub(crate) fn checked(catalog: &Catalog, body: &[u8]) -> Option<Self> {
+        let crosses = |Gone { reference: id, values }: &Gone| {
+            let reference = catalog.schema.table(id.child).and_then(|table| table.references.get(id.index));
+            reference.is_some_and(|it| it.columns.len() == values.len()) && can_cross(&catalog.schema, *id)
+        };
+        postcard::from_bytes(body).ok().filter(|page| match page {
+            Self::Born(keys) => keys.len() <= EVENTS_IN_A_PAGE,
+            Self::Died { gone, .. } => gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses),
+        })
     }
 
-    /// Whether that write's part for this audience lost, at one of these positions.
-    pub(crate) fn lost(
-        &self,
-        audience: Audience,
-        device: DeviceId,
-        write: WriteId,
-        within: RangeInclusive<Position>,
-    ) -> Result<bool> {
-        let mut select = self.0.prepare_cached(
-            "SELECT 1 FROM circlestore__lost \
-             WHERE audience = ? AND device = ? AND write = ? AND position BETWEEN ? AND ?",
-        )?;
-        Ok(select.exists((
-            audience.to_string(),
-            device.0,
-            write.0,
-            sql(*within.start()),
-            sql(*within.end()),
-        ))?)
+    pub(crate) fn is_deaths(&self) -> bool {
+        matches!(self, Self::Died { .. })
     }
 
-    pub(crate) fn record_life(&self, key: &Key, position: Position, born: bool) -> Result<()> {
-        let mut insert = self.0.prepare_cached("INSERT INTO circlestore__lives VALUES (?, ?, ?)")?;
-        insert.execute((key.as_bytes(), sql(position), born))?;
-        Ok(())
-    }
-
-    /// Whether the value existed just after `position`. `None` if that is the same as whether it does now.
-    pub(crate) fn was_alive(&self, key: &Key, position: Position) -> Result<Option<bool>> {
-        let mut next_event = self.0.prepare_cached(
-            "SELECT NOT born FROM circlestore__lives WHERE key = ? AND position > ? ORDER BY position LIMIT 1",
-        )?;
-        Ok(next_event.query_row((key.as_bytes(), sql(position)), |row| row.get(0)).optional()?)
-    }
-
-    pub(crate) fn record_deaths(&self, origin: Origin, gone: &[Gone]) -> Result<()> {
-        let mut insert = self.0.prepare_cached("INSERT INTO circlestore__deaths VALUES (?, ?, ?, ?)")?;
-        insert.execute((sql(origin.position), origin.write.0, origin.author.0, pack(Vec::new(), &gone)))?;
-        Ok(())
-    }
-
-    /// The first write after `after`, and no later than `until`, that ended values which circles may reference.
-    pub(crate) fn next_deaths(
-        &self,
-        after: Position,
-        until: Position,
-    ) -> Result<Option<(Origin, Vec<Gone>)>> {
-        let mut select = self.0.prepare_cached(
-            "SELECT position, write, author, gone FROM circlestore__deaths \
-             WHERE position > ? AND position <= ? ORDER BY position LIMIT 1",
-        )?;
-        let mut rows = select.query((sql(after), sql(until)))?;
-        let Some(row) = rows.next()? else { return Ok(None) };
-        let position = Position(row.get::<_, i64>(0)?.cast_unsigned());
-        let origin = Origin { position, write: WriteId(row.get(1)?), author: UserId(row.get(2)?) };
-        let gone = postcard::from_bytes(&row.get::<_, Vec<u8>>(3)?).map_err(|_| Error::Damaged("ledger"))?;
-        Ok(Some((origin, gone)))
+    /// The values that were born, or died.
+    pub(crate) fn into_keys(self, catalog: &Catalog) -> Vec<Key> {
+        let key = |gone: &Gone| Key::referenced(catalog.reference(gone.reference), &gone.values);
+        match self {
+            Self::Born(keys) => keys,
+            Self::Died { gone, .. } => gone.iter().map(key).collect(),
+        }
     }
 }
 
-fn sql(position: Position) -> i64 {
-    position.0.cast_signed()
+/// Stands for every page up to the last one at `position`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct Link {
+    pub(crate) position: Position,
+    pub(crate) hash: [u8; 32],
+}
+
+pub(crate) struct Ledger<'a>(pub(crate) &'a Connection);
+
+impl Ledger<'_> {
+    pub(crate) fn record(&self, origin: Origin, born: &[Key], gone: &[Gone]) -> Result<()> {
+        if born.is_empty() && gone.is_empty() {
+            return Ok(());
+        }
+        let Origin { position, write, author } = origin;
+        let births = born.chunks(EVENTS_IN_A_PAGE).map(|keys| Page::Born(keys.to_vec()));
+        let deaths =
+            gone.chunks(EVENTS_IN_A_PAGE).map(|gone| Page::Died { write, author, gone: gone.to_vec() });
+        let mut head = self.head()?;
+        for (ordinal, page) in (0..).zip(births.chain(deaths)) {
+            head = self.append(head, (position, ordinal), &pack(Vec::new(), &page))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the new head.
+    pub(crate) fn append(&self, head: Link, place: (Position, i64), body: &[u8]) -> Result<Link> {
+        let chained = pack(Vec::with_capacity(64), &(head, place));
+        let hash = *blake3::Hasher::new().update(&chained).update(body).finalize().as_bytes();
+        let mut insert = self.0.prepare_cached("INSERT INTO circlestore__ledger VALUES (?, ?, ?, ?)")?;
+        insert.execute((sql(place.0), place.1, hash, body))?;
+        Ok(Link { position: place.0, hash })
+    }
+
+    pub(crate) fn head(&self) -> Result<Link> {
+        self.link_at(crate::part::LATEST)
+    }
+
+    /// The link for everything up to `position`, or for what has been pruned if that is more.
+    pub(crate) fn link_at(&self, position: Position) -> Result<Link> {
+        let last_page = "SELECT position, hash FROM circlestore__ledger WHERE position <= ? \
+                         ORDER BY position DESC, ordinal DESC LIMIT 1";
+        self.link(last_page, [sql(position)])?.map_or_else(|| self.start(), Ok)
+    }
+
+    /// The link for what has been pruned.
+    pub(crate) fn start(&self) -> Result<Link> {
+        Ok(self.link("SELECT position, hash FROM circlestore__ledger_start", [])?.unwrap_or_default())
+    }
+
+    /// Drops the pages that the link stands for.
+    pub(crate) fn start_at(&self, link: Link) -> Result<()> {
+        let save = "REPLACE INTO circlestore__ledger_start (rowid, position, hash) VALUES (1, ?, ?)";
+        self.0.execute(save, (sql(link.position), link.hash))?;
+        self.0.execute("DELETE FROM circlestore__ledger WHERE position <= ?", [sql(link.position)])?;
+        Ok(())
+    }
+
+    /// Visits the pages after `after` and up to `through`, in order.
+    pub(crate) fn scan(
+        &self,
+        after: Position,
+        through: Position,
+        mut visit: impl FnMut(Position, Page),
+    ) -> Result<()> {
+        let mut select = self.0.prepare_cached(
+            "SELECT position, body FROM circlestore__ledger WHERE position > ? AND position <= ? \
+             ORDER BY position, ordinal",
+        )?;
+        let mut rows = select.query((sql(after), sql(through)))?;
+        while let Some(row) = rows.next()? {
+            let page = row.get_ref(1)?.as_blob().ok().and_then(|body| postcard::from_bytes(body).ok());
+            visit(position_at(row, 0)?, page.ok_or(Error::Damaged("ledger"))?);
+        }
+        Ok(())
+    }
+
+    /// Visits the pages of one write.
+    pub(crate) fn scan_at(&self, position: Position, mut visit: impl FnMut(Page)) -> Result<()> {
+        self.scan(Position(position.0.saturating_sub(1)), position, |_, page| visit(page))
+    }
+
+    /// What died at `position`, and by which write.
+    pub(crate) fn deaths_at(&self, position: Position) -> Result<Option<(Origin, Vec<Gone>)>> {
+        let mut deaths = None;
+        self.scan_at(position, |page| {
+            if let Page::Died { write, author, gone } = page {
+                deaths.get_or_insert((Origin { position, write, author }, Vec::new())).1.extend(gone);
+            }
+        })?;
+        Ok(deaths)
+    }
+
+    fn link(&self, select: &str, params: impl Params) -> Result<Option<Link>> {
+        let read = |row: &rusqlite::Row<'_>| Ok(Link { position: position_at(row, 0)?, hash: row.get(1)? });
+        Ok(self.0.prepare_cached(select)?.query_row(params, read).optional()?)
+    }
+}
+
+impl Rows {
+    /// Forgets the ledger up to `through`, except for what a loading circle has yet to follow.
+    pub fn prune_ledger(&mut self, through: Position) -> Result<()> {
+        let through = self.earliest_replay()?.map_or(through, |needed| needed.min(through));
+        let ledger = Ledger(&self.connection);
+        ledger.start_at(ledger.link_at(through)?)
+    }
+
+    /// A circle can be replayed from this position or any later one.
+    pub fn ledger_start(&self) -> Result<Position> {
+        Ok(Ledger(&self.connection).start()?.position)
+    }
 }

@@ -1,13 +1,29 @@
 //! What a device keeps in SQLite: the schema, the app's rows, conflicts, the ledger and digests.
 
 pub(crate) mod catalog;
+pub(crate) mod changes;
 pub(crate) mod conflicts;
 pub(crate) mod digest;
 pub(crate) mod edit;
+pub(crate) mod indexes;
 pub(crate) mod ledger;
+pub(crate) mod lives;
+pub(crate) mod lost;
 mod purge;
+mod reveal;
 mod statements;
 pub(crate) mod tables;
+
+use circlestore_protocol::Position;
+
+/// A position as SQLite holds it.
+pub(crate) fn sql(position: Position) -> i64 {
+    position.0.min(i64::MAX as u64).cast_signed()
+}
+
+pub(crate) fn position_at(row: &rusqlite::Row<'_>, index: usize) -> rusqlite::Result<Position> {
+    Ok(Position(row.get::<_, i64>(index)?.cast_unsigned()))
+}
 
 /// Creates this crate's own tables, unless they exist.
 pub(crate) fn create_tables(connection: &rusqlite::Connection) -> rusqlite::Result<()> {

@@ -2,50 +2,72 @@
 
 use std::iter;
 
+use circlestore_protocol::Audience;
 use circlestore_protocol::CircleId;
 
 use super::tables::{Place, in_audience};
 use crate::{Result, Rows, Value};
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 5] = [
+const BY_AUDIENCE: [(&str, &str); 6] = [
     ("circlestore_conflicts", "audience"),
     ("circlestore__aside_conflicts", "audience"),
     ("circlestore__aside", "circle"),
     ("circlestore__lost", "audience"),
+    ("circlestore__changes", "audience"),
     ("circlestore__digests", "audience"),
 ];
+const LEDGER: [&str; 2] = ["circlestore__ledger", "circlestore__ledger_start"];
 
 impl Rows {
     /// Forgets everything about a circle, shown or aside. Tentative writes must be undone.
     pub fn purge(&mut self, circle: CircleId) -> Result<()> {
-        self.digests.forget(circle.into());
-        self.aside.forget(circle);
-        let delete = |from: &str, condition: &str| {
-            let sql = format!("DELETE FROM {from} WHERE {condition}");
-            self.tables(Place::Shown).execute(&sql, iter::once(circle.to_string())).map(drop)
-        };
-        for table in self.catalog.schema.tables.iter().filter(|table| table.audience.is_some()) {
-            for place in Place::all_of(table) {
-                delete(&place.name_of(table), &in_audience(table))?;
-            }
-        }
-        Ok(BY_AUDIENCE.iter().try_for_each(|(table, column)| delete(table, &format!("{column} = ?")))?)
+        self.replays.forget(circle);
+        self.delete_from("circlestore__tracked", "audience = ?", circle.into())?;
+        self.clear(circle.into())
     }
 
     /// Forgets every audience, the store too, and tentative writes with them. The schema stays, so that the
-    /// app's queries find empty tables; [`install`](Self::install) replaces it.
+    /// app's queries find empty tables; [`install`](Self::install) replaces it. Half an installation goes whole.
     pub fn purge_all(&mut self) -> Result<()> {
-        self.drop_caches();
-        let empty = |table: &str| {
-            self.tables(Place::Shown)
-                .execute(&format!("DELETE FROM {table}"), iter::empty::<Value>())
-                .map(drop)
-        };
-        for table in &self.catalog.schema.tables {
-            Place::all_of(table).iter().try_for_each(|place| empty(&place.name_of(table)))?;
+        if self.catalog.installing {
+            return self.uninstall();
         }
-        let own = BY_AUDIENCE.iter().map(|(table, _)| *table);
-        Ok(own.chain(["circlestore__lives", "circlestore__deaths"]).try_for_each(empty)?)
+        for table in &self.catalog.schema.tables {
+            Place::all_of(table).iter().try_for_each(|place| self.empty(&place.name_of(table)))?;
+        }
+        self.purge_own_tables()
+    }
+
+    /// Takes one audience back to before its first write. The others' rows stay as they are.
+    pub(crate) fn clear(&mut self, audience: Audience) -> Result<()> {
+        self.digests.forget(audience);
+        self.changes.forget(audience);
+        for table in self.catalog.schema.tables.iter().filter(|table| table.can_hold(audience)) {
+            for place in Place::all_of(table) {
+                self.delete_from(&place.name_of(table), &in_audience(table), audience)?;
+            }
+        }
+        for (table, column) in BY_AUDIENCE {
+            self.delete_from(table, &format!("{column} = ?"), audience)?;
+        }
+        LEDGER.iter().filter(|_| audience == Audience::Store).try_for_each(|table| self.empty(table))
+    }
+
+    pub(super) fn purge_own_tables(&mut self) -> Result<()> {
+        self.drop_caches();
+        let by_audience = BY_AUDIENCE.iter().map(|(table, _)| *table);
+        by_audience.chain(LEDGER).chain(["circlestore__tracked"]).try_for_each(|table| self.empty(table))
+    }
+
+    fn delete_from(&self, table: &str, condition: &str, audience: Audience) -> Result<()> {
+        let sql = format!("DELETE FROM {table} WHERE {condition}");
+        self.tables(Place::Shown).execute(&sql, iter::once(audience.to_string()))?;
+        Ok(())
+    }
+
+    fn empty(&self, table: &str) -> Result<()> {
+        self.tables(Place::Shown).execute(&format!("DELETE FROM {table}"), iter::empty::<Value>())?;
+        Ok(())
     }
 }

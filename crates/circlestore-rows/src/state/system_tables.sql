@@ -27,30 +27,45 @@ CREATE TABLE IF NOT EXISTS circlestore__aside (
   position INTEGER NOT NULL
 ) WITHOUT ROWID;
 
--- The parts that lost. A dishonest device can use one write id twice, so the position is in the key.
+-- The parts that lost. A dishonest device can use one write id twice, so they are told apart by position.
 CREATE TABLE IF NOT EXISTS circlestore__lost (
   audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
   device   BLOB NOT NULL,
   write    BLOB NOT NULL,
+  loss     TEXT NOT NULL,
+  PRIMARY KEY (audience, position)
+) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS circlestore__lost_by_write ON circlestore__lost (audience, device, write);
+
+-- When each store value that circles may reference was born and died, as a hash chain of pages.
+CREATE TABLE IF NOT EXISTS circlestore__ledger (
   position INTEGER NOT NULL,
-  PRIMARY KEY (audience, device, write, position)
+  ordinal  INTEGER NOT NULL,
+  hash     BLOB NOT NULL,
+  body     BLOB NOT NULL,
+  PRIMARY KEY (position, ordinal)
 ) WITHOUT ROWID;
 
--- When each store value that circles may reference was born and died.
-CREATE TABLE IF NOT EXISTS circlestore__lives (
-  key      BLOB NOT NULL,
-  position INTEGER NOT NULL,
-  born     INTEGER NOT NULL,
-  PRIMARY KEY (key, position)
+-- The last page that was pruned. At most one row.
+CREATE TABLE IF NOT EXISTS circlestore__ledger_start (position INTEGER NOT NULL, hash BLOB NOT NULL);
+
+-- The audiences whose changed keys are noted, for writing checkpoints.
+CREATE TABLE IF NOT EXISTS circlestore__tracked (
+  audience TEXT PRIMARY KEY,
+  since    INTEGER NOT NULL
 ) WITHOUT ROWID;
 
--- The same deaths in log order, with the write that caused them.
-CREATE TABLE IF NOT EXISTS circlestore__deaths (
-  position INTEGER PRIMARY KEY,
-  write    BLOB NOT NULL,
-  author   BLOB NOT NULL,
-  gone     BLOB NOT NULL
+-- Those keys, in batches, each under the position of its last change.
+CREATE TABLE IF NOT EXISTS circlestore__changes (
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  keys     BLOB NOT NULL
 );
+CREATE INDEX IF NOT EXISTS circlestore__changes_in_order ON circlestore__changes (audience, position);
+
+-- Rows that an import has taken out until their unique values are free. Empty between transactions.
+CREATE TABLE IF NOT EXISTS circlestore__lifted (edit BLOB NOT NULL);
 
 CREATE TABLE IF NOT EXISTS circlestore__digests (
   audience TEXT PRIMARY KEY,

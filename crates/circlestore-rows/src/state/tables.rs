@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Error, Result, Value,
-    schema::{ReferenceId, Table, quote},
+    schema::{KeyColumn, ReferenceId, Table, quote},
     value::Row,
 };
 
@@ -93,6 +93,41 @@ impl<'a> Tables<'a> {
         let sql = format!("{} WHERE {}", self.statements(table).select_all, in_audience(table));
         let mut statement = self.connection.prepare(&sql)?;
         statement.query_and_then([audience.to_string()], read_row)?.try_for_each(|row| row.map(&mut visit))
+    }
+
+    /// Visits the audience's rows in the order of their keys, after the row `after`, while `visit` says to go on.
+    /// Returns the row at which it said to stop.
+    pub(crate) fn scan_in_order(
+        &self,
+        table: &Table,
+        audience: Audience,
+        after: Option<&Row>,
+        mut visit: impl FnMut(&Row) -> bool,
+    ) -> Result<Option<Row>> {
+        let keys: Vec<KeyColumn> = table.sort_columns().collect();
+        let term = |key: &KeyColumn| {
+            format!("{} COLLATE {}", quote(&table.columns[key.column].name), key.collation.sql())
+        };
+        let order: Vec<String> = keys.iter().map(term).collect();
+        let order_by = if keys.is_empty() { String::new() } else { format!("ORDER BY {}", order.join(", ")) };
+        let audience = Value::from(audience.to_string());
+        // One seek for each length of the key that is shared with `after`, longest first. SQLite's comparison of
+        // row values would be one statement, but seeks only by the first where a key names its own collation.
+        for bound in if after.is_some() { 1..keys.len() + 1 } else { 0..1 }.rev() {
+            let mut sql = format!("{} WHERE {}", self.statements(table).select_all, in_audience(table));
+            for (index, term) in order[..bound].iter().enumerate() {
+                sql += &format!(" AND {term} {} ?", if index + 1 == bound { ">" } else { "=" });
+            }
+            let values =
+                after.into_iter().flat_map(|row| keys[..bound].iter().map(move |key| &row[key.column]));
+            let mut statement = self.connection.prepare_cached(&format!("{sql} {order_by}"))?;
+            let mut rows = statement
+                .query_and_then(params_from_iter([&audience].into_iter().chain(values)), read_row)?;
+            if let Some(last) = rows.find(|row| !row.as_ref().is_ok_and(&mut visit)) {
+                return last.map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Runs one of the library's own changes to an app's table.

@@ -32,6 +32,6 @@ fn parts_conflicts_and_digests_keep_their_form() {
     assert_eq!(device.conflicts(), conflicts);
     assert_eq!(
         device.rows.digest(Audience::Store).unwrap().to_string(),
-        "b2c741e65808936fc034007ddfc5d320ad07ad6007f7a960107d45f3fd4dac1f"
+        "27671954cc162788520c8d978bec510af42bba62012bfb66557bdd1cd87248c8"
     );
 }

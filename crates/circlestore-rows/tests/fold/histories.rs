@@ -11,7 +11,7 @@ use crate::{
     model::{COLUMNS, Home, Model, TABLES, schema},
 };
 
-const AUDIENCES: [Audience; 3] = [Audience::Store, Audience::Circle(A), Audience::Circle(B)];
+pub const AUDIENCES: [Audience; 3] = [Audience::Store, Audience::Circle(A), Audience::Circle(B)];
 
 /// Few keys, in both cases, so that writes collide, and rows die and come back.
 pub fn random_value(rng: &mut Rng, column: usize) -> Value {
@@ -48,7 +48,7 @@ fn random_part(rng: &mut Rng, audience: Audience, earlier: &[Entry]) -> Part {
     part
 }
 
-fn random_entry(rng: &mut Rng, log: &[Entry]) -> Entry {
+pub fn random_entry(rng: &mut Rng, log: &[Entry]) -> Entry {
     let chosen = rng.choice([1, 1, 1, 2, 2, 2, 4, 3, 3, 5, 6, 7]).unwrap();
     let audiences = (0..3).filter(|bit| chosen >> bit & 1 == 1).map(|bit| AUDIENCES[bit]);
     let entry = Entry::new(audiences.map(|audience| (audience, random_part(rng, audience, log))));

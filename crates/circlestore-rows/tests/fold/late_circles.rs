@@ -60,7 +60,7 @@ fn a_purge_leaves_nothing_of_the_circle_and_a_rejoin_restores_it() {
 
 #[test]
 fn a_device_can_forget_everything_and_replay_from_the_start() {
-    let (member, log) = history();
+    let (mut member, log) = history();
     let mut device = Device::new(LARKSPUR, &[A]);
     log.iter().for_each(|entry| drop(device.fold(entry)));
     device.migrate("CREATE TABLE later (id TEXT PRIMARY KEY); CREATE VIEW seen AS SELECT * FROM later");
@@ -71,6 +71,7 @@ fn a_device_can_forget_everything_and_replay_from_the_start() {
     device.position = Position::START;
     log.iter().for_each(|entry| drop(device.fold(entry)));
     device.migrate("CREATE TABLE later (id TEXT PRIMARY KEY); CREATE VIEW seen AS SELECT * FROM later");
+    member.migrate("CREATE TABLE later (id TEXT PRIMARY KEY); CREATE VIEW seen AS SELECT * FROM later");
     device.assert_agrees(&member, A);
     device.assert_agrees(&member, Audience::Store);
 }

@@ -1,14 +1,18 @@
 //! The fold and the app's sandbox, through the public API and real SQLite.
 
 mod capture;
+mod checkpoints;
+mod cover;
 mod device;
 mod dishonest;
+mod false_checkpoints;
 mod golden;
 mod histories;
 mod late_circles;
 mod migrations;
 mod model;
 mod plain_sqlite;
+mod routes;
 mod sandbox;
 mod spanning;
 mod storage;

@@ -48,6 +48,7 @@ fn a_late_reader_with_a_newer_schema_judges_each_write_by_the_schema_of_its_time
     (1..).zip(&log).for_each(|(position, entry)| fold_aside(&mut joiner, position, entry));
     joiner.rows.swap_in(A, joiner.position).unwrap();
     joiner.assert_agrees(&member, A);
+    member.migrate(MIGRATION);
     joiner.assert_agrees(&member, Audience::Store);
 }
 

@@ -1,0 +1,283 @@
+//! Writing a checkpoint without ever holding the tables still for long.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use circlestore_protocol::{Audience, Position};
+
+use super::{block::BlockWriter, chunk, section::Section};
+use crate::{
+    Error, Result, Rows, Value,
+    order::SortKey,
+    part::LATEST,
+    schema::{Table, TableId},
+    state::{
+        changes::Bookmark,
+        ledger::Ledger,
+        sql,
+        tables::{Place, read_row},
+    },
+    value::Row,
+};
+
+/// A slice ends at this many bytes before compression, or this many records.
+const SLICE_BYTES: usize = 512 << 10;
+const SLICE_RECORDS: usize = 8192;
+/// The changed keys that one slice sorts.
+const SLICE_KEYS: usize = 40_000;
+
+/// A checkpoint being written. It is kept in memory only: after a restart, start again.
+pub struct Export {
+    run: Run,
+    chunks: VecDeque<Vec<u8>>,
+}
+
+/// The writer of one run.
+struct Run {
+    audience: Audience,
+    /// `None` for a base.
+    from: Option<Position>,
+    /// Histories are written up to here. Rows are written as they are when their slice is read.
+    through: Position,
+    /// The ledger is written after this.
+    horizon: Position,
+    /// Set while a tier has changed keys to collect.
+    bookmark: Option<Bookmark>,
+    changed: BTreeMap<TableId, BTreeSet<SortKey>>,
+    /// `None` once it is complete.
+    section: Option<Section>,
+    /// The key of the section's last record.
+    last: Option<Vec<Value>>,
+    rows: u64,
+    slice_records: usize,
+}
+
+/// The block being written, and the room that its slice had left when it began.
+struct Room {
+    block: BlockWriter,
+    bytes: usize,
+    records: usize,
+}
+
+impl Room {
+    fn is_full(&self) -> bool {
+        self.block.records() >= self.records || self.block.bytes() >= self.bytes
+    }
+}
+
+impl Export {
+    /// A base if `from` is `None`, and otherwise a tier from there. `started` is the audience's position now.
+    /// A base of the store carries the ledger after `horizon`, or as much of that as is left.
+    pub fn new(audience: Audience, from: Option<Position>, started: Position, horizon: Position) -> Self {
+        Self { run: Run::new(audience, from, started, horizon), chunks: VecDeque::new() }
+    }
+
+    /// Ends each slice at this many records, for a device on which the usual 8,192 take too long.
+    pub fn with_slices_of(mut self, records: usize) -> Self {
+        self.run.slice_records = records.max(1);
+        self
+    }
+
+    /// How many of the app's rows the first run has so far, deleted ones included.
+    pub fn rows(&self) -> u64 {
+        self.run.rows
+    }
+}
+
+impl Rows {
+    /// The next chunk of the export's first run, or `None` when that is complete. The chunk is empty, and can
+    /// be left out, after a slice that only sorted keys. Tentative writes must be undone.
+    pub fn export_slice(&self, export: &mut Export) -> Result<Option<Vec<u8>>> {
+        if export.chunks.is_empty() && export.run.section.is_some() {
+            export.chunks = export.run.slice(self)?.into();
+            if export.chunks.is_empty() && export.run.section.is_some() {
+                return Ok(Some(Vec::new()));
+            }
+        }
+        Ok(export.chunks.pop_front())
+    }
+
+    /// The closing run, which may have no chunks: all that changed between the export's start and `now`, the
+    /// audience's position. The checkpoint leads to the [`digest`](Self::digest) that this transaction sees.
+    pub fn export_patch(&self, export: &Export, now: Position) -> Result<Vec<Vec<u8>>> {
+        let started = export.run.through;
+        let (mut patch, mut chunks) =
+            (Run::new(export.run.audience, Some(started), now, started), Vec::new());
+        while patch.section.is_some() {
+            chunks.extend(patch.slice(self)?);
+        }
+        Ok(chunks)
+    }
+}
+
+impl Run {
+    fn new(audience: Audience, from: Option<Position>, through: Position, horizon: Position) -> Self {
+        Self {
+            audience,
+            from,
+            through,
+            horizon: from.unwrap_or(horizon.min(through)),
+            bookmark: from.map(Bookmark::after),
+            changed: BTreeMap::new(),
+            section: Some(Section::Base),
+            last: None,
+            rows: 0,
+            slice_records: SLICE_RECORDS,
+        }
+    }
+
+    fn slice(&mut self, rows: &Rows) -> Result<Vec<Vec<u8>>> {
+        self.check_not_overtaken(rows)?;
+        if !self.collect_changes(rows)? {
+            return Ok(Vec::new());
+        }
+        let (mut blocks, mut records) = (Vec::new(), self.slice_records);
+        while let Some(section) = self.section.filter(|_| blocks.len() < SLICE_BYTES && records > 0) {
+            let mut room =
+                Room { block: BlockWriter::new(section), bytes: SLICE_BYTES - blocks.len(), records };
+            self.write(rows, section, &mut room)?;
+            if !room.is_full() || section == Section::Base {
+                self.last = None;
+                let exists = |next: &Section| match next {
+                    Section::Table(id) => rows.catalog.schema.table(*id).is_some(),
+                    _ => true,
+                };
+                self.section = Some(section.next()).filter(exists);
+            }
+            records -= room.block.records();
+            room.block.finish(&mut blocks);
+        }
+        if blocks.is_empty() { Ok(Vec::new()) } else { chunk::compress(&blocks) }
+    }
+
+    fn check_not_overtaken(&self, rows: &Rows) -> Result<()> {
+        let tracked = rows.tracked_since(self.audience)?;
+        let horizon_is_fixed = self.from.is_some() || self.section > Some(Section::Base);
+        let pruned =
+            self.audience == Audience::Store && horizon_is_fixed && rows.ledger_start()? > self.horizon;
+        match tracked.is_some_and(|since| since <= self.from.unwrap_or(self.through)) && !pruned {
+            true => Ok(()),
+            false => Err(Error::ExportOvertaken),
+        }
+    }
+
+    /// True once it has them all.
+    fn collect_changes(&mut self, rows: &Rows) -> Result<bool> {
+        let mut collected = 0;
+        while let Some(bookmark) = self.bookmark.as_mut().filter(|_| collected < SLICE_KEYS) {
+            let (keys, is_last) = rows.next_changes(self.audience, bookmark)?;
+            collected += keys.len();
+            for (table, key) in keys {
+                self.changed.entry(table).or_default().insert(key);
+            }
+            self.bookmark.take_if(|_| is_last);
+        }
+        Ok(self.bookmark.is_none())
+    }
+
+    /// Fills the room, or finishes the section.
+    fn write(&mut self, rows: &Rows, section: Section, room: &mut Room) -> Result<()> {
+        let from = self.from.unwrap_or_default();
+        match section {
+            Section::Base => self.write_base(rows, room),
+            Section::Schema | Section::Ledger if self.audience != Audience::Store => Ok(()),
+            Section::Schema => {
+                self.write_schema(rows, room);
+                Ok(())
+            }
+            Section::Conflicts => self.write_history(rows, CONFLICTS, from, room),
+            Section::Lost => self.write_history(rows, LOST, from, room),
+            Section::Ledger => self.write_history(rows, LEDGER, self.horizon, room),
+            Section::Table(id) => {
+                let table = &rows.catalog.schema[id];
+                match self.from {
+                    _ if !table.can_hold(self.audience) => {}
+                    None => self.write_all_rows(rows, table, room)?,
+                    Some(_) => self.write_changed_rows(rows, table, room)?,
+                }
+                self.rows += room.block.records() as u64;
+                Ok(())
+            }
+        }
+    }
+
+    fn write_base(&mut self, rows: &Rows, room: &mut Room) -> Result<()> {
+        if self.from.is_none() {
+            let link = match self.audience {
+                Audience::Store => Ledger(&rows.connection).link_at(self.horizon)?,
+                Audience::Circle(_) => Default::default(),
+            };
+            if link.position > self.through {
+                return Err(Error::ExportOvertaken);
+            }
+            self.horizon = self.horizon.max(link.position);
+            room.block.push(false, &[sql(link.position).into(), 0.into(), link.hash[..].into()]);
+        }
+        Ok(())
+    }
+
+    fn write_schema(&mut self, rows: &Rows, room: &mut Room) {
+        let written = match self.last.as_deref() {
+            Some([Value::Integer(position), ..]) => Some(Position(position.cast_unsigned())),
+            _ => self.from,
+        };
+        for (position, definitions) in rows.catalog.schema.history() {
+            if Some(*position) > written && *position <= self.through && !room.is_full() {
+                room.block.push(false, &[sql(*position).into(), 0.into(), definitions.as_str().into()]);
+                self.last = Some(vec![sql(*position).into()]);
+            }
+        }
+    }
+
+    fn write_history(&mut self, rows: &Rows, select: &str, after: Position, room: &mut Room) -> Result<()> {
+        let last = self.last.take().unwrap_or_else(|| vec![sql(after).into(), i64::MAX.into()]);
+        let mut select = rows.connection.prepare_cached(select)?;
+        let params = (self.audience.to_string(), &last[0], &last[1], sql(self.through));
+        for record in select.query_and_then(params, read_row)? {
+            let record = record?;
+            room.block.push(false, &record);
+            if room.is_full() {
+                self.last = Some(record);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_all_rows(&mut self, rows: &Rows, table: &Table, room: &mut Room) -> Result<()> {
+        let last =
+            rows.tables(Place::Shown).scan_in_order(table, self.audience, self.last.as_ref(), |row| {
+                push_row(&mut room.block, table, false, row);
+                !room.is_full()
+            })?;
+        self.last = last;
+        Ok(())
+    }
+
+    fn write_changed_rows(&mut self, rows: &Rows, table: &Table, room: &mut Room) -> Result<()> {
+        let Some(keys) = self.changed.get_mut(&table.id) else { return Ok(()) };
+        let mut like = vec![Value::Null; table.columns.len()];
+        table.audience.iter().for_each(|audience| like[audience.column] = self.audience.to_string().into());
+        while !room.is_full()
+            && let Some(key) = keys.pop_first()
+        {
+            let values = key.values().ok_or(Error::Damaged("record of changes"))?;
+            table.sort_columns().zip(values).for_each(|(key, value)| like[key.column] = value);
+            let row = rows.tables(Place::Shown).row(table, &like)?;
+            push_row(&mut room.block, table, row.is_none(), row.as_ref().unwrap_or(&like));
+        }
+        Ok(())
+    }
+}
+
+fn push_row(block: &mut BlockWriter, table: &Table, deleted: bool, row: &Row) {
+    block.push(deleted, table.sent_columns(LATEST).map(|id| &row[id]));
+}
+
+// Each takes the audience, the position and the ordinal after which to begin, and the last position.
+const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content \
+    FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
+    ORDER BY position, ordinal";
+const LOST: &str = "SELECT position, 0, device, write, loss \
+    FROM circlestore__lost WHERE audience = ?1 AND position > ?2 AND position <= ?4 ORDER BY position";
+const LEDGER: &str = "SELECT position, ordinal, body \
+    FROM circlestore__ledger WHERE (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";

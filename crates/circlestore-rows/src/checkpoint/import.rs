@@ -1,0 +1,184 @@
+//! The steps of loading a cover: a base and tiers, or only tiers.
+
+use circlestore_protocol::{Audience, Hash, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    load::Load,
+    merge::{Chunks, Merge, Next},
+    section::{Section, history_key, table_key},
+};
+use crate::{
+    Error, Result, Rows,
+    schema::KeyColumn,
+    state::{indexes::DroppedIndexes, tables::Place},
+};
+
+/// The effort of one step, in small rows: about 20 ms.
+const STEP: usize = 4096;
+
+/// What an import does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ImportMode {
+    /// Builds a circle out of sight from a base, over many transactions, in place of whatever the device had of
+    /// it. The store must have reached the cover's position. [`Rows::fold_aside`] goes on from there.
+    Aside,
+    /// Installs the store from a base, over many transactions, in place of every audience that the device had.
+    /// Until it is done there is no [`Rows::schema`], and the app's SQL fails with [`Error::StoreReloading`].
+    Install,
+    /// Takes a shown audience on from this position, by tiers or by a base, with all steps in one transaction.
+    /// Other audiences stay as they are: see [`Rows::lag`].
+    Jump(Position),
+}
+
+/// How an import goes on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    /// It cannot go on without a chunk: the run's index, and the chunk's in it.
+    Needs(usize, usize),
+    /// It has more to do.
+    More,
+    /// It is complete, and led to the stated digest.
+    Done,
+}
+
+/// A cover being loaded. Save it in the transaction of each step, and it resumes after a crash. After a
+/// rollback, go back to the saved one.
+#[derive(Serialize, Deserialize)]
+pub struct Import {
+    load: Load,
+    digest: Hash,
+    merge: Merge,
+    stage: Stage,
+    /// The indexes that are built last. `None` until the schema is complete.
+    dropped: Option<DroppedIndexes>,
+    rows: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Stage {
+    Beginning,
+    Merging,
+    Finishing,
+    Done,
+}
+
+impl Import {
+    /// `runs` has the number of chunks of each run of the cover, oldest first. The cover leads to `through`,
+    /// where the audience has `digest`.
+    pub fn new(
+        audience: Audience,
+        mode: ImportMode,
+        runs: Vec<usize>,
+        through: Position,
+        digest: Hash,
+    ) -> Self {
+        let (load, merge) = (Load::new(audience, mode, through), Merge::new(runs));
+        Self { load, digest, merge, stage: Stage::Beginning, dropped: None, rows: 0 }
+    }
+
+    /// How many of the app's rows it has written or deleted so far.
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    /// The first of the run's chunks that it may still ask for.
+    pub fn position_in(&self, run: usize) -> usize {
+        self.merge.position_in(run)
+    }
+}
+
+impl Rows {
+    /// Loads about 20 ms more, or builds one index of a store that was loaded whole. Tentative writes must be
+    /// undone.
+    ///
+    /// After an error, roll back. If it was [`Error::BadCheckpoint`], also purge what earlier transactions of an
+    /// [`Aside`](ImportMode::Aside) or an [`Install`](ImportMode::Install) have loaded.
+    pub fn import_step(&mut self, import: &mut Import, chunks: &mut Chunks<'_>) -> Result<Step> {
+        match import.stage {
+            Stage::Beginning => {
+                self.begin_import(&import.load)?;
+                import.stage = Stage::Merging;
+                self.merge_some(import, chunks)
+            }
+            Stage::Merging => self.merge_some(import, chunks),
+            Stage::Finishing => self.finish_some(import),
+            Stage::Done => Ok(Step::Done),
+        }
+    }
+
+    fn begin_import(&mut self, load: &Load) -> Result<()> {
+        match (load.mode, load.audience) {
+            (ImportMode::Aside, Audience::Circle(circle)) => {
+                self.purge(circle)?;
+                self.replays.start(circle, Place::Aside, load.through);
+                Ok(())
+            }
+            (ImportMode::Install, Audience::Store) => {
+                let tracked = self.tracked_since(Audience::Store)?;
+                self.uninstall()?;
+                tracked.map_or(Ok(()), |_| self.track(Audience::Store, load.through))?;
+                self.set_installing(true)
+            }
+            (ImportMode::Jump(from), _) if from <= load.through => Ok(()),
+            _ => Err(Error::BadCheckpoint("it does not fit what is to be loaded")),
+        }
+    }
+
+    fn merge_some(&mut self, import: &mut Import, chunks: &mut Chunks<'_>) -> Result<Step> {
+        import.merge.effort = 0;
+        let mut key: Option<(Section, Vec<KeyColumn>)> = None;
+        while !import.merge.has_spent(STEP) {
+            let section = match import.merge.next(&self.connection, chunks)? {
+                Next::Section(section) => section,
+                Next::Needs(run, index) => return Ok(Step::Needs(run, index)),
+                Next::Busy => continue,
+                Next::End => {
+                    import.stage = Stage::Finishing;
+                    return self.finish_some(import);
+                }
+            };
+            let (_, columns) = match &mut key {
+                Some(known) if known.0 == section => known,
+                unknown => unknown.insert((section, self.enter_section(import, section)?)),
+            };
+            let Some(record) = import.merge.take(section, columns)? else { continue };
+            import.load.apply(self, section, record)?;
+            match section {
+                Section::Table(_) => import.rows += 1,
+                Section::Schema => import.merge.effort += STEP / 2,
+                _ => {}
+            }
+        }
+        Ok(Step::More)
+    }
+
+    /// Returns where its records have their key.
+    fn enter_section(&mut self, import: &mut Import, section: Section) -> Result<Vec<KeyColumn>> {
+        let Section::Table(id) = section else { return Ok(history_key()) };
+        if import.dropped.is_none() && import.load.is_whole_store() {
+            import.dropped = Some(self.drop_store_indexes()?);
+        }
+        let table = self.catalog.schema.table(id).filter(|table| table.can_hold(import.load.audience));
+        table.map(table_key).ok_or(Error::BadCheckpoint("it has rows of a table that is not its audience's"))
+    }
+
+    fn finish_some(&mut self, import: &mut Import) -> Result<Step> {
+        let Load { audience, mode, through, .. } = import.load;
+        if !import.load.put_back(self, STEP)? {
+            return Ok(Step::More);
+        }
+        if !import.load.is_complete(self) || self.digest(audience)? != import.digest {
+            return Err(Error::BadCheckpoint("it does not lead to the digest that it states"));
+        }
+        if let Some(dropped) = import.dropped.as_mut().filter(|dropped| !dropped.is_empty()) {
+            return self.rebuild_index(dropped).map(|()| Step::More).map_err(super::load::blame);
+        }
+        self.forget_changes(audience, through)?;
+        if mode == ImportMode::Install {
+            self.set_installing(false)?;
+        }
+        import.stage = Stage::Done;
+        Ok(Step::Done)
+    }
+}

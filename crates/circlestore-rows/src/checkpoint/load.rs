@@ -1,0 +1,222 @@
+//! What each record of a checkpoint does to the state.
+//!
+//! The digest's check comes last, and a dishonest publisher can state any digest. So a record is refused here
+//! if holding it could later stop the fold: a wrong type, a position from the future, a broken constraint.
+
+use circlestore_protocol::{Audience, Position};
+use rusqlite::OptionalExtension;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ImportMode,
+    section::{Record, Section},
+};
+use crate::{
+    Error, Failure, Loss, Result, Rows, Value,
+    part::LATEST,
+    schema::{Schema, Table, TableId},
+    state::{
+        conflicts,
+        edit::Edit,
+        ledger::{Ledger, Link, Page},
+        lost::Lost,
+        tables::{Place, Tables},
+    },
+    value::{Row, pack},
+};
+
+const MISSHAPEN: Error = Error::BadCheckpoint("a record does not have its section's shape");
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Load {
+    pub(super) audience: Audience,
+    pub(super) mode: ImportMode,
+    pub(super) through: Position,
+    /// Where the ledger starts, once the cover has turned out to have a base.
+    base: Option<Position>,
+}
+
+impl Load {
+    pub(super) fn new(audience: Audience, mode: ImportMode, through: Position) -> Self {
+        Self { audience, mode, through, base: None }
+    }
+
+    pub(super) fn is_whole_store(&self) -> bool {
+        self.audience == Audience::Store && self.base.is_some()
+    }
+
+    pub(super) fn is_complete(&self, rows: &Rows) -> bool {
+        self.held_through().is_ok() && !rows.catalog.schema.history().is_empty()
+    }
+
+    pub(super) fn apply(&mut self, rows: &mut Rows, section: Section, record: Record) -> Result<()> {
+        match section {
+            Section::Table(id) => self.apply_row(rows, id, record).map_err(blame),
+            _ if record.deleted => Err(MISSHAPEN),
+            _ => self.apply_history(rows, section, record.values),
+        }
+    }
+
+    /// The position up to which the device already has the audience's conflicts and lost parts.
+    fn held_through(&self) -> Result<Position> {
+        match (self.base, self.mode) {
+            (Some(_), _) => Ok(Position::START),
+            (None, ImportMode::Jump(from)) => Ok(from),
+            (None, _) => Err(Error::BadCheckpoint("it has no base")),
+        }
+    }
+
+    fn place(&self) -> Place {
+        if self.mode == ImportMode::Aside { Place::Aside } else { Place::Shown }
+    }
+
+    fn apply_history(&mut self, rows: &mut Rows, section: Section, mut values: Vec<Value>) -> Result<()> {
+        use Value::{Blob, Integer, Null, Text};
+        let [Integer(position @ 0..), Integer(ordinal @ 0..), ref rest @ ..] = values[..] else {
+            return Err(MISSHAPEN);
+        };
+        let (position, is_store) = (Position(position.cast_unsigned()), self.audience == Audience::Store);
+        if position > self.through {
+            return Err(Error::BadCheckpoint("a record comes after the checkpoint's position"));
+        }
+        match (section, rest) {
+            (Section::Base, [Blob(hash)]) if self.base.is_none() => {
+                self.start_afresh(rows, Link { position, hash: hash[..].try_into().map_err(|_| MISSHAPEN)? })
+            }
+            (Section::Schema, [Text(definitions)]) if is_store => extend_schema(rows, position, definitions),
+            (Section::Ledger, [Blob(body)]) if is_store => {
+                self.extend_ledger(rows, (position, ordinal), body)
+            }
+            (Section::Conflicts | Section::Lost, _) if position <= self.held_through()? => Ok(()),
+            (Section::Conflicts, [Text(_), Text(_), Text(_), Text(_) | Null, Text(_) | Null, Text(_)]) => {
+                values.insert(0, self.audience.to_string().into());
+                conflicts::insert(&rows.connection, self.place(), &values, rows.digests.of(self.audience))
+            }
+            (Section::Lost, [Blob(_), Blob(_), Text(loss)])
+                if ordinal == 0 && Loss::named(loss).is_some() =>
+            {
+                values[1] = self.audience.to_string().into();
+                values.swap(0, 1);
+                Lost(&rows.connection).insert(&values, rows.digests.of(self.audience))
+            }
+            _ => Err(MISSHAPEN),
+        }
+    }
+
+    fn start_afresh(&mut self, rows: &mut Rows, ledger_start: Link) -> Result<()> {
+        self.base = Some(ledger_start.position);
+        if let ImportMode::Jump(_) = self.mode {
+            rows.clear(self.audience)?;
+        }
+        match self.audience {
+            Audience::Store => Ledger(&rows.connection).start_at(ledger_start),
+            Audience::Circle(_) => Ok(()),
+        }
+    }
+
+    fn extend_ledger(&self, rows: &Rows, place: (Position, i64), body: &[u8]) -> Result<()> {
+        if place.0 > self.base.map_or_else(|| self.held_through(), Ok)? {
+            Page::checked(&rows.catalog, body).ok_or(MISSHAPEN)?;
+            let ledger = Ledger(&rows.connection);
+            ledger.append(ledger.head()?, place, body)?;
+        }
+        Ok(())
+    }
+
+    fn apply_row(&self, rows: &mut Rows, id: TableId, record: Record) -> Result<()> {
+        self.held_through()?;
+        let tables = Tables { connection: &rows.connection, catalog: &rows.catalog, place: self.place() };
+        let (table, deleted) = (&rows.catalog.schema[id], record.deleted);
+        if deleted && self.base.is_some() {
+            return Ok(());
+        }
+        let row = self.row_of(tables, table, record)?;
+        let old = if self.base.is_some() { None } else { tables.row(table, &row)? };
+        let edit = Edit { table: id, old, new: (!deleted).then_some(row) };
+        if edit.old == edit.new {
+            return Ok(());
+        }
+        rows.digests.of(self.audience).follow(&rows.catalog, &edit);
+        match tables.write_one(&edit) {
+            Err(Error::Rule(Failure { loss: Loss::UniqueTaken, .. })) if self.base.is_none() => {
+                lift(tables, edit)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A record from before a column was added leaves it at its default.
+    fn row_of(&self, tables: Tables<'_>, table: &Table, record: Record) -> Result<Row> {
+        let (mut row, mut columns) =
+            (tables.catalog.blank_row(table, self.audience), table.sent_columns(LATEST));
+        for value in record.values {
+            let id = columns.next().ok_or(MISSHAPEN)?;
+            if !record.deleted {
+                tables.check_value(table, id, &value)?;
+            }
+            row[id] = value;
+        }
+        let too_short = columns.next().is_some_and(|id| table.columns[id].since == table.since);
+        let strays = |reference: &crate::schema::Reference| {
+            reference.parent_audience(&row, self.audience).is_none() && reference.values(&row).is_some()
+        };
+        if too_short || table.sort_columns().any(|key| row[key.column].is_null()) {
+            return Err(MISSHAPEN);
+        }
+        if !record.deleted && table.references.iter().any(strays) {
+            return Err(Error::BadCheckpoint("a row references another audience"));
+        }
+        Ok(row)
+    }
+
+    /// Puts back up to `limit` lifted rows. True once there are none.
+    pub(super) fn put_back(&self, rows: &Rows, limit: usize) -> Result<bool> {
+        let mut pop = rows.connection.prepare_cached(
+            "DELETE FROM circlestore__lifted WHERE rowid = (SELECT min(rowid) FROM circlestore__lifted) RETURNING edit",
+        )?;
+        for _ in 0..limit {
+            let Some(edit) = pop.query_row([], |row| row.get::<_, Vec<u8>>(0)).optional()? else {
+                return Ok(true);
+            };
+            let edit = postcard::from_bytes(&edit).map_err(|_| Error::Damaged("record of an import"))?;
+            rows.tables(self.place()).write_one(&edit).map_err(blame)?;
+        }
+        Ok(false)
+    }
+}
+
+/// A row may claim a value that a row later in key order has yet to give up, so it waits outside the table.
+fn lift(tables: Tables<'_>, Edit { table, old, new }: Edit) -> Result<()> {
+    tables.write_one(&Edit { table, old, new: None })?;
+    let mut insert = tables.connection.prepare_cached("INSERT INTO circlestore__lifted VALUES (?)")?;
+    insert.execute([pack(Vec::new(), &Edit { table, old: None, new })])?;
+    Ok(())
+}
+
+/// Checks the definitions as if they had come in the log. Those that the device has must be the same.
+fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
+    let history = rows.catalog.schema.history();
+    let accepted = match history.last() {
+        Some((latest, _)) if position <= *latest => {
+            history.iter().any(|it| it.0 == position && it.1 == definitions)
+        }
+        Some(_) => rows.migrate(position, definitions)?.is_ok(),
+        None => match Schema::check(definitions) {
+            Ok(schema) => rows.change_schema(&schema, schema.install_sql()).map(|()| true)?,
+            Err(_) => false,
+        },
+    };
+    if accepted {
+        Ok(())
+    } else {
+        Err(Error::BadCheckpoint("its schema is not this store's, or breaks a rule"))
+    }
+}
+
+/// A broken rule is the checkpoint's fault. A failure of the database is not.
+pub(super) fn blame(error: Error) -> Error {
+    match error {
+        Error::Rule(_) => Error::BadCheckpoint("a row breaks a rule of the schema"),
+        other => other,
+    }
+}

@@ -1,0 +1,188 @@
+//! Reading several runs as one: each key once, in order, as the newest run that has it says.
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    block::BlockReader,
+    chunk::Frame,
+    section::{Record, Section},
+};
+use crate::{Error, Result, order::SortKey, schema::KeyColumn};
+
+/// Each record is looked for in every run.
+const MAX_RUNS: usize = 1024;
+/// What all the runs together may hold unpacked.
+const MAX_HELD_BYTES: usize = 192 << 20;
+/// Decoding, hashing and writing this many bytes costs about as much as one small row.
+const BYTES_PER_EFFORT: usize = 400;
+
+/// Gives the chunk of a run, by their indexes, or `None` if it has not arrived.
+pub type Chunks<'a> = dyn FnMut(&Connection, usize, usize) -> Result<Option<Vec<u8>>> + 'a;
+
+/// What comes next in the merged runs.
+pub(super) enum Next {
+    /// A record of this section.
+    Section(Section),
+    /// Nothing until this run has this chunk.
+    Needs(usize, usize),
+    /// Ask again.
+    Busy,
+    End,
+}
+
+/// Saved, it is only each run's chunk and the last key. The rest is read again from the chunks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Merge {
+    runs: Vec<Run>,
+    last: Option<(Section, SortKey)>,
+    /// The work done in this step, in small rows.
+    #[serde(skip)]
+    pub(super) effort: usize,
+    /// Whether it has merged a record since it was made or restored.
+    #[serde(skip)]
+    under_way: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Run {
+    chunks: usize,
+    /// The first chunk of the frame that is being read.
+    index: usize,
+    #[serde(skip)]
+    open: Open,
+}
+
+#[derive(Default)]
+struct Open {
+    /// How many chunks from `index` on have been taken.
+    taken: usize,
+    partial: Frame,
+    blocks: Vec<u8>,
+    block: Option<BlockReader>,
+    /// The next record, if it has been decoded. It is of `block`'s section.
+    head: Option<(SortKey, Record)>,
+    /// Whether the run has passed the last key that was merged before a restart.
+    caught_up: bool,
+}
+
+impl Merge {
+    pub(super) fn new(runs: Vec<usize>) -> Self {
+        let runs = runs.into_iter().map(|chunks| Run { chunks, ..Run::default() }).collect();
+        Self { runs, last: None, effort: 0, under_way: false }
+    }
+
+    /// Finding its place again does not count, or a merge that is restored for each step might never move.
+    pub(super) fn has_spent(&self, effort: usize) -> bool {
+        self.under_way && self.effort >= effort
+    }
+
+    pub(super) fn position_in(&self, run: usize) -> usize {
+        self.runs.get(run).map_or(0, |run| run.index)
+    }
+
+    pub(super) fn next(&mut self, connection: &Connection, chunks: &mut Chunks<'_>) -> Result<Next> {
+        if self.runs.len() > MAX_RUNS {
+            return Err(Error::BadCheckpoint("it has too many runs"));
+        }
+        let Some(waiting) =
+            self.runs.iter().position(|run| run.section().is_none() && run.index < run.chunks)
+        else {
+            return Ok(self.runs.iter().filter_map(Run::section).min().map_or(Next::End, Next::Section));
+        };
+        let held: usize = self.runs.iter().map(|run| run.open.blocks.len() + run.open.partial.len()).sum();
+        let room = MAX_HELD_BYTES.checked_sub(held).ok_or(Error::BadCheckpoint("it unpacks to too much"))?;
+        let run = &mut self.runs[waiting];
+        self.effort += 1;
+        if run.next_block()? {
+            return Ok(Next::Busy);
+        }
+        let index = run.index + run.open.taken;
+        if index == run.chunks {
+            return Err(Error::BadCheckpoint("a run ends in the middle of a frame"));
+        }
+        let Some(chunk) = chunks(connection, waiting, index)? else { return Ok(Next::Needs(waiting, index)) };
+        run.take_chunk(&chunk, room)?;
+        self.effort += (chunk.len() + run.open.blocks.len()) / (4 * BYTES_PER_EFFORT);
+        Ok(Next::Busy)
+    }
+
+    /// The next record of the section that [`next`](Self::next) named, whose key is in these columns.
+    /// `None` for one that was merged before a restart.
+    pub(super) fn take(&mut self, section: Section, key: &[KeyColumn]) -> Result<Option<Record>> {
+        let mut newest: Option<&mut Run> = None;
+        for run in self.runs.iter_mut().filter(|run| run.section() == Some(section)) {
+            self.effort += run.decode_head(key)?;
+            let is_merged = |(at, last): &(Section, SortKey)| (section, run.key()) <= (*at, Some(last));
+            if self.last.as_ref().is_some_and(is_merged) {
+                run.open.head = None;
+                let out_of_order = Error::BadCheckpoint("its records are out of order");
+                return if run.open.caught_up { Err(out_of_order) } else { Ok(None) };
+            }
+            run.open.caught_up = true;
+            if newest.as_ref().is_none_or(|newest| run.key() <= newest.key()) {
+                newest = Some(run);
+            }
+        }
+        let Some((key, record)) = newest.and_then(|run| run.open.head.take()) else { return Ok(None) };
+        for run in
+            self.runs.iter_mut().filter(|run| run.section() == Some(section) && run.key() == Some(&key))
+        {
+            run.open.head = None;
+        }
+        if !std::mem::replace(&mut self.under_way, true) {
+            self.effort = 0;
+        }
+        self.last = Some((section, key));
+        Ok(Some(record))
+    }
+}
+
+impl Run {
+    /// The section of its next record, if that is in the block being read.
+    fn section(&self) -> Option<Section> {
+        let block = self.open.block.as_ref()?;
+        (self.open.head.is_some() || !block.is_finished()).then_some(block.section)
+    }
+
+    fn key(&self) -> Option<&SortKey> {
+        self.open.head.as_ref().map(|(key, _)| key)
+    }
+
+    /// Moves to the frame's next block, or past the frame. False if it needs a chunk.
+    fn next_block(&mut self) -> Result<bool> {
+        let open = &mut self.open;
+        if open.taken == 0 || open.partial.len() > 0 {
+            return Ok(false);
+        }
+        let start = open.block.take().map_or(0, |block| block.end);
+        if start < open.blocks.len() {
+            let block = BlockReader::new(&open.blocks, start);
+            open.block = Some(block.ok_or(Error::BadCheckpoint("a block does not parse"))?);
+        } else {
+            self.index += std::mem::take(&mut open.taken);
+            (open.blocks, open.caught_up) = (Vec::new(), true);
+        }
+        Ok(true)
+    }
+
+    fn take_chunk(&mut self, chunk: &[u8], room: usize) -> Result<()> {
+        let open = &mut self.open;
+        open.taken += 1;
+        if open.partial.push(chunk)? {
+            open.blocks = std::mem::take(&mut open.partial).decompress(room)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the effort that the record stands for.
+    fn decode_head(&mut self, key: &[KeyColumn]) -> Result<usize> {
+        let (None, Some(block)) = (&self.open.head, &mut self.open.block) else { return Ok(0) };
+        let has_key = |record: &Record| key.iter().all(|key| key.column < record.values.len());
+        let record = block.read(&self.open.blocks).filter(has_key);
+        let record = record.ok_or(Error::BadCheckpoint("a record does not parse"))?;
+        let bytes: usize = record.values.iter().map(crate::Value::size).sum();
+        self.open.head = Some((SortKey::new(key.iter().copied(), &record.values), record));
+        Ok(1 + bytes / BYTES_PER_EFFORT)
+    }
+}

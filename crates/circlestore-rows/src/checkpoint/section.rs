@@ -1,0 +1,59 @@
+//! The kinds of record in a run, in the order in which they come.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Value,
+    part::LATEST,
+    schema::{Collation, KeyColumn, Table, TableId},
+};
+
+/// The order of the variants is part of the format.
+///
+/// All but `Table` are histories, which are only appended to. Their records begin with a position and an
+/// ordinal, and those are their key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Section {
+    /// One record, which makes a run a base. Its position and its hash say where the ledger starts.
+    Base,
+    /// The definitions of the first schema or of a migration.
+    Schema,
+    /// The other columns of `circlestore_conflicts`.
+    Conflicts,
+    /// A device, a write and a loss.
+    Lost,
+    /// The body of a page.
+    Ledger,
+    /// A row's stored columns without the audience, as many as the table had when the row was read.
+    Table(TableId),
+}
+
+/// A record that is `deleted` has only its key's values. The others are NULL.
+pub(super) struct Record {
+    pub(super) deleted: bool,
+    pub(super) values: Vec<Value>,
+}
+
+impl Section {
+    pub(super) fn next(self) -> Self {
+        match self {
+            Self::Base => Self::Schema,
+            Self::Schema => Self::Conflicts,
+            Self::Conflicts => Self::Lost,
+            Self::Lost => Self::Ledger,
+            Self::Ledger => Self::Table(TableId(0)),
+            Self::Table(id) => Self::Table(TableId(id.0 + 1)),
+        }
+    }
+}
+
+/// Where the key is among the values of a history's record.
+pub(super) fn history_key() -> Vec<KeyColumn> {
+    [0, 1].map(|column| KeyColumn { column, collation: Collation::Binary }).into()
+}
+
+/// Where the key is among the values of a table's record.
+pub(super) fn table_key(table: &Table) -> Vec<KeyColumn> {
+    let index = |key: KeyColumn| table.sent_columns(LATEST).take_while(|&id| id != key.column).count();
+    table.sort_columns().map(|key| KeyColumn { column: index(key), ..key }).collect()
+}

@@ -1,0 +1,154 @@
+//! Which rows have changed since when, so that a tier can be written without comparing two states.
+//!
+//! It is a journal of keys, one batch for each transaction, because appending costs the fold almost nothing.
+//! Sorting is left to the export. A batch may begin before the stretch that is asked for, which does no harm: a
+//! tier holds final values.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use circlestore_protocol::{Audience, Position};
+use rusqlite::{Connection, OptionalExtension};
+
+use super::{catalog::Catalog, edit::Edit, position_at, sql};
+use crate::{Error, Result, Rows, order::SortKey, schema::TableId, value::pack};
+
+/// A longer transaction writes several batches.
+const BATCH_BYTES: usize = 64 << 10;
+
+/// The keys that the open transaction has yet to write. `None` for an audience that is not tracked.
+#[derive(Default)]
+pub(crate) struct Changes(BTreeMap<Audience, Option<Batch>>);
+
+#[derive(Default)]
+struct Batch {
+    /// Of its last change.
+    position: Position,
+    keys: Vec<u8>,
+}
+
+impl Changes {
+    pub(crate) fn note(
+        &mut self,
+        connection: &Connection,
+        catalog: &Catalog,
+        (audience, position): (Audience, Position),
+        edits: &[Edit],
+    ) -> Result<()> {
+        let batch = match self.0.entry(audience) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(since(connection, audience)?.map(|_| Batch::default())),
+        };
+        let Some(batch) = batch else { return Ok(()) };
+        batch.position = position;
+        for edit in edits {
+            let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { continue };
+            let key = SortKey::new(catalog.schema[edit.table].sort_columns(), row);
+            batch.keys = pack(std::mem::take(&mut batch.keys), &(edit.table, key));
+            if batch.keys.len() >= BATCH_BYTES {
+                batch.save(connection, audience)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn forget(&mut self, audience: Audience) {
+        self.0.remove(&audience);
+    }
+
+    pub(crate) fn flush(&mut self, connection: &Connection) -> Result<()> {
+        for (audience, batch) in std::mem::take(&mut self.0) {
+            batch.map_or(Ok(()), |mut batch| batch.save(connection, audience))?;
+        }
+        Ok(())
+    }
+}
+
+impl Batch {
+    fn save(&mut self, connection: &Connection, audience: Audience) -> Result<()> {
+        if !self.keys.is_empty() {
+            let mut insert =
+                connection.prepare_cached("INSERT INTO circlestore__changes VALUES (?, ?, ?)")?;
+            insert.execute((audience.to_string(), sql(self.position), &self.keys))?;
+            self.keys.clear();
+        }
+        Ok(())
+    }
+}
+
+/// How far a reader of one audience's journal has come.
+pub(crate) struct Bookmark {
+    position: Position,
+    batch: i64,
+}
+
+impl Bookmark {
+    pub(crate) fn after(position: Position) -> Self {
+        Self { position, batch: i64::MAX }
+    }
+}
+
+fn since(connection: &Connection, audience: Audience) -> Result<Option<Position>> {
+    let mut select =
+        connection.prepare_cached("SELECT since FROM circlestore__tracked WHERE audience = ?")?;
+    Ok(select.query_row([audience.to_string()], |row| position_at(row, 0)).optional()?)
+}
+
+fn unpack(mut bytes: &[u8]) -> Result<Vec<(TableId, SortKey)>> {
+    let mut keys = Vec::new();
+    while !bytes.is_empty() {
+        let (key, rest) =
+            postcard::take_from_bytes(bytes).map_err(|_| Error::Damaged("record of changes"))?;
+        keys.push(key);
+        bytes = rest;
+    }
+    Ok(keys)
+}
+
+impl Rows {
+    /// Starts noting which rows change after `from`, the audience's position now, unless that is being done.
+    /// Only a tracked audience can be exported. A purge ends it, and an import moves its start.
+    pub fn track(&mut self, audience: Audience, from: Position) -> Result<()> {
+        let insert = "INSERT OR IGNORE INTO circlestore__tracked VALUES (?, ?)";
+        if self.connection.prepare_cached(insert)?.execute((audience.to_string(), sql(from)))? > 0 {
+            self.changes.forget(audience);
+        }
+        Ok(())
+    }
+
+    /// The earliest position from which the audience's changes are known. A tier of the store also needs
+    /// the ledger from there: see [`ledger_start`](Self::ledger_start).
+    pub fn tracked_since(&self, audience: Audience) -> Result<Option<Position>> {
+        since(&self.connection, audience)
+    }
+
+    /// Forgets which rows changed up to `through`.
+    pub fn forget_changes(&mut self, audience: Audience, through: Position) -> Result<()> {
+        self.changes.flush(&self.connection)?;
+        for statement in [
+            "UPDATE circlestore__tracked SET since = max(since, ?2) WHERE audience = ?1",
+            "DELETE FROM circlestore__changes WHERE audience = ?1 AND position <= ?2",
+        ] {
+            self.connection.prepare_cached(statement)?.execute((audience.to_string(), sql(through)))?;
+        }
+        Ok(())
+    }
+
+    /// The next batch of changed keys, and whether it is the last.
+    pub(crate) fn next_changes(
+        &self,
+        audience: Audience,
+        bookmark: &mut Bookmark,
+    ) -> Result<(Vec<(TableId, SortKey)>, bool)> {
+        let mut select = self.connection.prepare_cached(
+            "SELECT position, rowid, keys FROM circlestore__changes \
+             WHERE audience = ? AND (position, rowid) > (?, ?) ORDER BY position, rowid LIMIT 1",
+        )?;
+        let mut rows = select.query((audience.to_string(), sql(bookmark.position), bookmark.batch))?;
+        let Some(row) = rows.next()? else {
+            let unsaved = self.changes.0.get(&audience).and_then(Option::as_ref);
+            return Ok((unpack(unsaved.map_or(&[], |batch| &batch.keys))?, true));
+        };
+        *bookmark = Bookmark { position: position_at(row, 0)?, batch: row.get(1)? };
+        Ok((unpack(&row.get::<_, Vec<u8>>(2)?)?, false))
+    }
+}

@@ -1,0 +1,135 @@
+//! Finding a value in the ledger, for circles that are behind the store.
+//!
+//! The index is in memory, eight bytes an event, and covers only the stretch that such a circle has asked
+//! about. It holds short hashes, so it only says where to look: every answer is read from the ledger.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use circlestore_protocol::Position;
+
+use super::{
+    ledger::{Ledger, Link},
+    tables::Tables,
+};
+use crate::{Result, key::Key};
+
+/// A segment is sorted again when it grows, so it stops growing at this size.
+const EVENTS_IN_A_SEGMENT: usize = 1 << 17;
+
+/// The birth or the death of one value.
+#[derive(Clone, Copy)]
+pub(crate) struct Event {
+    pub(crate) position: Position,
+    pub(crate) died: bool,
+}
+
+/// An index of the ledger after `after`, up to `head`.
+#[derive(Default)]
+pub(crate) struct Lives {
+    after: Position,
+    head: Link,
+    /// Oldest first.
+    segments: Vec<Segment>,
+    /// One for each value that died, in order.
+    deaths: Vec<Position>,
+}
+
+/// The events of a stretch of positions, sorted.
+struct Segment {
+    first: Position,
+    last: Position,
+    /// A value's hash, and its event's distance from `first`.
+    events: Vec<(u32, u32)>,
+}
+
+impl Lives {
+    /// Makes the index hold every event after `after`.
+    pub(crate) fn cover(&mut self, tables: Tables<'_>, after: Position) -> Result<()> {
+        let ledger = Ledger(tables.connection);
+        let head = ledger.head()?;
+        // A rollback, or another process, may have replaced the pages that were indexed.
+        if head != self.head && ledger.link_at(self.head.position)? != self.head {
+            *self = Self::default();
+        }
+        let mut lives = std::mem::take(self);
+        if lives.head == Link::default() {
+            (lives.after, lives.head) = (head.position, head);
+        }
+        if lives.head != head {
+            lives.read(tables, lives.head.position, head.position)?;
+        }
+        let after = if after < lives.after { after.max(ledger.start()?.position) } else { after };
+        if after < lives.after {
+            let (segments, deaths) = (std::mem::take(&mut lives.segments), std::mem::take(&mut lives.deaths));
+            lives.read(tables, after, lives.after)?;
+            lives.segments.extend(segments);
+            lives.deaths.extend(deaths);
+        }
+        *self = Self { after: after.min(lives.after), head, ..lives };
+        Ok(())
+    }
+
+    /// The first thing that happened to the value after `after`.
+    pub(crate) fn next_event(&self, tables: Tables<'_>, key: &Key, after: Position) -> Result<Option<Event>> {
+        let hash = short_hash(key);
+        let later = &self.segments[self.segments.partition_point(|segment| segment.last <= after)..];
+        for position in later.iter().flat_map(|segment| segment.positions(hash)).filter(|&at| at > after) {
+            let mut found = None;
+            Ledger(tables.connection).scan_at(position, |page| {
+                let died = page.is_deaths();
+                if page.into_keys(tables.catalog).contains(key) {
+                    found = Some(Event { position, died });
+                }
+            })?;
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The position of each value's death after `after`, in order.
+    pub(crate) fn deaths_after(&self, after: Position) -> &[Position] {
+        &self.deaths[self.deaths.partition_point(|&position| position <= after)..]
+    }
+
+    pub(crate) fn head(&self) -> Link {
+        self.head
+    }
+
+    fn read(&mut self, tables: Tables<'_>, after: Position, through: Position) -> Result<()> {
+        let unchanged = self.segments.len().saturating_sub(1);
+        Ledger(tables.connection).scan(after, through, |position, page| {
+            let died = page.is_deaths();
+            for key in page.into_keys(tables.catalog) {
+                self.push(short_hash(&key), position);
+                self.deaths.extend(died.then_some(position));
+            }
+        })?;
+        self.segments[unchanged..].iter_mut().for_each(|segment| segment.events.sort());
+        Ok(())
+    }
+
+    fn push(&mut self, hash: u32, position: Position) {
+        let open = self.segments.last_mut().filter(|segment| segment.events.len() < EVENTS_IN_A_SEGMENT);
+        match open.and_then(|segment| Some((u32::try_from(position.0 - segment.first.0).ok()?, segment))) {
+            Some((distance, segment)) => {
+                segment.last = position;
+                segment.events.push((hash, distance));
+            }
+            None => self.segments.push(Segment { first: position, last: position, events: vec![(hash, 0)] }),
+        }
+    }
+}
+
+impl Segment {
+    fn positions(&self, hash: u32) -> impl Iterator<Item = Position> {
+        let from = self.events.partition_point(|&(other, _)| other < hash);
+        let same = self.events[from..].iter().take_while(move |&&(other, _)| other == hash);
+        same.map(|&(_, distance)| Position(self.first.0 + u64::from(distance)))
+    }
+}
+
+fn short_hash(key: &Key) -> u32 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(key) as u32
+}

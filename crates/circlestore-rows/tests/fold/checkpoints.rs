@@ -1,0 +1,135 @@
+//! Exports and imports, one behaviour at a time.
+
+use circlestore_protocol::{Audience, Position};
+use circlestore_rows::{Export, ImportMode, Step, Value};
+
+use crate::{
+    cover::Publishing,
+    device::{A, B, Device, LARKSPUR, larkspur},
+};
+
+const STORE: Audience = Audience::Store;
+
+/// `count` rows whose `i` counts from 1.
+pub fn series(count: usize) -> String {
+    format!("WITH RECURSIVE series (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < {count})")
+}
+
+#[test]
+fn a_store_is_closed_to_the_app_until_its_installation_is_complete() {
+    let (mut keeper, _) = larkspur(&[]);
+    keeper.write(&format!("{} INSERT INTO supply (name) SELECT i FROM series", series(20_000)));
+    let (cover, mut device) = (keeper.publish(STORE, None), Device::blank(&[]));
+    let (mut import, mut steps) = (cover.import(ImportMode::Install), 0);
+    let mut chunks = |_: &_, run: usize, index: usize| Ok(Some(cover.runs[run][index].clone()));
+    while device.rows.import_step(&mut import, &mut chunks).unwrap() != Step::Done {
+        device.commit();
+        assert!(device.rows.schema().is_none());
+        assert_eq!(device.rows.query("SELECT * FROM patient", &[]).unwrap_err().name(), "StoreReloading");
+        import = postcard::from_bytes(&postcard::to_stdvec(&import).unwrap()).unwrap();
+        steps += 1;
+    }
+    assert!(steps > 4);
+    assert_eq!(import.rows(), 20_002);
+    assert_eq!(device.read("SELECT count(*) FROM supply"), ["20000"]);
+    device.assert_agrees(&keeper, STORE);
+}
+
+#[test]
+fn keys_of_every_type_collation_and_direction_survive_slices() {
+    let schema =
+        "CREATE TABLE t (a, b TEXT COLLATE RTRIM, c REAL, v, PRIMARY KEY (a COLLATE NOCASE, b DESC, c));
+                  CREATE TABLE one (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, v, w AS (v + 1))";
+    let mut keeper = Device::new(schema, &[A]);
+    let mut away = Device::new(schema, &[]);
+    away.fold(&keeper.write(
+        "WITH k (x) AS (VALUES (1), (2.5), (-9007199254740993), ('a'), ('B '), ('c' || char(0)), (x'00'), (uuid7()))
+         INSERT INTO t SELECT a.x, b.x, c.x, c.x FROM k AS a, k AS b, k AS c; INSERT INTO one VALUES ($A, 1)",
+    ));
+    let from = keeper.position;
+    [STORE, A.into()].iter().for_each(|&audience| keeper.rows.track(audience, from).unwrap());
+    keeper.write("DELETE FROM t WHERE c = 1 OR a = 'B '; UPDATE t SET v = 1e300 WHERE b = 'B'");
+    let publish = |audience, from| {
+        let export = Export::new(audience, from, keeper.position, Position::START).with_slices_of(1);
+        Publishing::new(audience, export).close(&keeper)
+    };
+    let mut fresh = Device::blank(&[]);
+    fresh.load(&publish(STORE, None), ImportMode::Install).unwrap();
+    fresh.load(&publish(A.into(), None), ImportMode::Aside).unwrap();
+    fresh.rows.swap_in(A, fresh.position).unwrap();
+    away.load(&publish(STORE, Some(from)), ImportMode::Jump(from)).unwrap();
+    assert_eq!(fresh.read("SELECT w FROM one"), ["2"]);
+    for device in [fresh, away] {
+        assert_eq!(device.read("SELECT * FROM t"), keeper.read("SELECT * FROM t"));
+    }
+}
+
+#[test]
+fn a_jump_lets_rows_exchange_unique_values() {
+    let (mut keeper, mut away) = (Device::new(LARKSPUR, &[]), Device::new(LARKSPUR, &[]));
+    away.fold(&keeper.write("INSERT INTO supply (id, name) VALUES ('a', 'x'), ('b', 'y'), ('c', 'z')"));
+    keeper.rows.track(STORE, away.position).unwrap();
+    keeper.write("DELETE FROM supply WHERE id = 'c'; UPDATE supply SET name = 'z' WHERE id = 'b'");
+    keeper.write(
+        "UPDATE supply SET name = 'y' WHERE id = 'a'; INSERT INTO supply (id, name) VALUES ('0', 'x')",
+    );
+    away.load(&keeper.publish(STORE, Some(away.position)), ImportMode::Jump(away.position)).unwrap();
+    assert_eq!(away.read("SELECT id, name FROM supply ORDER BY id"), ["0|x", "a|y", "b|z"]);
+}
+
+#[test]
+fn a_row_larger_than_a_chunk_is_carried_in_several() {
+    let mut keeper = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY, a, b, c)", &[]);
+    keeper.write("INSERT INTO t VALUES ('big', randomblob(2e6), randomblob(2e6), randomblob(2e6))");
+    let (cover, mut device) = (keeper.publish(STORE, None), Device::blank(&[]));
+    assert!(cover.runs[0].len() >= 3 && cover.runs[0].iter().all(|chunk| chunk.len() < 3 << 20));
+    device.load(&cover, ImportMode::Install).unwrap();
+    device.assert_agrees(&keeper, STORE);
+}
+
+#[test]
+fn an_export_is_overtaken_when_the_changes_or_the_ledger_that_it_needs_are_gone() {
+    let (mut keeper, _) = larkspur(&[]);
+    let first_slice = |keeper: &Device, from| {
+        let mut export = Export::new(STORE, from, keeper.position, Position::START);
+        keeper.rows.export_slice(&mut export).map(drop).map_err(|error| error.name())
+    };
+    assert_eq!(first_slice(&keeper, None), Err("ExportOvertaken"));
+    keeper.rows.track(STORE, Position(1)).unwrap();
+    keeper.write("DELETE FROM visit");
+    keeper.write("DELETE FROM patient");
+    assert_eq!(first_slice(&keeper, Some(Position(1))), Ok(()));
+    keeper.rows.forget_changes(STORE, Position(2)).unwrap();
+    assert_eq!(first_slice(&keeper, Some(Position(1))), Err("ExportOvertaken"));
+    assert_eq!(first_slice(&keeper, Some(Position(2))), Ok(()));
+    keeper.rows.prune_ledger(Position(3)).unwrap();
+    assert_eq!(first_slice(&keeper, Some(Position(2))), Err("ExportOvertaken"));
+    assert_eq!(first_slice(&keeper, None), Ok(()));
+}
+
+#[test]
+fn pruning_keeps_the_digest_and_what_a_loading_circle_needs() {
+    let (mut member, first) = larkspur(&[A]);
+    let note = member.write("INSERT INTO note (circle, visit, body) VALUES ($A, 'v', '')");
+    let mut joiner = Device::new(LARKSPUR, &[]);
+    for entry in [&first, &note, &member.write("DELETE FROM visit")] {
+        joiner.fold(entry);
+    }
+    joiner.rows.fold_aside(A, Position(2), &note.seen_by(&[A])).unwrap();
+    joiner.rows.prune_ledger(Position(3)).unwrap();
+    assert_eq!(joiner.rows.ledger_start().unwrap(), Position(1));
+    joiner.rows.swap_in(A, Position(3)).unwrap();
+    joiner.rows.prune_ledger(Position(3)).unwrap();
+    assert_eq!(joiner.rows.ledger_start().unwrap(), Position(3));
+    joiner.assert_agrees(&member, A);
+    joiner.assert_agrees(&member, STORE);
+    assert_eq!(joiner.rows.lag(B, Position(2)).unwrap_err().name(), "LedgerPruned");
+}
+
+#[test]
+fn a_transaction_cannot_commit_while_a_shown_circle_lags() {
+    let (mut device, _) = larkspur(&[A]);
+    device.rows.lag(A, Position::START).unwrap();
+    assert!(device.rows.commit().is_err());
+    assert_eq!(device.rows.query("SELECT count(*) FROM visit", &[]).unwrap().rows, [[Value::Integer(0)]]);
+}

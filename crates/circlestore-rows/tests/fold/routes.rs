@@ -1,0 +1,202 @@
+//! Random histories: every route to a position gives the state of a device that followed the log.
+
+use circlestore_protocol::{Audience, CircleId, Position};
+use circlestore_rows::{Export, ImportMode, Verdicts};
+use fastrand::Rng;
+
+use crate::{
+    cover::{Cover, Publishing},
+    device::{A, B, Device, Entry},
+    histories::{AUDIENCES, random_entry},
+    model::{TABLES, schema},
+};
+
+const LENGTH: u64 = 400;
+
+enum Logged {
+    Write(Entry, Verdicts),
+    Migration(String),
+}
+
+/// A log, and the checkpoints that its witness published while the log went on.
+struct History {
+    log: Vec<Logged>,
+    witness: Device,
+    /// For each audience: tiers that follow each other from the start, and bases.
+    tiers: [Vec<(Position, Cover)>; 3],
+    bases: [Vec<Cover>; 3],
+}
+
+impl History {
+    fn new(rng: &mut Rng) -> Self {
+        let witness = Device::new(&schema(TABLES.len()), &[A, B]);
+        let mut history = Self { log: vec![], witness, tiers: Default::default(), bases: Default::default() };
+        AUDIENCES.iter().for_each(|&audience| history.witness.rows.track(audience, Position::START).unwrap());
+        let (mut entries, mut publishing) = (Vec::new(), [const { None }; 6]);
+        while history.witness.position.0 < LENGTH {
+            history.append(rng, &mut entries);
+            for (slot, publishing) in publishing.iter_mut().enumerate() {
+                history.publish_some(rng, slot % 3, slot < 3, publishing);
+            }
+            if rng.u8(..4) == 0 {
+                history.witness.commit();
+            }
+        }
+        history
+    }
+
+    fn append(&mut self, rng: &mut Rng, entries: &mut Vec<Entry>) {
+        if rng.u8(..100) > 0 {
+            let entry = random_entry(rng, entries);
+            self.log.push(Logged::Write(entry.clone(), self.witness.fold(&entry)));
+            return entries.push(entry);
+        }
+        let (table, name) = (TABLES[rng.usize(..TABLES.len())].0, self.log.len());
+        let ddl = format!(
+            "ALTER TABLE {table} ADD COLUMN c{name} INTEGER DEFAULT 7; CREATE INDEX i{name} ON {table} (n);
+             CREATE TABLE t{name} (id TEXT PRIMARY KEY)"
+        );
+        self.witness.migrate(&ddl);
+        self.log.push(Logged::Migration(ddl));
+        let entry =
+            self.witness.make(&format!("INSERT INTO t{name} VALUES ('new'); UPDATE {table} SET c{name} = n"));
+        self.log.push(Logged::Write(entry.clone(), self.witness.fold(&entry)));
+    }
+
+    fn publish_some(&mut self, rng: &mut Rng, index: usize, is_base: bool, slot: &mut Option<Publishing>) {
+        let from = self.tiers[index].last().map_or(Position::START, |(_, tier)| tier.through);
+        match slot.take() {
+            None if rng.u8(..25) == 0 => {
+                let (audience, now) = (AUDIENCES[index], self.witness.position);
+                let horizon = Position(if rng.bool() { 0 } else { rng.u64(..=now.0) });
+                let export = Export::new(audience, Some(from).filter(|_| !is_base), now, horizon);
+                *slot = Some(Publishing::new(audience, export.with_slices_of(rng.usize(1..30))));
+            }
+            None => {}
+            Some(mut publishing) => match publishing.slice(&self.witness) {
+                true => *slot = Some(publishing),
+                false if is_base => self.bases[index].push(publishing.close(&self.witness)),
+                false => self.tiers[index].push((from, publishing.close(&self.witness))),
+            },
+        }
+    }
+
+    /// Some of the tiers that lead on from `position`.
+    fn tiers_after(&self, rng: &mut Rng, index: usize, position: Position) -> Vec<&Cover> {
+        let tiers = self.tiers[index].iter().map(|(_, tier)| tier).filter(|tier| tier.through > position);
+        tiers.take(rng.usize(..8)).collect()
+    }
+
+    fn base_and_tiers(&self, rng: &mut Rng, index: usize) -> Option<Cover> {
+        let base = self.bases[index].get(rng.usize(..self.bases[index].len().max(1)))?;
+        Some(self.tiers_after(rng, index, base.through).into_iter().fold(base.clone(), Cover::then))
+    }
+
+    fn follow(&self, device: &mut Device, until: Position) {
+        for logged in self.log.iter().take(until.0 as usize).skip(device.position.0 as usize) {
+            match logged {
+                Logged::Write(entry, _) => drop(device.fold(entry)),
+                Logged::Migration(ddl) => device.migrate(ddl),
+            }
+        }
+    }
+
+    /// Brings a circle that stands at `from` level with the device's store, which may move on meanwhile.
+    fn replay(&self, rng: &mut Rng, device: &mut Device, circle: CircleId, from: Position, aside: bool) {
+        let mut position = from;
+        while position < device.position {
+            position = position.next();
+            if let Logged::Write(entry, verdicts) = &self.log[position.0 as usize - 1] {
+                let late = device.rows.fold_aside(circle, position, &entry.seen_by(&[circle])).unwrap();
+                assert_eq!(late.get(circle.into()), verdicts.get(circle.into()));
+            }
+            if aside && rng.u8(..20) == 0 {
+                device.rows.level_aside(circle, position).unwrap();
+                self.follow(device, Position(device.position.0 + rng.u64(..5)));
+                device.rows.prune_ledger(Position(rng.u64(..=position.0))).unwrap();
+                rng.bool().then(|| device.commit());
+            }
+        }
+        device.rows.swap_in(circle, position).unwrap();
+    }
+
+    /// By a cover or from the start, if the device's ledger reaches that far.
+    fn join(&self, rng: &mut Rng, device: &mut Device, index: usize) {
+        let circle = AUDIENCES[index].circle().unwrap();
+        let cover = self.base_and_tiers(rng, index).filter(|_| rng.u8(..4) > 0);
+        let from = cover.as_ref().map_or(Position::START, |cover| cover.through);
+        self.follow(device, from);
+        if device.rows.ledger_start().unwrap() <= from {
+            cover.inspect(|cover| device.load(cover, ImportMode::Aside).unwrap());
+            self.replay(rng, device, circle, from, true);
+            device.circles.push(circle);
+        }
+    }
+
+    fn jump(&self, rng: &mut Rng, device: &mut Device) {
+        let from = device.position;
+        let tiers =
+            self.tiers_after(rng, 0, from).into_iter().cloned().reduce(|cover, tier| cover.then(&tier));
+        let by_base = self.base_and_tiers(rng, 0).filter(|cover| cover.through >= from && rng.u8(..3) == 0);
+        let Some(cover) = by_base.or(tiers) else { return };
+        device.load(&cover, ImportMode::Jump(from)).unwrap();
+        for circle in std::mem::take(&mut device.circles) {
+            match device.rows.lag(circle, from) {
+                Ok(()) => self.replay(rng, device, circle, from, false),
+                Err(error) => {
+                    assert_eq!(error.name(), "LedgerPruned");
+                    device.rows.purge(circle).unwrap();
+                    continue;
+                }
+            }
+            device.circles.push(circle);
+        }
+        device.commit();
+    }
+
+    fn assert_reaches_the_end(&self, device: &mut Device) {
+        self.follow(device, self.witness.position);
+        for audience in device.circles.iter().map(|&circle| circle.into()).chain([Audience::Store]) {
+            device.assert_agrees(&self.witness, audience);
+            for (position, logged) in (1..).map(Position).zip(&self.log) {
+                let Logged::Write(entry, verdicts) = logged else { continue };
+                let write = entry.seen_by(&[]);
+                let loss = device.rows.verdict_of(audience, write.device, write.id, position).unwrap();
+                assert_eq!(loss, verdicts.get(audience).and_then(Result::err));
+            }
+        }
+        let definitions = "SELECT name, sql FROM sqlite_schema ORDER BY name";
+        assert_eq!(device.read(definitions), self.witness.read(definitions));
+        assert_eq!(device.integrity(), "ok");
+    }
+}
+
+/// `HISTORIES=2000` runs more.
+#[test]
+fn live_base_tiers_jump_and_rejoin_all_reach_the_same_state() {
+    for seed in 0..std::env::var("HISTORIES").map_or(20, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut rng = Rng::with_seed(seed);
+        let history = History::new(&mut rng);
+        for _ in 0..6 {
+            let mut device = Device::new(&schema(TABLES.len()), &[A, B]);
+            if let Some(cover) = history.base_and_tiers(&mut rng, 0).filter(|_| rng.bool()) {
+                device = Device::blank(&[]);
+                device.load(&cover, ImportMode::Install).unwrap();
+            }
+            for _ in 0..4 {
+                let later = Position(device.position.0 + rng.u64(..60));
+                history.follow(&mut device, later);
+                let index = rng.usize(1..3);
+                let circle = AUDIENCES[index].circle().unwrap();
+                if rng.bool() {
+                    device.circles.retain(|&other| other != circle);
+                    device.rows.purge(circle).unwrap();
+                    history.join(&mut rng, &mut device, index);
+                }
+                history.jump(&mut rng, &mut device);
+            }
+            history.assert_reaches_the_end(&mut device);
+        }
+    }
+}
