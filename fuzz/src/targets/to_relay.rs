@@ -1,0 +1,67 @@
+//! Messages from a stranger or a dishonest member: the relay never panics, and whatever it admits, an honest device
+//! can still join, replay the log and write.
+
+use std::time::Duration;
+
+use circlestore_protocol::{
+    codec::{decode, encode},
+    message::{Hello, Mark, ToDevice, ToRelay},
+};
+use circlestore_relay::{ConnectionId, Stepped};
+
+use crate::{
+    frames,
+    history::{HISTORY, relay_on, sync},
+};
+
+/// If the first frame is empty, the others come from Ben, once he has been welcomed.
+pub fn run(input: &[u8]) {
+    let engine = HISTORY.earlier.backup();
+    let (mut relay, mut frames) = (relay_on(engine.clone()), frames::split(input).peekable());
+    let connection = relay.connect();
+    if frames.next_if(|frame| frame.is_empty()).is_some() {
+        greet(&mut relay, connection);
+    }
+    for frame in frames {
+        let mut message = frames::decoded(frame);
+        if let Some(ToRelay::Submit { submission, .. } | ToRelay::Enrol { submission, .. }) = &mut message
+            && submission.entry.author == HISTORY.ben.id()
+        {
+            HISTORY.forge(&mut submission.entry);
+        }
+        relay.send(connection, message.map_or(frame.to_vec(), |message| encode(&message)));
+        while let Some(reply) = relay.receive(connection) {
+            decode::<ToDevice>(&reply).unwrap();
+        }
+    }
+    relay.advance(Duration::from_secs(1));
+
+    if engine.filings(HISTORY.store).len() > HISTORY.earlier.filings(HISTORY.store).len() {
+        let honest = HISTORY.newcomer();
+        sync(&honest, &mut relay).unwrap();
+        if honest.status().unwrap().audiences.values().all(|audience| audience.error.is_none()) {
+            honest.execute("INSERT INTO t (id) VALUES ('honest')", &[]).unwrap();
+            sync(&honest, &mut relay).unwrap();
+            assert_eq!(honest.status().unwrap().pending, 0);
+        }
+    }
+}
+
+fn greet(relay: &mut Stepped, connection: ConnectionId) {
+    let Some(Ok(ToDevice::Challenge { nonce, .. })) = relay.receive(connection).map(|frame| decode(&frame))
+    else {
+        panic!("a relay speaks first");
+    };
+    let (store, keys, start) = (HISTORY.store, HISTORY.ben.keys(), Mark::default());
+    let signature = HISTORY.ben.sign(Hello::proof(store, &nonce));
+    let hello = Hello { store, keys, signature, roster: start, data: start, cadence_ms: 0, terms: None };
+    relay.send(connection, encode(&ToRelay::Hello(hello.into())));
+}
+
+/// Each start of Ben's last session, and each message of a new device, alone and as Ben's.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let as_ben = |messages: &[Vec<u8>]| frames::join(&[&[Vec::new()], messages].concat());
+    let joining = sync(&HISTORY.newcomer(), &mut relay_on(HISTORY.earlier.backup())).unwrap().to_relay;
+    let sessions = (1..=HISTORY.ben_sent.len()).map(|length| as_ben(&HISTORY.ben_sent[..length]));
+    sessions.chain(joining.chunks(1).map(as_ben)).chain(joining.clone()).collect()
+}
