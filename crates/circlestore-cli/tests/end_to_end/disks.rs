@@ -79,6 +79,20 @@ mod full {
     }
 
     #[test]
+    fn a_sync_with_no_timeout_gives_up_on_a_relay_that_welcomes_it_and_saves_nothing() {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        set_room(relay.process.as_ref().unwrap(), Some(ROOM));
+        let write = ada.write(&many_items("large", 15, 100_000));
+        assert_eq!(ada.error(&["sync"]), "RelayUnreachable");
+        let _following = ada.follow();
+        assert_eq!(ada.error(&["invite", "ben"]), "RelayUnreachable");
+        set_room(relay.process.as_ref().unwrap(), None);
+        crate::rig::eventually("the follower gets through", || ada.outcome(&write) == "applied");
+    }
+
+    #[test]
     fn a_relay_acknowledges_only_what_it_could_keep_and_resumes_by_itself() {
         let site = Site::new();
         let mut relay = site.relay();

@@ -216,17 +216,18 @@ impl<'a> Driver<'a> {
         }
         link.queue(self.syncer.poll(self.now_ms())?);
         let standing = self.syncer.standing();
-        if self.syncer.is_level() {
+        let is_served = self.syncer.is_served();
+        if is_served && self.syncer.is_level() {
             self.failures = 0;
         }
-        if self.syncer.heartbeat_ms().is_some() && self.out_of_touch.take().is_some() {
+        if is_served && self.out_of_touch.take().is_some() {
             self.requests.in_touch();
         }
         let waiting_since = self.waiting_for_key_since.take();
         match standing {
             Standing::Reconnect | Standing::Revoked => return Ok(Some(standing)),
-            Standing::Greeting => {}
-            Standing::Working => self.requests.in_touch(),
+            Standing::Working if is_served => self.requests.in_touch(),
+            Standing::Greeting | Standing::Working => {}
             Standing::Current => {
                 self.requests.succeed();
                 return Ok(self.once.map(|_| standing));

@@ -104,7 +104,11 @@ impl Syncer {
             (Farewell::InviteEnded, _) => return Err(Rejection::InviteEnded.into()),
             // Only the signed revocation counts. A relay's word hides no row.
             (Farewell::Revoked, _) if self.knowledge.revoked => {}
-            (Farewell::Revoked | Farewell::BadMessage | Farewell::Unavailable, _) => {
+            (Farewell::Unavailable, _) => {
+                let why = "it is stopping, overloaded, out of disk space or out of touch with its log";
+                return Err(Error::RelayUnreachable(why.into()));
+            }
+            (Farewell::Revoked | Farewell::BadMessage, _) => {
                 return Err(Error::RelayUnreachable(format!("the relay said {farewell:?}")));
             }
         }

@@ -57,6 +57,8 @@ pub struct Syncer {
     cadence_ms: u32,
     /// A transaction failed, so what is in memory may be ahead of what is on disk.
     ahead_of_disk: bool,
+    /// An earlier connection ended with entries unanswered, and no later one has done better.
+    left_unanswered: bool,
 }
 
 impl Syncer {
@@ -70,6 +72,7 @@ impl Syncer {
             exposure: None,
             cadence_ms: 0,
             ahead_of_disk: false,
+            left_unanswered: false,
         })
     }
 
@@ -85,6 +88,8 @@ impl Syncer {
                 self.device.lock().read(|database| Knowledge::load(database, self.device.store()))?;
             self.ahead_of_disk = false;
         }
+        self.left_unanswered =
+            !self.session.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
         self.session = Session::default();
         self.greeting.connected();
         Ok(())
@@ -129,6 +134,14 @@ impl Syncer {
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.
     pub fn heartbeat_ms(&self) -> Option<u32> {
         self.session.heartbeat_ms
+    }
+
+    /// Whether the relay has shown that it works. One with a full disk still welcomes devices, so once entries have
+    /// gone unanswered, only saving one counts.
+    pub fn is_served(&self) -> bool {
+        let session = &self.session;
+        let has_nothing_to_save = session.pipeline.is_empty() && !session.has_work;
+        session.is_welcome() && (!self.left_unanswered || session.pipeline.has_saved || has_nothing_to_save)
     }
 
     /// Whether it has been sent the log as far as the relay has said that it goes.

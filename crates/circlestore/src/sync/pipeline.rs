@@ -35,6 +35,8 @@ pub(super) struct Pipeline {
     /// The outbox has been sent up to this item.
     pub sent_seq: i64,
     pub turn: Turn,
+    /// Whether this connection has saved an entry.
+    pub has_saved: bool,
     flights: VecDeque<Flight>,
     bytes: usize,
     /// The roster cursor when the oldest flight was built.
@@ -105,7 +107,7 @@ impl Pipeline {
         }
         if let Some(flight) = self.flights.pop_front_if(|flight| flight.stamp == stamp) {
             self.bytes -= flight.bytes;
-            (self.waiting_since, self.fruitless) = (None, 0);
+            (self.waiting_since, self.fruitless, self.has_saved) = (None, 0, true);
             if flight.changes_roster {
                 self.hold.0 = self.hold.0.max(position);
             }
