@@ -30,8 +30,8 @@ pub struct History {
     /// What Ben sent in that session, after his greeting.
     pub ben_sent: Vec<Vec<u8>>,
     pub ben: Identity,
-    /// Links another device of Ada's, and is unused in both logs.
-    spare_code: Code,
+    /// Each links another device of Ada's, and is unused in both logs.
+    spare_codes: [Code; 2],
     identities: BTreeMap<DeviceId, Identity>,
 }
 
@@ -89,7 +89,7 @@ impl History {
         sync(&ada, relay)?;
         ada.migrate("ALTER TABLE t ADD COLUMN more TEXT")?;
         ada.revoke(&[], &[ada.link(Invitation::WEEK)?.code.seed].map(|seed| Identity::from_seed(seed).id()))?;
-        let spare_code = ada.link(Invitation::WEEK)?.code;
+        let spare_codes = [ada.link(Invitation::WEEK)?.code, ada.link(Invitation::WEEK)?.code];
         sync(&ada, relay)?;
         sync(&ben, relay)?;
         let earlier = engine.backup();
@@ -106,12 +106,17 @@ impl History {
         let identities: BTreeMap<_, _> =
             seeds.into_iter().map(Identity::from_seed).map(|identity| (identity.id(), identity)).collect();
         let (store, ben) = (ada.store(), Identity::from_seed(*identities[&ben.id()].seed()));
-        Ok(Self { store, earlier, latest: engine.backup(), ben_sent, ben, spare_code, identities })
+        Ok(Self { store, earlier, latest: engine.backup(), ben_sent, ben, spare_codes, identities })
     }
 
     /// Another device of Ada's, about to join. It has the same keys each time.
     pub fn newcomer(&self) -> Device {
-        Device::join_in(Connection::open_in_memory().unwrap(), Dice::new(2), &self.spare_code).unwrap()
+        Device::join_in(Connection::open_in_memory().unwrap(), Dice::new(2), &self.spare_codes[0]).unwrap()
+    }
+
+    /// One more, whose keys and code are in no seed.
+    pub fn witness(&self) -> Device {
+        Device::join_in(Connection::open_in_memory().unwrap(), Dice::new(5), &self.spare_codes[1]).unwrap()
     }
 
     /// Gives an entry the signature of its author, if that is one of the store's devices.

@@ -37,7 +37,7 @@ pub fn run(input: &[u8]) {
     relay.advance(Duration::from_secs(1));
 
     if engine.filings(HISTORY.store).len() > HISTORY.earlier.filings(HISTORY.store).len() {
-        let honest = HISTORY.newcomer();
+        let honest = HISTORY.witness();
         sync(&honest, &mut relay).unwrap();
         if honest.status().unwrap().audiences.values().all(|audience| audience.error.is_none()) {
             honest.execute("INSERT INTO t (id) VALUES ('honest')", &[]).unwrap();
