@@ -14,6 +14,7 @@ use crate::{
         changes::Changes,
         digest::Digests,
         lives::Lives,
+        mirror::Mirrors,
         tables::{Place, Tables},
     },
 };
@@ -35,6 +36,7 @@ pub struct Rows {
     pub(crate) changes: Changes,
     pub(crate) replays: Replays,
     pub(crate) lives: Lives,
+    pub(crate) mirrors: Mirrors,
 }
 
 impl Rows {
@@ -55,6 +57,7 @@ impl Rows {
             changes: Changes::default(),
             replays: Replays::default(),
             lives: Lives::default(),
+            mirrors: Mirrors::default(),
         };
         rows.refresh_schema()?;
         Ok(rows)
@@ -133,6 +136,7 @@ impl Rows {
         self.digests = Digests::default();
         self.changes = Changes::default();
         self.replays = Replays::default();
+        self.mirrors = Mirrors::default();
         self.sandbox.stop_recording();
     }
 

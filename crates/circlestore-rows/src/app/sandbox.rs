@@ -37,16 +37,22 @@ impl Drop for Entered<'_> {
 impl Sandbox {
     pub(crate) fn install(connection: &mut Connection, entropy: Arc<dyn Entropy>) -> rusqlite::Result<Self> {
         let sandbox = Self::default();
-        let (for_authorizer, for_hook) = (sandbox.clone(), sandbox.clone());
-        connection.authorizer(Some(move |context: AuthContext<'_>| for_authorizer.authorize(&context)))?;
-        connection.preupdate_hook(Some(move |_: Action, _: &str, table: &str, case: &PreUpdateCase| {
-            if let State { caller: Caller::AppWrite, recording: Some(recording), .. } = &mut *for_hook.state()
-            {
-                recording.note(table, case);
-            }
-        }))?;
+        let shared = sandbox.clone();
+        connection.authorizer(Some(move |context: AuthContext<'_>| shared.authorize(&context)))?;
+        sandbox.watch(connection, true)?;
         functions::register(connection, &sandbox, entropy)?;
         Ok(sandbox)
+    }
+
+    /// Sets the hook by which a capture learns of changed rows, or takes it away.
+    pub(crate) fn watch(&self, connection: &mut Connection, on: bool) -> rusqlite::Result<()> {
+        let shared = self.clone();
+        let hook = move |_: Action, _: &str, table: &str, case: &PreUpdateCase| {
+            if let State { caller: Caller::AppWrite, recording: Some(recording), .. } = &mut *shared.state() {
+                recording.note(table, case);
+            }
+        };
+        connection.preupdate_hook(on.then_some(hook))
     }
 
     pub(crate) fn stop_recording(&self) {

@@ -247,7 +247,7 @@ impl Run {
         let last =
             rows.tables(Place::Shown).scan_in_order(table, self.audience, self.last.as_ref(), |row| {
                 push_row(&mut room.block, table, false, row);
-                !room.is_full()
+                Ok(!room.is_full())
             })?;
         self.last = last;
         Ok(())

@@ -120,7 +120,7 @@ impl Rows {
                 tracked.map_or(Ok(()), |_| self.track(Audience::Store, load.through))?;
                 self.set_installing(true)
             }
-            (ImportMode::Jump(from), _) if from <= load.through => Ok(()),
+            (ImportMode::Jump(from), _) if from <= load.through => self.abandon_mirrors(),
             _ => Err(Error::BadCheckpoint("it does not fit what is to be loaded")),
         }
     }

@@ -10,6 +10,7 @@ use crate::{
         conflicts::{self, Conflict, Origin},
         digest::Digests,
         ledger::{Gone, Ledger},
+        mirror::Mirrors,
         tables::{Place, Tables},
     },
 };
@@ -52,7 +53,13 @@ impl Rows {
             orphan_rule: spanning,
             later: behind.then_some(&self.lives),
         };
-        Confirmed { fold, origin, digests: &mut self.digests, changes: &mut self.changes }
+        Confirmed {
+            fold,
+            origin,
+            digests: &mut self.digests,
+            changes: &mut self.changes,
+            mirrors: &mut self.mirrors,
+        }
     }
 }
 
@@ -62,6 +69,7 @@ pub(super) struct Confirmed<'a> {
     origin: Origin,
     digests: &'a mut Digests,
     changes: &'a mut Changes,
+    mirrors: &'a mut Mirrors,
 }
 
 impl Confirmed<'_> {
@@ -133,6 +141,9 @@ impl Confirmed<'_> {
             digest,
         )?;
         self.changes.note(connection, catalog, (audience, self.origin.position), &merged.edits)?;
+        if place == Place::Shown {
+            self.mirrors.follow(self.fold.tables, &merged.edits)?;
+        }
         Ledger(connection).record(self.origin, &merged.births, &merged.deaths)?;
         Ok(merged)
     }

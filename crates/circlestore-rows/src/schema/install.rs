@@ -1,7 +1,7 @@
 //! The statements that devices run: the app's own, changed no more than sharing requires.
 //!
 //! Every table is `WITHOUT ROWID`, which makes its key NOT NULL and leaves no number that differs between
-//! devices. A table with an audience column has an aside twin with the same rules.
+//! devices. A table with an audience column has an aside twin with the same rules and indexes.
 
 use std::collections::BTreeSet;
 
@@ -104,30 +104,28 @@ fn table_steps(draft: &DraftTable, aside: bool) -> Vec<Step> {
         [create].into_iter().chain(added).map(|sql| step(draft.at, sql, StepKind::Storage)).collect();
 
     let mut add_index = |at, index_name: String, unique: bool, definition: &str| {
+        let index_name = if aside { format!("{}_{index_name}", table.aside_name()) } else { index_name };
         let unique = if unique { "UNIQUE " } else { "" };
         let sql = format!("CREATE {unique}INDEX {} ON {name} {definition}", quote(&index_name));
         steps.push(step(at, sql, StepKind::Index(index_name)));
     };
-    // No query reads a twin, so it needs only the indexes that decide verdicts.
-    let indexes: Vec<_> = draft.indexes.iter().filter(|index| !aside || index.is_rule()).collect();
-    for index in &indexes {
+    for index in &draft.indexes {
         if let IndexOrigin::Statement { name, definition } = &index.origin {
-            let name = if aside { format!("{}_{name}", table.aside_name()) } else { name.clone() };
-            add_index(index.at, name, index.unique, definition);
+            add_index(index.at, name.clone(), index.unique, definition);
         }
     }
-    for lookup in unserved_lookups(table, &indexes) {
+    for lookup in unserved_lookups(table, &draft.indexes) {
         let term = |key: &KeyColumn| {
             format!("{} COLLATE {}", quote(&table.columns[key.column].name), key.collation.sql())
         };
         let terms: Vec<_> = lookup.iter().map(term).collect();
-        add_index(draft.at, lookup_name(table, &lookup, aside), false, &format!("({})", terms.join(", ")));
+        add_index(draft.at, lookup_name(table, &lookup), false, &format!("({})", terms.join(", ")));
     }
     steps
 }
 
 /// The searches of delete actions (by reference) and of purges (by audience) that would scan the table.
-fn unserved_lookups(table: &Table, indexes: &[&Index]) -> BTreeSet<Vec<KeyColumn>> {
+fn unserved_lookups(table: &Table, indexes: &[Index]) -> BTreeSet<Vec<KeyColumn>> {
     let by_audience =
         table.audience.map(|it| vec![KeyColumn { column: it.column, collation: Collation::Binary }]);
     let by_reference = table.references.iter().map(|reference| {
@@ -144,8 +142,8 @@ fn serves(index: &Index, lookup: &[KeyColumn]) -> bool {
 }
 
 /// The name depends on nothing but the lookup, so that no migration changes it.
-fn lookup_name(table: &Table, lookup: &[KeyColumn], aside: bool) -> String {
-    let mut name = format!("circlestore_lookup_{}{}", if aside { "aside_" } else { "" }, table.id.0);
+fn lookup_name(table: &Table, lookup: &[KeyColumn]) -> String {
+    let mut name = format!("circlestore_lookup_{}", table.id.0);
     for key in lookup {
         name += &format!("_{}", key.column);
         if key.collation != Collation::Binary {

@@ -9,10 +9,12 @@ pub(crate) mod indexes;
 pub(crate) mod ledger;
 pub(crate) mod lives;
 pub(crate) mod lost;
+pub(crate) mod mirror;
 mod purge;
 mod reveal;
 mod statements;
 pub(crate) mod tables;
+mod twins;
 
 use circlestore_protocol::Position;
 

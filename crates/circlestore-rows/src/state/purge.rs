@@ -2,11 +2,10 @@
 
 use std::iter;
 
-use circlestore_protocol::Audience;
-use circlestore_protocol::CircleId;
+use circlestore_protocol::{Audience, CircleId};
 
 use super::tables::{Place, in_audience};
-use crate::{Result, Rows, Value};
+use crate::{Result, Rows};
 
 /// This crate's tables that hold something for each audience, and the column that says which.
 const BY_AUDIENCE: [(&str, &str); 6] = [
@@ -18,6 +17,7 @@ const BY_AUDIENCE: [(&str, &str); 6] = [
     ("circlestore__digests", "audience"),
 ];
 const LEDGER: [&str; 2] = ["circlestore__ledger", "circlestore__ledger_start"];
+const OTHERS: [&str; 2] = ["circlestore__tracked", "circlestore__mirrors"];
 
 impl Rows {
     /// Forgets everything about a circle, shown or aside. Tentative writes must be undone.
@@ -33,8 +33,8 @@ impl Rows {
         if self.catalog.installing {
             return self.uninstall();
         }
-        for table in &self.catalog.schema.tables {
-            Place::all_of(table).iter().try_for_each(|place| self.empty(&place.name_of(table)))?;
+        for table in &self.catalog.clone().schema.tables {
+            Place::all_of(table).iter().try_for_each(|place| self.truncate(&place.name_of(table)))?;
         }
         self.purge_own_tables()
     }
@@ -43,31 +43,35 @@ impl Rows {
     pub(crate) fn clear(&mut self, audience: Audience) -> Result<()> {
         self.digests.forget(audience);
         self.changes.forget(audience);
-        for table in self.catalog.schema.tables.iter().filter(|table| table.can_hold(audience)) {
-            for place in Place::all_of(table) {
-                self.delete_from(&place.name_of(table), &in_audience(table), audience)?;
-            }
+        match audience {
+            Audience::Circle(circle) => self.conceal(circle)?,
+            Audience::Store => self.clear_store()?,
         }
-        for (table, column) in BY_AUDIENCE {
-            self.delete_from(table, &format!("{column} = ?"), audience)?;
-        }
-        LEDGER.iter().filter(|_| audience == Audience::Store).try_for_each(|table| self.empty(table))
+        BY_AUDIENCE
+            .iter()
+            .try_for_each(|(table, column)| self.delete_from(table, &format!("{column} = ?"), audience))
     }
 
     pub(super) fn purge_own_tables(&mut self) -> Result<()> {
         self.drop_caches();
         let by_audience = BY_AUDIENCE.iter().map(|(table, _)| *table);
-        by_audience.chain(LEDGER).chain(["circlestore__tracked"]).try_for_each(|table| self.empty(table))
+        by_audience.chain(LEDGER).chain(OTHERS).try_for_each(|table| self.truncate(table))
+    }
+
+    fn clear_store(&mut self) -> Result<()> {
+        for table in self.catalog.clone().schema.tables.iter().filter(|table| table.holds_store_rows()) {
+            let name = Place::Shown.name_of(table);
+            match table.audience {
+                Some(_) => self.delete_from(&name, &in_audience(table), Audience::Store)?,
+                None => self.truncate(&name)?,
+            }
+        }
+        LEDGER.iter().try_for_each(|table| self.truncate(table))
     }
 
     fn delete_from(&self, table: &str, condition: &str, audience: Audience) -> Result<()> {
         let sql = format!("DELETE FROM {table} WHERE {condition}");
         self.tables(Place::Shown).execute(&sql, iter::once(audience.to_string()))?;
-        Ok(())
-    }
-
-    fn empty(&self, table: &str) -> Result<()> {
-        self.tables(Place::Shown).execute(&format!("DELETE FROM {table}"), iter::empty::<Value>())?;
         Ok(())
     }
 }

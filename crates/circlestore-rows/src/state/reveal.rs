@@ -1,40 +1,132 @@
-//! Moving a loaded circle into the app's sight.
+//! Moving a loaded circle into the app's sight, and a lost one out of it, without holding the lock for long.
+//!
+//! In each table only the smaller side is copied. A small circle is copied in. For a large one, the rows that
+//! are shown are copied to the twin, which then takes the table's place. Where those are many too, a `mirror`
+//! copies them beforehand.
 
 use circlestore_protocol::CircleId;
 
-use super::tables::{Place, in_audience};
+use super::{
+    tables::Place,
+    twins::{Twins, Whose},
+};
 use crate::{Result, Rows};
+
+/// So many rows can be copied in about 20 ms.
+const FEW: i64 = 4096;
+/// Beyond this many shown rows for each of the circle's, a mirror's time and disk space are not worth it.
+const MIRRORED_PER_ROW: i64 = 8;
 
 impl Rows {
     /// One bounded step towards a short [`swap_in`](Self::swap_in). True when there is nothing left to prepare.
-    pub fn prepare_swap(&mut self, _circle: CircleId) -> Result<bool> {
+    /// The log may go on between the steps, and after them. Tentative writes must be undone.
+    pub fn prepare_swap(&mut self, circle: CircleId) -> Result<bool> {
+        self.replays.save(&self.connection)?;
+        for twins in self.all_twins() {
+            let Some(table) = twins.table else { continue };
+            if self.wants_mirror(&twins, circle)? && !self.extend_mirror(table, FEW)? {
+                return Ok(false);
+            }
+        }
         Ok(true)
     }
 
-    /// One bounded step of clearing up after loads. True when nothing is left.
+    /// Lets go of what only loading circles need, once there are none. True when nothing is left to do.
     pub fn tidy(&mut self) -> Result<bool> {
         if self.earliest_replay()?.is_none() {
             self.lives = Default::default();
+            self.abandon_mirrors()?;
         }
         Ok(true)
     }
 
     pub(crate) fn reveal(&mut self, circle: CircleId) -> Result<()> {
-        let run = |sql: &str| self.tables(Place::Shown).execute(sql, std::iter::once(circle.to_string()));
-        for table in self.catalog.schema.tables.iter().filter(|table| table.audience.is_some()) {
-            let shown = self.catalog.statements(table.id, Place::Shown);
-            let (name, columns, twin, in_circle) =
-                (&shown.name, &shown.stored, table.aside_name(), in_audience(table));
-            run(&format!(
-                "INSERT OR ABORT INTO {name} ({columns}) SELECT {columns} FROM {twin} WHERE {in_circle}"
-            ))?;
-            run(&format!("DELETE FROM {twin} WHERE {in_circle}"))?;
+        self.stop_loading(circle)?;
+        for twins in self.all_twins() {
+            let mirrored = self.is_mirrored(twins.table)?;
+            let copies = (!mirrored).then_some(Whose::AllBut(circle));
+            // Copying in costs an insert and a delete for each of the circle's rows.
+            if !self.replacing_is_cheaper(&twins, (Place::Aside, circle), 2, copies)? {
+                self.copy(&twins, Place::Aside, Whose::Circle(circle))?;
+                if !mirrored {
+                    self.delete(&twins, Place::Aside, Whose::Circle(circle))?;
+                }
+                continue;
+            }
+            if let Some(table) = twins.table.filter(|_| mirrored) {
+                self.extend_mirror(table, i64::MAX)?;
+                self.end_mirror(table)?;
+            }
+            copies.map_or(Ok(()), |whose| self.copy(&twins, Place::Shown, whose))?;
+            self.replace_by_twin(&twins)?;
         }
-        run(
-            "INSERT INTO circlestore_conflicts SELECT * FROM circlestore__aside_conflicts WHERE audience = ?",
-        )?;
-        run("DELETE FROM circlestore__aside_conflicts WHERE audience = ?")?;
-        run("DELETE FROM circlestore__aside WHERE circle = ?")?;
         Ok(())
+    }
+
+    /// Deletes the circle's rows and conflicts, shown or aside.
+    pub(super) fn conceal(&mut self, circle: CircleId) -> Result<()> {
+        self.replays.save(&self.connection)?;
+        let (own, others) = (Whose::Circle(circle), Whose::AllBut(circle));
+        for twins in self.all_twins() {
+            if self.count(&twins, Place::Aside, own, FEW)? == FEW
+                && self.count(&twins, Place::Aside, others, 1)? == 0
+            {
+                self.empty_twin(&twins)?;
+            }
+            self.delete(&twins, Place::Aside, own)?;
+            if !self.is_mirrored(twins.table)?
+                && self.replacing_is_cheaper(&twins, (Place::Shown, circle), 1, Some(others))?
+            {
+                self.copy(&twins, Place::Shown, others)?;
+                self.replace_by_twin(&twins)?;
+            }
+            self.delete(&twins, Place::Shown, own)?;
+        }
+        Ok(())
+    }
+
+    fn stop_loading(&mut self, circle: CircleId) -> Result<()> {
+        self.replays.save(&self.connection)?;
+        let mut delete = self.connection.prepare_cached("DELETE FROM circlestore__aside WHERE circle = ?")?;
+        Ok(delete.execute([circle.to_string()]).map(drop)?)
+    }
+
+    fn wants_mirror(&mut self, twins: &Twins, circle: CircleId) -> Result<bool> {
+        if self.count(twins, Place::Aside, Whose::Circle(circle), FEW)? < FEW {
+            return Ok(false);
+        }
+        if self.is_mirrored(twins.table)? {
+            return Ok(true);
+        }
+        let shown = |limit| self.count(twins, Place::Shown, Whose::AllBut(circle), limit);
+        if shown(FEW)? < FEW {
+            return Ok(false);
+        }
+        let most = MIRRORED_PER_ROW * self.count(twins, Place::Aside, Whose::Circle(circle), i64::MAX)?;
+        Ok(shown(most)? < most)
+    }
+
+    /// Whether it takes fewer writes to replace the table by its twin, after copying `copies` there, than to
+    /// make `writes` for each of the circle's rows. Other loading circles must be moved back to the twin.
+    fn replacing_is_cheaper(
+        &self,
+        twins: &Twins,
+        (place, circle): (Place, CircleId),
+        writes: i64,
+        copies: Option<Whose>,
+    ) -> Result<bool> {
+        let own = |limit| self.count(twins, place, Whose::Circle(circle), limit);
+        // Each side is counted only as far as it takes to tell which is smaller.
+        let mut limit = FEW;
+        while own(limit)? == limit {
+            let copied =
+                copies.map_or(Ok(0), |whose| self.count(twins, Place::Shown, whose, limit * writes))?;
+            if copied + 2 * self.count(twins, Place::Aside, Whose::Loading, limit * writes)? < limit * writes
+            {
+                return Ok(true);
+            }
+            limit *= 2;
+        }
+        Ok(false)
     }
 }

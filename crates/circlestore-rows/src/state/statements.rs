@@ -10,6 +10,7 @@ pub(crate) struct Statements {
     pub(crate) select_all: String,
     pub(crate) select: String,
     pub(crate) insert: String,
+    pub(crate) insert_if_absent: String,
     pub(crate) delete: String,
     /// The stored columns' names, separated by commas.
     pub(crate) stored: String,
@@ -38,6 +39,7 @@ impl Statements {
         Self {
             select: format!("{select_all} WHERE {by_key}"),
             insert: format!("INSERT OR ABORT INTO {name} ({stored}) VALUES ({placeholders})"),
+            insert_if_absent: format!("INSERT OR IGNORE INTO {name} ({stored}) VALUES ({placeholders})"),
             delete: format!("DELETE FROM {name} WHERE {by_key}"),
             references: references.map(|r| ReferenceStatements::new(schema, table, r, place)).collect(),
             assignments: table.columns.iter().map(|c| format!("{} = ?", quote(&c.name))).collect(),

@@ -15,9 +15,10 @@ CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
--- The same for circles that are still loading.
+-- The same for circles that are still loading. The two can exchange b-trees, so they must stay alike.
 CREATE TABLE IF NOT EXISTS circlestore__aside_conflicts (
-  audience, position, ordinal, write, author, error, table_name, change, content,
+  audience TEXT NOT NULL, position INTEGER NOT NULL, ordinal INTEGER NOT NULL, write TEXT NOT NULL,
+  author TEXT NOT NULL, error TEXT NOT NULL, table_name TEXT, change TEXT, content TEXT NOT NULL,
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
@@ -26,6 +27,9 @@ CREATE TABLE IF NOT EXISTS circlestore__aside (
   circle   TEXT PRIMARY KEY,
   position INTEGER NOT NULL
 ) WITHOUT ROWID;
+
+-- The tables whose shown rows are being copied into their twins, and how far that has come.
+CREATE TABLE IF NOT EXISTS circlestore__mirrors (id INTEGER PRIMARY KEY, progress BLOB NOT NULL);
 
 -- The parts that lost. A dishonest device can use one write id twice, so they are told apart by position.
 CREATE TABLE IF NOT EXISTS circlestore__lost (

@@ -102,7 +102,7 @@ impl<'a> Tables<'a> {
         table: &Table,
         audience: Audience,
         after: Option<&Row>,
-        mut visit: impl FnMut(&Row) -> bool,
+        mut visit: impl FnMut(&Row) -> Result<bool>,
     ) -> Result<Option<Row>> {
         let keys: Vec<KeyColumn> = table.sort_columns().collect();
         let term = |key: &KeyColumn| {
@@ -121,10 +121,13 @@ impl<'a> Tables<'a> {
             let values =
                 after.into_iter().flat_map(|row| keys[..bound].iter().map(move |key| &row[key.column]));
             let mut statement = self.connection.prepare_cached(&format!("{sql} {order_by}"))?;
-            let mut rows = statement
-                .query_and_then(params_from_iter([&audience].into_iter().chain(values)), read_row)?;
-            if let Some(last) = rows.find(|row| !row.as_ref().is_ok_and(&mut visit)) {
-                return last.map(Some);
+            for row in
+                statement.query_and_then(params_from_iter([&audience].into_iter().chain(values)), read_row)?
+            {
+                let row = row?;
+                if !visit(&row)? {
+                    return Ok(Some(row));
+                }
             }
         }
         Ok(None)

@@ -8,6 +8,7 @@ mod dishonest;
 mod false_checkpoints;
 mod golden;
 mod histories;
+mod large_circles;
 mod late_circles;
 mod migrations;
 mod model;

@@ -1,0 +1,166 @@
+//! A table that the app reads and its hidden twin, and moving rows between them.
+//!
+//! The two have the same columns and indexes, so they can exchange all their rows at once by exchanging their
+//! b-trees: only the root page numbers in SQLite's schema change.
+
+use std::iter;
+
+use circlestore_protocol::CircleId;
+use rusqlite::config::DbConfig;
+
+use super::{conflicts, tables::Place};
+use crate::{
+    Error, Result, Rows, Value,
+    schema::{TableId, quote},
+};
+
+/// Real DDL makes other processes read the schema again, and this one too after a rollback.
+const TOUCH_SCHEMA: &str = "CREATE VIEW circlestore__touch AS SELECT 1; DROP VIEW circlestore__touch";
+
+/// An app's table with an audience column, or the conflicts.
+pub(super) struct Twins {
+    pub(super) table: Option<TableId>,
+    shown: String,
+    aside: String,
+    audience: String,
+    stored: String,
+}
+
+/// Some of a table's rows, by audience.
+#[derive(Clone, Copy)]
+pub(super) enum Whose {
+    Circle(CircleId),
+    AllBut(CircleId),
+    /// The circles that are loading.
+    Loading,
+    NotLoading,
+}
+
+impl Twins {
+    fn name(&self, place: Place) -> String {
+        quote(if place == Place::Shown { &self.shown } else { &self.aside })
+    }
+
+    /// The text after FROM.
+    fn rows(&self, place: Place, whose: Whose) -> String {
+        let (name, audience) = (self.name(place), &self.audience);
+        match whose {
+            Whose::Circle(_) => format!("{name} WHERE {audience} = ?1"),
+            Whose::AllBut(_) => format!("{name} WHERE {audience} < ?1 OR {audience} > ?1"),
+            Whose::Loading => format!("{name} WHERE {audience} IN (SELECT circle FROM circlestore__aside)"),
+            Whose::NotLoading => {
+                format!("{name} WHERE {audience} NOT IN (SELECT circle FROM circlestore__aside)")
+            }
+        }
+    }
+
+    /// The name of the twin's b-tree that matches this table or index.
+    fn twin_of(&self, name: &str) -> String {
+        match name.strip_prefix(&format!("sqlite_autoindex_{}", self.shown)) {
+            Some(number) => format!("sqlite_autoindex_{}{number}", self.aside),
+            None if name == self.shown => self.aside.clone(),
+            None => format!("{}_{name}", self.aside),
+        }
+    }
+}
+
+impl Whose {
+    fn params(self) -> impl Iterator<Item = Value> + Clone {
+        match self {
+            Self::Circle(circle) | Self::AllBut(circle) => Some(circle.to_string().into()).into_iter(),
+            Self::Loading | Self::NotLoading => None.into_iter(),
+        }
+    }
+}
+
+impl Rows {
+    pub(super) fn all_twins(&self) -> Vec<Twins> {
+        let tables = self.catalog.schema.tables.iter().filter_map(|table| {
+            Some(Twins {
+                table: Some(table.id),
+                audience: quote(&table.columns[table.audience?.column].name),
+                shown: table.name.clone(),
+                aside: table.aside_name(),
+                stored: self.catalog.statements(table.id, Place::Shown).stored.clone(),
+            })
+        });
+        let conflicts = Twins {
+            table: None,
+            shown: conflicts::table_name(Place::Shown).into(),
+            aside: conflicts::table_name(Place::Aside).into(),
+            audience: "audience".into(),
+            stored: "audience, position, ordinal, write, author, error, table_name, change, content".into(),
+        };
+        tables.chain([conflicts]).collect()
+    }
+
+    /// Stops counting at `limit`.
+    pub(super) fn count(&self, twins: &Twins, place: Place, whose: Whose, limit: i64) -> Result<i64> {
+        let sql = format!("SELECT count(*) FROM (SELECT 1 FROM {} LIMIT ?)", twins.rows(place, whose));
+        let params = rusqlite::params_from_iter(whose.params().chain([limit.into()]));
+        Ok(self.connection.prepare_cached(&sql)?.query_row(params, |row| row.get(0))?)
+    }
+
+    pub(super) fn copy(&self, twins: &Twins, from: Place, whose: Whose) -> Result<()> {
+        let (to, columns) = (if from == Place::Shown { Place::Aside } else { Place::Shown }, &twins.stored);
+        let (to, rows) = (twins.name(to), twins.rows(from, whose));
+        let sql = format!("INSERT OR ABORT INTO {to} ({columns}) SELECT {columns} FROM {rows}");
+        Ok(self.tables(from).execute(&sql, whose.params()).map(drop)?)
+    }
+
+    pub(super) fn delete(&self, twins: &Twins, place: Place, whose: Whose) -> Result<()> {
+        let sql = format!("DELETE FROM {}", twins.rows(place, whose));
+        Ok(self.tables(place).execute(&sql, whose.params()).map(drop)?)
+    }
+
+    pub(super) fn empty_twin(&mut self, twins: &Twins) -> Result<()> {
+        self.truncate(&twins.name(Place::Aside))
+    }
+
+    /// Frees a table's pages without visiting its rows, which SQLite does only while no hook is watching.
+    pub(super) fn truncate(&mut self, table: &str) -> Result<()> {
+        self.sandbox.watch(&mut self.connection, false)?;
+        let deleted =
+            self.tables(Place::Shown).execute(&format!("DELETE FROM {table}"), iter::empty::<Value>());
+        self.sandbox.watch(&mut self.connection, true)?;
+        Ok(deleted.map(drop)?)
+    }
+
+    /// Shows what the twin holds, apart from the circles that are still loading. What was shown is gone.
+    pub(super) fn replace_by_twin(&mut self, twins: &Twins) -> Result<()> {
+        self.exchange(twins)?;
+        self.empty_twin(twins)?;
+        self.copy(twins, Place::Shown, Whose::Loading)?;
+        self.delete(twins, Place::Shown, Whose::Loading)
+    }
+
+    fn exchange(&mut self, twins: &Twins) -> Result<()> {
+        let (shown, aside) = (self.root_pages(&twins.shown)?, self.root_pages(&twins.aside)?);
+        let mut roots = Vec::new();
+        for (name, root) in &shown {
+            let twin = twins.twin_of(name);
+            let found = aside.iter().find(|(other, _)| *other == twin).filter(|_| shown.len() == aside.len());
+            roots.extend([(name.clone(), found.ok_or(Error::Damaged("schema"))?.1), (twin, *root)]);
+        }
+        self.schema_version = None;
+        self.connection.execute_batch(TOUCH_SCHEMA)?;
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        let update = "UPDATE sqlite_schema SET rootpage = ?2 WHERE name = ?1 AND type IN ('table', 'index')";
+        let edited = self.connection.execute_batch("PRAGMA writable_schema = ON").and_then(|()| {
+            roots.iter().try_for_each(|(name, root)| self.connection.execute(update, (name, root)).map(drop))
+        });
+        let reloaded = self.connection.execute_batch("PRAGMA writable_schema = RESET");
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        self.connection.flush_prepared_statement_cache();
+        edited.and(reloaded)?;
+        // Again, because the reset has cleared SQLite's note that this transaction changed the schema.
+        Ok(self.connection.execute_batch(TOUCH_SCHEMA)?)
+    }
+
+    fn root_pages(&self, table: &str) -> Result<Vec<(String, i64)>> {
+        let select =
+            "SELECT name, rootpage FROM sqlite_schema WHERE tbl_name = ? AND type IN ('table', 'index')";
+        let mut select = self.connection.prepare(select)?;
+        Ok(select.query_map([table], |row| Ok((row.get(0)?, row.get(1)?)))?.collect::<Result<_, _>>()?)
+    }
+}
