@@ -33,7 +33,7 @@ enum Command {
     Run(fleet::Arguments),
     /// The relay that a run starts for itself
     #[command(hide = true)]
-    Relay(circlestore_relay::Config),
+    Relay(relay_process::Arguments),
     /// One timed catch-up of the benchmark, in a process whose memory is its own
     #[command(hide = true)]
     CatchUp {
@@ -47,7 +47,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Bench(arguments) => bench::run(&arguments)?,
         Command::Run(arguments) => return fleet::run(&arguments),
-        Command::Relay(config) => relay_process::serve(config)?,
+        Command::Relay(arguments) => relay_process::serve(arguments)?,
         Command::CatchUp { database, plain } => bench::catch_up::child(&database, plain.as_deref())?,
     }
     Ok(ExitCode::SUCCESS)

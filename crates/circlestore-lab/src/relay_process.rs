@@ -10,6 +10,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use circlestore_relay::{Config, Relay};
 
+#[derive(Debug, clap::Args)]
+#[group(id = "lab")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: Config,
+    /// Runs on so many threads, and paces its fan-out as it would on a machine of that size
+    #[arg(long)]
+    cores: Option<std::num::NonZeroUsize>,
+}
+
 /// Dropping it kills the relay.
 pub struct RelayProcess {
     child: Child,
@@ -57,8 +67,11 @@ impl Drop for RelayProcess {
 }
 
 /// The child's side. It ends when its input does, and so never outlives its parent.
-pub fn serve(config: Config) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+pub fn serve(Arguments { mut config, cores }: Arguments) -> Result<()> {
+    let all = std::thread::available_parallelism()?.get();
+    let cores = cores.map_or(all, |cores| cores.get().min(all));
+    config.limits.blocks_per_second = config.limits.blocks_per_second * cores as u64 / all as u64;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(cores).enable_all().build()?;
     let relay = runtime.block_on(Relay::start(config))?;
     println!("{}", relay.url());
     std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;

@@ -44,22 +44,28 @@ impl Crew {
         light: &[u32],
         full: &[(u32, Device)],
         threads: usize,
-    ) -> Self {
+    ) -> Result<Self> {
         let start = site.away_at.position.0;
         let shared = Arc::new(Shared::new(world.clone(), directory.clone(), site));
         let mut crew = Self { world: world.clone(), shared, members: HashMap::new(), threads: Vec::new() };
         for thread in 0..threads {
             let numbers = light.iter().skip(thread).step_by(threads);
             let (shared, devices) = (crew.shared.clone(), numbers.map(|it| crew.enlist(*it, None)).collect());
-            crew.threads.push(std::thread::spawn(move || Ok(light::run(&shared, devices)?)));
+            crew.spawn("light devices", move || Ok(light::run(&shared, devices)?))?;
         }
         for (number, device) in full.iter().cloned() {
             let Unstarted { orders, gauge, .. } = crew.enlist(number, Some(device.clone()));
             let full =
                 Full { world: world.clone(), directory: directory.clone(), device, number, gauge, start };
-            crew.threads.push(std::thread::spawn(move || full.live(orders)));
+            crew.spawn("full device", move || full.live(orders))?;
         }
-        crew
+        Ok(crew)
+    }
+
+    /// The names tell the fleet's own work from the library's in a profile.
+    fn spawn(&mut self, name: &str, work: impl FnOnce() -> Result<History> + Send + 'static) -> Result<()> {
+        self.threads.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
+        Ok(())
     }
 
     fn enlist(&mut self, number: u32, full: Option<Device>) -> Unstarted {

@@ -29,6 +29,7 @@ impl Servers {
             return Ok(Self { relays, own: None, given_pids });
         }
         let mut flags = own.flags.clone();
+        flags.extend(own.cores.map(|cores| format!("--cores={cores}")));
         if own.tls {
             let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
             for (flag, pem) in [("tls-cert", made.cert.pem()), ("tls-key", made.signing_key.serialize_pem())]

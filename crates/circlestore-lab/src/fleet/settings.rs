@@ -144,6 +144,8 @@ pub enum Happening {
 #[serde(deny_unknown_fields, default)]
 pub struct OwnRelay {
     pub tls: bool,
+    /// How many of the machine's cores it takes to be its own. The fleet needs the others.
+    pub cores: Option<std::num::NonZeroU64>,
     pub flags: Vec<String>,
 }
 

@@ -161,7 +161,7 @@ impl<'a> Run<'a> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads =
             self.arguments.threads.map_or(light.len().div_ceil(DEVICES_A_THREAD).min(cores), usize::from);
-        let crew = Crew::start(world, directory, site, &light, &installed.devices, threads);
+        let crew = Crew::start(world, directory, site, &light, &installed.devices, threads)?;
         let late = crew.settle(head, CONNECTING, |number| !world.starts_away(number))?;
         ensure!(late == 0, "{late} devices did not connect; a process may be out of files");
         self.shards.gather(())?;

@@ -80,6 +80,7 @@ fn plot(lines: &[Line], events: &[(f64, String)]) -> Result<String> {
     let mut builder = ChartBuilder::on(&area);
     let mut chart = builder
         .margin(8)
+        .margin_right(20)
         .x_label_area_size(24)
         .y_label_area_size(52)
         .build_cartesian_2d(0.0..right, 0.0..top)?;
