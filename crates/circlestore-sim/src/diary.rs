@@ -20,7 +20,7 @@ struct Pages {
 }
 
 /// Clones write in the same diary.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Diary(Rc<RefCell<Pages>>);
 
 impl Diary {

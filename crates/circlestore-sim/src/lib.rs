@@ -6,6 +6,7 @@
 //! - `actions` is what people and accidents do to the world. To add one, write a function and list it.
 //! - `check` watches the log, the wire and each device's SQL, and knows the promises.
 //! - `story` is one run: a start, the actions, healing, the last checks, and a relay that turns dishonest.
+//! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
 //! ```
 //! let report = circlestore_sim::run(7);
@@ -21,6 +22,7 @@ mod deceit;
 mod diary;
 mod healing;
 mod mix;
+mod mutants;
 #[cfg(test)]
 mod regressions;
 mod story;
@@ -28,6 +30,7 @@ mod sweep;
 mod violation;
 mod world;
 
+pub use mutants::{MUTANTS, Mutant};
 pub use story::{Report, replay, run};
 pub use sweep::{Summary, Sweep, work};
 pub use violation::{Promise, Violation};

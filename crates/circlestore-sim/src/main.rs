@@ -1,9 +1,12 @@
-//! Runs seeds of the simulation, or replays one.
+//! Runs seeds of the simulation, replays one, or tries the checker on broken versions of the system.
 
-use std::{io, num::NonZero, process::ExitCode};
+use std::{io, num::NonZero, ops::ControlFlow, process::ExitCode};
 
-use circlestore_sim::Sweep;
-use clap::Parser;
+use circlestore_sim::{MUTANTS, Report, Sweep};
+use clap::{Args, Parser};
+
+/// A run stops once this many seeds have failed.
+const MOST_FAILURES: usize = 50;
 
 /// Circlestore's deterministic simulation
 #[derive(Parser)]
@@ -12,51 +15,70 @@ enum Command {
     Run {
         /// How many
         seeds: u64,
-        /// The first
-        #[arg(long, default_value_t = 0)]
-        from: u64,
-        /// How many processes [default: one for each core]
-        #[arg(long)]
-        jobs: Option<NonZero<usize>>,
-        /// Stops once this many seeds have failed
-        #[arg(long, default_value_t = 20)]
-        most_failures: usize,
+        #[command(flatten)]
+        spread: Spread,
     },
     /// Runs one seed, and prints all that happens
     Replay {
         /// The seed
         seed: u64,
     },
+    /// Drops one rule at a time from a copy of the source, and finds a seed that shows what breaks
+    Mutants {
+        /// Which of them [default: all]
+        #[arg(value_parser = MUTANTS.iter().map(|mutant| mutant.name).collect::<Vec<_>>())]
+        names: Vec<String>,
+        /// The most seeds to try on each
+        #[arg(long, default_value_t = 1_000)]
+        seeds: u64,
+        #[command(flatten)]
+        spread: Spread,
+    },
     #[command(hide = true)]
     Work { from: u64, to: u64, step: usize },
 }
 
+#[derive(Args)]
+struct Spread {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many processes [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+}
+
+impl Spread {
+    fn sweep(&self, seeds: u64) -> io::Result<Sweep> {
+        let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?.get();
+        Ok(Sweep {
+            program: std::env::current_exe()?,
+            seeds: self.from..self.from.saturating_add(seeds),
+            jobs,
+        })
+    }
+}
+
 fn main() -> io::Result<ExitCode> {
     let holds = match Command::parse() {
-        Command::Run { seeds, from, jobs, most_failures } => {
-            let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?.get();
-            sweep(&Sweep {
-                program: std::env::current_exe()?,
-                seeds: from..from + seeds,
-                jobs,
-                most_failures,
-            })?
-        }
+        Command::Run { seeds, spread } => run(&spread.sweep(seeds)?)?,
         Command::Replay { seed } => replay(seed),
+        Command::Mutants { names, seeds, spread } => hunt(&names, &spread.sweep(seeds)?)?,
         Command::Work { from, to, step } => circlestore_sim::work(from..to, step).map(|()| true)?,
     };
     Ok(if holds { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn sweep(sweep: &Sweep) -> io::Result<bool> {
-    let mut done = 0;
-    let summary = sweep.run(|report| {
-        done += 1;
-        match &report.violation {
-            Some(violation) => eprintln!("seed {} failed: {:?}", report.seed, violation.promise),
-            None if done % 1_000 == 0 => eprintln!("{done} seeds"),
+fn run(sweep: &Sweep) -> io::Result<bool> {
+    let (mut done, mut failed) = (0, 0);
+    let summary = sweep.run(|Report { seed, violation, .. }| {
+        (done, failed) = (done + 1, failed + usize::from(violation.is_some()));
+        match violation {
+            Some(violation) => eprintln!("failed: seed {seed}: {violation}"),
+            None if done % 1_000 == 0 => eprintln!("{done} so far"),
             None => {}
         }
+        if failed < MOST_FAILURES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
     println!("{summary}");
     Ok(summary.failures.is_empty())
@@ -70,4 +92,19 @@ fn replay(seed: u64) -> bool {
         None => println!("seed {seed} holds; its fingerprint is {}", report.fingerprint),
     }
     report.violation.is_none()
+}
+
+fn hunt(names: &[String], sweep: &Sweep) -> io::Result<bool> {
+    let mut all_are_caught = true;
+    for mutant in
+        MUTANTS.iter().filter(|mutant| names.is_empty() || names.iter().any(|name| name == mutant.name))
+    {
+        if let Some(Report { seed, violation: Some(violation), .. }) = mutant.hunt(sweep.clone())? {
+            println!("{}: seed {seed}: {violation}", mutant.name);
+        } else {
+            println!("{}: NOT CAUGHT", mutant.name);
+            all_are_caught = false;
+        }
+    }
+    Ok(all_are_caught)
 }

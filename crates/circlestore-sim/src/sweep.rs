@@ -3,7 +3,7 @@
 use std::{
     fmt,
     io::{self, BufRead, BufReader, Write},
-    ops::Range,
+    ops::{ControlFlow, Range},
     path::PathBuf,
     process::{Child, Command, Stdio},
     sync::mpsc,
@@ -20,8 +20,6 @@ pub struct Sweep {
     pub seeds: Range<u64>,
     /// How many processes.
     pub jobs: usize,
-    /// It stops once this many seeds have failed.
-    pub most_failures: usize,
 }
 
 /// What a [`Sweep`] found.
@@ -58,28 +56,23 @@ impl fmt::Display for Summary {
 }
 
 impl Sweep {
-    /// Runs the seeds, and tells `progress` of each as it ends.
-    pub fn run(&self, mut progress: impl FnMut(&Report)) -> io::Result<Summary> {
+    /// Runs the seeds, and shows `watch` each as it ends, until that has seen enough.
+    pub fn run(&self, mut watch: impl FnMut(&Report) -> ControlFlow<()>) -> io::Result<Summary> {
         let (reports, received) = mpsc::channel();
         let workers = (0..self.jobs as u64).map(|job| self.start(job, reports.clone()));
         let workers = workers.collect::<io::Result<Vec<_>>>()?;
         drop(reports);
         let mut summary = Summary::default();
-        while summary.failures.len() < self.most_failures
-            && let Ok(report) = received.recv()
-        {
-            progress(&report);
+        let flow = received.into_iter().try_for_each(|report| {
+            let flow = watch(&report);
             summary.add(report);
-        }
+            flow
+        });
         workers
             .into_iter()
             .try_for_each(|mut worker| worker.kill().and_then(|()| worker.wait()).map(drop))?;
         let is_complete = summary.seeds == self.seeds.end.saturating_sub(self.seeds.start);
-        if is_complete || !summary.failures.is_empty() {
-            Ok(summary)
-        } else {
-            Err(io::Error::other("a worker died"))
-        }
+        if is_complete || flow.is_break() { Ok(summary) } else { Err(io::Error::other("a worker died")) }
     }
 
     fn start(&self, job: u64, reports: mpsc::Sender<Report>) -> io::Result<Child> {

@@ -1,12 +1,14 @@
 //! The simulation as the test command runs it.
 
+use std::ops::ControlFlow::Continue;
+
 use circlestore_sim::{Sweep, replay, run};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise_and_bring_every_rule_into_play() {
     let program = env!("CARGO_BIN_EXE_circlestore-sim").into();
     let jobs = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = Sweep { program, seeds: 0..1_000, jobs, most_failures: 5 }.run(|_| {}).unwrap();
+    let summary = Sweep { program, seeds: 0..1_000, jobs }.run(|_| Continue(())).unwrap();
     if let Some((seed, _)) = summary.failures.first() {
         let (_, trace) = replay(*seed);
         let end = trace[trace.len().saturating_sub(100)..].join("\n");
@@ -24,6 +26,7 @@ fn a_seed_replays_byte_for_byte_in_another_process_and_with_a_trace() {
             assert_eq!((&here.fingerprint, &here.counts), (&elsewhere.fingerprint, &elsewhere.counts));
         }
         assert!(fingerprints.insert(elsewhere.fingerprint.clone()), "two seeds ran alike");
+        Continue(())
     };
-    Sweep { program, seeds: 0..12, jobs: 2, most_failures: usize::MAX }.run(compare).unwrap();
+    Sweep { program, seeds: 0..12, jobs: 2 }.run(compare).unwrap();
 }

@@ -75,7 +75,32 @@ impl Checker {
         }
         let losers = self.members.follow(position, author, roster)?;
         self.name_users();
+        self.check_wraps(position, &roster.change)?;
         Ok(losers)
+    }
+
+    /// Every member device has been given its audience's newest key, and among honest members that is all it needs.
+    fn check_wraps(&mut self, position: u64, change: &Change) -> Checked {
+        let wraps = self.log.last().into_iter().flat_map(|filing| &filing.wraps).map(|filed| &filed.wrap);
+        self.wrapped.extend(wraps.map(|wrap| (wrap.recipient, wrap.audience, wrap.epoch)));
+        let newest: BTreeMap<_, _> = self.keys.keys().copied().collect();
+        for &(device, audience) in
+            self.members.stays.keys().filter(|(device, it)| self.members.reads(*device, *it))
+        {
+            let is_given = self.wrapped.contains(&(device, audience, newest[&audience]));
+            ensure!(
+                is_given,
+                Saved,
+                "at {position}, {device} is in {audience} and has not been given its key"
+            );
+        }
+        let is_asking = matches!(change, Change::AskKey(_));
+        ensure!(
+            !is_asking || self.has_a_liar(),
+            Saved,
+            "at {position}, a member lacks a key, and nobody has lied"
+        );
+        Ok(())
     }
 
     fn find_key(

@@ -49,6 +49,7 @@ struct Watched {
     sight: readers::Sight,
 }
 
+#[derive(Default)]
 pub struct Checker {
     diary: Diary,
     /// Once a relay has begun to deceive, there is no one log to check against.
@@ -57,6 +58,7 @@ pub struct Checker {
     pub members: Members,
     pub log: Vec<Arc<Filing>>,
     pub keys: BTreeMap<(Audience, Epoch), AudienceKey>,
+    wrapped: BTreeSet<(DeviceId, Audience, Epoch)>,
     positions: BTreeMap<(DeviceId, WriteId), u64>,
     schema: String,
     expected: Option<Expected>,
@@ -69,23 +71,7 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(diary: Diary) -> Self {
-        let (watched, members, log, keys, positions, schema, expected, verdicts, void, last_reset, agreed) =
-            Default::default();
-        Self {
-            diary,
-            is_watching: true,
-            watched,
-            members,
-            log,
-            keys,
-            positions,
-            schema,
-            expected,
-            verdicts,
-            void,
-            last_reset,
-            agreed,
-        }
+        Self { diary, is_watching: true, ..Self::default() }
     }
 
     pub fn add_device(&mut self, id: DeviceId, dice: Arc<Dice>) {
@@ -141,6 +127,10 @@ impl Checker {
 
     pub fn entries(&self) -> impl Iterator<Item = (u64, &Entry)> {
         (1..).zip(self.log.iter().map(|filing| &filing.record.entry))
+    }
+
+    fn has_a_liar(&self) -> bool {
+        self.watched.iter().any(|watched| !watched.is_honest)
     }
 
     fn index_of(&self, device: DeviceId) -> Option<usize> {

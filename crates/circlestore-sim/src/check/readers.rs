@@ -67,11 +67,20 @@ impl Checker {
 
     fn check_audiences(&self, phone: usize, status: &Status, sight: &Sight) -> Checked {
         let (id, before, position) = (self.watched[phone].id, &self.watched[phone].sight, sight.position);
-        for &audience in before.listed.difference(&sight.listed) {
-            let lost = |audience| self.members.lost_since(id, audience, before.position.min(position));
+        // Only a bad key or a reset takes rows out of view that the device may still read.
+        let hidden = before.ready.difference(&sight.ready).filter(|_| !self.has_a_liar());
+        for &audience in before.listed.difference(&sight.listed).chain(hidden) {
+            let lost = |audience| self.members.lost_since(id, audience, before.position);
             let was_removed = lost(audience) || lost(Audience::Store);
             ensure!(was_removed, Secrecy, "d{phone} hides {audience} with no removal in the log");
         }
+        let goes_back = position < before.position && self.last_reset == 0;
+        ensure!(
+            !goes_back,
+            Secrecy,
+            "d{phone} goes back from {} to {position}, and hides what came between",
+            before.position
+        );
         for &audience in &sight.ready {
             // A circle is in view on the device that creates it before it is in the log.
             let stays = self.members.stays_of(id, audience);
@@ -82,9 +91,8 @@ impl Checker {
         let bad_key =
             status.audiences.iter().find(|(_, audience)| audience.error.is_some()).map(|(id, _)| id);
         bad_key.iter().for_each(|_| self.diary.count("look at a bad key"));
-        let all_are_honest = self.watched.iter().all(|watched| watched.is_honest);
         ensure!(
-            bad_key.is_none() || !all_are_honest,
+            bad_key.is_none() || self.has_a_liar(),
             Saved,
             "d{phone} lacks a key of {bad_key:?}, and nobody has lied"
         );

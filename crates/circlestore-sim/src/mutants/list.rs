@@ -1,0 +1,97 @@
+//! The rules, and how to drop each from the source. Layout in the source does not matter, but its words do: when a
+//! rule is reworded, reword its edit here.
+
+use super::{Edit, Mutant};
+use crate::Promise::{Agreement, Detection, Order, Outcome, Saved, Secrecy};
+
+const fn edit(file: &'static str, from: &'static str, to: &'static str) -> Edit {
+    Edit { file, from, to }
+}
+
+const ACTIONS: &str = "circlestore-rows/src/schema/actions.rs";
+const ADMISSION: &str = "circlestore-relay/src/sequencer/admission.rs";
+const CIRCLE: &str = "circlestore-protocol/src/roster/circle.rs";
+const COMPOSE: &str = "circlestore-protocol/src/compose.rs";
+const EPOCHS: &str = "circlestore-protocol/src/roster/epochs.rs";
+const OUTBOUND: &str = "circlestore/src/sync/outbound.rs";
+const REFERENCES: &str = "circlestore-rows/src/fold/references.rs";
+
+/// Five rules of the fold and five of the keys, without which the design itself fails, then mistakes in building it.
+#[rustfmt::skip]
+pub const MUTANTS: &[Mutant] = &[
+    Mutant { name: "restrict-into-the-store", breaks: Agreement, edits: &[
+        edit(ACTIONS, "match (link.action, origin) {",
+            "match (link.action, origin) { (RefAct::Restrict, _) if link.reference.kind != ReferenceKind::SameAudience => {}"),
+    ]},
+    Mutant { name: "restrict-below-a-crossing-cascade", breaks: Agreement, edits: &[
+        edit(ACTIONS, "match (link.action, origin) {",
+            "match (link.action, origin) { (RefAct::Restrict, _) if link.reference.kind == ReferenceKind::SameAudience => {}"),
+    ]},
+    Mutant { name: "no-guards", breaks: Order, edits: &[
+        edit(COMPOSE, "epoch, guard, seen, sealed", "epoch, guard: None, seen, sealed"),
+    ]},
+    Mutant { name: "no-orphan-rule", breaks: Agreement, edits: &[
+        edit(REFERENCES, "OnDelete::Cascade if orphan_rule", "OnDelete::Cascade if false"),
+    ]},
+    Mutant { name: "joiner-checks-against-todays-store", breaks: Agreement, edits: &[
+        edit(REFERENCES, "then.map_or_else(", "then.and(None).map_or_else("),
+    ]},
+    Mutant { name: "no-epoch-fence", breaks: Secrecy, edits: &[
+        edit("circlestore-protocol/src/roster/mod.rs", "self.open_epoch(part.audience, position) == Some(part.epoch)", "true"),
+    ]},
+    Mutant { name: "wraps-not-checked", breaks: Saved, edits: &[
+        edit("circlestore-protocol/src/roster/wraps.rs", "require(required.eq(", "require(true || required.eq("),
+        edit(EPOCHS, "require(opening.recipients ==", "require(true || opening.recipients =="),
+    ]},
+    Mutant { name: "revoked-device-leaves-the-epoch-open", breaks: Secrecy, edits: &[
+        edit(CIRCLE, "store.last_loss > opened", "false"),
+    ]},
+    Mutant { name: "no-back-chain", breaks: Saved, edits: &[
+        edit(COMPOSE, "back: latest.map(", "back: latest.filter(|_| false).map("),
+    ]},
+    Mutant { name: "remover-mints-the-next-key", breaks: Secrecy, edits: &[
+        edit(EPOCHS, "self.role(user, audience, position).ok_or(Rejection::AccessLost)?",
+            "self.role(user, audience, position).unwrap_or(Role::Member)"),
+        edit(OUTBOUND, "Change::Revoke { .. }))?", "Change::Revoke { .. } | Change::Remove { .. }))?"),
+        edit(OUTBOUND, "if rosters.open_epoch(Audience::Store,", "if rosters.open_epoch(revocation.audience,"),
+        edit(OUTBOUND, "let open = Intent::Open { audience: Audience::Store,", "let open = Intent::Open { audience: revocation.audience,"),
+    ]},
+
+    Mutant { name: "removal-leaves-the-epoch-open", breaks: Secrecy, edits: &[
+        edit(CIRCLE, "self.record.epochs.close(position);", ""),
+    ]},
+    Mutant { name: "retry-by-number", breaks: Saved, edits: &[
+        edit(ADMISSION, "self.state.receipt(entry.author, entry.stamp.id)",
+            "self.state.last(entry.author).filter(|last| last.stamp.number == entry.stamp.number)
+                 .map(|mut last| { last.stamp = entry.stamp; last })"),
+    ]},
+    Mutant { name: "pipeline-passes-a-refusal", breaks: Order, edits: &[
+        edit(ADMISSION, "entry.stamp == last.followed_by(entry.stamp.id)", "entry.stamp.number > last.number"),
+    ]},
+    Mutant { name: "acknowledge-before-durable", breaks: Saved, edits: &[
+        edit("circlestore-relay/src/sequencer/local.rs", "group.answers.push((queued.answer, answer));",
+            "let _ = queued.answer.send(answer.clone()); group.answers.push((oneshot::channel().0, answer));"),
+    ]},
+    Mutant { name: "local-commit-not-synced", breaks: Saved, edits: &[
+        edit("circlestore/src/database/mod.rs", "\"FULL\"", "\"NORMAL\""),
+    ]},
+    Mutant { name: "no-withdrawal", breaks: Order, edits: &[
+        edit("circlestore/src/sync/plan.rs", "if !item.overlay.is_shown()", "if false"),
+    ]},
+    Mutant { name: "dependencies-not-named", breaks: Agreement, edits: &[
+        edit("circlestore/src/database/outbox.rs", "dependencies.fill(draft);", ""),
+    ]},
+    Mutant { name: "hidden-rows-deleted-silently", breaks: Agreement, edits: &[
+        edit(REFERENCES, "if removed == Removed::SetAside", "if false"),
+    ]},
+    Mutant { name: "any-member-may-add", breaks: Outcome, edits: &[
+        edit(CIRCLE, "require(role_since(*decided_at)? == Role::Manager,", "require(role_since(*decided_at)? >= Role::Member,"),
+    ]},
+    Mutant { name: "relays-word-hides-rows", breaks: Secrecy, edits: &[
+        edit("circlestore/src/sync/greeting.rs", "(Farewell::Revoked, _) if self.knowledge.revoked => {}",
+            "(Farewell::Revoked, _) => self.transact(|batch| batch.replay_store())?,"),
+    ]},
+    Mutant { name: "heads-not-checked", breaks: Detection, edits: &[
+        edit("circlestore-protocol/src/chain.rs", "self.check_seen(part.seen)?;", ""),
+    ]},
+];
