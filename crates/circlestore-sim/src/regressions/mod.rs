@@ -135,6 +135,24 @@ fn a_write_whose_circle_is_lost_while_it_lacks_a_key_says_why_it_has_no_verdict(
 }
 
 #[test]
+fn a_replay_of_the_store_keeps_the_verdicts_of_writes_to_a_circle_that_was_left() {
+    stage(3, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.insert(LIAR, &[circle.into()])?;
+        world.change(LIAR, |device| device.leave_circle(circle))?;
+        world.change(NURSE, |device| device.revoke(&[nurse], &[]))?;
+        world.settle()?;
+        write_with_a_withheld_key(world, Store)?;
+        world.settle()?;
+        world.change(FOUNDER, |device| device.reset(Store))?;
+        world.settle()?;
+        // It holds the key that was given up, and so is the one device that must replay.
+        (world.liar, world.phones[LIAR].has_ended) = (None, false);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_rejection_survives_a_power_cut() {
     stage(2, |world, circle| {
         let (founder, nurse) = (world.user(FOUNDER), world.user(NURSE));

@@ -161,6 +161,7 @@ impl Database {
     /// Records an item's outcome. A write's rows must be out of view.
     ///
     /// An item that has one already can get another when its circle is replayed: it may have been waiting for that.
+    /// It never goes back to `saved`, since a circle that has been left is not replayed with the store.
     pub fn finish_item(
         &mut self,
         id: WriteId,
@@ -171,7 +172,8 @@ impl Database {
         let Some(Item { seq, .. }) =
             self.outbox.index_of(id).and_then(|index| self.outbox.items.remove(index))
         else {
-            let sql = "UPDATE circlestore__finished SET state = ?1, error = ?2 WHERE id = ?3 AND state != ?1";
+            let sql = "UPDATE circlestore__finished SET state = ?1, error = ?2 \
+                       WHERE id = ?3 AND ?1 NOT IN (state, 'saved')";
             return Ok((self.run(sql, (state.name(), error, id.to_string()))? > 0).then_some(event));
         };
         self.outbox.changed = true;
