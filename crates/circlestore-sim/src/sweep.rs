@@ -94,5 +94,10 @@ impl Sweep {
 
 /// One process's share of a [`Sweep`]: a line of JSON for each seed.
 pub fn work(seeds: Range<u64>, step: usize) -> io::Result<()> {
-    seeds.step_by(step).try_for_each(|seed| writeln!(io::stdout(), "{}", serde_json::to_string(&run(seed))?))
+    let tell = |seed| writeln!(io::stdout(), "{}", serde_json::to_string(&run(seed))?);
+    // The pipe breaks when the sweep has seen enough.
+    seeds
+        .step_by(step)
+        .try_for_each(tell)
+        .or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }

@@ -34,7 +34,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(REFERENCES, "OnDelete::Cascade if orphan_rule", "OnDelete::Cascade if false"),
     ]},
     Mutant { name: "joiner-checks-against-todays-store", breaks: Agreement, edits: &[
-        edit(REFERENCES, "then.map_or_else(", "then.and(None).map_or_else("),
+        edit(REFERENCES, "next.transpose()?.flatten()", "next.transpose()?.flatten().filter(|_| false)"),
     ]},
     Mutant { name: "no-epoch-fence", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/mod.rs", "self.open_epoch(part.audience, position) == Some(part.epoch)", "true"),
