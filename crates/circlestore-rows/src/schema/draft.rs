@@ -27,6 +27,8 @@ pub(super) struct DraftTable {
     pub table: Table,
     /// Its column definitions and constraints, as devices run them.
     pub items: Vec<String>,
+    /// The parenthesised columns of each UNIQUE constraint, which `items` leave out.
+    pub unique_constraints: Vec<String>,
     /// The definitions of the columns that ALTER TABLE added.
     pub added: Vec<String>,
     /// Its primary key, UNIQUE constraints and indexes.

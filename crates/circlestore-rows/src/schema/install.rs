@@ -109,6 +109,9 @@ fn table_steps(draft: &DraftTable, aside: bool) -> Vec<Step> {
         let sql = format!("CREATE {unique}INDEX {} ON {name} {definition}", quote(&index_name));
         steps.push(step(at, sql, StepKind::Index(index_name)));
     };
+    for (number, columns) in draft.unique_constraints.iter().enumerate() {
+        add_index(draft.at, format!("circlestore_unique_{}_{number}", table.id.0), true, columns);
+    }
     for index in &draft.indexes {
         if let IndexOrigin::Statement { name, definition } = &index.origin {
             add_index(index.at, name.clone(), index.unique, definition);

@@ -44,6 +44,7 @@ mod scratch;
 mod source;
 mod table;
 mod trigger;
+mod unique_constraints;
 
 use std::collections::BTreeSet;
 

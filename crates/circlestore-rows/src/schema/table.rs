@@ -22,6 +22,7 @@ use super::{
     report::Report,
     scratch::{DeclaredColumn, Refusal, Scratch},
     source::{Statement, unquote},
+    unique_constraints,
 };
 
 /// Adds what one statement declares to one table.
@@ -50,6 +51,7 @@ impl TableReader<'_> {
             at: statement.at(),
             table,
             items: vec![],
+            unique_constraints: vec![],
             added: vec![],
             indexes: vec![],
             rules: vec![],
@@ -68,7 +70,10 @@ impl TableReader<'_> {
             return Err(Problem::TableFromQuery.into());
         };
         let text = rest.parenthesised();
-        self.draft.items = text.items().iter().map(|item| item.unqualified_text()).collect();
+        for (item, uniques) in text.items().into_iter().map(unique_constraints::take_from) {
+            self.draft.items.extend(Some(item).filter(|item| !item.is_empty()));
+            self.draft.unique_constraints.extend(uniques);
+        }
         self.draft.table.strict = flags.contains(TabFlags::Strict);
         let declared = self.scratch.columns(&self.draft.table.name)?;
         if declared.len() != columns.len() {

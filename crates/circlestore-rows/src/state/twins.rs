@@ -56,11 +56,7 @@ impl Twins {
 
     /// The name of the twin's b-tree that matches this table or index.
     fn twin_of(&self, name: &str) -> String {
-        match name.strip_prefix(&format!("sqlite_autoindex_{}", self.shown)) {
-            Some(number) => format!("sqlite_autoindex_{}{number}", self.aside),
-            None if name == self.shown => self.aside.clone(),
-            None => format!("{}_{name}", self.aside),
-        }
+        if name == self.shown { self.aside.clone() } else { format!("{}_{name}", self.aside) }
     }
 }
 

@@ -29,6 +29,24 @@ fn keys_that_sqlite_would_number_are_drawn_at_random() {
 }
 
 #[test]
+fn unique_constraints_become_indexes_however_they_are_written() {
+    for items in [
+        "a TEXT COLLATE NOCASE UNIQUE, b",
+        "'a' TEXT CONSTRAINT once UNIQUE ON CONFLICT ABORT NOT NULL UNIQUE COLLATE NOCASE, b",
+        "a, b, UNIQUE (a COLLATE NOCASE DESC)",
+        "a, b, CHECK (a > '') CONSTRAINT once UNIQUE ('a' COLLATE NOCASE, [b]) ON CONFLICT ABORT UNIQUE (id, a)",
+    ] {
+        let database = Database::with(&accepted(&format!("CREATE TABLE t (id TEXT PRIMARY KEY, {items})")));
+        database.sql.execute("INSERT INTO t VALUES (1, 'x', 0), (2, 'y', 0)", []).unwrap();
+        let error = database.sql.execute("INSERT INTO t VALUES (3, 'X', 0)", []).unwrap_err();
+        assert!(error.to_string().starts_with("UNIQUE constraint failed: t.a"), "{items}: {error}");
+        assert!(
+            database.rows("SELECT name FROM sqlite_schema WHERE name LIKE 'sqlite_autoindex_t_%'").is_empty()
+        );
+    }
+}
+
+#[test]
 fn no_other_key_can_be_null() {
     for table in
         ["(id TEXT PRIMARY KEY)", "(id INT PRIMARY KEY) STRICT", "(id INTEGER PRIMARY KEY) WITHOUT ROWID"]
