@@ -19,7 +19,7 @@ struct Terminal {
 }
 
 impl Terminal {
-    fn open(device: &Device) -> Self {
+    fn open(device: &Device, kind: &str) -> Self {
         let screen = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
         grantpt(&screen).and_then(|()| unlockpt(&screen)).unwrap();
         let line = File::options()
@@ -28,9 +28,8 @@ impl Terminal {
             .open(ptsname(&screen, []).unwrap().to_str().unwrap())
             .unwrap();
         let [stdin, stdout, stderr] = [(); 3].map(|()| line.try_clone().unwrap());
-        // On a dumb terminal the shell redraws nothing, so each prompt appears once.
         let mut command = device.plain(&["sql"]);
-        command.env("TERM", "dumb").env("HOME", device.folder.with_file_name("home"));
+        command.env("TERM", kind).env("HOME", device.folder.with_file_name("home"));
         let shell = command.stdin(stdin).stdout(stdout).stderr(stderr).spawn().unwrap();
         let mut terminal = Self { screen: screen.into(), shell };
         terminal.until_prompt();
@@ -65,7 +64,8 @@ fn the_shell_groups_lines_into_statements_and_statements_into_writes() {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
-    let mut terminal = Terminal::open(&ada);
+    // On a dumb terminal the shell redraws nothing, so each prompt appears once.
+    let mut terminal = Terminal::open(&ada, "dumb");
     assert!(terminal.type_line("INSERT INTO item (id) VALUES ('a;").ends_with("...> "));
     assert!(terminal.type_line("b');").contains("is pending"));
 
@@ -95,4 +95,17 @@ fn the_shell_groups_lines_into_statements_and_statements_into_writes() {
     terminal.screen.write_all(b"\x04").unwrap();
     assert!(terminal.shell.wait().unwrap().success());
     assert_eq!((ada.count("item"), site.path("home").exists()), (3, false));
+}
+
+#[test]
+fn lines_that_are_typed_ahead_of_the_prompt_all_run() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let mut terminal = Terminal::open(&ada, "xterm");
+    let lines = format!("{};\r{};\r", item("a"), item("b"));
+    terminal.screen.write_all(lines.as_bytes()).unwrap();
+    let mut screen = terminal.screen.try_clone().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut screen, &mut std::io::sink()));
+    crate::rig::eventually("both lines have run", || ada.count("item") == 2);
 }
