@@ -51,9 +51,7 @@ impl Mutant {
     /// Builds it in a copy of the checkout, and returns a seed of `sweep` that catches it.
     pub fn hunt(&self, sweep: Sweep) -> io::Result<Option<Report>> {
         let scratch = checkout().join("target/mutants");
-        for name in ["Cargo.toml", "Cargo.lock", "crates", "examples", "sdk"] {
-            mirror(&checkout().join(name), &scratch.join(name))?;
-        }
+        mirror(&checkout(), &scratch)?;
         self.sources()?
             .iter()
             .try_for_each(|(file, text)| fs::write(scratch.join("crates").join(file), text))?;
@@ -89,7 +87,9 @@ fn only_place(text: &str, wanted: &str) -> Option<Range<usize>> {
 
 /// Copies only the files that differ, so that Cargo builds only what has changed.
 fn mirror(from: &Path, to: &Path) -> io::Result<()> {
-    if from.is_dir() && !["target", "node_modules"].iter().any(|name| from.ends_with(name)) {
+    if from.is_dir()
+        && ![".git", ".tools", "dist", "node_modules", "target"].iter().any(|name| from.ends_with(name))
+    {
         fs::read_dir(from)?.try_for_each(|child| {
             child.and_then(|child| mirror(&child.path(), &to.join(child.file_name())))
         })?;

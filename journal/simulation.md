@@ -1,0 +1,84 @@
+# The simulation
+
+The promises are about races: a removal against a write, a crash against an acknowledgement. Tests written by the author of
+the code stage the races that the author thought of. So the simulation and its checker were written by someone who had
+written none of the system. [docs/testing.md](../docs/testing.md) says how it works.
+
+## Bugs that it found
+
+All ten were in the device library, which was new. None was in the fold, the roster rules or the relay. Each has
+a test in `crates/circlestore-sim/src/regressions`, staged by hand.
+
+| what the checker saw | cause | fix |
+| --- | --- | --- |
+| A device accused an honest relay of tampering, for good. | A commit failed on a full disk, but the cursors in memory had already been marked as stored. The device reconnected past entries that it had never kept. | Mark them only after the commit. |
+| A removed or revoked device kept showing the rows. | The removal was stored, and the process died before the block that followed. After the restart the removal was "known", and so never acted on. | On start, take the latest change in the rosters as unsettled, not the roster cursor. |
+| A change shown as `rejected` later applied. | Rejections were committed without a sync, like all that the log can give again. The log cannot give a rejection. Found by staging it: the first 2,000 seeds had not. | Sync them. |
+| Resets never cured a bad store key. | A spanning write waits until its device is current, the device waits for the key, and the reset waited behind the write. | A reset passes such writes. |
+| An add was rejected as `UnknownUser` 97 ms after that user had joined. | The device judged by its own roster, a moment behind. | Read to the head before rejecting a change. |
+| A device had joined, and reported that its code was dead. | Its first try landed from an old connection, between its two questions to the relay. | Ask once more as itself. |
+| A new device listed no members for older circles. | Their rosters came in a transaction before the one that said whose device it was. | List them all on its own join. |
+| A write stayed `saved` for ever, with no reason. | Its circle was waiting for a key when the user lost it. | It now says `BadKey`. This is the one case in which a saved write gets no verdict on its device. |
+| A `lost` write went back to `saved`. | A store reset replays the store, but not a circle that the user has left. | An outcome never goes back to `saved`. |
+| A founder could not invite before the first sync. | The list of users was filled only from the log. | Enter the founder at creation. |
+
+The first 200 seeds showed four of them. The rarest came at seed 7,566.
+
+The checker was wrong three times before it was first committed. It expected the store on a device whose code had failed; it
+wanted a removal for a circle that a revoked device had created but never sent; and it did not let a reset pass a write.
+
+## Choices
+
+**A disk of our own under SQLite.** With real files, a simulated power cut has to be told which commits were durable, and could
+only ask the code under test. A SQLite VFS in memory sees the syncs themselves. It is how the first three bugs were found, and
+it catches the mutant that commits without syncing.
+
+**Plain SQLite as the oracle.** A part is net changes, judged together, while SQLite judges statement by statement: a write that
+swaps two unique values holds, and no order of two UPDATEs does. The oracle therefore writes keys and references first, then
+deletes, then the other columns. That works only if each UNIQUE and CHECK reads some nullable column, so the simulation's
+schemas keep to that. The fold's own tests cover other shapes.
+
+**The dishonest member is a real device.** Its entries are edited and signed again as they leave it, so its lies arrive in the
+middle of real rotations and retries, and there is no second implementation of a client to keep up.
+
+**Slow lies come last.** A device that has been denied a write holds wrong rows until the next writer's head shows the gap. Within a
+run, that would mean excusing it from the strictest check. So forgeries that must be refused at once are ordinary actions, and
+drops, reorderings, rollbacks and forks follow the last check.
+
+**Regressions are staged, not pinned to seeds.** Any new action changes what every seed does. The first staging of the full-disk bug
+passed without its fix, because a failed write to the rows also reloaded the cursors. It takes a batch with only a roster change.
+
+**Speed.** A seed takes 0.2 s of one core. The profile is flat, over curve arithmetic, SQLite's parser and the allocator, so nothing
+was tuned. The thousand seeds of the test command took 27 s on 12 cores.
+
+## The checker can fail
+
+At 272855b, by `circlestore-sim mutants`. The first ten are the rules without which the design's own models fail. A mutant counts
+as caught only if the promise that rests on its rule breaks. All 21 were, within the test command's thousand seeds.
+
+| rule dropped | seed | the checker's words |
+| --- | --- | --- |
+| `restrict-into-the-store` | 101 | Agreement: the write at 50 applies for an outsider, but a hidden row forbids it |
+| `restrict-below-a-crossing-cascade` | 326 | Agreement: the write at 67 applies for an outsider, but a hidden row forbids it |
+| `no-guards` | 8 | Order: the write at 29 applies in part: {Store: true, Circle(c00d): false} |
+| `no-orphan-rule` | 84 | Agreement: d1 does not keep 0 conflicts of the kind Lost for c1f7 at 25 |
+| `joiner-checks-against-todays-store` | 2 | Agreement: d4 at 50 lacks the row 'k1' of swap in cf8e … |
+| `no-epoch-fence` | 7 | Secrecy: d1 can decrypt the entry at 14, written while it was out of c274 |
+| `wraps-not-checked` | 9 | Saved: at 80, d4 is in caf4 and has not been given its key |
+| `revoked-device-leaves-the-epoch-open` | 1 | Secrecy: d1 can decrypt the entry at 14, written while it was out of c311 |
+| `no-back-chain` | 0 | Saved: d0 lacks a key of Some(Circle(c9e8)), and nobody has lied |
+| `remover-mints-the-next-key` | 0 | Secrecy: d0 can decrypt the entry at 69, written while it was out of c2ea |
+| `removal-leaves-the-epoch-open` | 3 | Secrecy: d1 can decrypt the entry at 27, written while it was out of caeb |
+| `retry-by-number` | 8 | Saved: d2 is told that d90fd94da2484ef9 is at 88, which is not so |
+| `pipeline-passes-a-refusal` | 7 | Order: d0.10 enters the log before Some(d0.9), which was made earlier |
+| `acknowledge-before-durable` | 1 | Saved: d0 is told that 6443737d92ca0a9d is at 1, which is not so |
+| `local-commit-not-synced` | 1 | Saved: d0 has lost Some(d0.27) from its outbox |
+| `no-withdrawal` | 0 | Order: the write at 30 applies in part: {Store: true, Circle(c2ea): false, Circle(c9e8): true} |
+| `dependencies-not-named` | 0 | Agreement: d1.23 applies, and edits a row of Some(d1.21), which did not |
+| `hidden-rows-deleted-silently` | 1 | Agreement: d0 does not keep a row as ParentDeleted … for c311 at 39 |
+| `any-member-may-add` | 43 | Outcome: the change at 56 is beyond its author's rights |
+| `relays-word-hides-rows` | 7 | Secrecy: d3 goes back from 18 to 0, and hides what came between |
+| `heads-not-checked` | 0 | Detection: d0 does not notice the relay fork in store |
+
+The two schema rules take longest. One run in eight offers such a schema, and a hidden child must then be there just when an outsider
+deletes.
