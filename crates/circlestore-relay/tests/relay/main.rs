@@ -9,6 +9,7 @@ mod engines;
 mod publishing;
 mod server;
 mod sessions;
+mod soak;
 mod trimming;
 mod turns;
 mod wire;

@@ -1,12 +1,16 @@
 use bytes::Bytes;
 use circlestore_protocol::{message::*, *};
 use circlestore_relay::{
-    Limits, Stepped,
+    Config, Limits, Relay, Stepped,
     engine::{Embedded, Engine, Memory, RECEIPTS, TransferError, transfer},
 };
 use futures_util::FutureExt;
 
-use crate::{publishing::*, world::*};
+use crate::{
+    publishing::*,
+    soak::{self, Soak},
+    world::*,
+};
 
 fn own(told: &[ToDevice]) -> Vec<Position> {
     let pages = told.iter().filter_map(|it| if let ToDevice::Own(page) = it { Some(page) } else { None });
@@ -276,4 +280,27 @@ async fn a_gap_that_no_floor_explains_is_not_copied() {
     world.engine.damage(world[ADA].store(), |filings| filings.retain(|it| it.record.position() != lost));
     let outcome = transfer(world[ADA].store(), &world.engine, &Memory::default()).await;
     assert!(matches!(outcome, Err(TransferError::Damaged(at)) if at == lost));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn readers_get_every_saved_write_while_a_relay_trims_under_load_and_restarts() {
+    let (folder, soak) = (tempfile::tempdir().unwrap(), Soak::default());
+    let start = async || {
+        let config =
+            Config { limits: soak::limits(), ..Config::new(folder.path(), "127.0.0.1:0".parse().unwrap()) };
+        let relay = Relay::start(config).await.unwrap();
+        soak.relays.send_replace(vec![relay.local_addr()]);
+        relay
+    };
+    let mut relay = start().await;
+    let restarts = async {
+        for _ in 0..3 {
+            soak.progress().await;
+            assert!(relay.hub().alarms().is_empty());
+            relay.shutdown().await;
+            relay = start().await;
+        }
+        soak.progress().await;
+    };
+    soak.run(restarts).await;
 }
