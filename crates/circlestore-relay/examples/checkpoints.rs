@@ -143,6 +143,8 @@ impl Session {
             self.wire.send(&ToRelay::GetChunk { audience: STORE, hash: chunk.hash }).await;
         }
         for _ in chunks {
+            // The readers share their threads with the relay and the writer.
+            tokio::task::yield_now().await;
             assert!(matches!(
                 self.wire.answer(&mut self.device).await,
                 Some(ToDevice::Chunk { bytes: Some(_), .. })
