@@ -2,7 +2,8 @@
 
 Figures are from `cargo run --release -p circlestore-relay --example checkpoints`: one embedded relay and its clients in
 one process, over loopback. Others were loading the 32-core machine (load average 70 to 160), so an idle relay saved a
-write in 2 to 6 ms at the median and 11 to 35 ms at p99. Only differences well beyond that mean anything.
+write in 2 to 6 ms at the median and 11 to 35 ms at p99, in all runs but one.
+Only differences well beyond that mean anything.
 
 ## A manifest must never name a chunk that is being collected
 
@@ -54,7 +55,8 @@ milliseconds beside them:
 | **128 KiB at a time, then a pause as long** | 21,200, 20,800, 43,900, 3,900 | 25, 25, 9, 373 ms |
 | 1 MiB at a time, no pause | 78,300, 56,300, 65,300 | 41, 73, 50 ms |
 
-The fourth run coincided with the machine's load average rising from 86 to 162; I did not isolate its cause. Half an hour
+The fourth run coincided with the machine's load average rising from 86 to 162,
+and even idle its writes took 28 ms at the median. Half an hour
 of the expected peak is 720,000 entries, three minutes even at that rate, so the gentle one stays.
 
 ## Chunks
