@@ -10,6 +10,7 @@
 mod agency;
 mod device;
 mod plain;
+mod supervisor;
 
 use std::{env, error::Error, fs, path::Path, process::Command, time::Instant};
 
@@ -64,6 +65,7 @@ fn run_case(data: &Path, scratch: &Path, case: &str) -> Result {
     let audience = match case {
         "install" => device.load(&data.join("base"), STORE, ImportMode::Install).map(|()| STORE),
         "jump" => device.load(&data.join("tier"), STORE, ImportMode::Jump(BASE)).map(|()| STORE),
+        "index the ledger" => Ok(device.rows.prepare_replay(Position::START).map(|()| STORE)?),
         "join" => join(&mut device, &data.join("circle"), CIRCLE).map(|()| CIRCLE.into()),
         "join another" => {
             join(&mut device, &data.join("other-circle"), OTHER_CIRCLE).map(|()| OTHER_CIRCLE.into())
@@ -93,7 +95,7 @@ fn measure(data: &Path, scratch: &Path) -> Result {
     let (keeper, plain) = (data.join("keeper"), scratch.join("plain"));
     report("install", &|| Ok(vec![plain::install(&scratch.join("device"), &plain)?]))?;
     report("join", &|| Ok(plain::join(&scratch.join("device"), scratch)?.into()))?;
-    for case in ["purge", "join", "join another", "purge"] {
+    for case in ["purge", "join", "join another", "purge", "index the ledger"] {
         report(case, &|| Ok(vec![]))?;
     }
     report("jump", &|| Ok(vec![plain::jump(&keeper, &plain)?]))
@@ -110,5 +112,6 @@ fn main() -> Result {
         fs::create_dir_all(data)?;
         publish(data)?;
     }
+    supervisor::measure(scratch.path())?;
     measure(data, scratch.path())
 }
