@@ -153,6 +153,22 @@ fn a_replay_of_the_store_keeps_the_verdicts_of_writes_to_a_circle_that_was_left(
 }
 
 #[test]
+fn a_new_device_keeps_the_keys_of_its_code_that_no_back_chain_leads_to() {
+    stage(3, |world, _| {
+        let (code, nurse) = (world.code()?, world.user(NURSE));
+        world.change(NURSE, |device| device.revoke(&[nurse], &[]))?;
+        world.settle()?;
+        world.take_offline(FOUNDER);
+        write_with_a_withheld_key(world, Store)?;
+        join_with(world, &code)?;
+        world.settle()?;
+        let keys = world.phones[3].keys_on_disk()?;
+        assert!(keys.iter().any(|(audience, epoch, _)| (*audience, epoch.0) == (Store, 0)));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_rejection_survives_a_power_cut() {
     stage(2, |world, circle| {
         let (founder, nurse) = (world.user(FOUNDER), world.user(NURSE));

@@ -14,7 +14,7 @@ use super::{
     inbound::{Action, Step, verify},
     rosters::is_known,
 };
-use crate::{Error, Result, Tampering, enrolment::Enrolment};
+use crate::{Error, Result, Tampering, database::Durability, enrolment::Enrolment};
 
 #[derive(Default)]
 pub(super) struct Greeting {
@@ -144,7 +144,20 @@ impl Syncer {
             invited.code.sign(Change::join_proof(self.device.store(), &self.device.0.identity.keys()));
         let join = Intent::Join { invite: invited.code.id(), proof };
         let submission = self.first_entry(&invited.rosters, &invited.keyring, &join)?;
+        self.inherit(&invited.keyring)?;
         self.enrol(None, submission);
+        Ok(())
+    }
+
+    /// The join hands on only the newest keys, and the relay then deletes the code's wraps. If a dishonest member has
+    /// broken the back chain, nobody may be left to give the older ones again.
+    fn inherit(&mut self, keyring: &Keyring) -> Result<()> {
+        self.device.lock().write(Durability::Durable, |database| {
+            keyring.iter().try_for_each(|(audience, epoch, key)| database.keep_key(audience, epoch, key))
+        })?;
+        for (audience, epoch, key) in keyring.iter() {
+            self.knowledge.keyring.restore(audience, epoch, key.clone());
+        }
         Ok(())
     }
 
