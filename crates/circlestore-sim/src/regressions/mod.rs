@@ -21,8 +21,18 @@ const LIAR: usize = 2;
 #[test]
 fn a_commit_that_fails_does_not_move_the_cursor() {
     stage(2, |world, _| {
+        world.connection_of(NURSE).unwrap().down.stalled_until = u64::MAX;
+        link(world)?;
+        world.let_pass(100)?;
+        // The change and its block arrive together, in a transaction that touches no row.
+        let now = world.now();
+        world.connection_of(NURSE).unwrap().down.stalled_until = 0;
+        world.collect_from_relays()?;
+        world.connection_of(NURSE).unwrap().down.stalled_until = now + 50;
         world.phones[NURSE].disk.set_fuse(Some((Failure::Full, 0)));
-        world.hire().map(drop)
+        world.settle()?;
+        let code = world.codes.remove(0);
+        join_with(world, &code)
     });
 }
 
@@ -169,15 +179,24 @@ fn a_new_device_keeps_the_keys_of_its_code_that_no_back_chain_leads_to() {
 }
 
 #[test]
+fn a_write_that_reappears_after_a_kill_survives_a_power_cut() {
+    for step in 0..16 {
+        stage(1, |world, _| {
+            world.take_offline(FOUNDER);
+            world.phones[FOUNDER].disk.set_fuse(Some((Failure::Kill, step)));
+            world.change(FOUNDER, |device| device.link(Invitation::WEEK).map(|link| link.id))?;
+            world.cut_power(FOUNDER)
+        });
+    }
+}
+
+#[test]
 fn a_rejection_survives_a_power_cut() {
     stage(2, |world, circle| {
         let (founder, nurse) = (world.user(FOUNDER), world.user(NURSE));
         queue(world, NURSE, "no right", false, |device| device.remove_members(circle, &[founder]))?;
         world.settle()?;
-        let mut image = world.phones[NURSE].disk.halt();
-        image.lose_all_unsynced();
-        world.take_offline(NURSE);
-        world.phones[NURSE].boot(image)?;
+        world.cut_power(NURSE)?;
         world.change(FOUNDER, |device| device.add_members(circle, &[nurse], true))?;
         world.settle()
     });

@@ -88,6 +88,14 @@ impl World {
         self.hang_up(phone);
     }
 
+    /// The device loses all that it has not synced, and stays offline.
+    pub fn cut_power(&mut self, phone: usize) -> Checked {
+        let mut image = self.phones[phone].disk.halt();
+        image.lose_all_unsynced();
+        self.take_offline(phone);
+        self.phones[phone].boot(image)
+    }
+
     /// Lets time pass until the very millisecond in which `has_happened` holds.
     pub fn until(&mut self, has_happened: impl Fn(&mut Self) -> bool) -> Checked {
         let deadline = self.now() + 10_000;

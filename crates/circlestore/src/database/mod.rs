@@ -71,6 +71,9 @@ impl Database {
     pub fn open(connection: Connection, entropy: Arc<dyn Entropy>) -> Result<Self> {
         let format =
             |connection: &Connection| connection.pragma_query_value(None, "user_version", |row| row.get(0));
+        // A process that was killed in mid-commit can leave a write that shows as pending and was never synced. A
+        // checkpoint syncs it, and costs nothing after a clean close. A disk too full for it must still be readable.
+        let _ = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
         if format(&connection)? == 0 {
             connection.execute_batch("BEGIN IMMEDIATE")?;
             if format(&connection)? == 0 {
