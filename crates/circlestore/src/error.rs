@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use circlestore_protocol::{
-    Audience, BadCode, CircleId, Denial, Epoch, Position, Rejection, codec::Undecodable, limits,
+    Audience, BadCode, CircleId, Denial, DeviceId, Epoch, Position, Rejection, codec::Undecodable, limits,
 };
 use circlestore_rows::schema::SchemaErrors;
 
@@ -82,6 +82,16 @@ pub enum Error {
          answers on syncing. If none does, a manager must reset the audience", epoch.0
     )]
     BadKey { audience: Audience, epoch: Epoch },
+    #[error(
+        "a checkpoint of {0} is missing, damaged or false; this device takes another route by itself if the relay \
+         has one, and otherwise waits for a keeper or a member to publish a new checkpoint"
+    )]
+    BadCheckpoint(Audience),
+    #[error(
+        "at position {position}, this device's rows of {audience} differ from those that device {publisher} \
+         published; it has disputed that checkpoint, and an admin should find out which device is wrong"
+    )]
+    Diverged { audience: Audience, position: Position, publisher: DeviceId },
     /// Another thread or process is syncing this folder, and met this error.
     #[error("{message}")]
     InFollower { name: &'static str, message: String },
@@ -137,6 +147,8 @@ impl Error {
             Self::RelayTampered(_) => "RelayTampered",
             Self::RelayRolledBack => "RelayRolledBack",
             Self::BadKey { .. } => "BadKey",
+            Self::BadCheckpoint(_) => "BadCheckpoint",
+            Self::Diverged { .. } => "Diverged",
             Self::InFollower { name, .. } => name,
         }
     }

@@ -49,6 +49,21 @@ pub enum Event {
         /// How far it has to go.
         head: Position,
     },
+    /// How far the load of an audience from checkpoints has come.
+    Loading {
+        /// The audience.
+        audience: Audience,
+        /// How much has been downloaded.
+        bytes: u64,
+        /// How much there is to download.
+        total_bytes: u64,
+        /// How many rows are in place.
+        rows: u64,
+        /// The share of the work that is done, from 0 to 1.
+        share: f64,
+    },
+    /// Something is wrong that syncing works around: `BadCheckpoint` or `Diverged`.
+    Trouble(Arc<Error>),
     /// A relay has welcomed the device.
     Connected,
     /// The connection failed or ended. A device that is following tries again by itself.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use self::outbox::Outbox;
 pub(crate) use self::outbox::{Item, Task};
-use crate::{Error, Result, enrolment::Enrolment};
+use crate::{Error, Result, enrolment::Enrolment, sync::Shelf};
 
 /// The layout of the tables, kept in SQLite's `user_version`.
 const FORMAT: u32 = 1;
@@ -41,6 +41,7 @@ pub(crate) struct Progress {
     pub data: Mark,
     /// The store's chain of writes.
     pub chain: Chain,
+    pub shelf: Shelf,
     /// The latest of this device's entries known to be in the log, with all those before it accounted for.
     pub last: Stamp,
     /// The store's key that the data cursor is waiting for.
@@ -181,6 +182,7 @@ impl Database {
     pub fn start_afresh(&mut self, settings: &Settings) -> Result<()> {
         self.rows.purge_all()?;
         self.clear(&["_queue", "_finished", "_keys", "_rosters", "_roster_changes", "_held", "_authors"])?;
+        self.clear(&["_transfers", "_chunks", "_gaps"])?;
         self.clear_directory()?;
         self.progress = Progress::default();
         self.load_outbox()?;

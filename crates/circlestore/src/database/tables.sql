@@ -57,3 +57,14 @@ CREATE VIEW circlestore_members AS
   SELECT 'store' AS audience, id AS user, iif(admin, 'admin', 'member') AS role, name FROM circlestore_users
   UNION ALL
   SELECT circle, user, role, name FROM circlestore__members JOIN circlestore_users ON id = user;
+
+-- Checkpoints on their way in: how far each has come, its opened chunks, and what ready circles have missed.
+CREATE TABLE circlestore__transfers (audience TEXT PRIMARY KEY, transfer BLOB NOT NULL);
+CREATE TABLE circlestore__chunks (
+  audience TEXT NOT NULL,
+  hash     BLOB NOT NULL,
+  bytes    BLOB NOT NULL,
+  PRIMARY KEY (audience, hash)
+);
+CREATE TABLE circlestore__gaps (circle TEXT NOT NULL, page BLOB NOT NULL);
+CREATE INDEX circlestore__gaps_by_circle ON circlestore__gaps (circle);

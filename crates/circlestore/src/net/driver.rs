@@ -24,8 +24,8 @@ const MISSED_HEARTBEATS: u32 = 3;
 /// How long a relay may take over each step of the greeting. It doubles each time that all of them have failed.
 const GREETING: Duration = Duration::from_millis(1500);
 const LONGEST_BACK_OFF_MS: u64 = 5_000;
-/// How long a sync waits for another member to answer its ask for a key.
-const KEY_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a sync waits for another member to give a key again, or to publish a checkpoint.
+const HELP_PATIENCE: Duration = Duration::from_secs(2);
 /// An enrolment takes four connections. Far more in a row means a relay that is leading the device on.
 const RECONNECTS_AT_ONCE: u32 = 16;
 
@@ -63,7 +63,7 @@ struct Driver<'a> {
     /// Connections in a row that came to nothing.
     failures: u32,
     out_of_touch: Option<(Instant, Error)>,
-    waiting_for_key_since: Option<Instant>,
+    stuck_since: Option<Instant>,
 }
 
 /// Syncs on this thread. For [`Goal::Once`] the caller holds the folder's lock.
@@ -99,6 +99,7 @@ impl<'a> Driver<'a> {
         let dialer = Dialer::new(&device.relays()?, &folder.options)?;
         let mut syncer = Syncer::new(device)?;
         syncer.set_cadence(folder.options.cadence.as_millis().try_into().unwrap_or(u32::MAX));
+        syncer.set_checkpoint_rules(folder.options.checkpoints);
         Ok(Self {
             device,
             syncer,
@@ -110,7 +111,7 @@ impl<'a> Driver<'a> {
             started: Instant::now(),
             failures: 0,
             out_of_touch: None,
-            waiting_for_key_since: None,
+            stuck_since: None,
         })
     }
 
@@ -121,6 +122,7 @@ impl<'a> Driver<'a> {
             Err(_) => Err(match (self.out_of_touch, self.syncer.standing()) {
                 (Some((_, error)), _) => error,
                 (None, Standing::BadKey(audience, epoch)) => Error::BadKey { audience, epoch },
+                (None, Standing::BadCheckpoint(audience)) => Error::BadCheckpoint(audience),
                 (None, Standing::Greeting) => Error::RelayUnreachable("none has answered in time".into()),
                 (None, _) => Error::SyncTimeout,
             }),
@@ -223,25 +225,26 @@ impl<'a> Driver<'a> {
         if is_served && self.out_of_touch.take().is_some() {
             self.requests.in_touch();
         }
-        let waiting_since = self.waiting_for_key_since.take();
-        match standing {
+        let stuck = match standing {
             Standing::Reconnect | Standing::Revoked => return Ok(Some(standing)),
-            Standing::Working if is_served => self.requests.in_touch(),
-            Standing::Greeting | Standing::Working => {}
+            Standing::Working if is_served => {
+                self.requests.in_touch();
+                return Ok(None);
+            }
+            Standing::Greeting | Standing::Working => return Ok(None),
             Standing::Current => {
+                self.stuck_since = None;
                 self.requests.succeed();
                 return Ok(self.once.map(|_| standing));
             }
-            Standing::BadKey(audience, epoch) => {
-                let since = *self.waiting_for_key_since.insert(waiting_since.unwrap_or_else(Instant::now));
-                if since.elapsed() > KEY_PATIENCE {
-                    let error = Error::BadKey { audience, epoch };
-                    self.requests.fail(&error);
-                    return if self.once.is_some() { Err(error) } else { Ok(None) };
-                }
-            }
+            Standing::BadKey(audience, epoch) => Error::BadKey { audience, epoch },
+            Standing::BadCheckpoint(audience) => Error::BadCheckpoint(audience),
+        };
+        if self.stuck_since.get_or_insert_with(Instant::now).elapsed() < HELP_PATIENCE {
+            return Ok(None);
         }
-        Ok(None)
+        self.requests.fail(&stuck);
+        if self.once.is_some() { Err(stuck) } else { Ok(None) }
     }
 
     fn now_ms(&self) -> u64 {

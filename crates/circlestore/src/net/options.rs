@@ -17,6 +17,13 @@ pub struct Options {
     pub root_certificates: Option<PathBuf>,
     /// The least time between live updates. Zero asks for each as soon as there is one.
     pub cadence: Duration,
+    /// Whether to load checkpoints, and when to publish them.
+    pub checkpoints: crate::CheckpointRules,
+}
+
+impl Options {
+    /// The cadence for an app in the background: long enough for a phone's radio to sleep between updates.
+    pub const BACKGROUND: Duration = Duration::from_secs(60);
 }
 
 /// The operating system's randomness and clock.

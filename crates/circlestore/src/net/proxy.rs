@@ -13,11 +13,12 @@ const REPORT: &str = "sync report";
 const POLL: Duration = Duration::from_millis(2);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 10] = [
+const FAILURES: [&str; 11] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
     "BadKey",
+    "BadCheckpoint",
     "UnknownStore",
     "MayNotCreate",
     "InviteEnded",

@@ -14,12 +14,14 @@ use super::{
     session::Session,
 };
 use crate::{
-    Error, Event, ItemState, Result,
+    Device, Error, Event, ItemState, Result,
     database::{Database, Settings},
+    entropy::Random,
 };
 
 pub(super) struct Batch<'a> {
     pub identity: &'a Identity,
+    pub random: Random<'a>,
     pub database: &'a mut Database,
     pub knowledge: &'a mut Knowledge,
     pub session: &'a mut Session,
@@ -37,18 +39,29 @@ pub(super) struct Unsaved {
     pub members: BTreeSet<CircleId>,
     pub held: BTreeSet<CircleId>,
     pub numbers: BTreeMap<DeviceId, u64>,
+    pub transfers: BTreeSet<Audience>,
     pub rosters: bool,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(
-        identity: &'a Identity,
+        device: &'a Device,
         database: &'a mut Database,
         knowledge: &'a mut Knowledge,
         session: &'a mut Session,
     ) -> Self {
         let (events, unsaved, applied) = Default::default();
-        Self { identity, database, knowledge, session, events, unsaved, writes_off: false, applied }
+        Self {
+            identity: &device.0.identity,
+            random: device.random(),
+            database,
+            knowledge,
+            session,
+            events,
+            unsaved,
+            writes_off: false,
+            applied,
+        }
     }
 
     pub fn apply(&mut self, Step { action, entries }: Step<Verified>) -> Result<()> {
@@ -58,12 +71,27 @@ impl<'a> Batch<'a> {
             Action::Receipts(receipts) => receipts.into_iter().try_for_each(|receipt| self.note_own(receipt)),
             Action::Welcome(head) => self.welcome(head),
             Action::Block { after, through } => self.read_block(after, through, &entries),
-            Action::History { circle, after, through } => self.read_history(circle, after, through, &entries),
+            Action::History { circle, after, through } => {
+                self.session.fetching.remove(&circle);
+                if self.session.passing_over {
+                    self.stage_gap(circle, after, through, entries)
+                } else {
+                    self.read_history(circle, after, through, &entries)
+                }
+            }
+            Action::Offer(offer) => self.read_offer(&offer, &entries),
+            Action::Chunk(hash, sealed) => self.read_chunk(hash, sealed.as_deref()),
+            Action::Trimmed(circle) => {
+                self.session.fetching.remove(&circle);
+                self.reload_from_checkpoint(circle)
+            }
         }
     }
 
     pub fn finish(mut self) -> Result<Vec<Event>> {
         self.save_rosters()?;
+        self.save_transfers()?;
+        self.list_disputes();
         self.save_circles()?;
         self.save_numbers()?;
         if !self.applied.is_empty() {
@@ -126,6 +154,17 @@ impl<'a> Batch<'a> {
         self.events.push(Event::Progress { audience, position, head: self.session.head.max(position) });
     }
 
+    /// Another copy of this device has made more entries than the relay keeps receipts for, so any write here may be
+    /// among them. Withdrawn, a write keeps its content and cannot apply a second time.
+    fn withdraw_doubtful_writes(&mut self) -> Result<()> {
+        self.take_writes_off()?;
+        self.database.edit_writes(|draft, doomed| {
+            draft.parts.values_mut().for_each(|part| part.withdrawn_for = Some(Loss::DuplicateKey));
+            *doomed = true;
+            true
+        })
+    }
+
     fn welcome(&mut self, head: Mark) -> Result<()> {
         let mut saved = self.database.outbox.items().iter().filter_map(|item| item.saved);
         if head.position < self.database.progress.roster.position
@@ -135,7 +174,11 @@ impl<'a> Batch<'a> {
         }
         // The relay has just listed this device's entries after the data cursor, and all that were saved must be there.
         let listed = |item: &crate::database::Item| self.session.pipeline.was_listed(item.id);
-        if self.database.outbox.items().iter().any(|item| item.saved.is_some() && !listed(item)) {
+        let is_unlisted =
+            self.database.outbox.items().iter().any(|item| item.saved.is_some() && !listed(item));
+        if self.session.pipeline.skip_forgotten(&mut self.database.progress.last) {
+            self.withdraw_doubtful_writes()?;
+        } else if is_unlisted {
             return Err(Error::RelayRolledBack);
         }
         self.session.pipeline.end_listing();
@@ -147,6 +190,14 @@ impl<'a> Batch<'a> {
         }
         self.events.push(Event::Connected);
         self.complete_rosters(head)?;
+        let circles = self.knowledge.held.keys().map(|circle| Audience::Circle(*circle));
+        self.session.publisher.consider(circles.chain([Audience::Store]));
+        if self.session.passing_over {
+            self.purge_if_revoked(head.position)?;
+        } else {
+            self.knowledge.setbacks.entry(Audience::Store).or_default().is_stuck = false;
+            self.drop_transfer(Audience::Store)?;
+        }
         self.settle_circles()
     }
 }

@@ -19,17 +19,11 @@ pub(super) struct Chores {
     /// When to answer each ask. It outlasts the list, so that a busy roster does not put the answer off for ever.
     answer_at: BTreeMap<(Audience, Epoch), u64>,
     rotation: Option<Audience>,
-    hurried: bool,
 }
 
 impl Chores {
     pub fn review(&mut self) {
         self.list = None;
-    }
-
-    /// Someone is waiting for this device to finish, and may disconnect then.
-    pub fn hurry(&mut self) {
-        self.hurried = true;
     }
 
     pub fn rotate(&mut self, audience: Audience) {
@@ -43,11 +37,10 @@ impl Syncer {
             return Some(Intent::Open { audience, void: Vec::new() });
         }
         let mut list = self.session.chores.list.take().unwrap_or_else(|| self.list_chores(now_ms));
-        let hurried = self.session.chores.hurried;
+        let hurried = self.session.is_awaited;
         let chore =
             list.iter().position(|(due, _)| hurried || *due <= now_ms).map(|index| list.remove(index).1);
         list.iter().for_each(|(due, _)| self.session.wake_by(*due));
-        self.session.chores.hurried &= chore.is_some() || !self.session.has_reached_head();
         self.session.chores.list = Some(list);
         chore
     }

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Chain, CircleId, Denial, Epoch, Part, Position, Purpose, Rejection, Rosters, VerifiedEntry,
-    codec::encode, message::ToRelay,
+    WriteId, codec::encode, message::ToRelay,
 };
 
 use super::{
     Syncer,
     batch::Batch,
     body::Body,
+    checkpoints::Shelf,
     inbound::Verified,
     knowledge::{Held, Load},
     writes::writes_between,
@@ -18,25 +19,37 @@ use super::{
 use crate::{AudienceState, Event, ItemState, Result, Tampering};
 
 /// How many circles' pages may be on their way at once.
-const FETCHES: usize = 32;
+pub(super) const FETCHES: usize = 32;
 
 impl Syncer {
-    pub(super) fn fetch_circles(&mut self) {
-        let session = &mut self.session;
-        if self.knowledge.store_missing.is_some() {
-            return;
+    /// Asks which checkpoints each loading circle can start from, and then for the writes after them.
+    pub(super) fn fetch_circles(&mut self) -> Result<()> {
+        let (session, knowledge) = (&mut self.session, &self.knowledge);
+        if session.is_passing_over(knowledge) {
+            return Ok(());
         }
-        for (circle, held, load) in self.knowledge.loads() {
-            if session.fetching.len() == FETCHES {
+        for (circle, held, load) in knowledge.loads() {
+            if session.fetching.len() >= FETCHES {
                 break;
             }
             // A removal that the blocks have yet to reach will purge the circle anyway.
-            let stay = self.knowledge.rosters.access(self.device.id(), circle.into(), held.since);
+            let audience = Audience::Circle(circle);
+            let stay = knowledge.rosters.access(self.device.id(), audience, held.since);
             let is_in = stay.is_some_and(|stay| stay.holds(session.delivered) && stay.until.is_none());
-            if is_in && load.missing.is_none() && session.fetching.insert(circle) {
-                session.outgoing.push(ToRelay::Fetch { circle, after: load.through });
+            let waits = load.missing.is_some()
+                || knowledge.transfers.contains_key(&audience)
+                || session.downloads.is_resting(audience);
+            if !is_in || waits || !session.fetching.insert(circle) {
+                continue;
             }
+            session.outgoing.push(if load.is_surveyed || !(self.rules.load || load.must_survey) {
+                ToRelay::Fetch { circle, after: load.through }
+            } else {
+                let ledger_after = self.device.lock().read(|database| Ok(database.rows.ledger_start()?))?;
+                ToRelay::Survey { audience, terms: knowledge.terms(audience, &held.chain, ledger_after) }
+            });
         }
+        Ok(())
     }
 }
 
@@ -50,7 +63,8 @@ impl Batch<'_> {
     /// A circle that the app created here has been in view, and written to, since before it was in the log.
     pub fn hold_if_created_here(&mut self, circle: CircleId, since: Position) -> Result<()> {
         if self.database.circle_state(circle)? == Some(AudienceState::Ready) {
-            self.hold(circle, Held { since, chain: Chain::default(), load: None });
+            self.hold(circle, Held { since, chain: Chain::default(), shelf: Shelf::default(), load: None });
+            self.database.rows.track(circle.into(), since)?;
         }
         Ok(())
     }
@@ -85,6 +99,7 @@ impl Batch<'_> {
         let can_decide = self.knowledge.can_decide(part.audience, part.epoch);
         if let Some(held) = self.knowledge.held.get_mut(&circle).filter(|_| can_decide) {
             held.chain.extend(entry, position);
+            held.shelf.schedule.weigh(part);
             self.unsaved.held.insert(circle);
         }
         Ok(can_decide.then_some(body))
@@ -97,9 +112,9 @@ impl Batch<'_> {
         through: Position,
         entries: &[Verified],
     ) -> Result<()> {
-        self.session.fetching.remove(&circle);
         let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
-        let is_wanted = load.is_some_and(|load| load.through == after && load.missing.is_none());
+        let is_wanted = load.is_some_and(|load| load.through == after && load.missing.is_none())
+            && !self.knowledge.transfers.contains_key(&circle.into());
         let cursor = self.database.progress.data.position;
         if !is_wanted || self.database.progress.missing.is_some() || !self.holds_at(circle, cursor) {
             return Ok(());
@@ -108,28 +123,68 @@ impl Batch<'_> {
             return Err(Tampering::Disorder(after).into());
         }
         self.take_writes_off()?;
-        for (position, entry, write) in writes_between(after, through, entries)? {
-            let part = write.part(circle.into()).ok_or(Tampering::Entry(position, Denial::Invalid))?;
-            let Some(body) = self.open_in_circle(circle, position, entry, part)? else {
-                self.edit_load(circle, |load| load.missing = Some(part.epoch));
+        let ledger_start = self.database.rows.ledger_start()?;
+        for (position, entry, _) in writes_between(after, through, entries)? {
+            if position <= ledger_start {
+                self.session.downloads.rest(circle.into());
+                return self.reload_from_checkpoint(circle);
+            }
+            if let Some(epoch) = self.fold_late(circle, position, entry)? {
+                self.edit_load(circle, |load| load.missing = Some(epoch));
                 self.session.chores.review();
                 return Ok(());
-            };
-            self.count_in_load(circle, position, entry)?;
-            let opened = vec![(part.audience, body)];
-            let verdicts = self.database.rows.fold_aside(
-                circle,
-                position,
-                &self.knowledge.for_fold(entry, write, &opened),
-            )?;
-            if entry.author == self.identity.id() {
-                let loss = verdicts.loss().map(|loss| loss.name());
-                self.finish_item(entry.stamp.id, loss.map_or(ItemState::Applied, |_| ItemState::Lost), loss)?;
             }
+            if self.knowledge.held[&circle].chain.last() != position {
+                // It was a dispute of what this load started from.
+                return Ok(());
+            }
+            self.count_in_load(circle, position, entry)?;
         }
         self.edit_load(circle, |load| load.through = through);
         self.report_progress(circle.into(), through);
-        if through == cursor { self.show(circle, cursor) } else { Ok(()) }
+        if through == cursor && self.database.rows.prepare_swap(circle)? {
+            self.show(circle, cursor)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Folds a write in a circle that is behind the store. Returns its epoch instead, if that key is missing.
+    pub fn fold_late(
+        &mut self,
+        circle: CircleId,
+        position: Position,
+        entry: &VerifiedEntry,
+    ) -> Result<Option<Epoch>> {
+        let found = entry.write().and_then(|write| Some((write, write.part(circle.into())?)));
+        let (write, part) = found.ok_or(Tampering::Entry(position, Denial::Invalid))?;
+        let Some(body) = self.open_in_circle(circle, position, entry, part)? else {
+            return Ok(Some(part.epoch));
+        };
+        if !write.has_changes() {
+            self.database.rows.level_aside(circle, position)?;
+            return self.witness(position, entry, write, part.audience, &body).map(|()| None);
+        }
+        let opened = vec![(part.audience, body)];
+        let verdicts = self.database.rows.fold_aside(
+            circle,
+            position,
+            &self.knowledge.for_fold(entry, write, &opened),
+        )?;
+        if entry.author == self.identity.id() {
+            let loss = verdicts.loss().map(|loss| loss.name());
+            self.finish_item(entry.stamp.id, loss.map_or(ItemState::Applied, |_| ItemState::Lost), loss)?;
+        }
+        Ok(None)
+    }
+
+    /// One of this device's writes is in the log, but none of its circles is in view. It gets its verdict when one
+    /// appears, and must not hold up the writes behind it meanwhile.
+    pub fn await_verdict(&mut self, id: WriteId, position: Position, audiences: &[Audience]) -> Result<()> {
+        for circle in audiences.iter().filter_map(|audience| audience.circle()) {
+            self.edit_load(circle, |load| load.awaited.push((id, position)));
+        }
+        self.finish_item(id, ItemState::Saved, None)
     }
 
     fn count_in_load(&mut self, circle: CircleId, position: Position, entry: &VerifiedEntry) -> Result<()> {
@@ -149,8 +204,19 @@ impl Batch<'_> {
     fn show(&mut self, circle: CircleId, position: Position) -> Result<()> {
         self.database.rows.swap_in(circle, position)?;
         self.knowledge.loading.remove(&circle);
-        let load = self.knowledge.held.get_mut(&circle).and_then(|held| held.load.take());
-        for (device, number) in load.unwrap_or_default().numbers {
+        self.database.rows.track(circle.into(), position)?;
+        self.knowledge.is_untidy = true;
+        self.session.publisher.consider([circle.into()]);
+        let load = self.knowledge.held.get_mut(&circle).and_then(|held| held.load.take()).unwrap_or_default();
+        for (id, position) in load.awaited {
+            let loss = self.database.rows.verdict_of(circle.into(), self.identity.id(), id, position)?;
+            self.finish_item(
+                id,
+                loss.map_or(ItemState::Applied, |_| ItemState::Lost),
+                loss.map(|loss| loss.name()),
+            )?;
+        }
+        for (device, number) in load.numbers {
             let highest = number.max(self.number_of(device)?);
             self.unsaved.numbers.insert(device, highest);
         }
@@ -158,23 +224,44 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Takes a circle out of view, to replay it from its start.
+    /// Takes a circle out of view, to load it from nothing.
     pub fn reload(&mut self, circle: CircleId, missing: Option<Epoch>) -> Result<()> {
-        let Some(since) = self.knowledge.held.get(&circle).map(|held| held.since) else { return Ok(()) };
+        let Some(Held { since, shelf, load, .. }) = self.knowledge.held.remove(&circle) else {
+            return Ok(());
+        };
         self.take_writes_off()?;
         self.database.rows.purge(circle)?;
+        self.drop_work_on(circle)?;
         self.session.chores.review();
-        self.start_load(circle, since, missing);
+        let Load { awaited, must_survey, .. } = load.unwrap_or_default();
+        self.start_load(
+            circle,
+            since,
+            shelf.emptied(),
+            Load { missing, awaited, must_survey, ..Load::default() },
+        );
         Ok(())
     }
 
-    fn start_load(&mut self, circle: CircleId, since: Position, missing: Option<Epoch>) {
-        self.hold(
-            circle,
-            Held { since, chain: Chain::default(), load: Some(Load { missing, ..Load::default() }) },
-        );
-        self.knowledge.loading.insert(circle);
-        self.events.push(Event::Circle { id: circle, state: AudienceState::Reloading });
+    /// The relay, or this device's ledger, no longer has what a replay needs.
+    pub fn reload_from_checkpoint(&mut self, circle: CircleId) -> Result<()> {
+        self.reload(circle, None)?;
+        self.edit_load(circle, |load| load.must_survey = true);
+        Ok(())
+    }
+
+    fn drop_work_on(&mut self, circle: CircleId) -> Result<()> {
+        self.knowledge.is_untidy = true;
+        self.session.publisher.abandon(circle.into());
+        self.forget_gap(circle);
+        self.drop_transfer(circle.into())
+    }
+
+    fn start_load(&mut self, circle: CircleId, since: Position, shelf: Shelf, load: Load) {
+        self.hold(circle, Held { since, chain: Chain::default(), shelf, load: Some(load) });
+        if self.knowledge.loading.insert(circle) {
+            self.events.push(Event::Circle { id: circle, state: AudienceState::Reloading });
+        }
     }
 
     fn hold(&mut self, circle: CircleId, held: Held) {
@@ -207,7 +294,7 @@ impl Batch<'_> {
         for &circle in &current {
             let stay = self.knowledge.rosters.access(me, circle.into(), Rosters::NOW);
             if let Some(stay) = stay.filter(|_| !self.knowledge.held.contains_key(&circle)) {
-                self.start_load(circle, stay.from, None);
+                self.start_load(circle, stay.from, Shelf::default(), Load::default());
             }
         }
         self.drop_unused_keys()?;
@@ -219,6 +306,7 @@ impl Batch<'_> {
         self.database.rows.purge(circle)?;
         self.database.hide_circle(circle)?;
         self.database.give_up_verdicts(circle)?;
+        self.drop_work_on(circle)?;
         self.knowledge.held.remove(&circle);
         self.knowledge.loading.remove(&circle);
         self.unsaved.held.insert(circle);
@@ -253,6 +341,7 @@ impl Batch<'_> {
                 None => self.finish_item(id, ItemState::Rejected, Some(Rejection::AccessLost.name()))?,
             }
         }
+        self.take_transfer(Audience::Store)?;
         self.database.rows.purge_all()?;
         self.database.clear_directory()?;
         self.drop_unused_keys()?;

@@ -4,8 +4,8 @@
 //! the store, or read the rosters and keys as its code and then join. Each of these takes a connection.
 
 use circlestore_protocol::{
-    Change, Composer, Denial, Identity, Intent, Keyring, Rejection, Rosters, Stamp, Submission, Unready,
-    WriteId,
+    Audience, Change, Composer, Denial, Identity, Intent, Keyring, Position, Rejection, Rosters, Stamp,
+    Submission, Terms, Unready, WriteId,
     message::{Farewell, Hello, Mark, Placed, Refusal, ToDevice, ToRelay, VERSION},
 };
 
@@ -66,7 +66,7 @@ impl Syncer {
                     .iter()
                     .for_each(|wrap| drop(invited.keyring.accept(&invited.code, &invited.rosters, wrap)));
             }
-            (ToDevice::Own(_), Role::Code(_), true) => {}
+            (ToDevice::Own(_) | ToDevice::Offer(_), Role::Code(_), true) => {}
             (ToDevice::Welcome { .. }, Role::Code(_), true) => self.prepare_join()?,
             (ToDevice::Saved(_), Role::Enrol(_), true) => self.reconnect_as(Role::Device),
             (ToDevice::Refused { refusal, .. }, Role::Enrol(_), true) => self.enrolment_refused(refusal)?,
@@ -118,18 +118,21 @@ impl Syncer {
     fn answer(&mut self, nonce: [u8; 16]) -> Result<()> {
         self.greeting.challenged = true;
         let (store, cadence_ms) = (self.device.store(), self.cadence_ms);
-        let hello = |identity: &Identity, (roster, data): (Mark, Mark)| {
+        let hello = |identity: &Identity, (roster, data, terms): (Mark, Mark, Option<Terms>)| {
             let signature = identity.sign(Hello::proof(store, &nonce));
             ToRelay::Hello(
-                Hello { store, keys: identity.keys(), signature, roster, data, cadence_ms, terms: None }
-                    .into(),
+                Hello { store, keys: identity.keys(), signature, roster, data, cadence_ms, terms }.into(),
             )
         };
         let message = match &self.greeting.role {
             Role::Device => {
-                let marks = self.device.lock().read(|it| Ok((it.progress.roster, it.progress.data)))?;
-                self.session.hello(marks.1.position);
-                hello(&self.device.0.identity, marks)
+                let progress = self.device.lock().read(|database| Ok(database.progress.clone()))?;
+                let terms = self.knowledge.terms(Audience::Store, &progress.chain, Position::START);
+                self.session.hello(progress.data.position);
+                hello(
+                    &self.device.0.identity,
+                    (progress.roster, progress.data, Some(terms).filter(|_| self.rules.load)),
+                )
             }
             Role::Code(invited) => hello(&invited.code, Default::default()),
             Role::Enrol(message) => (**message).clone(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    CircleId, Position, Rosters, VerifiedEntry, Wrap,
+    CircleId, Hash, Offer, Position, Rosters, VerifiedEntry, Wrap,
     message::{Mark, Placed, Receipt},
 };
 
@@ -20,6 +20,9 @@ pub(super) enum Action {
     Receipts(Vec<Receipt>),
     Welcome(Mark),
     Block { after: Position, through: Mark },
+    Offer(Box<Offer>),
+    Trimmed(CircleId),
+    Chunk(Hash, Option<bytes::Bytes>),
     History { circle: CircleId, after: Position, through: Position },
 }
 

@@ -1,12 +1,13 @@
 //! What a syncer keeps in memory between connections. All of it is on disk too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Chain, CircleId, DeviceId, Epoch, Keyring, Position, Rosters, StoreId, codec::decode,
+    Audience, Chain, CircleId, DeviceId, Epoch, Keyring, Position, Rosters, StoreId, WriteId, codec::decode,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::checkpoints::{Setback, Shelf, Transfer};
 use crate::{
     Result,
     database::{Database, parsed},
@@ -20,13 +21,20 @@ pub(super) struct Held {
     pub since: Position,
     /// The circle's chain of writes.
     pub chain: Chain,
+    pub shelf: Shelf,
     /// Present until the circle is level with the store.
     pub load: Option<Load>,
 }
 
-/// The progress of a circle's replay.
+/// The progress of a circle's load.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Load {
+    /// Whether a relay has said which checkpoints to start from, if any.
+    pub is_surveyed: bool,
+    /// A replay from the start has been found impossible.
+    pub must_survey: bool,
+    /// This device's own writes to it that were read while it was out of view.
+    pub awaited: Vec<(WriteId, Position)>,
     /// Its writes are folded up to here.
     pub through: Position,
     /// The key that its next write needs.
@@ -46,23 +54,33 @@ pub(super) struct Knowledge {
     /// As in [`crate::database::Progress`].
     pub revoked: bool,
     /// The circles of `held` that are loading.
-    pub loading: std::collections::BTreeSet<CircleId>,
+    pub loading: BTreeSet<CircleId>,
+    pub transfers: BTreeMap<Audience, Transfer>,
+    /// The disputes that the shelves say this device owes.
+    pub disputes: BTreeSet<(Audience, Position)>,
+    /// This alone is not on disk: a new run tries every route again.
+    pub setbacks: BTreeMap<Audience, Setback>,
+    /// A load or a purge may have left rows out of sight.
+    pub is_untidy: bool,
 }
 
 impl Knowledge {
     pub fn load(database: &Database, store: StoreId) -> Result<Self> {
-        let mut held = BTreeMap::<CircleId, Held>::new();
-        let rows = database.select("SELECT circle, held FROM circlestore__held", [], |row| {
-            Ok((parsed(row, 0)?, decode(row.get_ref(1)?.as_blob()?)))
-        })?;
-        for (circle, decoded) in rows {
-            held.insert(circle, decoded?);
-        }
         // A connection that was cut short leaves changes beyond the roster cursor, which are not read again.
         let rosters = database.load_rosters(store)?;
         let audiences = rosters.circles().map(|(circle, _)| circle.into()).chain([Audience::Store]);
         let unsettled = audiences.filter_map(|audience| Some(rosters.chain(audience)?.last())).max();
+        let held: BTreeMap<CircleId, Held> =
+            read_map(database, "SELECT circle, held FROM circlestore__held")?;
+        let shelves = held.iter().map(|(circle, held)| (Audience::Circle(*circle), &held.shelf));
+        let shelves = shelves.chain([(Audience::Store, &database.progress.shelf)]);
         Ok(Self {
+            disputes: shelves
+                .flat_map(|(audience, shelf)| shelf.disputes.iter().map(move |it| (audience, *it)))
+                .collect(),
+            transfers: read_map(database, "SELECT audience, transfer FROM circlestore__transfers")?,
+            setbacks: BTreeMap::new(),
+            is_untidy: true,
             rosters,
             keyring: database.load_keyring()?,
             loading: held.iter().filter(|(_, held)| held.load.is_some()).map(|(circle, _)| *circle).collect(),
@@ -82,7 +100,13 @@ impl Knowledge {
 
     /// Whether a circle is loading that can go on.
     pub fn is_loading(&self) -> bool {
-        self.store_missing.is_none() && self.loads().any(|(_, _, load)| load.missing.is_none())
+        self.store_missing.is_none()
+            && self.loads().any(|(circle, _, load)| load.missing.is_none() && !self.is_stuck(circle.into()))
+    }
+
+    /// Whether the relay has neither good checkpoints of an audience nor the writes to replay.
+    pub fn is_stuck(&self, audience: Audience) -> bool {
+        self.setbacks.get(&audience).is_some_and(|setback| setback.is_stuck)
     }
 
     /// The keys that audiences are waiting for.
@@ -99,4 +123,13 @@ impl Knowledge {
     pub fn is_void(&self, audience: Audience, epoch: Epoch) -> bool {
         self.rosters.epochs(audience).and_then(|epochs| epochs.get(epoch)).is_some_and(|record| record.void)
     }
+}
+
+fn read_map<K, V>(database: &Database, sql: &str) -> Result<BTreeMap<K, V>>
+where
+    K: Ord + std::str::FromStr<Err = circlestore_protocol::BadId>,
+    V: DeserializeOwned,
+{
+    let rows = database.select(sql, [], |row| Ok((parsed(row, 0)?, decode(row.get_ref(1)?.as_blob()?))))?;
+    rows.into_iter().map(|(key, value)| Ok((key, value?))).collect()
 }

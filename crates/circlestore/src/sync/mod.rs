@@ -3,10 +3,11 @@
 //!
 //! What comes in is checked and merged (`inbound`), then applied in one transaction (`batch`, with `rosters`,
 //! `writes` and `circles`). What goes out is chosen from the outbox (`plan`) or noticed in the rosters (`chores`),
-//! then sealed and tracked (`outbound`, `pipeline`).
+//! then sealed and tracked (`outbound`, `pipeline`). `checkpoints` is the short cut through a long log.
 
 mod batch;
 mod body;
+mod checkpoints;
 mod chores;
 mod circles;
 mod greeting;
@@ -24,6 +25,8 @@ use circlestore_protocol::{
     message::{ToDevice, ToRelay},
 };
 
+pub use self::checkpoints::CheckpointRules;
+pub(crate) use self::checkpoints::Shelf;
 use self::{batch::Batch, greeting::Greeting, knowledge::Knowledge, outbound::Exposure, session::Session};
 use crate::{Device, Result, database::Durability};
 
@@ -38,6 +41,8 @@ pub enum Standing {
     Current,
     /// As `Current`, except that an audience is waiting for a key.
     BadKey(Audience, Epoch),
+    /// As `Current`, except that the relay has no way for an audience to load until a new checkpoint is published.
+    BadCheckpoint(Audience),
     /// It needs a new connection, at once.
     Reconnect,
     /// The device has been revoked, and has nothing more to learn.
@@ -55,6 +60,7 @@ pub struct Syncer {
     session: Session,
     exposure: Option<Exposure>,
     cadence_ms: u32,
+    rules: CheckpointRules,
     /// A transaction failed, so what is in memory may be ahead of what is on disk.
     ahead_of_disk: bool,
     /// An earlier connection ended with entries unanswered, and no later one has done better.
@@ -71,6 +77,7 @@ impl Syncer {
             session: Session::default(),
             exposure: None,
             cadence_ms: 0,
+            rules: CheckpointRules::default(),
             ahead_of_disk: false,
             left_unanswered: false,
         })
@@ -81,13 +88,14 @@ impl Syncer {
         self.cadence_ms = cadence_ms;
     }
 
+    /// Says whether to load checkpoints, and when to publish them.
+    pub fn set_checkpoint_rules(&mut self, rules: CheckpointRules) {
+        self.rules = rules;
+    }
+
     /// Starts on a new connection, and forgets the old one. The relay speaks first.
     pub fn connected(&mut self) -> Result<()> {
-        if self.ahead_of_disk {
-            self.knowledge =
-                self.device.lock().read(|database| Knowledge::load(database, self.device.store()))?;
-            self.ahead_of_disk = false;
-        }
+        self.recover()?;
         self.left_unanswered =
             !self.session.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
         self.session = Session::default();
@@ -115,8 +123,19 @@ impl Syncer {
     /// What to send. Call it after [`Self::handle`], after a local commit, and at [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
         if self.session.is_welcome() && !self.session.over {
+            self.session.wake_at = None;
             self.send_entries(now_ms)?;
-            self.fetch_circles();
+            // What is to be sent goes first, and the longer work waits for the next poll.
+            if self.session.outgoing.is_empty() {
+                self.import(now_ms)?;
+                self.publish(now_ms)?;
+            } else {
+                self.session.wake_by(now_ms);
+            }
+            self.fetch_circles()?;
+            self.fetch_gaps();
+            self.download(now_ms);
+            self.session.is_awaited &= self.standing() != Standing::Current;
         }
         Ok(std::mem::take(&mut self.session.outgoing))
     }
@@ -160,9 +179,19 @@ impl Syncer {
             Standing::Greeting
         } else if !session.has_reached_head() || session.pipeline.is_busy() || knowledge.is_loading() {
             Standing::Working
+        } else if session.passing_over {
+            if knowledge.is_stuck(Audience::Store) {
+                Standing::BadCheckpoint(Audience::Store)
+            } else {
+                Standing::Working
+            }
         } else if let Some(epoch) = knowledge.store_missing {
             Standing::BadKey(Audience::Store, epoch)
-        } else if session.has_work {
+        } else if let Some(circle) =
+            knowledge.loading.iter().find(|circle| knowledge.is_stuck((**circle).into()))
+        {
+            Standing::BadCheckpoint((*circle).into())
+        } else if session.has_work || (session.is_awaited && session.publisher.is_busy()) {
             Standing::Working
         } else {
             knowledge
@@ -170,6 +199,17 @@ impl Syncer {
                 .next()
                 .map_or(Standing::Current, |(audience, epoch)| Standing::BadKey(audience, epoch))
         }
+    }
+
+    /// Reads back from disk what a failed transaction may have changed in memory.
+    fn recover(&mut self) -> Result<()> {
+        if self.ahead_of_disk {
+            let mut knowledge =
+                self.device.lock().read(|database| Knowledge::load(database, self.device.store()))?;
+            knowledge.setbacks = std::mem::take(&mut self.knowledge.setbacks);
+            (self.knowledge, self.ahead_of_disk) = (knowledge, false);
+        }
+        Ok(())
     }
 
     fn transact(&mut self, work: impl FnOnce(&mut Batch<'_>) -> Result<()>) -> Result<()> {
@@ -183,8 +223,7 @@ impl Syncer {
     ) -> Result<()> {
         self.ahead_of_disk = true;
         let events = self.device.lock().write(durability, |database| {
-            let mut batch =
-                Batch::new(&self.device.0.identity, database, &mut self.knowledge, &mut self.session);
+            let mut batch = Batch::new(&self.device, database, &mut self.knowledge, &mut self.session);
             work(&mut batch)?;
             batch.finish()
         })?;

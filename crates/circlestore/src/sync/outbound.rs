@@ -31,7 +31,6 @@ struct Basis {
 
 impl Syncer {
     pub(super) fn send_entries(&mut self, now_ms: u64) -> Result<()> {
-        self.session.wake_at = None;
         while self.send_planned(now_ms)? {}
 
         let current = self.session.delivered >= self.session.head;
@@ -52,10 +51,10 @@ impl Syncer {
         let planned = self.device.lock().read(|database| {
             let basis =
                 Basis { now_ms, last: database.progress.last, cursor: database.progress.roster.position };
-            let read_to = if database.progress.missing.is_some() { session.delivered } else { basis.cursor };
             session.has_work = !database.outbox.items().is_empty();
             let is_in = knowledge.rosters.access(me, Audience::Store, Rosters::NOW).is_some();
-            let is_open = session.pipeline.is_open(now_ms, read_to) && !session.rosters_incomplete && is_in;
+            let is_open =
+                session.pipeline.is_open(now_ms, basis.cursor) && !session.rosters_incomplete && is_in;
             Ok(is_open.then(|| (basis, Planner { me, database, knowledge }.plan(&session.pipeline))))
         })?;
         let Some((basis, plans)) = planned else { return Ok(false) };
@@ -64,6 +63,9 @@ impl Syncer {
             if self.send_change(basis, self.new_id(), &chore).is_ok() {
                 return Ok(false);
             }
+        }
+        if plans.is_empty() {
+            return self.send_notice(basis).map(|()| false);
         }
         for (seq, id, plan) in plans {
             let is_change = matches!(plan, Plan::Change(_));
@@ -90,6 +92,25 @@ impl Syncer {
             }
         }
         Ok(false)
+    }
+
+    fn send_notice(&mut self, basis: Basis) -> Result<()> {
+        let Some((audience, kind, body)) = self.next_notice() else { return Ok(()) };
+        let (me, knowledge) = (self.device.id(), &self.knowledge);
+        let part = self
+            .device
+            .lock()
+            .read(|database| Ok(Planner { me, database, knowledge }.plain(audience, body)))?;
+        let stamp = self.session.pipeline.next_stamp(basis.last, self.new_id());
+        match self.composer().write_as(stamp, kind.clone(), &[part], &mut self.device.random()) {
+            Ok(submission) => {
+                self.submit(basis, submission);
+                self.notice_sent(audience, &kind, true);
+            }
+            Err(Unready::NeedsEpoch(_)) => self.open_epoch(basis, audience),
+            Err(Unready::Denied(_)) => self.notice_sent(audience, &kind, false),
+        }
+        Ok(())
     }
 
     fn send_change(&mut self, basis: Basis, id: WriteId, intent: &Intent) -> Result<(), Unready> {

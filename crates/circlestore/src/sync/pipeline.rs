@@ -118,6 +118,11 @@ impl Pipeline {
         }
     }
 
+    /// Whether the relay no longer has the receipts of some own entries. If so, `last` moves past them.
+    pub fn skip_forgotten(&mut self, last: &mut Stamp) -> bool {
+        std::mem::take(&mut self.ahead).pop_last().map(|(_, latest)| *last = latest).is_some()
+    }
+
     pub fn was_listed(&self, id: WriteId) -> bool {
         self.listed.contains(&id)
     }

@@ -80,8 +80,11 @@ impl Planner<'_> {
     /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
     fn plan_spanning(&self, item: &Item, draft: &Draft, first: bool) -> Option<Plan> {
         let circles = || draft.parts.keys().filter_map(|audience| audience.circle());
-        let will_appear =
-            |circle| self.knowledge.loads().any(|(it, _, load)| it == circle && load.missing.is_none());
+        let will_appear = |circle| {
+            self.knowledge.loads().any(|(it, _, load)| {
+                it == circle && load.missing.is_none() && !self.knowledge.is_stuck(it.into())
+            })
+        };
         if !self.is_current() || circles().any(will_appear) {
             return None;
         }
@@ -110,7 +113,7 @@ impl Planner<'_> {
         draft.parts.iter().map(|(audience, part)| self.plain(*audience, Body::of_changes(part))).collect()
     }
 
-    fn plain(&self, audience: Audience, body: Vec<u8>) -> Plain {
+    pub fn plain(&self, audience: Audience, body: Vec<u8>) -> Plain {
         let seen = match audience {
             Audience::Store => self.database.progress.chain.head(),
             Audience::Circle(circle) => {

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    CircleId, Denial, Position,
+    Audience, CircleId, Denial, Position,
     message::{Block, History, Placed, Refusal, ToDevice, ToRelay},
 };
 
 use super::{
+    checkpoints::{Downloads, Publisher},
     chores::Chores,
     inbound::{Action, Step, merge},
     knowledge::Knowledge,
@@ -20,6 +21,12 @@ pub(super) struct Session {
     pub outgoing: Vec<ToRelay>,
     pub pipeline: Pipeline,
     pub chores: Chores,
+    pub publisher: Publisher,
+    pub downloads: Downloads,
+    /// The relay has offered a jump, and its blocks start at the head.
+    pub passing_over: bool,
+    /// Someone is waiting for this device to finish, and may disconnect then, so nothing is put off.
+    pub is_awaited: bool,
     pub heartbeat_ms: Option<u32>,
     pub wake_at: Option<u64>,
     /// It has no more use, and what else arrives is ignored.
@@ -28,7 +35,7 @@ pub(super) struct Session {
     pub has_work: bool,
     /// Roster changes have come whose block has not, so the rosters may be half way through a step.
     pub rosters_incomplete: bool,
-    /// Where the latest block ended. It runs ahead of the data cursor only while the store waits for a key.
+    /// Where the latest block ended. It runs ahead of the data cursor only while blocks are passed over.
     pub delivered: Position,
     /// The furthest that the relay has said that the log goes.
     pub head: Position,
@@ -47,7 +54,7 @@ impl Session {
 
     pub fn confirm(&mut self) {
         self.pings += 1;
-        self.chores.hurry();
+        self.is_awaited = true;
         if self.is_welcome() {
             self.outgoing.push(ToRelay::Ping(self.pings));
         }
@@ -68,6 +75,11 @@ impl Session {
             self.confirm();
         }
         self.has_reached_head()
+    }
+
+    /// Whether the writes in blocks are ignored, because the store is to jump or is waiting for a key.
+    pub fn is_passing_over(&self, knowledge: &Knowledge) -> bool {
+        self.passing_over || knowledge.store_missing.is_some()
     }
 
     pub fn wake_by(&mut self, at_ms: u64) {
@@ -92,6 +104,9 @@ impl Session {
             (ToDevice::Own(receipts), false) => step(Action::Receipts(receipts), vec![]),
             (ToDevice::Welcome { head, heartbeat_ms }, false) => {
                 (self.head, self.heartbeat_ms) = (head.position, Some(heartbeat_ms));
+                if self.passing_over {
+                    self.delivered = head.position;
+                }
                 if self.pongs < self.pings {
                     self.outgoing.push(ToRelay::Ping(self.pings));
                 }
@@ -124,6 +139,21 @@ impl Session {
             }
             (ToDevice::Pong { token, head }, true) => {
                 (self.pongs, self.head) = (self.pongs.max(token), self.head.max(head));
+                Ok(None)
+            }
+            (ToDevice::Offer(offer), true) if offer.audience == Audience::Store => {
+                self.publisher.horizon(offer.horizon);
+                Ok(None)
+            }
+            (ToDevice::Offer(mut offer), is_welcome) if is_welcome != (offer.audience == Audience::Store) => {
+                self.passing_over |= !is_welcome;
+                let cover = std::mem::take(&mut offer.cover);
+                step(Action::Offer(offer), cover)
+            }
+            (ToDevice::Trimmed(circle), true) => step(Action::Trimmed(circle), vec![]),
+            (ToDevice::Chunk { hash, bytes }, true) => step(Action::Chunk(hash, bytes), vec![]),
+            (ToDevice::ChunkKept { hash, kept }, true) => {
+                self.publisher.chunk_kept(hash, kept);
                 Ok(None)
             }
             _ => Err(Tampering::Nonsense.into()),

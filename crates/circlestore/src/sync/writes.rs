@@ -41,9 +41,13 @@ impl Knowledge {
     ) -> Result<Body, Tampering> {
         let admissible = self.rosters.check_part(entry, part, position).and_then(|()| chain.check_part(part));
         admissible.map_err(|denial| Tampering::Entry(position, denial))?;
+        Ok(self.unseal(entry, part))
+    }
+
+    pub fn unseal(&self, entry: &VerifiedEntry, part: &Part) -> Body {
         let key =
             self.keyring.get(part.audience, part.epoch).filter(|_| !self.is_void(part.audience, part.epoch));
-        Ok(key.and_then(|key| entry.open(part, key)).map_or(Body::Malformed, |bytes| Body::decode(&bytes)))
+        key.and_then(|key| entry.open(part, key)).map_or(Body::Malformed, |bytes| Body::decode(&bytes))
     }
 
     /// The write as the fold takes it.
@@ -72,6 +76,9 @@ impl Batch<'_> {
         {
             self.note_own(Receipt { stamp: entry.stamp, position })?;
         }
+        if self.session.passing_over {
+            return self.purge_if_revoked(through.position);
+        }
         if self.database.progress.missing.is_none() {
             self.database.progress.missing = self.store_key_missing_for(&writes)?;
         }
@@ -84,6 +91,9 @@ impl Batch<'_> {
         }
         for (position, entry, write) in writes {
             self.fold(position, entry, write)?;
+            if self.session.over {
+                return Ok(());
+            }
         }
         self.database.progress.data = through;
         self.report_progress(Audience::Store, through.position);
@@ -127,6 +137,19 @@ impl Batch<'_> {
         self.take_writes_off()?;
 
         let opened = self.open_ready_parts(position, entry, write)?;
+        self.session.publisher.consider(opened.iter().map(|(audience, _)| *audience));
+        if !write.has_changes() {
+            return opened
+                .iter()
+                .try_for_each(|(audience, body)| self.witness(position, entry, write, *audience, body));
+        }
+        if opened.is_empty() && entry.author == self.identity.id() {
+            return self.await_verdict(
+                entry.stamp.id,
+                position,
+                &write.parts().map(|part| part.audience).collect::<Vec<_>>(),
+            );
+        }
         if let [(Audience::Store, Body::Migration(ddl))] = &opened[..]
             && self.may_migrate(entry, write)
         {
@@ -148,6 +171,7 @@ impl Batch<'_> {
                 Audience::Store => {
                     let body = self.knowledge.open(position, entry, part, &self.database.progress.chain)?;
                     self.database.progress.chain.extend(entry, position);
+                    self.database.progress.shelf.schedule.weigh(part);
                     Some(body)
                 }
                 Audience::Circle(circle) => self.open_if_ready(circle, position, entry, part)?,
@@ -186,12 +210,7 @@ impl Batch<'_> {
         error: Option<&'static str>,
     ) -> Result<()> {
         let (author, id) = (entry.author, entry.stamp.id);
-        let state = match (verdicts.is_empty(), error) {
-            // Its circle is loading, and the replay will tell. It must not hold up the writes behind it meanwhile.
-            (true, _) => ItemState::Saved,
-            (false, None) => ItemState::Applied,
-            (false, Some(_)) => ItemState::Lost,
-        };
+        let state = if error.is_some() { ItemState::Lost } else { ItemState::Applied };
         if !verdicts.is_empty() {
             self.events.push(Event::Decided { author, id, position, verdicts });
         }
@@ -206,7 +225,9 @@ impl Batch<'_> {
         self.database.rows.purge_all()?;
         self.database.clear(&["_authors"])?;
         self.unsaved.numbers.clear();
+        self.take_transfer(Audience::Store)?;
         let progress = &mut self.database.progress;
+        progress.shelf = progress.shelf.emptied();
         (progress.data, progress.chain, progress.missing) = Default::default();
         self.session.over = true;
         Ok(())

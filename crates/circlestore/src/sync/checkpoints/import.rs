@@ -1,0 +1,116 @@
+//! Putting downloaded checkpoints into the tables, in short transactions between which the app goes on writing.
+
+use circlestore_protocol::Audience;
+use circlestore_rows::Step;
+use rusqlite::{Connection, OptionalExtension};
+
+use super::offer::Transfer;
+use crate::{
+    Error, Result,
+    sync::{Syncer, batch::Batch},
+};
+
+impl Syncer {
+    /// Takes one step of one import that has what it needs.
+    pub(in crate::sync) fn import(&mut self, now_ms: u64) -> Result<()> {
+        let (session, transfers) = (&self.session, &self.knowledge.transfers);
+        let can_go_on = |(audience, transfer): &(&Audience, &Transfer)| {
+            let has_needed =
+                session.downloads.needed.get(audience).is_none_or(|hash| transfer.staged.contains(hash));
+            let has_all = || transfer.chunks().all(|chunk| transfer.staged.contains(&chunk.hash));
+            let is_in_order = **audience != Audience::Store || session.passing_over;
+            is_in_order && transfer.gaps.are_filled() && if transfer.is_jump { has_all() } else { has_needed }
+        };
+        let Some((&audience, _)) = transfers.iter().find(can_go_on) else { return self.tidy(now_ms) };
+        // Another process that waits for the write lock gets it in this pause.
+        self.session.wake_by(now_ms + 1);
+        match self.transact(|batch| batch.import_step(audience)) {
+            Err(Error::Rows(circlestore_rows::Error::BadCheckpoint(_))) => {
+                self.recover()?;
+                self.transact(|batch| batch.blame_cover(audience))
+            }
+            other => other,
+        }
+    }
+
+    /// Takes one step in clearing away what loads and purges have left out of sight.
+    fn tidy(&mut self, now_ms: u64) -> Result<()> {
+        if self.knowledge.is_untidy {
+            self.session.wake_by(now_ms + 1);
+            self.transact(|batch| {
+                batch.take_writes_off()?;
+                batch.knowledge.is_untidy = !batch.database.rows.tidy()?;
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Batch<'_> {
+    fn import_step(&mut self, audience: Audience) -> Result<()> {
+        self.take_writes_off()?;
+        let Some(transfer) = self.knowledge.transfers.get_mut(&audience) else { return Ok(()) };
+        let (runs, name) = (&transfer.runs, audience.to_string());
+        let mut staged = |connection: &Connection, run: usize, index: usize| {
+            let mut select = connection
+                .prepare_cached("SELECT bytes FROM circlestore__chunks WHERE audience = ? AND hash = ?")?;
+            Ok(select.query_row((&name, runs[run].chunks[index].hash.0), |row| row.get(0)).optional()?)
+        };
+        let mut step = self.database.rows.import_step(&mut transfer.import, &mut staged)?;
+        while transfer.is_jump && step == Step::More {
+            step = self.database.rows.import_step(&mut transfer.import, &mut staged)?;
+        }
+        self.events.push(transfer.progress(audience));
+        self.unsaved.transfers.insert(audience);
+        match step {
+            Step::More => {}
+            Step::Needs(..) if transfer.is_jump => {
+                return Err(circlestore_rows::Error::Damaged("download").into());
+            }
+            Step::Needs(run, index) => {
+                drop(self.session.downloads.needed.insert(audience, runs[run].chunks[index].hash))
+            }
+            Step::Done => {
+                self.session.downloads.needed.remove(&audience);
+                return self.arrive(audience);
+            }
+        }
+        Ok(())
+    }
+
+    /// The audience is now as the last manifest says.
+    fn arrive(&mut self, audience: Audience) -> Result<()> {
+        let Some(transfer) = self.knowledge.transfers.get(&audience) else { return Ok(()) };
+        let (through, chain, schedule) =
+            (transfer.through, transfer.chain.clone(), transfer.schedule.clone());
+        let (manifests, starts_with_base) = (transfer.manifests(), transfer.starts_with_base);
+        if let Some((shelf, own_chain)) = self.shelf(audience) {
+            (*own_chain, shelf.schedule) = (chain, schedule);
+            shelf.sources.retain(|_| !starts_with_base);
+            shelf.sources.extend(manifests);
+            shelf.sources.drain(..shelf.sources.len().saturating_sub(SOURCES_KEPT));
+        }
+        match audience {
+            Audience::Circle(circle) => self.edit_load(circle, |load| load.through = through.position),
+            Audience::Store => self.finish_jump(through)?,
+        }
+        self.knowledge.setbacks.remove(&audience);
+        self.knowledge.is_untidy = true;
+        self.take_transfer(audience).map(drop)
+    }
+
+    /// The rows were not what the digest said. Tiers are given up before the base that they were laid on, and only a
+    /// base alone is known to be false: with several, or on top of this device's own rows, any could be.
+    fn blame_cover(&mut self, audience: Audience) -> Result<()> {
+        let Some(transfer) = self.knowledge.transfers.get(&audience) else { return Ok(()) };
+        let manifests = transfer.manifests();
+        match (transfer.starts_with_base, &manifests[..]) {
+            (true, [_]) => self.give_up_transfer(audience, &manifests, true),
+            (true, [_, tiers @ ..]) | (_, tiers) => self.give_up_transfer(audience, tiers, false),
+        }
+    }
+}
+
+/// How many of the latest manifests that it loaded a device watches for disputes of.
+const SOURCES_KEPT: usize = 256;

@@ -1,0 +1,21 @@
+//! Checkpoints on a device, so that catching up costs what changed and not the entries that changed it.
+//!
+//! - `shelf` is what a device knows of an audience's checkpoints, and when another is due.
+//! - `publish` makes them, and `witness` compares each with the state that this device reached by itself.
+//! - `offer` checks what a relay proposes, `download` fetches it, and `import` and `jump` put it in place.
+
+mod download;
+mod import;
+mod jump;
+mod offer;
+mod publish;
+mod shelf;
+mod witness;
+
+pub use self::shelf::CheckpointRules;
+pub(crate) use self::shelf::{Contents, Shelf};
+pub(super) use self::{
+    download::Downloads,
+    offer::{Setback, Transfer},
+    publish::Publisher,
+};

@@ -1,0 +1,224 @@
+//! Taking up a relay's offer of checkpoints, and giving it up for another route when one turns out bad.
+
+use circlestore_protocol::{
+    Audience, Chain, Chunk, Hash, Offer, Position, Terms, codec::encode, limits, message::Mark,
+};
+use circlestore_rows::{Import, ImportMode};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    jump::Gaps,
+    shelf::{Contents, Schedule},
+};
+use crate::{
+    Error, Event, Result, Tampering,
+    sync::{batch::Batch, inbound::Verified, knowledge::Knowledge},
+};
+
+/// One run of one manifest.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub manifest: Position,
+    pub key: [u8; 32],
+    pub chunks: Vec<Chunk>,
+}
+
+/// Checkpoints on their way into this device. It is on disk, so it goes on after a crash.
+#[derive(Serialize, Deserialize)]
+pub(in crate::sync) struct Transfer {
+    pub(super) runs: Vec<Run>,
+    pub(super) through: Mark,
+    pub(super) chain: Chain,
+    pub(super) schedule: Schedule,
+    pub(super) starts_with_base: bool,
+    pub(super) import: Import,
+    /// For the store: what its ready circles have missed.
+    pub(super) gaps: Gaps,
+    /// The store is in view, so it must go from one position to the other in a single transaction.
+    pub(super) is_jump: bool,
+    /// The chunks that have been downloaded.
+    pub(super) staged: std::collections::BTreeSet<Hash>,
+}
+
+/// What has gone wrong with an audience's checkpoints, in this run of the syncer.
+#[derive(Default)]
+pub(in crate::sync) struct Setback {
+    refused: Vec<Position>,
+    /// The relay has no other route, and has trimmed what a replay would need.
+    pub is_stuck: bool,
+}
+
+impl Transfer {
+    pub(super) fn manifests(&self) -> Vec<Position> {
+        let mut manifests: Vec<_> = self.runs.iter().map(|run| run.manifest).collect();
+        manifests.dedup();
+        manifests
+    }
+}
+
+impl Knowledge {
+    pub fn terms(&self, audience: Audience, chain: &Chain, ledger_after: Position) -> Terms {
+        let refused = self.setbacks.get(&audience).map(|setback| setback.refused.clone()).unwrap_or_default();
+        Terms { length: chain.head().length, ledger_after, refused }
+    }
+}
+
+impl Batch<'_> {
+    pub fn read_offer(&mut self, offer: &Offer, cover: &[Verified]) -> Result<()> {
+        let audience = offer.audience;
+        let start = match audience.circle() {
+            None => self.database.progress.data.position,
+            Some(circle) => {
+                self.session.fetching.remove(&circle);
+                let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
+                if load.is_none_or(|load| load.is_surveyed)
+                    || offer.through.position > self.database.progress.data.position
+                {
+                    return Ok(());
+                }
+                Position::START
+            }
+        };
+        if self.knowledge.transfers.contains_key(&audience) {
+            return Ok(());
+        }
+        let is_stuck = cover.is_empty() && (offer.trimmed > start || audience == Audience::Store);
+        let setback = self.knowledge.setbacks.entry(audience).or_default();
+        setback.is_stuck = is_stuck;
+        if is_stuck {
+            // A chunk may have been missing for a moment only, so the next try starts from a clean slate.
+            setback.refused.clear();
+            self.session.downloads.rest(audience);
+            return Ok(());
+        }
+        match self.check_cover(offer, cover, start)? {
+            Ok(transfer) => {
+                self.knowledge.transfers.extend(transfer.map(|transfer| (audience, transfer)));
+                self.unsaved.transfers.insert(audience);
+                audience
+                    .circle()
+                    .into_iter()
+                    .for_each(|circle| self.edit_load(circle, |load| load.is_surveyed = true));
+                Ok(())
+            }
+            Err(manifest) => self.give_up_transfer(audience, &[manifest], false),
+        }
+    }
+
+    /// The transfer that a cover makes, or the position of a manifest in it that this device cannot open.
+    fn check_cover(
+        &self,
+        offer: &Offer,
+        cover: &[Verified],
+        start: Position,
+    ) -> Result<Result<Option<Transfer>, Position>> {
+        let (audience, mut reached) = (offer.audience, start);
+        let (mut runs, mut last, mut starts_with_base) = (Vec::new(), None::<Contents>, false);
+        for (position, entry) in cover {
+            let found = entry.write().and_then(|write| Some((write.manifest()?, write.part(audience)?)));
+            let (manifest, part) = found.ok_or(Tampering::Nonsense)?;
+            let joins_on = manifest.continues(reached) && (manifest.from.is_some() || last.is_none());
+            if !joins_on || manifest.through >= *position {
+                return Err(Tampering::Disorder(reached).into());
+            }
+            self.knowledge
+                .rosters
+                .check_part(entry, part, *position)
+                .map_err(|it| Tampering::Entry(*position, it))?;
+            let Some(mut contents) = self.knowledge.unseal(entry, part).contents().cloned() else {
+                return Ok(Err(*position));
+            };
+            runs.extend(manifest.runs.iter().map(|run| Run {
+                manifest: *position,
+                key: contents.key,
+                chunks: run.clone(),
+            }));
+            contents.schedule.note(manifest, &contents.clone());
+            starts_with_base |= manifest.from.is_none();
+            (reached, last) = (manifest.through, Some(contents));
+        }
+        let Some(Contents { digest, chain, schedule, .. }) = last else { return Ok(Ok(None)) };
+        if reached != offer.through.position {
+            return Err(Tampering::Disorder(reached).into());
+        }
+        let is_jump = start > Position::START;
+        let mode = match audience {
+            Audience::Circle(_) => ImportMode::Aside,
+            Audience::Store if is_jump => ImportMode::Jump(start),
+            Audience::Store => ImportMode::Install,
+        };
+        let import =
+            Import::new(audience, mode, runs.iter().map(|run| run.chunks.len()).collect(), reached, digest);
+        let gaps = if audience == Audience::Store { self.gaps(reached) } else { Gaps::default() };
+        let (through, staged) = (offer.through, Default::default());
+        Ok(Ok(Some(Transfer {
+            runs,
+            through,
+            chain,
+            schedule,
+            starts_with_base,
+            import,
+            gaps,
+            is_jump,
+            staged,
+        })))
+    }
+
+    /// Looks for another route, without these manifests. If it is `certain` that they are false, others are told.
+    pub fn give_up_transfer(
+        &mut self,
+        audience: Audience,
+        manifests: &[Position],
+        certain: bool,
+    ) -> Result<()> {
+        self.events.push(Event::Trouble(Error::BadCheckpoint(audience).into()));
+        let refused = &mut self.knowledge.setbacks.entry(audience).or_default().refused;
+        refused.extend(manifests);
+        refused.drain(..refused.len().saturating_sub(limits::REFUSED));
+        if let Some((shelf, _)) = self.shelf(audience).filter(|_| certain) {
+            manifests.iter().for_each(|manifest| shelf.dispute(*manifest));
+        }
+        match audience {
+            Audience::Circle(circle) => self.reload(circle, None),
+            Audience::Store => {
+                self.session.over = true;
+                self.drop_transfer(audience)
+            }
+        }
+    }
+
+    /// Forgets a transfer, and what a first install has put in the tables so far.
+    pub fn drop_transfer(&mut self, audience: Audience) -> Result<()> {
+        let Some(transfer) = self.take_transfer(audience)? else { return Ok(()) };
+        if audience == Audience::Store && !transfer.is_jump {
+            self.take_writes_off()?;
+            self.database.rows.purge_all()?;
+        }
+        Ok(())
+    }
+
+    pub fn take_transfer(&mut self, audience: Audience) -> Result<Option<Transfer>> {
+        let Some(transfer) = self.knowledge.transfers.remove(&audience) else { return Ok(None) };
+        self.database.run("DELETE FROM circlestore__chunks WHERE audience = ?", [audience.to_string()])?;
+        if audience == Audience::Store {
+            self.database.clear(&["_gaps"])?;
+        }
+        self.unsaved.transfers.insert(audience);
+        Ok(Some(transfer))
+    }
+
+    pub fn save_transfers(&self) -> Result<()> {
+        for audience in &self.unsaved.transfers {
+            match self.knowledge.transfers.get(audience) {
+                Some(transfer) => {
+                    let row = (audience.to_string(), encode(transfer));
+                    self.database.run("INSERT OR REPLACE INTO circlestore__transfers VALUES (?, ?)", row)?
+                }
+                None => self
+                    .database
+                    .run("DELETE FROM circlestore__transfers WHERE audience = ?", [audience.to_string()])?,
+            };
+        }
+        Ok(())
+    }
+}

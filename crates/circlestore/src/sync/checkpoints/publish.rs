@@ -1,0 +1,336 @@
+//! CheckpointRules a checkpoint: export in slices while the log goes on, pin, close at the pin, and log the manifest.
+//!
+//! None of it is on disk. A publication that is cut short is simply made again, by this device or another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{
+    Audience, AudienceKey, Chunk, Hash, Kind, Manifest, Position, Purpose, Rosters, Terms, codec::encode,
+    message::ToRelay,
+};
+use circlestore_rows::Export;
+
+use super::shelf::{Contents, Due, Shelf};
+use crate::{
+    Result,
+    entropy::Random,
+    sync::{Syncer, batch::Batch, body::Body},
+};
+
+/// How many chunks may be on their way up at once.
+const UPLOADS: usize = 4;
+/// How often an entry is sent before its refusals are taken as final.
+const TRIES: u32 = 3;
+/// How many spreads an audience is left alone for, after another device's pin, a failure or a dispute.
+const SPREADS_OF_REST: u64 = 6;
+
+#[derive(Default)]
+pub(in crate::sync) struct Publisher {
+    /// The audiences that have changed since they were last looked at.
+    changed: BTreeSet<Audience>,
+    /// Those with a checkpoint due, and when this device will start it if no other has.
+    start_at: BTreeMap<Audience, u64>,
+    resting: BTreeSet<Audience>,
+    publication: Option<Publication>,
+    disputes: BTreeMap<(Audience, Position), Sending>,
+}
+
+struct Publication {
+    audience: Audience,
+    due: Due,
+    key: AudienceKey,
+    stage: Stage,
+    runs: Vec<Vec<Chunk>>,
+    uploading: BTreeSet<Hash>,
+    ledger_after: Position,
+}
+
+enum Stage {
+    AskingHorizon,
+    Starting,
+    Exporting(Export),
+    Pinning(Export, Sending),
+    Closed(Box<(Manifest, Contents)>, Sending),
+}
+
+/// An entry that is in no outbox. It is sent again when the pipeline has started again.
+#[derive(Default)]
+struct Sending {
+    attempt: Option<u32>,
+    tries: u32,
+}
+
+impl Sending {
+    fn is_due(&self, attempt: u32) -> bool {
+        self.attempt != Some(attempt)
+    }
+}
+
+impl Publisher {
+    pub fn consider(&mut self, audiences: impl IntoIterator<Item = Audience>) {
+        self.changed.extend(audiences);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.publication.is_some() || !self.changed.is_empty()
+    }
+
+    pub fn yield_to_another(&mut self, audience: Audience) {
+        if self.start_at.contains_key(&audience) {
+            self.resting.insert(audience);
+        }
+    }
+
+    /// A member who disputes everything must not keep the others exporting.
+    pub fn calm_down(&mut self, audience: Audience) {
+        self.abandon(audience);
+        self.resting.insert(audience);
+    }
+
+    pub fn abandon(&mut self, audience: Audience) {
+        self.publication.take_if(|publication| publication.audience == audience);
+    }
+
+    /// A migration has come in the middle of the export.
+    fn start_again(&mut self, audience: Audience) {
+        self.abandon(audience);
+        self.consider([audience]);
+    }
+
+    pub fn published(&mut self, audience: Audience) {
+        self.publication.take_if(|it| it.audience == audience && matches!(it.stage, Stage::Closed(..)));
+        self.consider([audience]);
+    }
+
+    pub fn horizon(&mut self, horizon: Position) {
+        if let Some(it) = self.publication.as_mut().filter(|it| matches!(it.stage, Stage::AskingHorizon)) {
+            (it.ledger_after, it.stage) = (horizon, Stage::Starting);
+        }
+    }
+
+    pub fn chunk_kept(&mut self, hash: Hash, kept: bool) {
+        if let Some(it) = &mut self.publication
+            && it.uploading.remove(&hash)
+            && !kept
+        {
+            let audience = it.audience;
+            self.calm_down(audience);
+        }
+    }
+}
+
+impl Publication {
+    fn upload(&mut self, plain: &[u8], random: &mut Random<'_>) -> ToRelay {
+        let sealed = encode(&self.key.seal(Purpose::Chunk, plain, random));
+        let chunk = Chunk::of(&sealed);
+        self.uploading.insert(chunk.hash);
+        self.runs.last_mut().into_iter().for_each(|run| run.push(chunk));
+        ToRelay::PutChunk(sealed.into())
+    }
+}
+
+impl Syncer {
+    /// Starts a checkpoint that is due, or exports one more slice.
+    pub(in crate::sync) fn publish(&mut self, now_ms: u64) -> Result<()> {
+        if self.session.is_passing_over(&self.knowledge) || !self.session.has_reached_head() {
+            return Ok(());
+        }
+        if self.session.publisher.publication.is_none() {
+            self.start_what_is_due(now_ms)?;
+        }
+        let exports = |it: &Publication| {
+            matches!(it.stage, Stage::Starting | Stage::Exporting(_)) && it.uploading.len() < UPLOADS
+        };
+        if self.session.publisher.publication.as_ref().is_some_and(exports) {
+            self.transact(|batch| batch.export_slice())?;
+            self.session.wake_by(now_ms + 1);
+        }
+        Ok(())
+    }
+
+    fn start_what_is_due(&mut self, now_ms: u64) -> Result<()> {
+        let (spread_ms, hurried) = (self.rules.spread_ms, self.session.is_awaited);
+        for audience in std::mem::take(&mut self.session.publisher.changed) {
+            if !self.session.publisher.start_at.contains_key(&audience) && self.due(audience)?.is_some() {
+                // Keepers are few, and the store's tail grows fast.
+                let spread_ms = if audience == Audience::Store { spread_ms / 20 } else { spread_ms };
+                let wait = if hurried { 0 } else { self.device.random().below(spread_ms) };
+                self.session.publisher.start_at.insert(audience, now_ms + wait);
+            }
+        }
+        let publisher = &mut self.session.publisher;
+        for audience in std::mem::take(&mut publisher.resting) {
+            publisher.start_at.insert(audience, now_ms + SPREADS_OF_REST * spread_ms);
+        }
+        while let Some((&audience, &at)) = self.session.publisher.start_at.iter().min_by_key(|(_, at)| **at) {
+            if at > now_ms {
+                self.session.wake_by(at);
+                break;
+            }
+            self.session.publisher.start_at.remove(&audience);
+            if let Some(due) = self.due(audience)? {
+                self.start(audience, due);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn due(&mut self, audience: Audience) -> Result<Option<Due>> {
+        let (rules, rosters) = (self.rules, &self.knowledge.rosters);
+        let user = rosters.store().acting_user(self.device.id(), Rosters::NOW).ok();
+        let may_keep =
+            user.and_then(|user| rosters.store().user(user)).is_some_and(|user| user.may_keep(Rosters::NOW));
+        let held = audience.circle().and_then(|circle| self.knowledge.held.get(&circle));
+        let may_publish = match audience {
+            Audience::Store => rules.keeper && may_keep,
+            Audience::Circle(_) => {
+                held.is_some_and(|held| held.load.is_none()) && rules.first_weight < u64::MAX
+            }
+        };
+        if !may_publish || rosters.access(self.device.id(), audience, Rosters::NOW).is_none() {
+            return Ok(None);
+        }
+        self.device.lock().read(|database| {
+            let now = database.progress.data.position;
+            let tracked = database.rows.tracked_since(audience)?.unwrap_or(now);
+            Ok(match held {
+                Some(held) => held.shelf.schedule.due(&rules, rules.first_weight, now, tracked),
+                None => database.progress.shelf.schedule.due(
+                    &rules,
+                    1,
+                    now,
+                    tracked.max(database.rows.ledger_start()?),
+                ),
+            })
+        })
+    }
+
+    fn start(&mut self, audience: Audience, due: Due) {
+        let asks_horizon = audience == Audience::Store && due.from.is_none();
+        if asks_horizon {
+            self.session.outgoing.push(ToRelay::Survey { audience, terms: Terms::default() });
+        }
+        self.session.publisher.publication = Some(Publication {
+            audience,
+            due,
+            key: AudienceKey::generate(&mut self.device.random()),
+            stage: if asks_horizon { Stage::AskingHorizon } else { Stage::Starting },
+            runs: vec![Vec::new()],
+            uploading: BTreeSet::new(),
+            ledger_after: due.from.unwrap_or_default(),
+        });
+    }
+
+    /// The next pin, manifest or dispute to send, once the outbox has had its turn.
+    pub(in crate::sync) fn next_notice(&mut self) -> Option<(Audience, Kind, Vec<u8>)> {
+        let (attempt, publisher) = (self.session.pipeline.attempt, &mut self.session.publisher);
+        let owed =
+            self.knowledge.disputes.iter().copied().filter(|_| self.session.delivered >= self.session.head);
+        let unsent =
+            |key: &_| publisher.disputes.get(key).is_none_or(|it| it.is_due(attempt) && it.tries < TRIES);
+        if let Some((audience, manifest)) = owed.into_iter().find(unsent) {
+            return Some((audience, Kind::Dispute(manifest), Vec::new()));
+        }
+        let publication = publisher.publication.as_ref().filter(|it| it.uploading.is_empty())?;
+        let (audience, sending, kind, body) = match &publication.stage {
+            Stage::Pinning(_, sending) => (publication.audience, sending, Kind::Pin, Vec::new()),
+            Stage::Closed(closed, sending) => (
+                publication.audience,
+                sending,
+                Kind::Manifest(closed.0.clone().into()),
+                Body::of_contents(&closed.1),
+            ),
+            _ => return None,
+        };
+        if sending.is_due(attempt) && sending.tries >= TRIES {
+            publisher.calm_down(audience);
+            return None;
+        }
+        sending.is_due(attempt).then_some((audience, kind, body))
+    }
+
+    /// Notes that what [`Self::next_notice`] gave has been sent, or never can be.
+    pub(in crate::sync) fn notice_sent(&mut self, audience: Audience, kind: &Kind, sent: bool) {
+        let (attempt, publisher) = (self.session.pipeline.attempt, &mut self.session.publisher);
+        let sending = match (kind, publisher.publication.as_mut().map(|it| &mut it.stage)) {
+            (Kind::Dispute(manifest), _) => publisher.disputes.entry((audience, *manifest)).or_default(),
+            (_, Some(Stage::Pinning(_, sending) | Stage::Closed(_, sending))) if sent => sending,
+            _ => return publisher.abandon(audience),
+        };
+        *sending = Sending { attempt: Some(attempt), tries: sending.tries + 1 };
+    }
+}
+
+impl Batch<'_> {
+    fn export_slice(&mut self) -> Result<()> {
+        self.take_writes_off()?;
+        let (rows, now) = (&mut self.database.rows, self.database.progress.data.position);
+        let Some(publication) = &mut self.session.publisher.publication else { return Ok(()) };
+        let (audience, from) = (publication.audience, publication.due.from);
+        let mut export = match std::mem::replace(&mut publication.stage, Stage::Starting) {
+            Stage::Exporting(export) => export,
+            _ => {
+                rows.track(audience, now)?;
+                if audience == Audience::Store && from.is_none() {
+                    publication.ledger_after = publication.ledger_after.max(rows.ledger_start()?).min(now);
+                }
+                Export::new(audience, from, now, publication.ledger_after)
+            }
+        };
+        let slice = match rows.export_slice(&mut export) {
+            Err(circlestore_rows::Error::ExportOvertaken) => {
+                self.session.publisher.start_again(audience);
+                return Ok(());
+            }
+            slice => slice?,
+        };
+        publication.stage = match slice {
+            Some(plain) => {
+                self.session.outgoing.push(publication.upload(&plain, &mut self.random));
+                Stage::Exporting(export)
+            }
+            None => Stage::Pinning(export, Sending::default()),
+        };
+        Ok(())
+    }
+
+    /// At this device's own pin: adds what has changed since the export began, and words the manifest.
+    pub(super) fn close_checkpoint(
+        &mut self,
+        audience: Audience,
+        through: Position,
+        digest: Hash,
+    ) -> Result<()> {
+        let Some((Shelf { schedule, .. }, chain)) =
+            self.shelf(audience).map(|(shelf, chain)| (shelf.clone(), chain.clone()))
+        else {
+            return Ok(());
+        };
+        let Some(publication) =
+            self.session.publisher.publication.as_mut().filter(|it| it.audience == audience)
+        else {
+            return Ok(());
+        };
+        let Stage::Pinning(export, Sending { attempt: Some(_), .. }) = &publication.stage else {
+            return Ok(());
+        };
+        let (patch, rows) = match self.database.rows.export_patch(export, through) {
+            Err(circlestore_rows::Error::ExportOvertaken) => {
+                self.session.publisher.start_again(audience);
+                return Ok(());
+            }
+            patch => (patch?, export.rows()),
+        };
+        publication.runs.push(Vec::new());
+        for plain in patch {
+            self.session.outgoing.push(publication.upload(&plain, &mut self.random));
+        }
+        let Publication { due: Due { from, level }, ledger_after, .. } = *publication;
+        let runs = std::mem::take(&mut publication.runs);
+        let manifest = Manifest { from, through, length: chain.head().length, level, ledger_after, runs };
+        let contents = Contents { key: *publication.key.as_bytes(), digest, chain, rows, schedule };
+        publication.stage = Stage::Closed((manifest, contents).into(), Sending::default());
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! What a device knows of one audience's checkpoints, and the rule for when the next is due.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Chain, DeviceId, Hash, Manifest, Part, Position, codec::digest};
+use serde::{Deserialize, Serialize};
+
+/// Each level of tiers spans this many of the level below.
+const FAN: u64 = 8;
+const LEVELS: usize = 4;
+const DISPUTES_KEPT: usize = 16;
+/// A write weighs 1, and 1 more for each this many bytes: about what it costs to replay.
+const BYTES_A_WEIGHT: u64 = 256;
+
+/// Whether a device loads checkpoints, and when it publishes them. A write's weight is 1, and 1 more for each 256 bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CheckpointRules {
+    /// Whether it catches up from checkpoints. If not, it replays whatever the relay has not trimmed, and believes nobody.
+    pub load: bool,
+    /// Whether it publishes the store's. It must belong to an admin, or to a user whom one trusts as a keeper.
+    pub keeper: bool,
+    /// A circle gets its first checkpoint at this weight. `u64::MAX` publishes no circle's.
+    pub first_weight: u64,
+    /// The weight between two of the smallest tiers, and so the most that a reader should have to replay.
+    pub tier_weight: u64,
+    /// A quiet circle gets a new checkpoint after this many positions, so that it holds no old ledger back.
+    pub stale_after: u64,
+    /// Members who see a checkpoint fall due spread their starts over this long, so that one does the work.
+    pub spread_ms: u64,
+}
+
+impl Default for CheckpointRules {
+    fn default() -> Self {
+        Self {
+            load: true,
+            keeper: false,
+            first_weight: 256,
+            tier_weight: 1000,
+            stale_after: 1_000_000,
+            spread_ms: 10_000,
+        }
+    }
+}
+
+/// Where a checkpoint ended.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub through: Position,
+    weight: u64,
+}
+
+/// The checkpoints so far. A manifest passes it on to loaders, as a hint for their own publishing.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    /// Of all the audience's writes.
+    weight: u64,
+    /// The latest base, and its number of rows.
+    base: Option<(Reach, u64)>,
+    levels: [Reach; LEVELS],
+}
+
+/// The sealed half of a manifest.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// Seals the chunks. They can be uploaded before the epoch that will seal this is known.
+    pub key: [u8; 32],
+    pub digest: Hash,
+    pub chain: Chain,
+    pub rows: u64,
+    pub schedule: Schedule,
+}
+
+impl Contents {
+    /// All that a manifest claims of the state at its pin.
+    pub fn claim(state: Hash, chain: &Chain) -> Hash {
+        digest("checkpoint claim", &(state, chain))
+    }
+}
+
+/// A checkpoint that is due.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Due {
+    pub from: Option<Position>,
+    pub level: u8,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shelf {
+    pub schedule: Schedule,
+    /// This device's own [`Contents::claim`] at each publisher's latest pin.
+    pub pins: BTreeMap<DeviceId, (Position, Hash)>,
+    /// The manifests whose word this device's rows rest on.
+    pub sources: Vec<Position>,
+    /// The manifests that it has found false, until a dispute of each is in the log.
+    pub disputes: Vec<Position>,
+    /// The latest dispute for which it has started again. It meets that one a second time, and must then pass it.
+    pub heeded: Position,
+}
+
+impl Shelf {
+    /// A relay admits no dispute of a manifest that it has dropped, so the oldest are let go.
+    pub fn dispute(&mut self, manifest: Position) {
+        self.disputes.retain(|disputed| *disputed != manifest);
+        self.disputes.push(manifest);
+        self.disputes.drain(..self.disputes.len().saturating_sub(DISPUTES_KEPT));
+    }
+
+    /// What is left when the audience is loaded again from nothing.
+    pub fn emptied(&self) -> Self {
+        Self { disputes: self.disputes.clone(), heeded: self.heeded, ..Self::default() }
+    }
+}
+
+impl Schedule {
+    pub fn weigh(&mut self, part: &Part) {
+        self.weight = self.weight.saturating_add(1 + part.sealed.bytes.len() as u64 / BYTES_A_WEIGHT);
+    }
+
+    pub fn note(&mut self, manifest: &Manifest, contents: &Contents) {
+        let reach = Reach { through: manifest.through, weight: contents.schedule.weight.min(self.weight) };
+        if manifest.from.is_some() {
+            self.levels.get_mut(usize::from(manifest.level)).into_iter().for_each(|level| *level = reach);
+            return;
+        }
+        // Tiers run on across a base, for readers who are only a little behind it, but not across two.
+        let earlier =
+            self.base.replace((reach, contents.rows)).map_or(reach.through, |(base, _)| base.through);
+        self.levels.iter_mut().filter(|level| level.through < earlier).for_each(|level| *level = reach);
+    }
+
+    /// After a dispute, nothing is built on what came before.
+    pub fn start_over(&mut self) {
+        *self = Self { weight: self.weight, ..Self::default() };
+    }
+
+    /// No tier that is yet to come starts before this.
+    pub fn oldest_start(&self) -> Position {
+        self.levels.iter().map(|level| level.through).min().unwrap_or_default()
+    }
+
+    /// What is due at `now`, from a publisher who knows what has changed since `tracked`.
+    pub fn due(
+        &self,
+        rules: &CheckpointRules,
+        first_weight: u64,
+        now: Position,
+        tracked: Position,
+    ) -> Option<Due> {
+        let since = |reach: Reach| self.weight.saturating_sub(reach.weight);
+        let is_stale = |through: Position| now.0.saturating_sub(through.0) > rules.stale_after;
+        let base = Some(Due { from: None, level: 0 });
+        let Some((last_base, rows)) = self.base else {
+            return base
+                .filter(|_| self.weight >= first_weight || (self.weight > 0 && is_stale(Position::START)));
+        };
+        let is_due = |level: &usize| {
+            let reach = self.levels[*level];
+            let span = rules.tier_weight.saturating_mul(FAN.pow(*level as u32));
+            since(reach) >= span || (*level == 0 && is_stale(reach.through.max(last_base.through)))
+        };
+        match (0..LEVELS).find(is_due) {
+            // A tier must join on to the checkpoints before it, and is not worth having beside a base as small.
+            Some(0)
+                if tracked > self.levels[0].through.max(last_base.through) || rows < rules.tier_weight =>
+            {
+                base
+            }
+            Some(level) => {
+                Some(Due { from: Some(self.levels[level].through.max(tracked)), level: level as u8 })
+            }
+            None => base.filter(|_| since(last_base) >= rows.max(first_weight)),
+        }
+    }
+}
