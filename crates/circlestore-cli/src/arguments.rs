@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use circlestore::{DeviceId, WriteId};
 use clap::{ArgGroup, Args, Parser, Subcommand};
 
-use crate::{backup, circle, demo, enrolment, folder::Folder, relay};
+use crate::{backup, circle, demo, enrolment, folder::Folder, keeper, relay};
 
 /// One SQL database on all of a group's devices, with rows that only a circle's members can read
 #[derive(Parser)]
@@ -80,9 +80,17 @@ pub enum Command {
         /// Stay on, and print what happens
         #[arg(long)]
         follow: bool,
+        /// With --follow: take updates once a minute, as a phone in a pocket would; own writes still go at once
+        #[arg(long, requires = "follow")]
+        background: bool,
         /// Give up after this long; with --follow, stop after this long
         #[arg(long, value_name = "SECONDS", value_parser = seconds)]
         timeout: Option<Duration>,
+    },
+    /// Follow, and publish the store's checkpoints, so that other devices catch up in seconds
+    Keeper {
+        #[command(subcommand)]
+        command: Option<keeper::Command>,
     },
     /// Change the schema on every device
     Migrate {

@@ -38,6 +38,8 @@ pub enum Failure {
     /// A change that had to be saved before the command returned, with the name of its rejection.
     #[error("the change was rejected: {}", crate::sync::advice(.0))]
     Rejected(String),
+    #[error("this device may not publish the store's checkpoints; an admin must run `circlestore keeper trust USER`")]
+    NotAKeeper,
     #[error("cannot {doing}: {source}")]
     System { doing: &'static str, source: io::Error },
     /// Whoever was reading stdout has had enough. The command stops, and has not failed.
@@ -61,6 +63,7 @@ impl Failure {
             Self::Usage(_) => "BadUsage",
             Self::Unreadable { .. } => "UnreadableFile",
             Self::UnknownItem(_) => "UnknownItem",
+            Self::NotAKeeper => "NotPermitted",
             Self::Rejected(name) => name,
             Self::System { .. } | Self::ClosedPipe => "SystemFailed",
         }

@@ -19,11 +19,23 @@ use crate::{
 const UNREAD_EVENTS: usize = 65_536;
 const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
 
-pub fn run(device: &Device, timeout: Option<Duration>, output: Output) -> Result<()> {
+/// What is worth a line.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Detail {
+    Writes,
+    /// A keeper reads every write of the store, which would drown the rest.
+    Checkpoints,
+}
+
+pub fn run(device: &Device, timeout: Option<Duration>, detail: Detail, output: Output) -> Result<()> {
     let mut stop = signals::catch_stop()?;
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let (sender, events) = mpsc::sync_channel(UNREAD_EVENTS);
-    let _subscription = device.subscribe(move |event| drop(sender.try_send(event.clone())));
+    let _subscription = device.subscribe(move |event| {
+        if detail == Detail::Writes || !matches!(event, Event::Decided { .. }) {
+            let _ = sender.try_send(event.clone());
+        }
+    });
     let mut printer = Printer { device, output, names: Names::of(device)?, trouble: None };
 
     let following = device.follow();
@@ -93,7 +105,7 @@ impl Printer<'_> {
     fn describe(&self, event: &Event) -> Option<String> {
         Some(match event {
             Event::Connected => "Connected.".into(),
-            Event::Disconnected(error) => format!("{}: {}", error.name(), printable(&error.to_string())),
+            Event::Disconnected(error) | Event::Trouble(error) => format!("{}: {}", error.name(), printable(&error.to_string())),
             Event::Outbox { id, state, error: Some(error) } => {
                 format!("Your {id} is {}, {error}: {}.", state.name(), sync::advice(error))
             }
@@ -114,6 +126,12 @@ impl Printer<'_> {
                 format!("The circle {} is ready.", self.names.get((*id).into()))
             }
             Event::Circle { id, .. } => format!("The circle {} is loading.", self.names.get((*id).into())),
+            Event::Published { audience, through, is_base, bytes } => format!(
+                "Published a {} of {} at position {through}, {}.",
+                if *is_base { "base" } else { "tier" },
+                self.names.get(*audience),
+                indicatif::DecimalBytes(*bytes)
+            ),
             Event::AccessLost(audience) => sync::hidden(&self.names, *audience),
             _ => return None,
         })
@@ -143,6 +161,22 @@ fn to_json(event: &Event) -> Option<serde_json::Value> {
         Event::Circle { id, state } => {
             json!({ "event": "circle", "id": id.to_string(), "state": state.name() })
         }
+        Event::Trouble(error) => json!({ "event": "trouble", "error": error.name(), "message": error.to_string() }),
+        Event::Loading { audience, bytes, total_bytes, rows, share } => json!({
+            "event": "loading",
+            "audience": audience.to_string(),
+            "bytes": bytes,
+            "total_bytes": total_bytes,
+            "rows": rows,
+            "share": share,
+        }),
+        Event::Published { audience, through, is_base, bytes } => json!({
+            "event": "published",
+            "audience": audience.to_string(),
+            "position": through.0,
+            "base": is_base,
+            "bytes": bytes,
+        }),
         Event::AccessLost(audience) => json!({ "event": "hidden", "audience": audience.to_string() }),
         _ => return None,
     })

@@ -8,6 +8,7 @@ mod enrolment;
 mod failure;
 mod folder;
 mod follow;
+mod keeper;
 mod membership;
 mod output;
 mod progress;
@@ -21,6 +22,7 @@ mod table;
 
 use std::process::ExitCode;
 
+use circlestore::{Device, Options};
 use clap::{Parser, error::ErrorKind};
 use serde_json::json;
 
@@ -69,8 +71,15 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Circle(command) => circle::run(&folder.open()?, command, output),
         Command::Sql { sql } => sql::run(&folder.open()?, sql, output),
         Command::Migrate { file } => schema::migrate(&folder.open()?, &file, output),
-        Command::Sync { follow: true, timeout } => follow::run(&folder.open()?, timeout, output),
-        Command::Sync { follow: false, timeout } => sync::run(&folder.open()?, timeout, output),
+        Command::Sync { follow: true, background, timeout } => {
+            let mut options = folder.options();
+            if background {
+                options.cadence = Options::BACKGROUND;
+            }
+            follow::run(&Device::open(&folder.path, options)?, timeout, follow::Detail::Writes, output)
+        }
+        Command::Keeper { command } => keeper::run(&folder, command, output),
+        Command::Sync { follow: false, timeout, .. } => sync::run(&folder.open()?, timeout, output),
         Command::Status => status::status(&folder.open()?, output),
         Command::Outbox { all } => status::outbox(&folder.open()?, all, output),
         Command::Conflicts => status::conflicts(&folder.open()?, output),

@@ -9,12 +9,13 @@ use std::{
 };
 
 use circlestore::{Audience, Device, Event, ItemState};
-use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
 /// Work that ends sooner shows nothing.
 const QUIET: Duration = Duration::from_millis(300);
 const FRAME: Duration = Duration::from_millis(80);
 const WAITING: &str = "{spinner} {msg} {elapsed}";
+const LOADING: &str = "{spinner} {msg} {wide_bar:.cyan/dim} {percent}% {elapsed}";
 const WORKING: &str = "{spinner} {msg} {wide_bar:.cyan/dim} {human_pos}/{human_len} {elapsed}";
 
 /// [`Device::sync`], with its progress shown.
@@ -51,7 +52,6 @@ struct Meter {
 impl Meter {
     fn note(&self, event: &Event) {
         match *event {
-            Event::Connected => self.bar.set_style(style(WORKING)),
             Event::Outbox { state: ItemState::Saved | ItemState::Rejected, .. } => {
                 self.show("sending", self.sent.fetch_add(1, Ordering::Relaxed) + 1, self.to_send);
             }
@@ -61,11 +61,20 @@ impl Meter {
                 let what = if audience == Audience::Store { "catching up" } else { "loading a circle" };
                 self.show(what, position.0, head.0);
             }
+            Event::Loading { audience, bytes, total_bytes, rows, share } => {
+                let what = if audience == Audience::Store { "the store" } else { "a circle" };
+                let (bytes, total_bytes, rows) = (DecimalBytes(bytes), DecimalBytes(total_bytes), HumanCount(rows));
+                self.bar.set_style(style(LOADING));
+                self.bar.set_message(format!("loading {what}: {bytes} of {total_bytes}, {rows} rows"));
+                self.bar.set_length(1000);
+                self.bar.set_position((share * 1000.0) as u64);
+            }
             _ => {}
         }
     }
 
     fn show(&self, what: &'static str, done: u64, all: u64) {
+        self.bar.set_style(style(WORKING));
         self.bar.set_message(what);
         self.bar.set_length(all.max(done));
         self.bar.set_position(done);

@@ -62,6 +62,17 @@ pub enum Event {
         /// The share of the work that is done, from 0 to 1.
         share: f64,
     },
+    /// A checkpoint that this device made is in the log.
+    Published {
+        /// Its audience.
+        audience: Audience,
+        /// The position whose state it holds.
+        through: Position,
+        /// Whether it holds all of that state, or only a tier of changes.
+        is_base: bool,
+        /// Its size.
+        bytes: u64,
+    },
     /// Something is wrong that syncing works around: `BadCheckpoint` or `Diverged`.
     Trouble(Arc<Error>),
     /// A relay has welcomed the device.

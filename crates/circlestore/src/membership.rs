@@ -4,7 +4,7 @@
 use std::{str::FromStr, time::Duration};
 
 use circlestore_protocol::{
-    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, UserId, WriteId, limits,
+    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, Rosters, UserId, WriteId, limits,
 };
 use serde_json::json;
 
@@ -97,6 +97,12 @@ impl Device {
     /// A device that loads a checkpoint believes its rows until another disputes them.
     pub fn trust_keeper(&self, user: UserId, trusted: bool) -> Result<WriteId> {
         self.enqueue(|database, id| database.push_change(id, Intent::Keeper { user, trusted }))
+    }
+
+    /// Whether this device may publish the store's checkpoints, as far as it has read the roster.
+    pub fn may_keep(&self) -> Result<bool> {
+        let (rosters, user) = self.lock().read(|database| Ok((database.load_rosters(self.store())?, database.user()?)))?;
+        Ok(rosters.store().user(user).is_some_and(|user| user.may_keep(Rosters::NOW)))
     }
 
     /// The user with this id or name.

@@ -1,4 +1,4 @@
-//! `demo`: a relay and three devices, each a process of this same program. Every command shown is the one that
+//! `demo`: a relay, a keeper and three devices, each a process of this same program. Every command shown is the one that
 //! runs, and every tick is a check on the devices' folders that ends the demo if it fails.
 
 mod evidence;

@@ -27,6 +27,7 @@ pub struct Stage {
     output: Output,
     stop: Signals,
     relay: Option<Child>,
+    keeper: Option<Child>,
     address: String,
     scenes: usize,
 }
@@ -35,7 +36,7 @@ impl Stage {
     pub fn new(folder: PathBuf, stop: Signals, output: Output) -> Result<Self> {
         let program = std::env::current_exe().map_err(Failure::system("find this program"))?;
         let address = "127.0.0.1:0".into();
-        Ok(Self { folder, program, checked: Vec::new(), output, stop, relay: None, address, scenes: 0 })
+        Ok(Self { folder, program, checked: Vec::new(), output, stop, relay: None, keeper: None, address, scenes: 0 })
     }
 
     pub fn address(&self) -> &str {
@@ -121,6 +122,21 @@ impl Stage {
         self.print(line.unwrap_or_default())
     }
 
+    /// Starts a keeper in someone's folder, and waits for its first checkpoint.
+    pub fn start_keeper(&mut self, who: &str) -> Result<()> {
+        let words = ["-C", who, "keeper"];
+        self.show_command(&words)?;
+        let started = self.command(&words).stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
+        let keeper = self.keeper.insert(started.map_err(Failure::system("start the keeper"))?);
+        let mut lines = keeper.stdout.take().map(|stdout| BufReader::new(stdout).lines()).into_iter().flatten();
+        let Some(line) = lines.by_ref().map_while(Result::ok).find(|line| line.starts_with("Published")) else {
+            return Err(Mishap::Command { command: words.join(" "), said: "it stopped".into() }.into());
+        };
+        // The keeper would stop if nobody read its lines.
+        std::thread::spawn(move || lines.map_while(Result::ok).for_each(drop));
+        self.print(line)
+    }
+
     pub fn kill_relay(&mut self) -> Result<()> {
         let Some(mut relay) = self.relay.take() else { return Ok(()) };
         relay.kill().and_then(|()| relay.wait()).map_err(Failure::system("kill the relay"))?;
@@ -147,10 +163,10 @@ impl Stage {
 
 impl Drop for Stage {
     fn drop(&mut self) {
-        if let Some(relay) = &mut self.relay {
+        for child in [&mut self.keeper, &mut self.relay].into_iter().flatten() {
             // It may have had the terminal's Ctrl-C, and be gone already.
-            let _ = kill_process(Pid::from_child(relay), Signal::TERM);
-            let _ = relay.wait();
+            let _ = kill_process(Pid::from_child(child), Signal::TERM);
+            let _ = child.wait();
         }
     }
 }

@@ -44,6 +44,13 @@ fn a_store(stage: &mut Stage) -> Result<()> {
     stage.show("ben", &["join", &code])?;
     let code = stage.quietly("ada", &["invite", "Cleo"])?;
     stage.show("cleo", &["join", &code])?;
+    stage.say("A keeper is in no circle. It publishes the store's checkpoints, so that new devices need not replay the log.")?;
+    let code = stage.quietly("ada", &["invite", "Keeper"])?;
+    stage.quietly("keeper", &["join", &code])?;
+    stage.sync(&["ada"])?;
+    stage.show("ada", &["keeper", "trust", "Keeper"])?;
+    stage.sync(&["ada"])?;
+    stage.start_keeper("keeper")?;
     stage.sync(&EVERYONE)?;
     let is_shared = stage.count("cleo", "patient")? == 1 && stage.agree(&EVERYONE, Audience::Store)?;
     stage.check("all three devices hold the patient, with one digest of the store's rows", is_shared)

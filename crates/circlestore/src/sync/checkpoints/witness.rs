@@ -70,6 +70,8 @@ impl Batch<'_> {
     ) -> Result<()> {
         if author == self.identity.id() {
             self.session.publisher.published(audience);
+            let (through, is_base, bytes) = (manifest.through, manifest.from.is_none(), manifest.bytes());
+            self.events.push(Event::Published { audience, through, is_base, bytes });
         }
         let Some((shelf, _)) = self.shelf(audience) else { return Ok(()) };
         let own =

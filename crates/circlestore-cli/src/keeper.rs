@@ -1,0 +1,42 @@
+//! `keeper`: an always-on device that publishes the store's checkpoints.
+
+use circlestore::Device;
+
+use crate::{Failure, Output, Result, folder::Folder, follow, progress};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Let a user's devices be keepers; an admin's may be already
+    Trust {
+        /// By id or name; best a user made for the purpose, who is in no circle
+        user: String,
+    },
+    /// Stop a user's devices from being keepers
+    Distrust {
+        /// By id or name
+        user: String,
+    },
+}
+
+pub fn run(folder: &Folder, command: Option<Command>, output: Output) -> Result<()> {
+    let (name, trusted) = match command {
+        None => return keep(folder, output),
+        Some(Command::Trust { user }) => (user, true),
+        Some(Command::Distrust { user }) => (user, false),
+    };
+    let device = folder.open()?;
+    let id = device.trust_keeper(device.find_user(&name)?, trusted)?;
+    output.queued(id, format_args!("{} {name} as a keeper", if trusted { "trust" } else { "stop trusting" }))
+}
+
+fn keep(folder: &Folder, output: Output) -> Result<()> {
+    let mut options = folder.options();
+    options.checkpoints.keeper = true;
+    let device = Device::open(&folder.path, options)?;
+    if !device.may_keep()? {
+        // The trust may be newer than this device's roster.
+        progress::sync(&device, None)?;
+        device.may_keep()?.then_some(()).ok_or(Failure::NotAKeeper)?;
+    }
+    follow::run(&device, None, follow::Detail::Checkpoints, output)
+}
