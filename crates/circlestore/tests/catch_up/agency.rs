@@ -1,0 +1,130 @@
+//! A real relay and real devices, with checkpoints small enough for a test.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use circlestore::{
+    Audience, CheckpointRules, CircleId, Device, Event, Invitation, NewStore, Options, Subscription, Value,
+};
+use circlestore_relay::{Config, Relay};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+const SCHEMA: &str = include_str!("../../../../examples/larkspur/schema.sql");
+const PATIENCE: Option<Duration> = Some(Duration::from_secs(120));
+
+pub struct Agency {
+    /// The founder. Her device is the keeper.
+    pub ada: Device,
+    _relay: Relay,
+    _runtime: Runtime,
+    folder: TempDir,
+}
+
+/// The events of one device.
+pub struct Watch(Arc<Mutex<Vec<Event>>>, #[allow(dead_code)] Subscription);
+
+fn options(keeper: bool) -> Options {
+    let checkpoints = CheckpointRules { keeper, first_weight: 20, tier_weight: 30, ..CheckpointRules::default() };
+    Options { checkpoints, ..Options::default() }
+}
+
+impl Agency {
+    pub fn new() -> Self {
+        let (folder, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
+        let mut config = Config::new(folder.path().join("relay"), "127.0.0.1:0".parse().unwrap());
+        (config.limits.write_cost_bytes, config.limits.least_saving_bytes) = (1 << 20, 0);
+        let relay = runtime.block_on(Relay::start(config)).unwrap();
+        let store = NewStore { relays: vec![relay.url()], schema: SCHEMA.into(), user: "Ada".into(), token: None };
+        let ada = Device::create(&folder.path().join("ada"), &store, options(true)).unwrap();
+        Self { ada, _relay: relay, _runtime: runtime, folder }
+    }
+
+    /// A new user's device, which has not synced yet.
+    pub fn invite(&self, name: &str) -> Device {
+        let code = self.ada.invite(name, false, Invitation::WEEK).unwrap().code;
+        sync(&self.ada);
+        Device::prepare_join(&self.folder.path().join(name), &code, options(false)).unwrap()
+    }
+
+    pub fn hire(&self, name: &str) -> Device {
+        let device = self.invite(name);
+        sync(&device);
+        sync(&self.ada);
+        device
+    }
+
+    pub fn team(&self, members: &[&Device]) -> CircleId {
+        let circle = self.ada.create_circle("Team").unwrap();
+        self.add(circle, members);
+        members.iter().copied().for_each(sync);
+        circle
+    }
+
+    pub fn add(&self, circle: CircleId, members: &[&Device]) {
+        let users: Vec<_> = members.iter().map(|device| device.user().unwrap()).collect();
+        self.ada.add_members(circle, &users, false).unwrap();
+        sync(&self.ada);
+    }
+
+    /// Admits patients, one write each, syncing often enough for several checkpoints.
+    pub fn admit(&self, numbers: std::ops::Range<i64>) {
+        for number in numbers {
+            run(&self.ada, "INSERT INTO patient (id, mrn, name) VALUES ('p' || ?1, 'm' || ?1, 'Someone')", &[number.into()]);
+            if number % 40 == 39 {
+                sync(&self.ada);
+            }
+        }
+        sync(&self.ada);
+    }
+
+    pub fn prescribe(&self, circle: CircleId, patients: std::ops::Range<i64>) {
+        for number in patients {
+            let sql = "INSERT INTO medication (circle, patient, drug) VALUES (?, 'p' || ?, uuid7())";
+            run(&self.ada, sql, &[circle.to_string().into(), number.into()]);
+            if number % 40 == 39 {
+                sync(&self.ada);
+            }
+        }
+        sync(&self.ada);
+    }
+
+    /// Both devices hold the same rows and conflicts, read with SQL, and say so in their digests.
+    pub fn assert_agrees(&self, other: &Device) {
+        [other, &self.ada, other].into_iter().for_each(sync);
+        for table in ["patient", "visit", "medication", "circlestore_conflicts"] {
+            let rows = |device: &Device| device.query(&format!("SELECT * FROM {table} ORDER BY 1, 2, 3"), &[]).unwrap();
+            assert_eq!(rows(other), rows(&self.ada), "{table}");
+        }
+        let digests = |device: &Device| device.status().unwrap().audiences.into_values().map(|it| (it.state, it.digest));
+        assert!(digests(other).eq(digests(&self.ada)));
+    }
+}
+
+impl Watch {
+    pub fn on(device: &Device) -> Self {
+        let events = Arc::new(Mutex::new(Vec::new()));
+        let sink = events.clone();
+        Self(events, device.subscribe(move |event| sink.lock().unwrap().push(event.clone())))
+    }
+
+    pub fn count(&self, matches: impl Fn(&Event) -> bool) -> usize {
+        self.0.lock().unwrap().iter().filter(|event| matches(event)).count()
+    }
+
+    /// The audience came from checkpoints, and none of them gave trouble.
+    pub fn assert_loaded(&self, loaded: Audience) {
+        assert!(self.count(|event| matches!(event, Event::Loading { audience, .. } if *audience == loaded)) > 0);
+        assert_eq!(self.count(|event| matches!(event, Event::Trouble(_))), 0);
+    }
+}
+
+pub fn sync(device: &Device) {
+    device.sync(PATIENCE).unwrap();
+}
+
+pub fn run(device: &Device, sql: &str, parameters: &[Value]) -> circlestore::WriteId {
+    device.execute(sql, parameters).unwrap().write.unwrap()
+}

@@ -1,0 +1,89 @@
+//! Every route to a position gives the rows that following the log gives.
+
+mod agency;
+
+use agency::{Agency, Watch, run, sync};
+use circlestore::{Audience, Event, ItemState};
+
+#[test]
+fn a_new_device_loads_the_store_and_replays_only_the_tail() {
+    let agency = Agency::new();
+    agency.admit(0..400);
+    let ben = agency.invite("Ben");
+    let watch = Watch::on(&ben);
+    agency.assert_agrees(&ben);
+    watch.assert_loaded(Audience::Store);
+    assert!(watch.count(|event| matches!(event, Event::Decided { .. })) < 100);
+}
+
+#[test]
+fn a_joined_circle_has_the_cascades_of_patients_who_went_and_came_back_since_its_checkpoint() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    let team = agency.team(&[]);
+    agency.admit(0..200);
+    agency.prescribe(team, 0..200);
+    run(&agency.ada, "DELETE FROM patient WHERE id IN ('p1', 'p2')", &[]);
+    agency.admit(2..3);
+    agency.add(team, &[&ben]);
+
+    let watch = Watch::on(&ben);
+    agency.assert_agrees(&ben);
+    watch.assert_loaded(team.into());
+    let set_aside = ben.query("SELECT 1 FROM circlestore_conflicts WHERE error = 'ParentDeleted'", &[]).unwrap();
+    assert_eq!(set_aside.rows.len(), 2);
+}
+
+#[test]
+fn a_jump_brings_a_ready_circle_along_without_hiding_it() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    agency.admit(0..50);
+    let team = agency.team(&[&ben]);
+    agency.prescribe(team, 0..10);
+    sync(&ben);
+
+    agency.admit(50..200);
+    agency.prescribe(team, 5..60);
+    run(&agency.ada, "DELETE FROM patient WHERE id IN ('p1', 'p55')", &[]);
+    agency.admit(200..400);
+
+    let watch = Watch::on(&ben);
+    agency.assert_agrees(&ben);
+    watch.assert_loaded(Audience::Store);
+    assert_eq!(watch.count(|event| matches!(event, Event::Circle { .. })), 0);
+}
+
+#[test]
+fn writes_queued_before_a_jump_get_their_verdicts() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    agency.admit(0..50);
+    sync(&ben);
+    let taken = run(&ben, "INSERT INTO patient (mrn, name) VALUES ('m100', 'Second')", &[]);
+    let free = run(&ben, "INSERT INTO patient (mrn, name) VALUES ('new', 'First')", &[]);
+    agency.admit(50..400);
+
+    let watch = Watch::on(&ben);
+    agency.assert_agrees(&ben);
+    watch.assert_loaded(Audience::Store);
+    let outcome = |id| ben.outbox_item(id).unwrap().map(|item| (item.state, item.error));
+    assert_eq!(outcome(taken), Some((ItemState::Lost, Some("UniqueTaken".into()))));
+    assert_eq!(outcome(free), Some((ItemState::Applied, None)));
+}
+
+#[test]
+fn a_migration_inside_the_gap_arrives_with_the_jump() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    agency.admit(0..50);
+    sync(&ben);
+    agency.ada.migrate("ALTER TABLE patient ADD COLUMN phone TEXT").unwrap();
+    sync(&agency.ada);
+    run(&agency.ada, "UPDATE patient SET phone = '555' WHERE id = 'p3'", &[]);
+    agency.admit(50..400);
+
+    let watch = Watch::on(&ben);
+    agency.assert_agrees(&ben);
+    watch.assert_loaded(Audience::Store);
+}
