@@ -62,6 +62,13 @@ pub enum Event {
         /// The share of the work that is done, from 0 to 1.
         share: f64,
     },
+    /// The device went from one position to another by checkpoints. No `Decided` tells of the writes in between.
+    Jumped {
+        /// Where it was.
+        from: Position,
+        /// Where it is.
+        to: Position,
+    },
     /// A checkpoint that this device made is in the log.
     Published {
         /// Its audience.

@@ -189,6 +189,7 @@ impl Told {
                     self.record.reloads.push(Reload { circle, began, ready: now });
                 }
             }
+            Event::Jumped { from, to } => self.jumps.push((from.0, to.0)),
             Event::AccessLost(Audience::Store) => self.record.became_current(now),
             Event::AccessLost(circle) => drop(self.loading.remove(&directory.scope(*circle))),
             Event::Progress { audience: Audience::Store, position, head } if position >= head => {

@@ -13,7 +13,7 @@ use circlestore_rows::Loss;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ItemState, Result, Tampering,
+    Event, ItemState, Result, Tampering,
     database::Task,
     sync::{Syncer, batch::Batch, circles::FETCHES, inbound::Verified, writes::writes_between},
 };
@@ -128,6 +128,7 @@ impl Batch<'_> {
             }
         }
         self.database.progress.data = target;
+        self.events.push(Event::Jumped { from, to: target.position });
         self.learn_own_verdicts(target.position)?;
         self.report_progress(Audience::Store, target.position);
         self.session.over = true;
