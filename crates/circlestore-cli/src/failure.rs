@@ -38,7 +38,9 @@ pub enum Failure {
     /// A change that had to be saved before the command returned, with the name of its rejection.
     #[error("the change was rejected: {}", crate::sync::advice(.0))]
     Rejected(String),
-    #[error("this device may not publish the store's checkpoints; an admin must run `circlestore keeper trust USER`")]
+    #[error(
+        "this device may not publish the store's checkpoints; an admin must run `circlestore keeper trust USER`"
+    )]
     NotAKeeper,
     #[error("cannot {doing}: {source}")]
     System { doing: &'static str, source: io::Error },

@@ -105,7 +105,9 @@ impl Printer<'_> {
     fn describe(&self, event: &Event) -> Option<String> {
         Some(match event {
             Event::Connected => "Connected.".into(),
-            Event::Disconnected(error) | Event::Trouble(error) => format!("{}: {}", error.name(), printable(&error.to_string())),
+            Event::Disconnected(error) | Event::Trouble(error) => {
+                format!("{}: {}", error.name(), printable(&error.to_string()))
+            }
             Event::Outbox { id, state, error: Some(error) } => {
                 format!("Your {id} is {}, {error}: {}.", state.name(), sync::advice(error))
             }
@@ -161,7 +163,9 @@ fn to_json(event: &Event) -> Option<serde_json::Value> {
         Event::Circle { id, state } => {
             json!({ "event": "circle", "id": id.to_string(), "state": state.name() })
         }
-        Event::Trouble(error) => json!({ "event": "trouble", "error": error.name(), "message": error.to_string() }),
+        Event::Trouble(error) => {
+            json!({ "event": "trouble", "error": error.name(), "message": error.to_string() })
+        }
         Event::Loading { audience, bytes, total_bytes, rows, share } => json!({
             "event": "loading",
             "audience": audience.to_string(),

@@ -63,7 +63,8 @@ impl Meter {
             }
             Event::Loading { audience, bytes, total_bytes, rows, share } => {
                 let what = if audience == Audience::Store { "the store" } else { "a circle" };
-                let (bytes, total_bytes, rows) = (DecimalBytes(bytes), DecimalBytes(total_bytes), HumanCount(rows));
+                let (bytes, total_bytes, rows) =
+                    (DecimalBytes(bytes), DecimalBytes(total_bytes), HumanCount(rows));
                 self.bar.set_style(style(LOADING));
                 self.bar.set_message(format!("loading {what}: {bytes} of {total_bytes}, {rows} rows"));
                 self.bar.set_length(1000);

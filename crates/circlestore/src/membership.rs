@@ -4,7 +4,8 @@
 use std::{str::FromStr, time::Duration};
 
 use circlestore_protocol::{
-    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, Rosters, UserId, WriteId, limits,
+    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, Rosters, UserId, WriteId,
+    limits,
 };
 use serde_json::json;
 
@@ -101,7 +102,8 @@ impl Device {
 
     /// Whether this device may publish the store's checkpoints, as far as it has read the roster.
     pub fn may_keep(&self) -> Result<bool> {
-        let (rosters, user) = self.lock().read(|database| Ok((database.load_rosters(self.store())?, database.user()?)))?;
+        let (rosters, user) =
+            self.lock().read(|database| Ok((database.load_rosters(self.store())?, database.user()?)))?;
         Ok(rosters.store().user(user).is_some_and(|user| user.may_keep(Rosters::NOW)))
     }
 

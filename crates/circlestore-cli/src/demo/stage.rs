@@ -36,7 +36,17 @@ impl Stage {
     pub fn new(folder: PathBuf, stop: Signals, output: Output) -> Result<Self> {
         let program = std::env::current_exe().map_err(Failure::system("find this program"))?;
         let address = "127.0.0.1:0".into();
-        Ok(Self { folder, program, checked: Vec::new(), output, stop, relay: None, keeper: None, address, scenes: 0 })
+        Ok(Self {
+            folder,
+            program,
+            checked: Vec::new(),
+            output,
+            stop,
+            relay: None,
+            keeper: None,
+            address,
+            scenes: 0,
+        })
     }
 
     pub fn address(&self) -> &str {
@@ -128,8 +138,10 @@ impl Stage {
         self.show_command(&words)?;
         let started = self.command(&words).stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
         let keeper = self.keeper.insert(started.map_err(Failure::system("start the keeper"))?);
-        let mut lines = keeper.stdout.take().map(|stdout| BufReader::new(stdout).lines()).into_iter().flatten();
-        let Some(line) = lines.by_ref().map_while(Result::ok).find(|line| line.starts_with("Published")) else {
+        let mut lines =
+            keeper.stdout.take().map(|stdout| BufReader::new(stdout).lines()).into_iter().flatten();
+        let Some(line) = lines.by_ref().map_while(Result::ok).find(|line| line.starts_with("Published"))
+        else {
             return Err(Mishap::Command { command: words.join(" "), said: "it stopped".into() }.into());
         };
         // The keeper would stop if nobody read its lines.

@@ -27,7 +27,8 @@ pub struct Agency {
 pub struct Watch(Arc<Mutex<Vec<Event>>>, #[allow(dead_code)] Subscription);
 
 fn options(keeper: bool) -> Options {
-    let checkpoints = CheckpointRules { keeper, first_weight: 20, tier_weight: 30, ..CheckpointRules::default() };
+    let checkpoints =
+        CheckpointRules { keeper, first_weight: 20, tier_weight: 30, ..CheckpointRules::default() };
     Options { checkpoints, ..Options::default() }
 }
 
@@ -37,7 +38,8 @@ impl Agency {
         let mut config = Config::new(folder.path().join("relay"), "127.0.0.1:0".parse().unwrap());
         (config.limits.write_cost_bytes, config.limits.least_saving_bytes) = (1 << 20, 0);
         let relay = runtime.block_on(Relay::start(config)).unwrap();
-        let store = NewStore { relays: vec![relay.url()], schema: SCHEMA.into(), user: "Ada".into(), token: None };
+        let store =
+            NewStore { relays: vec![relay.url()], schema: SCHEMA.into(), user: "Ada".into(), token: None };
         let ada = Device::create(&folder.path().join("ada"), &store, options(true)).unwrap();
         Self { ada, _relay: relay, _runtime: runtime, folder }
     }
@@ -72,7 +74,11 @@ impl Agency {
     /// Admits patients, one write each, syncing often enough for several checkpoints.
     pub fn admit(&self, numbers: std::ops::Range<i64>) {
         for number in numbers {
-            run(&self.ada, "INSERT INTO patient (id, mrn, name) VALUES ('p' || ?1, 'm' || ?1, 'Someone')", &[number.into()]);
+            run(
+                &self.ada,
+                "INSERT INTO patient (id, mrn, name) VALUES ('p' || ?1, 'm' || ?1, 'Someone')",
+                &[number.into()],
+            );
             if number % 40 == 39 {
                 sync(&self.ada);
             }
@@ -95,10 +101,14 @@ impl Agency {
     pub fn assert_agrees(&self, other: &Device) {
         [other, &self.ada, other].into_iter().for_each(sync);
         for table in ["patient", "visit", "medication", "circlestore_conflicts"] {
-            let rows = |device: &Device| device.query(&format!("SELECT * FROM {table} ORDER BY 1, 2, 3"), &[]).unwrap();
+            let rows = |device: &Device| {
+                device.query(&format!("SELECT * FROM {table} ORDER BY 1, 2, 3"), &[]).unwrap()
+            };
             assert_eq!(rows(other), rows(&self.ada), "{table}");
         }
-        let digests = |device: &Device| device.status().unwrap().audiences.into_values().map(|it| (it.state, it.digest));
+        let digests = |device: &Device| {
+            device.status().unwrap().audiences.into_values().map(|it| (it.state, it.digest))
+        };
         assert!(digests(other).eq(digests(&self.ada)));
     }
 }
@@ -116,7 +126,9 @@ impl Watch {
 
     /// The audience came from checkpoints, and none of them gave trouble.
     pub fn assert_loaded(&self, loaded: Audience) {
-        assert!(self.count(|event| matches!(event, Event::Loading { audience, .. } if *audience == loaded)) > 0);
+        assert!(
+            self.count(|event| matches!(event, Event::Loading { audience, .. } if *audience == loaded)) > 0
+        );
         assert_eq!(self.count(|event| matches!(event, Event::Trouble(_))), 0);
     }
 }

@@ -30,7 +30,8 @@ fn a_joined_circle_has_the_cascades_of_patients_who_went_and_came_back_since_its
     let watch = Watch::on(&ben);
     agency.assert_agrees(&ben);
     watch.assert_loaded(team.into());
-    let set_aside = ben.query("SELECT 1 FROM circlestore_conflicts WHERE error = 'ParentDeleted'", &[]).unwrap();
+    let set_aside =
+        ben.query("SELECT 1 FROM circlestore_conflicts WHERE error = 'ParentDeleted'", &[]).unwrap();
     assert_eq!(set_aside.rows.len(), 2);
 }
 

@@ -69,7 +69,7 @@ impl Batch<'_> {
                 return Err(circlestore_rows::Error::Damaged("download").into());
             }
             Step::Needs(run, index) => {
-                drop(self.session.downloads.needed.insert(audience, runs[run].chunks[index].hash))
+                self.session.downloads.needed.insert(audience, runs[run].chunks[index].hash);
             }
             Step::Done => {
                 self.session.downloads.needed.remove(&audience);

@@ -286,6 +286,8 @@ impl Batch<'_> {
             slice => slice?,
         };
         publication.stage = match slice {
+            // A slice that only sorted keys has nothing to send.
+            Some(plain) if plain.is_empty() => Stage::Exporting(export),
             Some(plain) => {
                 self.session.outgoing.push(publication.upload(&plain, &mut self.random));
                 Stage::Exporting(export)
