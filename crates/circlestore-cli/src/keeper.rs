@@ -30,13 +30,13 @@ pub fn run(folder: &Folder, command: Option<Command>, output: Output) -> Result<
 }
 
 fn keep(folder: &Folder, output: Output) -> Result<()> {
-    let mut options = folder.options();
-    options.checkpoints.keeper = true;
-    let device = Device::open(&folder.path, options)?;
+    let device = folder.open()?;
     if !device.may_keep()? {
         // The trust may be newer than this device's roster.
         progress::sync(&device, None)?;
         device.may_keep()?.then_some(()).ok_or(Failure::NotAKeeper)?;
     }
-    follow::run(&device, None, follow::Detail::Checkpoints, output)
+    let mut options = folder.options();
+    options.checkpoints.keeper = true;
+    follow::run(&Device::open(&folder.path, options)?, None, follow::Detail::Checkpoints, output)
 }
