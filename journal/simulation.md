@@ -6,7 +6,7 @@ written none of the system. [docs/testing.md](../docs/testing.md) says how it wo
 
 ## Bugs that it found
 
-All ten were in the device library, which was new. None was in the fold, the roster rules or the relay. Each has
+All twelve were in the device library, which was new. None was in the fold, the roster rules or the relay. Each has
 a test in `crates/circlestore-sim/src/regressions`, staged by hand.
 
 | what the checker saw | cause | fix |
@@ -21,8 +21,14 @@ a test in `crates/circlestore-sim/src/regressions`, staged by hand.
 | A write stayed `saved` for ever, with no reason. | Its circle was waiting for a key when the user lost it. | It now says `BadKey`. This is the one case in which a saved write gets no verdict on its device. |
 | A `lost` write went back to `saved`. | A store reset replays the store, but not a circle that the user has left. | An outcome never goes back to `saved`. |
 | A founder could not invite before the first sync. | The list of users was filled only from the log. | Enter the founder at creation. |
+| No reset could cure a missing first key of the store. | A dishonest member had broken the back chain, and every other holder was revoked. The new device's code had held that key, but a join hands on only the newest. | A device keeps its code's keys. |
+| A write shown as `pending` vanished in a power cut. | The process had been killed between writing its commit and syncing it. The next one showed it, still unsynced. | Sync on opening. |
 
-The first 200 seeds showed four of them. The rarest came at seed 7,566.
+The first 200 seeds showed four of them. The last three first came at seeds 7,566, 8,884 and 10,939.
+
+**One limit is left.** If a dishonest member breaks the store's back chain before an invite is made, and every holder of the first key
+is revoked before one has answered the newcomer's ask, then the schema is lost with that key, and no reset helps. The device says
+`BadKey`. The checker still counts that as a failure. Honest members could mend the chain if an opening carried more than one link.
 
 The checker was wrong three times before it was first committed. It expected the store on a device whose code had failed; it
 wanted a removal for a circle that a revoked device had created but never sent; and it did not let a reset pass a write.
@@ -30,7 +36,7 @@ wanted a removal for a circle that a revoked device had created but never sent; 
 ## Choices
 
 **A disk of our own under SQLite.** With real files, a simulated power cut has to be told which commits were durable, and could
-only ask the code under test. A SQLite VFS in memory sees the syncs themselves. It is how the first three bugs were found, and
+only ask the code under test. A SQLite VFS in memory sees the syncs themselves. Four of the bugs needed it, and
 it catches the mutant that commits without syncing.
 
 **Plain SQLite as the oracle.** A part is net changes, judged together, while SQLite judges statement by statement: a write that
@@ -50,6 +56,12 @@ passed without its fix, because a failed write to the rows also reloaded the cur
 
 **Speed.** A seed takes 0.2 s of one core. The profile is flat, over curve arithmetic, SQLite's parser and the allocator, so nothing
 was tuned. The thousand seeds of the test command took 27 s on 12 cores.
+
+## Long runs
+
+| commit | seeds | outcome |
+| --- | --- | --- |
+| 272855b | the first 15,000 or so of 100,000 | Three failed, from the last two bugs above, and the run was stopped to fix them. |
 
 ## The checker can fail
 
