@@ -49,5 +49,5 @@ pub use membership::Invitation;
 #[cfg(feature = "native")]
 pub use net::{Following, Options, SystemEntropy};
 pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};
-pub use sync::{CheckpointRules, Standing, Syncer};
+pub use sync::{CheckpointRules, Rotation, Standing, Syncer};
 pub use transaction::{Committed, Transaction};

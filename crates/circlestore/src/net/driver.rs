@@ -17,17 +17,7 @@ use super::{
     link::{Dialer, Link},
     proxy::Requests,
 };
-use crate::{Device, Error, Event, Result, Standing, Syncer};
-
-/// A relay that misses this many heartbeats is given up.
-const MISSED_HEARTBEATS: u32 = 3;
-/// How long a relay may take over each step of the greeting. It doubles each time that all of them have failed.
-const GREETING: Duration = Duration::from_millis(1500);
-const LONGEST_BACK_OFF_MS: u64 = 5_000;
-/// How long a sync waits for another member to give a key again, or to publish a checkpoint.
-const HELP_PATIENCE: Duration = Duration::from_secs(2);
-/// An enrolment takes four connections. Far more in a row means a relay that is leading the device on.
-const RECONNECTS_AT_ONCE: u32 = 16;
+use crate::{Device, Error, Event, Result, Rotation, Standing, Syncer};
 
 /// When a sync gives up: at its deadline, or with none, after being out of touch for too long.
 #[derive(Clone, Copy)]
@@ -59,9 +49,7 @@ struct Driver<'a> {
     requests: Requests<'a>,
     once: Option<Limit>,
     started: Instant,
-    relay: usize,
-    /// Connections in a row that came to nothing.
-    failures: u32,
+    rotation: Rotation,
     out_of_touch: Option<(Instant, Error)>,
     stuck_since: Option<Instant>,
 }
@@ -103,13 +91,12 @@ impl<'a> Driver<'a> {
         Ok(Self {
             device,
             syncer,
-            relay: device.random().below(dialer.relays.len() as u64) as usize,
+            rotation: Rotation::new(device, dialer.relays.len()),
             dialer,
             doorbell: folder.listen(),
             requests: Requests::new(device),
             once,
             started: Instant::now(),
-            failures: 0,
             out_of_touch: None,
             stuck_since: None,
         })
@@ -121,40 +108,35 @@ impl<'a> Driver<'a> {
             Ok(result) => result,
             Err(_) => Err(match (self.out_of_touch, self.syncer.standing()) {
                 (Some((_, error)), _) => error,
-                (None, Standing::BadKey(audience, epoch)) => Error::BadKey { audience, epoch },
-                (None, Standing::BadCheckpoint(audience)) => Error::BadCheckpoint(audience),
                 (None, Standing::Greeting) => Error::RelayUnreachable("none has answered in time".into()),
-                (None, _) => Error::SyncTimeout,
+                (None, standing) => standing.obstacle().unwrap_or(Error::SyncTimeout),
             }),
         }
     }
 
     async fn run(&mut self) -> Result<()> {
-        let mut reconnects = 0;
         while self.syncer.standing() != Standing::Revoked {
             let began = Instant::now();
-            match self.connection().await {
-                Ok(Standing::Reconnect) if reconnects < RECONNECTS_AT_ONCE => reconnects += 1,
-                Ok(Standing::Reconnect) => {
-                    reconnects = 0;
-                    self.back_off(began, Error::RelayUnreachable("the relay keeps starting over".into()))
-                        .await?;
-                }
+            let outcome = match self.connection().await {
+                Ok(Standing::Reconnect) => self.rotation.start_over(),
                 Ok(_) => break,
-                Err(error) => self.back_off(began, error).await?,
+                Err(error) => Err(error),
+            };
+            if let Err(error) = outcome {
+                self.back_off(began, error).await?;
             }
         }
         Ok(())
     }
 
-    /// Moves on to the next relay: at once, then after longer and longer pauses once all have failed.
+    /// Reports a failure, and gives up or waits for the next relay's turn.
     async fn back_off(&mut self, began: Instant, error: Error) -> Result<()> {
         let was_welcome = self.syncer.heartbeat_ms().is_some();
         let since = self
             .out_of_touch
             .take()
             .map_or(if was_welcome { Instant::now() } else { began }, |(since, _)| since);
-        let tried_all = self.failures as usize + 1 >= self.dialer.relays.len();
+        let tried_all = self.rotation.has_tried_all();
         self.requests.fail(&error);
         if let Some(limit) = self.once {
             if !matches!(error, Error::RelayUnreachable(_)) || (tried_all && limit.has_run_out(since)) {
@@ -164,15 +146,9 @@ impl<'a> Driver<'a> {
         } else {
             self.device.0.listeners.tell(&[Event::Disconnected(error.into())]);
         }
-        self.relay = (self.relay + 1) % self.dialer.relays.len();
-        self.failures += 1;
-        let longest = if self.once.is_some() { 500 } else { LONGEST_BACK_OFF_MS };
-        sleep(Duration::from_millis(self.device.random().below(longest.min(50 << self.rounds())))).await;
+        let pause = self.rotation.move_on();
+        sleep(if self.once.is_some() { pause.min(Rotation::LONGEST_PAUSE_IN_A_SYNC) } else { pause }).await;
         Ok(())
-    }
-
-    fn rounds(&self) -> u32 {
-        (self.failures / self.dialer.relays.len() as u32).min(7)
     }
 
     async fn connection(&mut self) -> Result<Standing> {
@@ -181,7 +157,7 @@ impl<'a> Driver<'a> {
             self.syncer.confirm();
         }
         let (url, greeting) =
-            (self.dialer.relays[self.relay].clone(), GREETING * (1 << self.rounds().min(4)));
+            (self.dialer.relays[self.rotation.relay()].clone(), self.rotation.greeting_patience());
         let silent = || Error::RelayUnreachable(format!("{url} is silent"));
         let mut link = timeout(greeting, self.dialer.dial(&url)).await.map_err(|_| silent())??;
         let mut listening_since = Instant::now();
@@ -189,8 +165,7 @@ impl<'a> Driver<'a> {
             if let Some(standing) = self.step(&mut link)? {
                 return Ok(standing);
             }
-            let heartbeats = |heartbeat| Duration::from_millis(heartbeat) * MISSED_HEARTBEATS;
-            let patience = self.syncer.heartbeat_ms().map(u64::from).map_or(greeting, heartbeats);
+            let patience = self.rotation.patience(&self.syncer);
             let silent_at = link.heard_at().max(listening_since) + patience;
             let wake_at = self.syncer.wake_at().map(|at| self.started + Duration::from_millis(at));
             tokio::select! {
@@ -219,9 +194,7 @@ impl<'a> Driver<'a> {
         link.queue(self.syncer.poll(self.now_ms())?);
         let standing = self.syncer.standing();
         let is_served = self.syncer.is_served();
-        if is_served && self.syncer.is_level() {
-            self.failures = 0;
-        }
+        self.rotation.observe(&self.syncer);
         if is_served && self.out_of_touch.take().is_some() {
             self.requests.in_touch();
         }
@@ -240,7 +213,7 @@ impl<'a> Driver<'a> {
             Standing::BadKey(audience, epoch) => Error::BadKey { audience, epoch },
             Standing::BadCheckpoint(audience) => Error::BadCheckpoint(audience),
         };
-        if self.stuck_since.get_or_insert_with(Instant::now).elapsed() < HELP_PATIENCE {
+        if self.stuck_since.get_or_insert_with(Instant::now).elapsed() < Rotation::HELP_PATIENCE {
             return Ok(None);
         }
         self.requests.fail(&stuck);

@@ -19,10 +19,7 @@ use tokio::sync::Notify;
 pub(crate) use self::folder::Folder;
 pub use self::options::{Options, SystemEntropy};
 use self::{driver::Goal, link::Dialer};
-use crate::{Device, Error, NewStore, Result};
-
-/// How long a sync with no timeout goes on trying while no relay answers.
-const PATIENCE: Duration = Duration::from_secs(5);
+use crate::{Device, Error, NewStore, Result, Rotation};
 
 /// A device syncing in the background. Dropping it stops that, and waits for the transaction in hand.
 #[must_use = "the device stops following when this is dropped"]
@@ -89,8 +86,10 @@ impl Device {
     /// If another thread or process is syncing this folder, this waits for that one to do the work.
     pub fn sync(&self, timeout: Option<Duration>) -> Result<()> {
         let folder = self.folder()?;
-        let limit =
-            driver::Limit::new(timeout.and_then(|timeout| Instant::now().checked_add(timeout)), PATIENCE);
+        let limit = driver::Limit::new(
+            timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
+            Rotation::SYNC_PATIENCE,
+        );
         let Some(_lock) = proxy::lock_or_wait(self, folder, limit)? else { return Ok(()) };
         // The driver blocks on a runtime of its own, which a caller's async thread must not.
         std::thread::scope(|scope| {

@@ -17,6 +17,7 @@ mod outbound;
 mod pipeline;
 mod plan;
 mod rosters;
+mod rotation;
 mod session;
 mod writes;
 
@@ -27,6 +28,7 @@ use circlestore_protocol::{
 
 pub use self::checkpoints::CheckpointRules;
 pub(crate) use self::checkpoints::Shelf;
+pub use self::rotation::Rotation;
 use self::{batch::Batch, greeting::Greeting, knowledge::Knowledge, outbound::Exposure, session::Session};
 use crate::{Device, Result, database::Durability};
 
@@ -47,6 +49,17 @@ pub enum Standing {
     Reconnect,
     /// The device has been revoked, and has nothing more to learn.
     Revoked,
+}
+
+impl Standing {
+    /// What keeps it from being current until another member helps.
+    pub fn obstacle(self) -> Option<crate::Error> {
+        match self {
+            Self::BadKey(audience, epoch) => Some(crate::Error::BadKey { audience, epoch }),
+            Self::BadCheckpoint(audience) => Some(crate::Error::BadCheckpoint(audience)),
+            _ => None,
+        }
+    }
 }
 
 /// Keeps one device in step with its store, over one connection at a time. A device has at most one.
