@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 
 use crate::{
-    Error, Event, Result, Subscription,
+    Error, Event, Result, Subscription, Ticket,
     database::{Database, Durability, Settings},
     entropy::Random,
     event::Listeners,
@@ -16,10 +16,10 @@ use crate::{
 
 /// One device's copy of a store. Clones share it, and any thread may use them.
 #[derive(Clone)]
-pub struct Device(pub(crate) Arc<Shared>);
+pub struct Device(pub(crate) Arc<Shared>, pub(crate) Option<Arc<Ticket>>);
 
 pub(crate) struct Shared {
-    database: Mutex<Database>,
+    pub database: Arc<Mutex<Database>>,
     pub store: StoreId,
     pub identity: Identity,
     pub entropy: Arc<dyn Entropy>,
@@ -38,15 +38,16 @@ impl Device {
     }
 
     pub(crate) fn new(database: Database, settings: &Settings, entropy: Arc<dyn Entropy>) -> Self {
-        Self(Arc::new(Shared {
-            database: Mutex::new(database),
+        let shared = Shared {
+            database: Arc::new(Mutex::new(database)),
             store: settings.store,
             identity: Identity::from_seed(settings.seed),
             entropy,
             listeners: Listeners::default(),
             #[cfg(feature = "native")]
             folder: std::sync::OnceLock::new(),
-        }))
+        };
+        Self(Arc::new(shared), None)
     }
 
     /// The store's id.
@@ -97,12 +98,20 @@ impl Device {
     /// Puts something in the outbox, durably and under a new id, and wakes whoever is syncing.
     pub(crate) fn enqueue<T>(&self, work: impl FnOnce(&mut Database, WriteId) -> Result<T>) -> Result<T> {
         let id = WriteId(self.random().bytes());
-        let result = self.lock().write(Durability::Durable, |database| work(database, id))?;
+        let result = self.lock().write(Durability::Durable, |database| {
+            let result = work(database, id)?;
+            database.leave_receipt(self.1.as_deref(), id).map(|()| result)
+        })?;
+        self.announce_commit();
+        Ok(result)
+    }
+
+    /// Follows each local commit, with no lock held.
+    pub(crate) fn announce_commit(&self) {
         #[cfg(feature = "native")]
         if let Some(folder) = self.0.folder.get() {
             folder.ring();
         }
-        Ok(result)
     }
 }
 

@@ -33,6 +33,8 @@ mod event;
 mod membership;
 #[cfg(feature = "native")]
 mod net;
+mod open_transaction;
+mod receipt;
 mod status;
 mod sync;
 mod transaction;
@@ -48,6 +50,8 @@ pub use event::{Event, Subscription};
 pub use membership::Invitation;
 #[cfg(feature = "native")]
 pub use net::{Following, Options, SystemEntropy};
+pub use open_transaction::OpenTransaction;
+pub use receipt::{Receipt, Ticket};
 pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};
 pub use sync::{CheckpointRules, Rotation, Standing, Syncer};
 pub use transaction::{Committed, Transaction};

@@ -85,17 +85,26 @@ impl Database {
         id: WriteId,
         work: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
     ) -> Result<Committed<T>> {
-        self.rows.schema().ok_or(Error::NotJoined)?;
-        self.rows.start_capture()?;
+        self.start_write()?;
         let value = work(&mut Transaction(&mut self.rows))?;
+        Ok(Committed { value, write: self.queue_write(device, id)? })
+    }
+
+    pub(crate) fn start_write(&mut self) -> Result<()> {
+        self.rows.schema().ok_or(Error::NotJoined)?;
+        Ok(self.rows.start_capture()?)
+    }
+
+    /// Puts what the app's statements have changed in the outbox, if they have changed anything.
+    pub(crate) fn queue_write(&mut self, device: DeviceId, id: WriteId) -> Result<Option<WriteId>> {
         let mut draft = self.rows.finish_capture()?;
         if draft.parts.is_empty() {
-            return Ok(Committed { value, write: None });
+            return Ok(None);
         }
         self.name_dependencies(&mut draft);
         self.check_audiences(&draft)?;
         self.push_write(device, id, draft)?;
-        Ok(Committed { value, write: Some(id) })
+        Ok(Some(id))
     }
 
     fn check_audiences(&self, draft: &Draft) -> Result<()> {

@@ -102,14 +102,19 @@ impl Database {
         durability: Durability,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
+        self.begin_write(durability)?;
+        self.finish(work)
+    }
+
+    /// Takes the write lock, for [`Self::finish`] to commit or [`Self::abandon_unfinished`] to give up.
+    pub fn begin_write(&mut self, durability: Durability) -> Result<()> {
         self.abandon_unfinished();
         if self.durability != Some(durability) {
             let level = if durability == Durability::Durable { "FULL" } else { "NORMAL" };
             self.rows.connection().pragma_update(None, "synchronous", level)?;
             self.durability = Some(durability);
         }
-        self.rows.begin()?;
-        self.finish(work)
+        Ok(self.rows.begin()?)
     }
 
     /// Runs `work` on one snapshot, without the write lock.
@@ -119,7 +124,7 @@ impl Database {
         self.finish(work)
     }
 
-    fn finish<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub fn finish<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let result = self.refresh().and_then(|()| work(self)).and_then(|value| {
             let has_moved = self.progress != self.stored_progress;
             if has_moved {
@@ -140,7 +145,7 @@ impl Database {
     }
 
     /// A panic in the app's closure leaves its transaction open.
-    fn abandon_unfinished(&mut self) {
+    pub fn abandon_unfinished(&mut self) {
         if !self.rows.connection().is_autocommit() {
             self.abandon();
         }
