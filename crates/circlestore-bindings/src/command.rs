@@ -1,0 +1,102 @@
+//! Everything that an app can ask of a device without waiting for the network.
+
+use circlestore::Value;
+use serde::Deserialize;
+
+use crate::value::read_values;
+
+/// One call. Each is the [`circlestore::Device`] method of the same name, unless it says otherwise. Wherever a circle
+/// or a user is asked for, its id or its name will do.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(tag = "command", rename_all = "camelCase", rename_all_fields = "camelCase")]
+#[allow(missing_docs, reason = "the library's methods document these")]
+pub enum Command {
+    /// The ids of the device, its store and its user.
+    Identity,
+    Status,
+    Relays,
+    SetRelays {
+        relays: Vec<String>,
+    },
+
+    Query {
+        sql: String,
+        #[serde(deserialize_with = "read_values")]
+        parameters: Vec<Value>,
+    },
+    Execute {
+        sql: String,
+        #[serde(deserialize_with = "read_values")]
+        parameters: Vec<Value>,
+    },
+    /// Opens a transaction. Until it ends, any command but the next three fails as `Busy`.
+    Begin,
+    /// Runs statements in the open transaction.
+    Step {
+        sql: String,
+        #[serde(deserialize_with = "read_values")]
+        parameters: Vec<Value>,
+    },
+    Commit,
+    Rollback,
+    Migrate {
+        ddl: String,
+    },
+
+    /// Starts a live query, whose rows come as notices under the name `watch`.
+    Watch {
+        watch: String,
+        sql: String,
+        #[serde(deserialize_with = "read_values")]
+        parameters: Vec<Value>,
+    },
+    Unwatch {
+        watch: String,
+    },
+
+    Invite {
+        name: String,
+        #[serde(default)]
+        admin: bool,
+        valid_for_ms: Option<u64>,
+    },
+    Link {
+        valid_for_ms: Option<u64>,
+    },
+    CreateCircle {
+        name: String,
+    },
+    AddMembers {
+        circle: String,
+        users: Vec<String>,
+        #[serde(default)]
+        manager: bool,
+    },
+    RemoveMembers {
+        circle: String,
+        users: Vec<String>,
+    },
+    LeaveCircle {
+        circle: String,
+    },
+    Revoke {
+        #[serde(default)]
+        users: Vec<String>,
+        #[serde(default)]
+        devices: Vec<String>,
+    },
+    TrustKeeper {
+        user: String,
+        trusted: bool,
+    },
+    Reset {
+        audience: String,
+    },
+
+    OutboxItem {
+        id: String,
+    },
+    Dismiss {
+        id: String,
+    },
+}

@@ -1,0 +1,60 @@
+//! An error as another language sees it.
+
+use std::fmt::Display;
+
+use serde::Serialize;
+
+/// A failure, under the name that it has in every language.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Failure {
+    /// As [`circlestore::Error::name`], or one of the few that only a binding can meet.
+    pub name: &'static str,
+    /// What happened, and what to do next.
+    pub message: String,
+}
+
+impl Failure {
+    /// For what the Rust library's types would have ruled out.
+    pub fn bad_argument(problem: impl Display) -> Self {
+        Self { name: "BadArgument", message: format!("{problem}; correct the call") }
+    }
+
+    /// For a sync while the app has taken the device offline.
+    pub fn offline() -> Self {
+        Self {
+            name: "RelayUnreachable",
+            message: "the app has taken this device offline; go online first".into(),
+        }
+    }
+
+    pub(crate) fn no_transaction() -> Self {
+        Self { name: "RolledBack", message: "the transaction has been rolled back; start a new one".into() }
+    }
+
+    pub(crate) fn in_transaction() -> Self {
+        Self { name: "Busy", message: "a transaction is open; commit it or roll it back first".into() }
+    }
+
+    pub(crate) fn unknown_item(id: &str) -> Self {
+        let message = format!("the outbox has no item {id}; it was dismissed, or finished long ago");
+        Self { name: "UnknownItem", message }
+    }
+}
+
+impl From<&circlestore::Error> for Failure {
+    fn from(error: &circlestore::Error) -> Self {
+        Self { name: error.name(), message: error.to_string() }
+    }
+}
+
+impl From<circlestore::Error> for Failure {
+    fn from(error: circlestore::Error) -> Self {
+        Self::from(&error)
+    }
+}
+
+impl From<serde_json::Error> for Failure {
+    fn from(error: serde_json::Error) -> Self {
+        Self::bad_argument(error)
+    }
+}

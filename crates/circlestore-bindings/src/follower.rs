@@ -1,0 +1,223 @@
+//! Following a store from an event loop. The host owns one socket and one timer, reports what they do, and after each
+//! report or local commit carries out what [`Follower::poll`] returns. Times are milliseconds on any steady clock.
+
+use circlestore::{Device, Error, Rotation, Standing, Syncer, Tampering};
+use circlestore_protocol::codec::{decode, encode};
+
+use crate::{Connection, Failure, Notice, Tell, waiters::Waiters};
+
+/// Something for the host to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Open a WebSocket to this URL.
+    Dial(String),
+    /// Send this on it.
+    Send(Vec<u8>),
+    /// Close it, and report nothing more of it.
+    HangUp,
+    /// Answer the call to [`Follower::sync`] that had this id.
+    Synced(u32, Result<(), Failure>),
+}
+
+/// Keeps a device in step through any failure, until it is stopped or the device is revoked.
+pub struct Follower {
+    syncer: Syncer,
+    rotation: Rotation,
+    relays: Vec<String>,
+    link: Link,
+    waiters: Waiters,
+    out_of_touch: Option<(u64, Failure)>,
+    stuck_since: Option<u64>,
+    actions: Vec<Action>,
+    tell: Tell,
+}
+
+#[derive(Clone, Copy)]
+enum Link {
+    Paused { until: u64 },
+    Open { heard_at: u64 },
+    Revoked,
+}
+
+impl Follower {
+    /// Starts following. The first poll dials.
+    pub fn new(device: &Device, cadence_ms: u32, tell: Tell) -> Result<Self, Failure> {
+        let relays = device.relays()?;
+        if relays.is_empty() {
+            return Err(Error::BadRelayUrl(String::new()).into());
+        }
+        let mut syncer = Syncer::new(device)?;
+        syncer.set_cadence(cadence_ms);
+        tell(Connection::Connecting.into());
+        Ok(Self {
+            syncer,
+            rotation: Rotation::new(device, relays.len()),
+            relays,
+            link: Link::Paused { until: 0 },
+            waiters: Waiters::default(),
+            out_of_touch: None,
+            stuck_since: None,
+            actions: Vec::new(),
+            tell,
+        })
+    }
+
+    /// Stops following, and returns the last things to do.
+    pub fn stop(mut self) -> Vec<Action> {
+        (self.tell)(Connection::Offline.into());
+        self.actions.push(Action::HangUp);
+        self.actions.extend(self.waiters.answer_all(&Err(Failure::offline())));
+        self.actions
+    }
+
+    /// Asks for [`Action::Synced`] once the device has all that was saved before now. It cuts a pause short.
+    pub fn sync(&mut self, now: u64, id: u32, timeout_ms: Option<u64>) {
+        self.waiters.add(id, now, timeout_ms);
+        match &mut self.link {
+            Link::Paused { until } => *until = now,
+            Link::Open { .. } => self.syncer.confirm(),
+            Link::Revoked => {}
+        }
+    }
+
+    /// Takes in the socket's messages. The more at once, the less they cost.
+    pub fn received(&mut self, now: u64, messages: &[Vec<u8>]) {
+        let Link::Open { .. } = self.link else { return };
+        let decoded: Vec<_> = messages.iter().map_while(|bytes| decode(bytes).ok()).collect();
+        let is_whole = decoded.len() == messages.len();
+        match self.syncer.handle(now, decoded) {
+            Ok(()) if is_whole => self.link = Link::Open { heard_at: now },
+            Ok(()) => self.failed(now, Error::from(Tampering::Nonsense)),
+            Err(error) => self.failed(now, error),
+        }
+    }
+
+    /// Notes that the host is listening again, after a time in which it could not have heard anything.
+    pub fn listening(&mut self, now: u64) {
+        if let Link::Open { heard_at } = &mut self.link {
+            *heard_at = now;
+        }
+    }
+
+    /// Notes that the socket has closed, or could not be opened.
+    pub fn failed(&mut self, now: u64, error: Error) {
+        let Link::Open { .. } = self.link else { return };
+        let failure = Failure::from(&error);
+        let since = self.out_of_touch.take().map_or(now, |(since, _)| since);
+        self.actions.push(Action::HangUp);
+        if !matches!(error, Error::RelayUnreachable(_)) {
+            self.actions.extend(self.waiters.answer_all(&Err(failure.clone())));
+        } else if self.rotation.has_tried_all() {
+            self.actions.extend(self.waiters.fail_impatient(now, since, failure.clone()));
+        }
+        self.out_of_touch = Some((since, failure.clone()));
+        (self.tell)(Notice::disconnected(failure));
+        let pause = self.rotation.move_on();
+        let pause =
+            if self.waiters.is_empty() { pause } else { pause.min(Rotation::LONGEST_PAUSE_IN_A_SYNC) };
+        self.link = Link::Paused { until: now + pause.as_millis() as u64 };
+    }
+
+    /// What to do now.
+    pub fn poll(&mut self, now: u64) -> Vec<Action> {
+        if let Err(error) = self.step(now) {
+            self.failed(now, error);
+        }
+        if self.waiters.next_deadline().is_some_and(|deadline| deadline <= now) {
+            let failure = self.why_not_current();
+            self.actions.extend(self.waiters.fail_overdue(now, failure));
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn wake_at(&self) -> Option<u64> {
+        let (link, syncer) = match self.link {
+            Link::Paused { until } => (Some(until), None),
+            Link::Open { heard_at } => (Some(heard_at + self.patience_ms()), self.syncer.wake_at()),
+            Link::Revoked => (None, None),
+        };
+        [link, syncer, self.waiters.next_deadline()].into_iter().flatten().min()
+    }
+
+    fn step(&mut self, now: u64) -> Result<(), Error> {
+        match self.link {
+            Link::Revoked => self.actions.extend(self.waiters.answer_all(&Ok(()))),
+            Link::Paused { .. } if self.syncer.standing() == Standing::Revoked => self.end(),
+            Link::Paused { until } if now < until => {}
+            Link::Paused { .. } => self.dial(now)?,
+            Link::Open { heard_at } if heard_at + self.patience_ms() <= now => {
+                return Err(Error::RelayUnreachable(format!("{} is silent", self.url())));
+            }
+            Link::Open { .. } => {
+                let outgoing = self.syncer.poll(now)?;
+                self.actions.extend(outgoing.iter().map(|message| Action::Send(encode(message))));
+                self.take_stock(now)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn dial(&mut self, now: u64) -> Result<(), Error> {
+        self.link = Link::Open { heard_at: now };
+        self.syncer.connected()?;
+        if !self.waiters.is_empty() {
+            self.syncer.confirm();
+        }
+        self.actions.push(Action::Dial(self.url().to_owned()));
+        Ok(())
+    }
+
+    fn take_stock(&mut self, now: u64) -> Result<(), Error> {
+        self.rotation.observe(&self.syncer);
+        if self.syncer.is_served() {
+            self.out_of_touch = None;
+        }
+        match self.syncer.standing() {
+            Standing::Revoked => self.end(),
+            Standing::Reconnect => {
+                self.rotation.start_over()?;
+                self.actions.push(Action::HangUp);
+                self.dial(now)?;
+            }
+            Standing::Current => {
+                self.stuck_since = None;
+                self.actions.extend(self.waiters.answer_all(&Ok(())));
+            }
+            standing => {
+                if let Some(error) = standing.obstacle()
+                    && now - *self.stuck_since.get_or_insert(now)
+                        >= Rotation::HELP_PATIENCE.as_millis() as u64
+                {
+                    self.actions.extend(self.waiters.answer_all(&Err(error.into())));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn end(&mut self) {
+        self.link = Link::Revoked;
+        self.actions.push(Action::HangUp);
+        self.actions.extend(self.waiters.answer_all(&Ok(())));
+        (self.tell)(Connection::Offline.into());
+    }
+
+    fn why_not_current(&self) -> Failure {
+        match (&self.out_of_touch, self.syncer.standing()) {
+            (Some((_, failure)), _) => failure.clone(),
+            (None, Standing::Greeting) => Error::RelayUnreachable("none has answered in time".into()).into(),
+            (None, standing) => standing.obstacle().unwrap_or(Error::SyncTimeout).into(),
+        }
+    }
+
+    /// A browser shows only whole messages, so a large one on a slow link looks like silence. The wait therefore
+    /// grows with each round of failures, as the greeting's does.
+    fn patience_ms(&self) -> u64 {
+        self.rotation.patience(&self.syncer).max(self.rotation.greeting_patience()).as_millis() as u64
+    }
+
+    fn url(&self) -> &str {
+        &self.relays[self.rotation.relay()]
+    }
+}

@@ -1,0 +1,29 @@
+//! A [`circlestore::Device`] in plain data, so that a binding for another language only has to carry values across.
+//!
+//! A [`Command`] goes into a [`Session`], and a [`Reply`] or a [`Failure`] comes out. Whatever the device says unasked
+//! is a [`Notice`]. Ids are text, and all of it has one JSON form.
+//!
+//! The host chooses how the device syncs: `Native` uses the library's own thread and sockets, and a [`Follower`] tells
+//! a host with no threads, such as a browser, what to do with its socket and its timer.
+
+mod command;
+mod failure;
+mod follower;
+#[cfg(feature = "native")]
+mod native;
+mod notice;
+mod opening;
+mod reply;
+mod session;
+mod value;
+mod waiters;
+
+pub use command::Command;
+pub use failure::Failure;
+pub use follower::{Action, Follower};
+#[cfg(feature = "native")]
+pub use native::Native;
+pub use notice::{Connection, Notice, Tell};
+pub use opening::{Enrolment, Opening};
+pub use reply::{Answer, AudienceStatus, Identity, Invitation, OutboxItem, Reply, Rows, Status};
+pub use session::Session;

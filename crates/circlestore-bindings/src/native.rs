@@ -1,0 +1,69 @@
+//! A device in a folder, which syncs on the library's own thread.
+
+use std::{
+    path::Path,
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use circlestore::{Device, Following, Options};
+
+use crate::{Connection, Enrolment, Failure, Opening, Session, Tell};
+
+/// What a binding with threads and a file system needs beside a [`Session`]. Any thread may use it.
+pub struct Native {
+    device: Device,
+    following: Mutex<Option<Following>>,
+    tell: Tell,
+}
+
+impl Native {
+    /// Opens or prepares the device in a folder. It starts offline.
+    pub fn open(folder: &Path, opening: &Opening, tell: Tell) -> Result<Self, Failure> {
+        let options = Options {
+            allow_plain: opening.allow_plain,
+            root_certificates: opening.root_certificates.clone(),
+            cadence: Duration::from_millis(opening.cadence_ms.into()),
+            ..Options::default()
+        };
+        if opening.key.is_some() {
+            return Err(Failure::bad_argument("this build cannot encrypt a folder"));
+        }
+        let device = match &opening.enrolment {
+            Enrolment::Open => Device::open(folder, options),
+            Enrolment::Create(store) => Device::prepare_create(folder, store, options),
+            Enrolment::Join { code, relays } => {
+                Device::prepare_join(folder, &Enrolment::code(code, relays.as_deref())?, options)
+            }
+        };
+        Ok(Self { device: device?, following: Mutex::default(), tell })
+    }
+
+    /// A session for the calling thread. Each passes on the device's events, so make one.
+    pub fn session(&self) -> Session {
+        Session::new(self.device.clone(), self.tell.clone())
+    }
+
+    /// Starts or stops following. Stopping waits for the device's lock, so no transaction may be open.
+    pub fn set_online(&self, online: bool) {
+        let mut following = self.following();
+        if online && following.as_ref().is_none_or(Following::has_ended) {
+            (self.tell)(Connection::Connecting.into());
+            *following = Some(self.device.follow());
+        } else if !online && following.take().is_some() {
+            (self.tell)(Connection::Offline.into());
+        }
+    }
+
+    /// Blocks as [`Device::sync`] does. One that has begun goes on when the device is taken offline.
+    pub fn sync(&self, timeout: Option<Duration>) -> Result<(), Failure> {
+        if self.following().is_none() {
+            return Err(Failure::offline());
+        }
+        Ok(self.device.sync(timeout)?)
+    }
+
+    fn following(&self) -> MutexGuard<'_, Option<Following>> {
+        self.following.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

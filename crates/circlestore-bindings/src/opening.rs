@@ -1,0 +1,68 @@
+//! What an app says when it asks for a device.
+
+use std::path::PathBuf;
+
+use circlestore::{Code, Error, NewStore};
+use data_encoding::BASE64;
+use serde::{Deserialize, Deserializer, de::Error as _};
+
+use crate::Failure;
+
+/// Which device, and how it is to connect. Opening uses no network: a new device enrols at its first sync.
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Opening {
+    /// Where the device comes from.
+    pub enrolment: Enrolment,
+    /// Encrypts the database. Base64 in JSON.
+    #[serde(default, deserialize_with = "read_key")]
+    pub key: Option<[u8; 32]>,
+    /// Allows `ws://` to another machine.
+    #[serde(default)]
+    pub allow_plain: bool,
+    /// The least time between live updates.
+    #[serde(default)]
+    pub cadence_ms: u32,
+    /// A PEM file of root certificates to trust beside the system's.
+    pub root_certificates: Option<PathBuf>,
+}
+
+/// Where a device comes from.
+#[derive(Clone, Deserialize)]
+#[serde(tag = "how", rename_all = "camelCase")]
+pub enum Enrolment {
+    /// It is there already.
+    Open,
+    /// It is the first of a new store.
+    Create(#[serde(with = "StoreFields")] NewStore),
+    /// It joins with a code.
+    Join {
+        /// The code.
+        code: String,
+        /// Replaces the relays that the code names.
+        relays: Option<Vec<String>>,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "NewStore")]
+struct StoreFields {
+    relays: Vec<String>,
+    schema: String,
+    user: String,
+    token: Option<String>,
+}
+
+impl Enrolment {
+    /// The code of [`Self::Join`].
+    pub fn code(text: &str, relays: Option<&[String]>) -> Result<Code, Failure> {
+        let code: Code = text.parse().map_err(Error::from)?;
+        Ok(Code { relays: relays.map_or(code.relays, <[_]>::to_vec), ..code })
+    }
+}
+
+fn read_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<[u8; 32]>, D::Error> {
+    let Some(text) = Option::<String>::deserialize(deserializer)? else { return Ok(None) };
+    let key = BASE64.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
+    key.map(Some).ok_or_else(|| D::Error::custom("a key must have 32 bytes"))
+}

@@ -1,0 +1,183 @@
+//! Running commands on a device.
+
+use std::{collections::HashMap, fmt::Display, str::FromStr, time::Duration};
+
+use circlestore::{
+    CircleId, Device, Invitation, OpenTransaction, Receipt, Subscription, Ticket, UserId, Value,
+};
+
+use crate::{Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, reply::to_json};
+
+/// One app's use of a device: its open transaction and its live queries. It stays on the thread that made it, since
+/// an open transaction holds the device's lock.
+pub struct Session {
+    device: Device,
+    transaction: Option<OpenTransaction>,
+    watches: HashMap<String, Watch>,
+    tell: Tell,
+    _events: Subscription,
+}
+
+struct Watch {
+    sql: String,
+    parameters: Vec<Value>,
+    rows: Vec<Vec<Value>>,
+}
+
+impl Session {
+    /// Passes the device's events to `tell` for as long as the session lives.
+    pub fn new(device: Device, tell: Tell) -> Self {
+        let listener = tell.clone();
+        let _events = device.subscribe(move |event| Notice::of(event).into_iter().for_each(&*listener));
+        Self { device, transaction: None, watches: HashMap::new(), tell, _events }
+    }
+
+    /// The device. Using it during a transaction would wait for ever.
+    pub fn device(&self) -> &Device {
+        &self.device
+    }
+
+    /// Whether a transaction is open.
+    pub fn in_transaction(&self) -> bool {
+        self.transaction.is_some()
+    }
+
+    /// Runs a command.
+    pub fn run(&mut self, command: Command) -> Result<Reply, Failure> {
+        self.dispatch(command, None)
+    }
+
+    /// Runs a command, unless this session or an earlier one has committed it under the same ticket. Then it gives
+    /// the same reply again.
+    pub fn run_once(&mut self, command: Command, ticket: Ticket) -> Result<Reply, Failure> {
+        let receipt = if self.in_transaction() { None } else { self.device.receipt(&ticket)? };
+        match receipt.and_then(|receipt| self.reply_again(&command, receipt)) {
+            Some(reply) => Ok(reply),
+            None => self.dispatch(command, Some(ticket)),
+        }
+    }
+
+    /// Runs the live queries again, and tells of those whose rows have changed.
+    pub fn refresh(&mut self) {
+        for (name, watch) in self.watches.iter_mut().filter(|_| self.transaction.is_none()) {
+            match self.device.query(&watch.sql, &watch.parameters) {
+                Ok(rows) if rows.rows == watch.rows => {}
+                Ok(rows) => {
+                    watch.rows.clone_from(&rows.rows);
+                    (self.tell)(Notice::Rows { watch: name.clone(), rows: rows.into() });
+                }
+                Err(error) => (self.tell)(Notice::WatchFailed { watch: name.clone(), failure: error.into() }),
+            }
+        }
+    }
+
+    fn dispatch(&mut self, command: Command, ticket: Option<Ticket>) -> Result<Reply, Failure> {
+        match command {
+            Command::Step { sql, parameters } => {
+                let transaction = self.transaction.as_mut().ok_or_else(Failure::no_transaction)?;
+                return Ok(Reply::Rows(transaction.execute(&sql, &parameters)?.into()));
+            }
+            Command::Commit => {
+                let transaction = self.transaction.take().ok_or_else(Failure::no_transaction)?;
+                return Ok(Reply::Rows(Rows::default().written(transaction.commit(ticket.as_ref())?)));
+            }
+            Command::Rollback => self.transaction = None,
+            _ if self.in_transaction() => return Err(Failure::in_transaction()),
+            Command::Begin => self.transaction = Some(self.device.begin()?),
+            Command::Execute { sql, parameters } => {
+                return self.execute(&sql, &parameters, ticket).map(Reply::Rows);
+            }
+            Command::Watch { watch, sql, parameters } => {
+                let rows = self.device.query(&sql, &parameters)?;
+                self.watches.insert(watch.clone(), Watch { sql, parameters, rows: rows.rows.clone() });
+                (self.tell)(Notice::Rows { watch, rows: rows.into() });
+            }
+            Command::Unwatch { watch } => drop(self.watches.remove(&watch)),
+            other => {
+                return call(&ticket.map_or(self.device.clone(), |it| self.device.with_ticket(it)), other);
+            }
+        }
+        Ok(Reply::Nothing)
+    }
+
+    fn execute(&self, sql: &str, parameters: &[Value], ticket: Option<Ticket>) -> Result<Rows, Failure> {
+        let Some(ticket) = ticket else {
+            let committed = self.device.execute(sql, parameters)?;
+            return Ok(Rows::from(committed.value).written(committed.write));
+        };
+        let mut transaction = self.device.begin()?;
+        let rows = Rows::from(transaction.execute(sql, parameters)?);
+        let write = transaction.commit(Some(&Ticket { note: to_json(&rows), ..ticket }))?;
+        Ok(rows.written(write))
+    }
+
+    fn reply_again(&self, command: &Command, Receipt { id, note, .. }: Receipt) -> Option<Reply> {
+        Some(match command {
+            // The code died with the first reply. Nobody can ever use it, so a second does no harm.
+            Command::Invite { .. } | Command::Link { .. } => return None,
+            Command::CreateCircle { .. } => Reply::Id(CircleId::created_by(self.device.id(), id).to_string()),
+            Command::Execute { .. } | Command::Commit => {
+                Reply::Rows(serde_json::from_str::<Rows>(&note).unwrap_or_default().written(Some(id)))
+            }
+            _ => id.into(),
+        })
+    }
+}
+
+/// The commands that need nothing but the device.
+fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
+    let users = |names: &[String]| -> Result<Vec<UserId>, _> {
+        names.iter().map(|name| device.find_user(name)).collect()
+    };
+    let lasting = |ms: Option<u64>| ms.map_or(Invitation::WEEK, Duration::from_millis);
+    Ok(match command {
+        Command::Identity => Reply::Identity(Identity {
+            id: device.id().to_string(),
+            store: device.store().to_string(),
+            user: device.user()?.to_string(),
+        }),
+        Command::Status => Reply::Status(device.status()?.into()),
+        Command::Relays => Reply::Texts(device.relays()?),
+        Command::SetRelays { relays } => device.set_relays(&relays).map(|()| Reply::Nothing)?,
+        Command::Query { sql, parameters } => Reply::Rows(device.query(&sql, &parameters)?.into()),
+        Command::Migrate { ddl } => device.migrate(&ddl)?.into(),
+        Command::Invite { name, admin, valid_for_ms } => {
+            device.invite(&name, admin, lasting(valid_for_ms))?.into()
+        }
+        Command::Link { valid_for_ms } => device.link(lasting(valid_for_ms))?.into(),
+        Command::CreateCircle { name } => Reply::Id(device.create_circle(&name)?.to_string()),
+        Command::AddMembers { circle, users: names, manager } => {
+            device.add_members(device.find_circle(&circle)?, &users(&names)?, manager)?.into()
+        }
+        Command::RemoveMembers { circle, users: names } => {
+            device.remove_members(device.find_circle(&circle)?, &users(&names)?)?.into()
+        }
+        Command::LeaveCircle { circle } => device.leave_circle(device.find_circle(&circle)?)?.into(),
+        Command::Revoke { users: names, devices } => {
+            let devices: Vec<_> = devices.iter().map(|id| parse(id)).collect::<Result<_, _>>()?;
+            device.revoke(&users(&names)?, &devices)?.into()
+        }
+        Command::TrustKeeper { user, trusted } => {
+            device.trust_keeper(device.find_user(&user)?, trusted)?.into()
+        }
+        Command::Reset { audience } => {
+            device.reset(audience.parse().or_else(|_| device.find_circle(&audience).map(Into::into))?)?.into()
+        }
+        Command::OutboxItem { id } => {
+            let item = device.outbox_item(parse(&id)?)?.ok_or_else(|| Failure::unknown_item(&id))?;
+            Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))
+        }
+        Command::Dismiss { id } => Reply::Flag(device.dismiss(parse(&id)?)?),
+        Command::Execute { .. }
+        | Command::Begin
+        | Command::Step { .. }
+        | Command::Commit
+        | Command::Rollback
+        | Command::Watch { .. }
+        | Command::Unwatch { .. } => unreachable!("the session runs these itself"),
+    })
+}
+
+fn parse<Id: FromStr<Err: Display>>(text: &str) -> Result<Id, Failure> {
+    text.parse().map_err(|error| Failure::bad_argument(format_args!("{text:?}: {error}")))
+}

@@ -1,0 +1,87 @@
+//! SQL values as JSON, without loss in any language.
+//!
+//! Null, text, and the numbers that a double holds exactly are themselves. The others are `{"integer": "<decimal>"}`,
+//! `{"real": "Infinity"}` and `{"blob": "<Base64>"}`.
+
+use circlestore::Value;
+use data_encoding::BASE64;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+const LARGEST_EXACT: u64 = (1 << 53) - 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum Tagged {
+    Integer(String),
+    Real(String),
+    Blob(String),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Incoming {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(String),
+    Tagged(Tagged),
+}
+
+struct Outgoing<'a>(&'a Value);
+
+impl Serialize for Outgoing<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let tagged = match self.0 {
+            Value::Null => return serializer.serialize_unit(),
+            Value::Text(text) => return serializer.serialize_str(text),
+            Value::Integer(small) if small.unsigned_abs() <= LARGEST_EXACT => {
+                return serializer.serialize_i64(*small);
+            }
+            Value::Real(real) if real.is_finite() => return serializer.serialize_f64(*real),
+            Value::Integer(large) => Tagged::Integer(large.to_string()),
+            Value::Real(infinite) => {
+                Tagged::Real(if *infinite < 0.0 { "-Infinity" } else { "Infinity" }.into())
+            }
+            Value::Blob(bytes) => Tagged::Blob(BASE64.encode(bytes)),
+        };
+        tagged.serialize(serializer)
+    }
+}
+
+impl Incoming {
+    fn into_value(self) -> Result<Value, &'static str> {
+        Ok(match self {
+            Self::Null => Value::Null,
+            Self::Integer(integer) => integer.into(),
+            Self::Real(real) => real.into(),
+            Self::Text(text) => text.into(),
+            Self::Tagged(Tagged::Integer(text)) => {
+                Value::Integer(text.parse().map_err(|_| "an integer does not fit in 64 bits")?)
+            }
+            Self::Tagged(Tagged::Real(text)) => {
+                // SQLite would store NaN as NULL.
+                Value::Real(
+                    text.parse().ok().filter(|real: &f64| !real.is_nan()).ok_or("a real is not a number")?,
+                )
+            }
+            Self::Tagged(Tagged::Blob(text)) => {
+                Value::Blob(BASE64.decode(text.as_bytes()).map_err(|_| "a blob is not Base64")?)
+            }
+        })
+    }
+}
+
+pub(crate) fn read_values<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Value>, D::Error> {
+    let values = Vec::<Incoming>::deserialize(deserializer)?;
+    values.into_iter().map(|value| value.into_value().map_err(D::Error::custom)).collect()
+}
+
+pub(crate) fn write_rows<S: Serializer>(rows: &[Vec<Value>], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(rows.iter().map(|row| row.iter().map(Outgoing).collect::<Vec<_>>()))
+}
+
+pub(crate) fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<Value>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Row(#[serde(deserialize_with = "read_values")] Vec<Value>);
+    Ok(Vec::<Row>::deserialize(deserializer)?.into_iter().map(|row| row.0).collect())
+}

@@ -1,0 +1,5 @@
+//! Leaves Node's symbols for Node to supply.
+
+fn main() {
+    napi_build::setup();
+}

@@ -1,0 +1,147 @@
+//! A device for Node, which `sdk/typescript/src/node` wraps.
+//!
+//! Each device has a thread that runs its commands in order, so that neither the disk nor a catch-up's lock ever holds
+//! up the event loop. JSON goes in under a request's number, and JSON comes back through one callback: an answer
+//! under that number, or a notice under zero. One queue keeps the two in order.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use circlestore_bindings::{Answer, Failure, Native, Notice};
+use napi::{
+    Status,
+    bindgen_prelude::FnArgs,
+    threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode},
+};
+use napi_derive::napi;
+
+const NOTICE: u32 = 0;
+
+type Message = FnArgs<(u32, String)>;
+type Callback = ThreadsafeFunction<Message, (), Message, Status, false>;
+
+enum Job {
+    Run(String),
+    Sync(Option<Duration>),
+    SetOnline(bool),
+    Refresh,
+    Close,
+}
+
+/// One open device. It keeps Node running until it is closed.
+#[napi]
+pub struct Core {
+    jobs: mpsc::Sender<(u32, Job)>,
+}
+
+#[napi]
+impl Core {
+    /// Starts to open the device in `folder`, and answers `request` when that is done.
+    #[napi(constructor)]
+    pub fn new(request: u32, folder: String, opening: String, callback: Callback) -> Self {
+        let (jobs, queue) = mpsc::channel();
+        let outlet = Outlet(Arc::new(callback));
+        let again = jobs.clone();
+        std::thread::spawn(move || match open(folder.into(), &opening, outlet.clone(), again) {
+            Ok(native) => {
+                outlet.answer(request, || Ok(()));
+                let closing = serve(Arc::new(native), &queue, &outlet);
+                closing.into_iter().for_each(|request| outlet.answer(request, || Ok(())));
+            }
+            Err(failure) => outlet.answer(request, || Err::<(), _>(failure)),
+        });
+        Self { jobs }
+    }
+
+    /// Runs a command.
+    #[napi]
+    pub fn run(&self, request: u32, command: String) {
+        self.queue(request, Job::Run(command));
+    }
+
+    /// Answers when the device is current. Commands go on meanwhile.
+    #[napi]
+    pub fn sync(&self, request: u32, timeout_ms: Option<u32>) {
+        self.queue(request, Job::Sync(timeout_ms.map(|ms| Duration::from_millis(ms.into()))));
+    }
+
+    /// Starts or stops following.
+    #[napi]
+    pub fn set_online(&self, request: u32, online: bool) {
+        self.queue(request, Job::SetOnline(online));
+    }
+
+    /// Answers when the device's files are closed.
+    #[napi]
+    pub fn close(&self, request: u32) {
+        self.queue(request, Job::Close);
+    }
+
+    fn queue(&self, request: u32, job: Job) {
+        // The thread ends only when told to, and the wrapper asks nothing after that.
+        let _ = self.jobs.send((request, job));
+    }
+}
+
+fn open(
+    folder: PathBuf,
+    opening: &str,
+    outlet: Outlet,
+    again: mpsc::Sender<(u32, Job)>,
+) -> Result<Native, Failure> {
+    let tell = move |notice: Notice| {
+        if !matches!(notice, Notice::Rows { .. } | Notice::WatchFailed { .. }) {
+            let _ = again.send((NOTICE, Job::Refresh));
+        }
+        outlet.send(NOTICE, notice.to_json())
+    };
+    Native::open(&folder, &serde_json::from_str(opening)?, Arc::new(tell))
+}
+
+/// Returns the request to close, if that is what ended it.
+fn serve(native: Arc<Native>, queue: &mpsc::Receiver<(u32, Job)>, outlet: &Outlet) -> Option<u32> {
+    let mut session = native.session();
+    for (request, job) in queue {
+        match job {
+            Job::Run(command) => {
+                outlet.answer(request, || session.run(serde_json::from_str(&command)?));
+                session.refresh();
+            }
+            Job::Refresh => session.refresh(),
+            Job::Sync(timeout) => {
+                let (native, outlet) = (native.clone(), outlet.clone());
+                std::thread::spawn(move || outlet.answer(request, move || native.sync(timeout)));
+            }
+            Job::SetOnline(online) => {
+                native.set_online(online);
+                outlet.answer(request, || Ok(()));
+            }
+            Job::Close => return Some(request),
+        }
+    }
+    None
+}
+
+#[derive(Clone)]
+struct Outlet(Arc<Callback>);
+
+impl Outlet {
+    /// A panic is answered too, or its promise would never settle.
+    fn answer<T>(&self, request: u32, work: impl FnOnce() -> Result<T, Failure>)
+    where
+        Answer: From<Result<T, Failure>>,
+    {
+        let crashed =
+            || Failure { name: "Crashed", message: "the library panicked; please report it".into() };
+        let result = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(crashed()));
+        self.send(request, Answer::from(result).to_json());
+    }
+
+    fn send(&self, request: u32, json: String) {
+        self.0.call((request, json).into(), ThreadsafeFunctionCallMode::NonBlocking);
+    }
+}

@@ -1,0 +1,179 @@
+//! A device for a browser's worker, which `sdk/typescript/src/browser` wraps.
+//!
+//! The worker owns the socket and the timer. Whatever the core has to say goes through the worker's `Surroundings`,
+//! which must not call back into the core. During a transaction, the worker may call only [`Core::run`].
+#![cfg(all(target_family = "wasm", target_os = "unknown"))]
+
+mod entropy;
+mod storage;
+
+use std::sync::{Arc, mpsc};
+
+use circlestore::{Device, Error};
+use circlestore_bindings::{Action, Answer, Enrolment, Failure, Follower, Notice, Opening, Session, Tell};
+use js_sys::Uint8Array;
+use wasm_bindgen::prelude::*;
+
+use crate::entropy::BrowserEntropy;
+
+#[wasm_bindgen]
+extern "C" {
+    /// The worker, as the core sees it.
+    pub type Surroundings;
+    #[wasm_bindgen(method)]
+    fn dial(this: &Surroundings, url: &str);
+    #[wasm_bindgen(method)]
+    fn send(this: &Surroundings, message: Vec<u8>);
+    #[wasm_bindgen(method, js_name = hangUp)]
+    fn hang_up(this: &Surroundings);
+    #[wasm_bindgen(method)]
+    fn synced(this: &Surroundings, id: u32, answer: &str);
+    #[wasm_bindgen(method)]
+    fn tell(this: &Surroundings, watch: Option<&str>, notice: &str);
+
+    #[wasm_bindgen(js_namespace = performance)]
+    fn now() -> f64;
+    #[wasm_bindgen(js_namespace = console, js_name = error)]
+    fn log_error(message: &str);
+}
+
+/// One open device.
+#[wasm_bindgen]
+pub struct Core {
+    session: Session,
+    follower: Option<Follower>,
+    cadence_ms: u32,
+    tell: Tell,
+    notices: mpsc::Receiver<Notice>,
+    surroundings: Surroundings,
+}
+
+#[wasm_bindgen]
+impl Core {
+    /// Opens or prepares the device in a directory of the origin's private file system. It starts offline.
+    /// What it throws is an answer's JSON.
+    pub async fn open(
+        directory: String,
+        opening: String,
+        surroundings: Surroundings,
+    ) -> Result<Core, String> {
+        std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
+        Self::try_open(&directory, &opening, surroundings).await.map_err(|it| Answer::Failure(it).to_json())
+    }
+
+    /// Runs a command, and returns its answer. With a ticket, it is safe to repeat.
+    pub fn run(&mut self, command: &str, ticket: Option<String>) -> String {
+        let mut run = || match &ticket {
+            Some(ticket) => {
+                self.session.run_once(serde_json::from_str(command)?, serde_json::from_str(ticket)?)
+            }
+            None => self.session.run(serde_json::from_str(command)?),
+        };
+        let answer = Answer::from(run()).to_json();
+        self.session.refresh();
+        self.pass_on_notices();
+        answer
+    }
+
+    /// Whether a transaction is open.
+    #[wasm_bindgen(js_name = inTransaction)]
+    pub fn in_transaction(&self) -> bool {
+        self.session.in_transaction()
+    }
+
+    /// Drops the receipts of tabs that have gone. Those that it fails to drop wait for the next call.
+    #[wasm_bindgen(js_name = keepReceiptsOf)]
+    pub fn keep_receipts_of(&self, callers: Vec<String>) {
+        let _ = self.session.device().keep_receipts_of(&callers);
+    }
+
+    /// Starts or stops following, and returns an answer.
+    #[wasm_bindgen(js_name = setOnline)]
+    pub fn set_online(&mut self, online: bool) -> String {
+        let mut outcome = Ok(());
+        if let Some(follower) = self.follower.take_if(|_| !online) {
+            self.act(follower.stop());
+        } else if online && self.follower.is_none() {
+            let follower = Follower::new(self.session.device(), self.cadence_ms, self.tell.clone());
+            outcome = follower.map(|follower| self.follower = Some(follower));
+        }
+        self.pass_on_notices();
+        Answer::from(outcome).to_json()
+    }
+
+    /// Asks for a call to `synced` once the device is current.
+    pub fn sync(&mut self, id: u32, timeout_ms: Option<u32>) {
+        match &mut self.follower {
+            Some(follower) => follower.sync(now() as u64, id, timeout_ms.map(Into::into)),
+            None => self.act(vec![Action::Synced(id, Err(Failure::offline()))]),
+        }
+    }
+
+    /// Takes in the socket's messages.
+    pub fn received(&mut self, messages: Vec<Uint8Array>) {
+        let Some(follower) = &mut self.follower else { return };
+        follower.received(now() as u64, &messages.iter().map(Uint8Array::to_vec).collect::<Vec<_>>());
+        follower.listening(now() as u64);
+        self.session.refresh();
+    }
+
+    /// Notes that the socket has ended, or was refused, with the error of this name.
+    pub fn failed(&mut self, name: &str, url: String) {
+        let error = match name {
+            "BadRelayUrl" => Error::BadRelayUrl(url),
+            "InsecureRelay" => Error::InsecureRelay(url),
+            _ => Error::RelayUnreachable(format!("{url} is out of reach")),
+        };
+        if let Some(follower) = &mut self.follower {
+            follower.failed(now() as u64, error);
+        }
+    }
+
+    /// Does what is due, and returns how many milliseconds may pass before the next call.
+    pub fn poll(&mut self) -> Option<f64> {
+        let actions = self.follower.as_mut()?.poll(now() as u64);
+        self.pass_on_notices();
+        self.act(actions);
+        Some(self.follower.as_ref()?.wake_at()? as f64 - now())
+    }
+}
+
+impl Core {
+    async fn try_open(directory: &str, opening: &str, surroundings: Surroundings) -> Result<Self, Failure> {
+        let opening: Opening = serde_json::from_str(opening)?;
+        let key = opening.key.ok_or_else(|| Failure::bad_argument("a browser's device needs a key"))?;
+        let (connection, entropy) = (storage::connect(directory, &key).await?, Arc::new(BrowserEntropy));
+        let device = match &opening.enrolment {
+            Enrolment::Open => Device::open_in(connection, entropy),
+            Enrolment::Create(store) => Device::create_in(connection, entropy, store),
+            Enrolment::Join { code, relays } => {
+                Device::join_in(connection, entropy, &Enrolment::code(code, relays.as_deref())?)
+            }
+        };
+        let (sender, notices) = mpsc::channel();
+        let tell: Tell = Arc::new(move |notice| drop(sender.send(notice)));
+        let session = Session::new(device?, tell.clone());
+        Ok(Self { session, follower: None, cadence_ms: opening.cadence_ms, tell, notices, surroundings })
+    }
+
+    fn pass_on_notices(&self) {
+        for notice in self.notices.try_iter() {
+            let watch = match &notice {
+                Notice::Rows { watch, .. } | Notice::WatchFailed { watch, .. } => Some(watch.as_str()),
+                _ => None,
+            };
+            self.surroundings.tell(watch, &notice.to_json());
+        }
+    }
+
+    fn act(&self, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Dial(url) => self.surroundings.dial(&url),
+                Action::Send(message) => self.surroundings.send(message),
+                Action::HangUp => self.surroundings.hang_up(),
+                Action::Synced(id, outcome) => self.surroundings.synced(id, &Answer::from(outcome).to_json()),
+            }
+        }
+    }
+}
