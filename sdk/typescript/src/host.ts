@@ -15,7 +15,8 @@ export type Answer = { value: unknown } | { failure: Failure };
 
 /** What the core says unasked. */
 export type Notice =
-  | Exclude<DeviceEvent, { type: "connection" }>
+  | Exclude<DeviceEvent, { type: "connection" | "trouble" }>
+  | { type: "trouble"; failure: Failure }
   | { type: "connection"; state: Connection; failure: Failure | null }
   | { type: "rows"; watch: string; rows: JsonRows }
   | { type: "watchFailed"; watch: string; failure: Failure }

@@ -31,6 +31,8 @@ export class Listeners {
         return isolated(() => this.watches.get(notice.watch)?.onError(toError(notice.failure)));
       case "handedOver":
         return this.onHandOver();
+      case "trouble":
+        return this.#tell({ type: "trouble", error: toError(notice.failure) });
       case "connection":
         if (notice.state === this.connection && !notice.failure) return;
         this.connection = notice.state;

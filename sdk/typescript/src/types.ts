@@ -82,8 +82,12 @@ export type DeviceEvent =
   | { type: "accessLost"; audience: string }
   /** How far an audience has replayed the log. */
   | { type: "progress"; audience: string; position: number; head: number }
-  /** How much of an audience's checkpoints has been loaded. */
-  | { type: "loading"; audience: string; done: number; total: number }
+  /** How much of an audience's checkpoints has been loaded. `share` goes from 0 to 1. */
+  | { type: "loading"; audience: string; bytes: number; totalBytes: number; rows: number; share: number }
+  /** Checkpoints took the device past the writes in between, for which no `decided` event comes. */
+  | { type: "jumped"; from: number; to: number }
+  /** Something is wrong that syncing works around: `BadCheckpoint` or `Diverged`. */
+  | { type: "trouble"; error: CirclestoreError }
   /** The connection changed. `error` says why it was lost. */
   | { type: "connection"; state: Connection; error: CirclestoreError | null };
 

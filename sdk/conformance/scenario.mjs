@@ -1,0 +1,166 @@
+/**
+ * One story for every SDK: `node scenario.mjs AGENT...`. It is told once for each agent, which founds the store and
+ * is joined in one circle by a device of every agent, and outside it by one more of its own.
+ */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { relative } from "node:path";
+import { after, before, describe, test } from "node:test";
+
+import { Agent } from "./agent.mjs";
+import { Relay } from "./relay.mjs";
+
+const schema = readFileSync(new URL("schema.sql", import.meta.url), "utf8");
+const programs = process.argv.slice(2);
+assert.notEqual(programs.length, 0, "name at least one agent");
+
+const VALUES = [
+  null,
+  { integer: "0" },
+  { integer: "9007199254740993" },
+  { integer: "9223372036854775807" },
+  { integer: "-9223372036854775808" },
+  { real: 0.30000000000000004 },
+  "",
+  'naïve 看護 🩺 "quoted"\n',
+  { blob: "" },
+  { blob: Buffer.from(Array.from({ length: 256 }, (_, byte) => byte)).toString("base64") },
+];
+const ADD_NOTE = "INSERT INTO note (circle, author, body) VALUES (?, ?, ?)";
+const integer = (number) => ({ integer: String(number) });
+const each = (agents, work) => Promise.all(agents.map(work));
+
+for (const program of programs) {
+  describe(`a store founded by ${relative(process.cwd(), program)}`, { timeout: 300_000 }, () => {
+    const relay = new Relay();
+    let admin, nurses, outsider, insiders, everyone, circle;
+
+    /** Twice, since the first round only makes sure that everyone has sent. */
+    async function syncAll() {
+      for (const _ of ["send", "receive"]) await each(everyone, (agent) => agent.call("sync"));
+    }
+
+    before(async () => {
+      await relay.start();
+      const named = (name, program) => Object.assign(new Agent(program), { name });
+      [admin, outsider] = [named("Admin", program), named("Outsider", program)];
+      nurses = programs.map((program, at) => named(`Nurse ${at}`, program));
+      insiders = [admin, ...nurses];
+      everyone = [...insiders, outsider];
+    });
+
+    after(async () => {
+      await each(everyone, (agent) => agent.stop());
+      await relay.kill();
+    });
+
+    test("a schema that cannot hold is refused by name", async () => {
+      const keyless = { relays: [relay.url], schema: "CREATE TABLE t (a)", user: admin.name };
+      await assert.rejects(admin.call("create", keyless), { name: "MissingPrimaryKey" });
+    });
+
+    test("everyone joins, and has the first rows", async () => {
+      await admin.call("create", { relays: [relay.url], schema, user: admin.name });
+      for (const agent of [...nurses, outsider]) {
+        await agent.call("join", { code: await admin.call("invite", { name: agent.name }) });
+        assert.deepEqual(await agent.query("SELECT name, qty FROM supply"), [["gloves", integer(100)]]);
+      }
+      await admin.call("sync");
+      circle = await admin.call("createCircle", { name: "Care team" });
+      const added = await admin.call("addMembers", { circle, users: nurses.map((nurse) => nurse.name) });
+      assert.deepEqual(await admin.call("verdict", { id: added }), { state: "applied", error: null });
+      await syncAll();
+    });
+
+    test("every kind of value goes from each language to each other without loss", async () => {
+      await each(insiders, (agent) => {
+        const statements = VALUES.map((value) => ({
+          sql: ADD_NOTE,
+          parameters: [circle, agent.name, value],
+        }));
+        return agent.call("transaction", { statements });
+      });
+      await syncAll();
+      for (const reader of insiders) {
+        for (const { name } of insiders) {
+          const rows = await reader.query("SELECT body FROM note WHERE author = ? ORDER BY id", name);
+          assert.deepEqual(rows.flat(), VALUES, `${reader.program} reading ${name}`);
+        }
+      }
+    });
+
+    test("the outsider has no note, and cannot add one", async () => {
+      assert.deepEqual(await outsider.query("SELECT * FROM note"), []);
+      await assert.rejects(outsider.execute(ADD_NOTE, circle, "x", null), { name: "NotAMember" });
+    });
+
+    test("a transaction that fails changes nothing", () =>
+      each(everyone, async (agent) => {
+        const insert = { sql: "INSERT INTO supply VALUES ('masks', 1)", parameters: [] };
+        await assert.rejects(agent.call("transaction", { statements: [insert, insert] }), {
+          name: "DuplicateKey",
+        });
+        assert.deepEqual(await agent.query("SELECT name FROM supply"), [["gloves"]]);
+      }));
+
+    test("offline claims survive a restart, and everyone sees one winner", async () => {
+      await each(everyone, (agent) => agent.call("setOnline", { online: false }));
+      const claims = await each(everyone, async (agent) => {
+        await agent.execute("INSERT INTO supply VALUES (?, 1)", agent.name);
+        const claim = await agent.execute(
+          "INSERT INTO claim (shift, nurse) VALUES ('Monday', ?)",
+          agent.name,
+        );
+        await agent.stop();
+        agent.start();
+        await agent.call("open");
+        assert.deepEqual(await agent.query("SELECT state FROM circlestore_outbox WHERE id = ?", claim), [
+          ["pending"],
+        ]);
+        return claim;
+      });
+      await each(everyone, (agent) => agent.call("setOnline", { online: true }));
+      const verdicts = await each(everyone, (agent, at) => agent.call("verdict", { id: claims[at] }));
+      const winner = verdicts.findIndex(({ state }) => state === "applied");
+      const losses = Array(everyone.length - 1).fill({ state: "lost", error: "UniqueTaken" });
+      assert.deepEqual(verdicts.toSpliced(winner, 1), losses);
+      await syncAll();
+      for (const agent of everyone) {
+        const sql =
+          "SELECT nurse, (SELECT sum(qty) FROM supply), (SELECT count(*) FROM circlestore_conflicts) FROM claim";
+        const expected = [everyone[winner].name, integer(100 + everyone.length), integer(losses.length)];
+        assert.deepEqual(await agent.query(sql), [expected]);
+      }
+    });
+
+    test("a live query hears of another language's write", async () => {
+      await each(nurses, async (nurse) => {
+        await nurse.call("watch", { sql: "SELECT body FROM note WHERE author = 'live'" });
+        assert.deepEqual(await nurse.call("nextRows"), []);
+      });
+      await admin.execute(ADD_NOTE, circle, "live", "hello");
+      await each(nurses, async (nurse) => assert.deepEqual(await nurse.call("nextRows"), [["hello"]]));
+    });
+
+    test("writes made while the relay is dead arrive when it is back, and all digests agree", async () => {
+      await relay.kill();
+      await each(insiders, (agent) => agent.execute(ADD_NOTE, circle, "outage", agent.name));
+      await relay.start();
+      await syncAll();
+      const digests = await each(everyone, (agent) => agent.call("digests"));
+      assert.deepEqual(digests.pop(), { store: digests[0].store });
+      for (const digest of digests) assert.deepEqual(digest, digests[0]);
+      const arrived = await admin.query("SELECT count(*) FROM note WHERE author = 'outage'");
+      assert.deepEqual(arrived, [[integer(insiders.length)]]);
+    });
+
+    test("removal hides a circle's rows, and deletes none", async () => {
+      const notes = await admin.query("SELECT count(*) FROM note");
+      await admin.call("removeMembers", { circle, users: nurses.map((nurse) => nurse.name) });
+      await syncAll();
+      await each(nurses, async (nurse) => assert.deepEqual(await nurse.query("SELECT * FROM note"), []));
+      assert.deepEqual(await admin.query("SELECT count(*) FROM note"), notes);
+    });
+  });
+}

@@ -1,0 +1,40 @@
+/** What tabs and the owner's worker say to each other. Answers and notices stay as the core's JSON on the way. */
+
+import type { Opening } from "../host.js";
+
+export type Call =
+  | { call: "attach"; opening: Opening }
+  | { call: "run"; command: string }
+  | { call: "sync"; timeoutMs: number | undefined }
+  | { call: "setOnline"; online: boolean | undefined }
+  | { call: "close" };
+
+export type Request = Call & {
+  caller: string;
+  /** Counts up. A tab repeats its unanswered requests whenever a new owner announces itself. */
+  request: number;
+  /** The tab will never repeat a request before this one. */
+  oldest: number;
+};
+
+/** The first message from a tab to its own worker. */
+export interface Start {
+  name: string;
+  caller: string;
+  opening: Opening;
+  /** The tab's latest request that an earlier owner may have seen. */
+  broadcast: number;
+  /** What the last owner was told, if there was one. */
+  online: boolean | undefined;
+}
+
+export type ToTab =
+  | { request: number; answer: string }
+  | { notice: string }
+  /** The app's latest choice, for whichever tab is the next owner. */
+  | { online: boolean }
+  /** Only to a worker's own tab: whether the device has opened, and later whether the core has crashed. */
+  | { opened: string }
+  | { crashed: string };
+
+export const NOTHING = '{"value":null}';

@@ -1,0 +1,218 @@
+/** The one worker that has a device's database. It serves every tab, and runs the core's socket and timer. */
+
+import type { Command, Failure, Opening } from "../host.js";
+import { IDLE_TRANSACTION_MS } from "../transaction.js";
+import { Caller } from "./caller.js";
+import type { Core } from "./core/circlestore_wasm.js";
+import { NOTHING, type Request, type Start, type ToTab } from "./messages.js";
+import { callerLock, ownerChannel, requestChannel } from "./names.js";
+import { Socket } from "./socket.js";
+
+const ROLLBACK = JSON.stringify({ command: "rollback" });
+const CONNECTION_NOTICE = '{"type":"connection"';
+/** These change nothing, so they need no receipt. */
+const READS = new Set([
+  "query",
+  "watch",
+  "unwatch",
+  "status",
+  "identity",
+  "relays",
+  "outboxItem",
+  "begin",
+  "step",
+]);
+
+export class Owner {
+  readonly #start: Start;
+  readonly #own: Caller;
+  readonly #callers = new Map<string, Caller>();
+  readonly #queue: { caller: Caller; request: Request }[] = [];
+  readonly #syncs = new Map<number, (answer: string) => void>();
+  readonly #socket: Socket;
+  /** A message to itself lets waiting events in first, without a timer's least delay. */
+  readonly #nudge = new MessageChannel();
+  #core?: Core;
+  #syncCount = 0;
+  #online?: boolean;
+  #connection?: string;
+  #transacting?: Caller;
+  #isNudged = false;
+  #timer?: ReturnType<typeof setTimeout>;
+
+  /** What the core calls. */
+  readonly surroundings = {
+    dial: (url: string) => this.#socket.dial(url),
+    send: (message: Uint8Array<ArrayBuffer>) => this.#socket.send(message),
+    hangUp: () => this.#socket.hangUp(),
+    synced: (id: number, answer: string) => {
+      this.#syncs.get(id)?.(answer);
+      this.#syncs.delete(id);
+    },
+    tell: (watch: string | undefined, notice: string) => {
+      if (notice.startsWith(CONNECTION_NOTICE)) this.#connection = notice;
+      for (const caller of this.#callers.values()) {
+        if (watch === undefined ? caller.isAttached : caller.watches.has(watch)) caller.tell({ notice });
+      }
+    },
+  };
+
+  constructor(start: Start, tellOwnTab: (message: ToTab) => void) {
+    this.#start = start;
+    this.#own = new Caller(start.caller, tellOwnTab);
+    this.#callers.set(start.caller, this.#own);
+    this.#socket = new Socket(start.opening.allowPlain ?? false, () => this.#workSoon());
+    this.#nudge.port1.onmessage = () => {
+      this.#isNudged = false;
+      this.#work();
+    };
+  }
+
+  begin(core: Core): void {
+    const { name, online } = this.#start;
+    this.#core = core;
+    if (online !== undefined) this.#setOnline(core, online);
+    new BroadcastChannel(requestChannel(name)).onmessage = ({ data }) => this.receive(data);
+    new BroadcastChannel(ownerChannel(name)).postMessage(null);
+    void this.#dropOldReceipts();
+    this.#workSoon();
+  }
+
+  receive(request: Request): void {
+    const caller = this.#callers.get(request.caller) ?? this.#meet(request.caller);
+    if (!caller.isNew(request)) return;
+    this.#queue.push({ caller, request });
+    this.#work();
+  }
+
+  #meet(id: string): Caller {
+    const lock = callerLock(this.#start.name, id);
+    const channel = new BroadcastChannel(lock);
+    const caller = new Caller(id, (message) => channel.postMessage(message));
+    this.#callers.set(id, caller);
+    void navigator.locks.request(lock, () => {
+      this.#callers.delete(id);
+      if (this.#transacting === caller) this.#abandonTransaction();
+      for (const watch of caller.watches) {
+        const command = JSON.stringify({ command: "unwatch", watch });
+        this.#queue.push({ caller, request: { call: "run", command, caller: id, request: 0, oldest: 0 } });
+      }
+      this.#work();
+    });
+    return caller;
+  }
+
+  /** Only the tabs that are open now can still repeat a request, and none has a receipt from this owner yet. */
+  async #dropOldReceipts(): Promise<void> {
+    const prefix = callerLock(this.#start.name, "");
+    const { held = [] } = await navigator.locks.query();
+    const open = held.flatMap(({ name }) => (name?.startsWith(prefix) ? [name.slice(prefix.length)] : []));
+    if (!this.#transacting) this.#core?.keepReceiptsOf([...open, ...this.#callers.keys()]);
+  }
+
+  #workSoon(): void {
+    if (!this.#isNudged) this.#nudge.port2.postMessage(null);
+    this.#isNudged = true;
+  }
+
+  #work(): void {
+    try {
+      while (this.#serveNext());
+      if (this.#core && !this.#transacting) this.#driveSocket(this.#core);
+    } catch (error) {
+      // The core's memory cannot be trusted after a panic. Its tab ends this worker, and another tab takes over.
+      this.#core = undefined;
+      this.#own.tell({ crashed: `the core crashed (${error}); open the device again, and please report it` });
+    }
+  }
+
+  /** While one tab has a transaction open, the others' requests wait. */
+  #serveNext(): boolean {
+    const mayRun = ({ caller, request }: { caller: Caller; request: Request }) =>
+      !this.#transacting || (caller === this.#transacting && request.call === "run");
+    const at = this.#queue.findIndex(mayRun);
+    if (!this.#core || at < 0) return false;
+    const { caller, request } = this.#queue.splice(at, 1)[0]!;
+    this.#serve(this.#core, caller, request, (answer) => caller.tell({ request: request.request, answer }));
+    return true;
+  }
+
+  #serve(core: Core, caller: Caller, request: Request, reply: (answer: string) => void): void {
+    switch (request.call) {
+      case "attach":
+        return reply(this.#attach(caller, request.opening));
+      case "run":
+        return reply(this.#run(core, caller, request.request, request.command));
+      case "setOnline":
+        return reply(this.#setOnline(core, request.online ?? this.#online ?? true));
+      case "sync":
+        this.#syncs.set(++this.#syncCount, reply);
+        return core.sync(this.#syncCount, request.timeoutMs);
+      case "close":
+        // The other tabs' syncs stay unanswered, for the next owner.
+        this.#socket.hangUp();
+        this.#core = undefined;
+        core.free();
+        return reply(NOTHING);
+    }
+  }
+
+  #attach(caller: Caller, opening: Opening): string {
+    const refuse = (failure: Failure) => JSON.stringify({ failure });
+    if (opening.key !== this.#start.opening.key) {
+      return refuse({ name: "WrongKey", message: "the key does not open this device; give its own" });
+    }
+    if (opening.enrolment.how !== "open" && caller !== this.#own) {
+      return refuse({
+        name: "DeviceExists",
+        message: "a device of this name is open; open it, or use another name",
+      });
+    }
+    caller.isAttached = true;
+    if (this.#online !== undefined) caller.tell({ online: this.#online });
+    if (this.#connection) caller.tell({ notice: this.#connection });
+    return NOTHING;
+  }
+
+  #run(core: Core, caller: Caller, request: number, text: string): string {
+    const { command, watch } = JSON.parse(text) as Command & { watch: string };
+    if (command === "watch") caller.watches.add(watch);
+    if (command === "unwatch") caller.watches.delete(watch);
+    // The owner's own tab cannot outlive it, so only what it asked of the last owner can be a repeat.
+    const mayRepeat = caller !== this.#own || request <= this.#start.broadcast;
+    const needsReceipt = mayRepeat && !READS.has(command);
+    const answer = core.run(text, needsReceipt ? JSON.stringify({ caller: caller.id, request }) : undefined);
+    this.#transacting = core.inTransaction() ? caller : undefined;
+    // A tab ends its own idle transaction sooner, unless it is stuck.
+    if (this.#transacting) this.#after(2 * IDLE_TRANSACTION_MS, () => this.#abandonTransaction());
+    return answer;
+  }
+
+  #abandonTransaction(): void {
+    this.#transacting = undefined;
+    this.#core?.run(ROLLBACK, undefined);
+    this.#workSoon();
+  }
+
+  #setOnline(core: Core, online: boolean): string {
+    this.#online = online;
+    for (const caller of this.#callers.values()) caller.tell({ online });
+    return core.setOnline(online);
+  }
+
+  #driveSocket(core: Core): void {
+    const batch = this.#socket.takeBatch();
+    if (batch.length > 0) core.received(batch);
+    const ending = this.#socket.takeEnding();
+    if (ending) core.failed(ending.error, ending.url);
+    this.#after(core.poll(), () => this.#work());
+    if (this.#socket.hasNews) this.#workSoon();
+  }
+
+  #after(delayMs: number | undefined, work: () => void): void {
+    clearTimeout(this.#timer);
+    if (delayMs === undefined) return;
+    if (delayMs <= 0) this.#workSoon();
+    else this.#timer = setTimeout(work, Math.ceil(delayMs));
+  }
+}

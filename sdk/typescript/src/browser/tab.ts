@@ -1,0 +1,169 @@
+/**
+ * A tab's way to the one worker that has the database.
+ *
+ * Every tab queues for the owner's lock, and the one that holds it runs the worker. The others reach that worker over
+ * a broadcast channel. When the owner goes, however suddenly, the browser hands the lock on; the next worker announces
+ * itself, and each tab repeats what was not answered. Receipts in the database keep a write from applying twice.
+ */
+
+import { CirclestoreError } from "../error.js";
+import {
+  type Answer,
+  CLOSED,
+  type Command,
+  type Failure,
+  type Host,
+  type Notice,
+  type OpenHost,
+  type Opening,
+  toError,
+  unwrap,
+} from "../host.js";
+import type { Call, Request, Start, ToTab } from "./messages.js";
+import { callerLock, ownerChannel, ownerLock, requestChannel } from "./names.js";
+
+export const openHost: OpenHost = async (name, opening, hear) => {
+  if (!globalThis.navigator?.locks || !navigator.storage?.getDirectory) {
+    throw new CirclestoreError("StorageFailed", "this page has no private file system; serve it over HTTPS");
+  }
+  const tab = new Tab(name, opening, hear);
+  await tab.attach();
+  return tab;
+};
+
+class Tab implements Host {
+  readonly #caller = crypto.randomUUID();
+  readonly #name: string;
+  readonly #hear: (notice: Notice) => void;
+  readonly #requests: BroadcastChannel;
+  readonly #listening: BroadcastChannel[];
+  readonly #unanswered = new Map<number, { call: Call; settle(answer: Answer): void }>();
+  /** Aborting it gives up both locks. */
+  readonly #life = new AbortController();
+  readonly #locks: Promise<unknown>[] = [];
+  #opening: Opening;
+  #online?: boolean;
+  #worker?: Worker;
+  #isOwner = false;
+  #count = 0;
+  #failure?: Failure;
+
+  constructor(name: string, opening: Opening, hear: (notice: Notice) => void) {
+    [this.#name, this.#opening, this.#hear] = [name, opening, hear];
+    this.#requests = new BroadcastChannel(requestChannel(name));
+    const replies = new BroadcastChannel(callerLock(name, this.#caller));
+    const owners = new BroadcastChannel(ownerChannel(name));
+    replies.onmessage = ({ data }) => this.#receive(data);
+    owners.onmessage = () => this.#worker || this.#meetOwner();
+    this.#listening = [replies, owners];
+  }
+
+  async attach(): Promise<void> {
+    try {
+      await new Promise<void>((held) => this.#hold(callerLock(this.#name, this.#caller), held));
+      const attached = this.#ask({ call: "attach", opening: this.#opening });
+      this.#hold(ownerLock(this.#name), () => this.#startWorker());
+      await attached;
+      this.#opening = { ...this.#opening, enrolment: { how: "open" } };
+    } catch (error) {
+      await this.close();
+      throw error;
+    }
+  }
+
+  run(command: Command): Promise<unknown> {
+    return this.#ask({ call: "run", command: JSON.stringify(command) });
+  }
+
+  async sync(timeoutMs: number | undefined): Promise<void> {
+    await this.#ask({ call: "sync", timeoutMs });
+  }
+
+  async setOnline(online?: boolean): Promise<void> {
+    await this.#ask({ call: "setOnline", online });
+  }
+
+  async close(): Promise<void> {
+    if (this.#isOwner) await this.#ask({ call: "close" }).catch(() => {});
+    this.#end(CLOSED);
+    await Promise.allSettled(this.#locks);
+  }
+
+  #hold(lock: string, onHeld: () => void): void {
+    const { signal } = this.#life;
+    const held = navigator.locks.request(lock, { signal }, async () => {
+      if (signal.aborted) return;
+      onHeld();
+      await new Promise((release) => signal.addEventListener("abort", release));
+    });
+    this.#locks.push(held.catch((error) => this.#end({ name: "StorageFailed", message: String(error) })));
+  }
+
+  #startWorker(): void {
+    const worker = (this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" }));
+    worker.onmessage = ({ data }) => this.#receive(data);
+    worker.onerror = ({ message }) =>
+      this.#end({
+        name: "Crashed",
+        message: `the worker failed (${message ?? "it did not load"}); open it again`,
+      });
+    const start: Start = {
+      name: this.#name,
+      caller: this.#caller,
+      opening: this.#opening,
+      broadcast: this.#count,
+      online: this.#online,
+    };
+    worker.postMessage(start);
+  }
+
+  #receive(message: ToTab): void {
+    if ("answer" in message) this.#settle(message.request, JSON.parse(message.answer));
+    else if ("notice" in message) this.#hear(JSON.parse(message.notice));
+    else if ("online" in message) this.#online = message.online;
+    else if ("crashed" in message) this.#end({ name: "Crashed", message: message.crashed });
+    else {
+      const opened: Answer = JSON.parse(message.opened);
+      if ("failure" in opened) return this.#end(opened.failure);
+      this.#isOwner = true;
+      this.#meetOwner();
+    }
+  }
+
+  #meetOwner(): void {
+    this.#unanswered.forEach(({ call }, request) => this.#send(call, request));
+    // Whether or not it asks anything else, the new owner has to know of this tab, to send it events.
+    this.#ask({ call: "attach", opening: this.#opening }).catch(() => {});
+    this.#hear({ type: "handedOver" });
+  }
+
+  async #ask(call: Call): Promise<unknown> {
+    if (this.#failure) throw toError(this.#failure);
+    const request = ++this.#count;
+    const answer = new Promise<Answer>((settle) => this.#unanswered.set(request, { call, settle }));
+    this.#send(call, request);
+    return unwrap(await answer);
+  }
+
+  #send(call: Call, request: number): void {
+    const [oldest = request] = this.#unanswered.keys();
+    const message: Request = { ...call, caller: this.#caller, request, oldest };
+    if (this.#isOwner) this.#worker?.postMessage(message);
+    else if (!this.#worker) this.#requests.postMessage(message);
+  }
+
+  #settle(request: number, answer: Answer): void {
+    this.#unanswered.get(request)?.settle(answer);
+    this.#unanswered.delete(request);
+  }
+
+  #end(failure: Failure): void {
+    if (this.#failure) return;
+    this.#failure = failure;
+    this.#worker?.terminate();
+    for (const channel of [this.#requests, ...this.#listening]) channel.close();
+    for (const request of this.#unanswered.keys()) this.#settle(request, { failure });
+    this.#life.abort();
+    this.#hear({ type: "connection", state: "offline", failure: failure === CLOSED ? null : failure });
+  }
+}

@@ -1,0 +1,85 @@
+/** The way to the native core, which `crates/circlestore-napi` builds. */
+
+import { createRequire } from "node:module";
+import { resolve } from "node:path";
+
+import {
+  type Answer,
+  type Command,
+  type Host,
+  type Notice,
+  type OpenHost,
+  type Opening,
+  unwrap,
+} from "../host.js";
+
+interface Core {
+  run(request: number, command: string): void;
+  sync(request: number, timeoutMs: number | undefined): void;
+  setOnline(request: number, online: boolean): void;
+  close(request: number): void;
+}
+
+type Callback = (request: number, json: string) => void;
+
+const NOTICE = 0;
+
+const native: { Core: new (request: number, folder: string, opening: string, callback: Callback) => Core } =
+  createRequire(import.meta.url)(`./circlestore.${process.platform}-${process.arch}.node`);
+
+export const openHost: OpenHost = async (folder, opening, hear) => {
+  const host = new NodeHost(hear);
+  await host.open(resolve(folder), opening);
+  return host;
+};
+
+class NodeHost implements Host {
+  readonly #hear: (notice: Notice) => void;
+  readonly #waiting = new Map<number, (answer: Answer) => void>();
+  readonly #syncs = new Set<Promise<unknown>>();
+  #core!: Core;
+  #requests = 0;
+
+  constructor(hear: (notice: Notice) => void) {
+    this.#hear = hear;
+  }
+
+  async open(folder: string, opening: Opening): Promise<void> {
+    await this.#ask((request) => {
+      this.#core = new native.Core(request, folder, JSON.stringify(opening), this.#receive);
+    });
+  }
+
+  run(command: Command): Promise<unknown> {
+    return this.#ask((request) => this.#core.run(request, JSON.stringify(command)));
+  }
+
+  async sync(timeoutMs: number | undefined): Promise<void> {
+    const sync = this.#ask((request) => this.#core.sync(request, timeoutMs));
+    this.#syncs.add(sync);
+    await sync.finally(() => this.#syncs.delete(sync));
+  }
+
+  async setOnline(online = true): Promise<void> {
+    // A sync that is under way would open a connection of its own.
+    if (!online) await Promise.allSettled(this.#syncs);
+    await this.#ask((request) => this.#core.setOnline(request, online));
+  }
+
+  async close(): Promise<void> {
+    await this.setOnline(false);
+    await this.#ask((request) => this.#core.close(request));
+  }
+
+  async #ask(send: (request: number) => void): Promise<unknown> {
+    const request = (this.#requests = (this.#requests % 0xffffffff) + 1);
+    send(request);
+    return unwrap(await new Promise<Answer>((resolve) => this.#waiting.set(request, resolve)));
+  }
+
+  readonly #receive: Callback = (request, json) => {
+    if (request === NOTICE) return this.#hear(JSON.parse(json));
+    this.#waiting.get(request)?.(JSON.parse(json));
+    this.#waiting.delete(request);
+  };
+}

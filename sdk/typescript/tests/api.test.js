@@ -1,0 +1,242 @@
+/** The API's behaviour, which is the same in Node and in a browser. */
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+
+import { Relay } from "../../conformance/relay.mjs";
+import { inBrowser, inNode } from "./rig/platforms.js";
+import { adaAndBo, newStore } from "./rig/store.js";
+
+for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrowser })) {
+  describe(`in ${platform}`, () => {
+    let relay, place;
+    const returns = async (expected, work, argument) =>
+      assert.deepEqual(await place.run(work, argument), expected);
+
+    before(async () => ([relay, place] = await Promise.all([new Relay().start(), start()])));
+    beforeEach(() => place.run(adaAndBo, newStore(relay)));
+    afterEach(() =>
+      place.run(({ devices }) => Promise.all(devices.splice(0).map((device) => device.close()))),
+    );
+    after(() => Promise.all([place.close(), relay.kill()]));
+
+    test("an integer is a number while that is exact, and a bigint beyond", async () => {
+      const values = [2 ** 53 - 1, 2n ** 53n, -(2n ** 63n), 1e300, 2 ** 60, 5e-324, -Infinity];
+      const types = ["integer", "integer", "integer", "real", "real", "real", "real"];
+      const expected = values.map((value, at) => ({ value, type: types[at] }));
+      await returns(
+        expected,
+        async ({ ada }, values) => {
+          const rows = values.map((value) => ada.query("SELECT ?1 AS value, typeof(?1) AS type", [value]));
+          return (await Promise.all(rows)).flat();
+        },
+        values,
+      );
+    });
+
+    test("a value that SQL cannot hold is refused, not bent", () =>
+      returns(Array(5).fill("BadArgument"), ({ ada, nameOf }) => {
+        const values = [2n ** 63n, NaN, undefined, new Date(), "\ud800"];
+        return Promise.all(values.map((value) => nameOf(ada.query("SELECT ?", [value]))));
+      }));
+
+    test("a large blob reaches another device byte for byte", () =>
+      returns(true, async ({ ada, bo }) => {
+        const circle = await ada.createCircle("Team");
+        const blob = Uint8Array.from({ length: 500_000 }, (_, at) => (at * at) >> 3);
+        await ada.addMembers(circle, ["Bo"]);
+        await ada.execute("INSERT INTO note (circle, author, body) VALUES (?, 'Ada', ?)", [circle, blob]);
+        await ada.sync();
+        await bo.sync();
+        const [{ body }] = await bo.query("SELECT body FROM note");
+        return body.length === blob.length && body.every((byte, at) => byte === blob[at]);
+      }));
+
+    test("errors have the names that they have everywhere", () =>
+      returns(
+        [
+          "InvalidSql",
+          "SqlNotAllowed",
+          "KeyIsImmutable",
+          "NotPermitted",
+          "UnknownUser",
+          "UnknownCircle",
+          "BadCode",
+          "NoDevice",
+          "DeviceExists",
+          "InsecureRelay",
+          "InviteEnded",
+        ],
+        async ({ sdk, at, ada, bo, names, nameOf }, store) => {
+          const used = await ada.invite("Cy");
+          await ada.saved(used.id);
+          await (await sdk.join(at("cy"), used.code)).close();
+          return [
+            await nameOf(ada.query("SELEKT")),
+            await nameOf(ada.query("DELETE FROM supply")),
+            await nameOf(ada.execute("UPDATE supply SET name = 'masks'")),
+            await nameOf(bo.invite("Cy")),
+            await nameOf(ada.revoke({ users: ["Nobody"] })),
+            await nameOf(ada.leaveCircle("Nowhere")),
+            await nameOf(sdk.join(at("unjoined"), "cs1_nonsense")),
+            await nameOf(sdk.open(at("absent"))),
+            await nameOf(sdk.create(names.ada, store)),
+            await nameOf(sdk.create(at("plain"), { ...store, relays: ["ws://relay.invalid"] })),
+            await nameOf(sdk.join(at("second"), used.code)),
+          ];
+        },
+        newStore(relay),
+      ));
+
+    test("a transaction reads its own changes, and is one write", () =>
+      returns({ value: 90, writes: 1, rows: [{ qty: 90 }, { qty: 10 }] }, async ({ ada, bo }) => {
+        const before = (await ada.outbox()).length;
+        const { value, write } = await ada.transaction(async (transaction) => {
+          await transaction.execute("UPDATE supply SET qty = qty - 10");
+          const [{ qty }] = await transaction.query("SELECT qty FROM supply");
+          await transaction.execute("INSERT INTO supply VALUES ('used', ?)", [100 - qty]);
+          return qty;
+        });
+        await ada.verdict(write);
+        await bo.sync();
+        const writes = (await ada.outbox()).length - before;
+        return { value, writes, rows: await bo.query("SELECT qty FROM supply ORDER BY name") };
+      }));
+
+    test("a call made during a transaction waits for it, and is no part of its rollback", () =>
+      returns(
+        ["Error: changed my mind", [{ name: "gloves" }, { name: "outside" }]],
+        async ({ ada, nameOf }) => {
+          let outside;
+          const failure = await nameOf(
+            ada.transaction(async (transaction) => {
+              await transaction.execute("INSERT INTO supply VALUES ('inside', 1)");
+              outside = ada.execute("INSERT INTO supply VALUES ('outside', 1)");
+              await transaction.query("SELECT 1");
+              throw new Error("changed my mind");
+            }),
+          );
+          await outside;
+          return [failure, await ada.query("SELECT name FROM supply ORDER BY name")];
+        },
+      ));
+
+    test("a transaction that awaits its own device is rolled back instead of hanging", () =>
+      returns(["RolledBack", [{ qty: 100 }]], async ({ ada, nameOf }) => {
+        const stuck = ada.transaction(async (transaction) => {
+          await transaction.execute("DELETE FROM supply");
+          await ada.query("SELECT 1");
+        });
+        return [await nameOf(stuck), await ada.query("SELECT qty FROM supply")];
+      }));
+
+    test("a live query follows local and remote writes, and no others, until it is ended", () =>
+      returns([100, 99, 97], async ({ ada, bo }) => {
+        const seen = [];
+        const stop = bo.watch("SELECT qty FROM supply WHERE name = 'gloves'", [], ([{ qty }]) =>
+          seen.push(qty),
+        );
+        const shows = async (qty) => {
+          while (seen.at(-1) !== qty) await new Promise((resolve) => setTimeout(resolve, 5));
+        };
+        await shows(100);
+        await bo.execute("UPDATE supply SET qty = qty - 1");
+        await shows(99);
+        await bo.execute("INSERT INTO supply VALUES ('masks', 1)");
+        await bo.sync();
+        await ada.execute("UPDATE supply SET qty = 97 WHERE name = 'gloves'");
+        await shows(97);
+        stop();
+        await bo.execute("UPDATE supply SET qty = 0");
+        await bo.sync();
+        return seen;
+      }));
+
+    test("a live query that cannot run says why", () =>
+      returns(
+        "InvalidSql",
+        ({ ada }) =>
+          new Promise((resolve) =>
+            ada.watch("SELECT * FROM absent", [], resolve, ({ name }) => resolve(name)),
+          ),
+      ));
+
+    test("offline, writes stay pending across a reopening, and go out when the device is online again", () =>
+      returns(
+        ["offline", "RelayUnreachable", "Closed", "pending", 0, "applied", "connected"],
+        async (context) => {
+          const { sdk, ada, bo, names, devices, nameOf } = context;
+          await bo.setOnline(false);
+          const { write } = await bo.execute("INSERT INTO claim (shift, nurse) VALUES ('Monday', 'Bo')");
+          const story = [bo.connection, await nameOf(bo.sync())];
+          await bo.close();
+          story.push(await nameOf(bo.status()));
+          const again = await sdk.open(names.bo, { online: false });
+          devices.push(again);
+          await ada.sync();
+          story.push((await again.outbox()).at(-1).state, (await ada.query("SELECT * FROM claim")).length);
+          await again.setOnline(true);
+          story.push((await again.verdict(write)).state);
+          await again.sync();
+          return [...story, again.connection];
+        },
+      ));
+
+    test("a removed member is told of lost access, and a change without the right is rejected", () =>
+      returns([true, "NotPermitted", true], async ({ ada, bo, next, nameOf }) => {
+        const circle = await ada.createCircle("Team");
+        await ada.verdict(await ada.addMembers("Team", [bo.user]));
+        await bo.sync();
+        const attempt = await bo.removeMembers(circle, ["Ada"]);
+        const refusal = await nameOf(bo.saved(attempt));
+        const lost = next(bo, (event) => event.type === "accessLost");
+        await ada.removeMembers(circle, ["Bo"]);
+        return [(await lost).audience === circle, refusal, await bo.dismiss(attempt)];
+      }));
+
+    test("a linked device is the same user, until it is revoked", () =>
+      returns([true, true], async ({ sdk, at, bo, devices }) => {
+        const link = await bo.link();
+        await bo.saved(link.id);
+        const tablet = await sdk.join(at("tablet"), link.code);
+        devices.push(tablet);
+        await bo.sync();
+        await bo.verdict(await bo.revoke({ devices: [tablet.id] }));
+        await tablet.sync();
+        return [tablet.user === bo.user, (await tablet.status()).revoked];
+      }));
+
+    test("a migration reaches every device", () =>
+      returns([{ unit: "box" }], async ({ ada, bo }) => {
+        await ada.verdict(await ada.migrate("ALTER TABLE supply ADD COLUMN unit TEXT DEFAULT 'box'"));
+        await bo.sync();
+        return bo.query("SELECT unit FROM supply");
+      }));
+
+    test("an erased device is gone", () =>
+      returns("NoDevice", async ({ sdk, bo, names, nameOf }) => {
+        await bo.close();
+        await sdk.erase(names.bo);
+        return nameOf(sdk.open(names.bo));
+      }));
+
+    test("a relay that goes silent is given up", async () => {
+      await place.run(async (context) => {
+        await context.bo.sync();
+        context.lost = context.next(context.bo, (event) => event.type === "connection" && event.error);
+      });
+      relay.signal("SIGSTOP");
+      const lost = place.run(async ({ lost }) => (await lost).error.message);
+      assert.match(await lost.finally(() => relay.signal("SIGCONT")), /is silent/);
+    });
+
+    test("while the relay is dead a sync fails by name, and the device reconnects by itself", async () => {
+      await relay.kill();
+      await returns("RelayUnreachable", async (context) => {
+        context.write = (await context.bo.execute("DELETE FROM supply")).write;
+        return context.nameOf(context.bo.sync());
+      }).finally(() => relay.start());
+      await returns("applied", async ({ bo, write }) => (await bo.verdict(write)).state);
+    });
+  });
+}

@@ -1,0 +1,47 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { create } from "circlestore";
+import { CirclestoreDialect } from "circlestore/kysely";
+import { Kysely } from "kysely";
+
+import { Relay, scratch } from "../../conformance/relay.mjs";
+import { newStore } from "./rig/store.js";
+
+const [relay, writes] = [new Relay(), []];
+let device, db;
+const names = async () =>
+  (await db.selectFrom("supply").select("name").orderBy("name").execute()).map((row) => row.name);
+
+before(async () => {
+  device = await create(scratch(), newStore(await relay.start()));
+  db = new Kysely({ dialect: new CirclestoreDialect(device, { onWrite: (id) => writes.push(id) }) });
+});
+after(() => device.close().then(() => relay.kill()));
+
+test("a statement is a write, whose id the app is told", async () => {
+  const qty = 2n ** 62n;
+  const update = await db.updateTable("supply").set({ qty }).executeTakeFirst();
+  assert.equal(update.numUpdatedRows, 1n);
+  assert.deepEqual(await db.selectFrom("supply").select("qty").execute(), [{ qty }]);
+  assert.equal(writes.length, 1);
+  assert.equal((await device.verdict(writes.pop())).state, "applied");
+});
+
+test("a transaction is one write, or none if it fails", async () => {
+  const add = (...added) =>
+    db.transaction().execute(async (transaction) => {
+      for (const name of added) await transaction.insertInto("supply").values({ name, qty: 1 }).execute();
+    });
+  await assert.rejects(add("aprons", "gloves"), { name: "DuplicateKey" });
+  await Promise.all([add("masks", "swabs"), add("tape")]);
+  assert.deepEqual([await names(), writes.length], [["gloves", "masks", "swabs", "tape"], 2]);
+});
+
+test("a rule that is checked at the commit fails the transaction", async () => {
+  const stray = { circle: "00".repeat(16), author: "Ada" };
+  const adding = db
+    .transaction()
+    .execute((transaction) => transaction.insertInto("note").values(stray).execute());
+  await assert.rejects(adding, { name: "NotAMember" });
+});

@@ -1,0 +1,63 @@
+/** Answers one line of the conformance scenario. It runs in Node or in a page, and so imports nothing. */
+export async function answer(context, line) {
+  const { sdk, devices } = context;
+  const [device] = devices;
+  const name = context.at("device");
+
+  const fromJson = (value) => {
+    if (value === null || typeof value === "string") return value;
+    if ("blob" in value) return Uint8Array.from(atob(value.blob), (byte) => byte.charCodeAt(0));
+    return "integer" in value ? BigInt(value.integer) : value.real;
+  };
+  const toJson = (value) => {
+    if (value === null || typeof value === "string") return value;
+    if (value instanceof Uint8Array) return { blob: btoa(String.fromCharCode(...value)) };
+    return typeof value === "bigint" || Number.isSafeInteger(value)
+      ? { integer: String(value) }
+      : { real: value };
+  };
+  const table = (rows) => rows.map((row) => Object.values(row).map(toJson));
+  const keep = async (opening) => void devices.push(await opening);
+
+  const calls = {
+    create: ({ relays, schema, user }) => keep(sdk.create(name, { relays, schema, user })),
+    join: ({ code }) => keep(sdk.join(name, code)),
+    open: () => keep(sdk.open(name, { online: false })),
+    setOnline: ({ online }) => device.setOnline(online),
+    sync: () => device.sync(),
+    query: async ({ sql, parameters }) => table(await device.query(sql, parameters.map(fromJson))),
+    execute: async ({ sql, parameters }) => (await device.execute(sql, parameters.map(fromJson))).write,
+    async transaction({ statements }) {
+      const { write } = await device.transaction(async (transaction) => {
+        for (const { sql, parameters } of statements)
+          await transaction.execute(sql, parameters.map(fromJson));
+      });
+      return write;
+    },
+    watch({ sql }) {
+      const start = (queue) => void device.watch(sql, [], (rows) => queue.enqueue(table(rows)));
+      context.live = new ReadableStream({ start }).getReader();
+    },
+    nextRows: async () => (await context.live.read()).value,
+    verdict: ({ id }) => device.verdict(id).then(({ state, error }) => ({ state, error })),
+    async invite({ name }) {
+      const { code, id } = await device.invite(name);
+      await device.saved(id);
+      return code;
+    },
+    createCircle: ({ name }) => device.createCircle(name),
+    addMembers: ({ circle, users }) => device.addMembers(circle, users),
+    removeMembers: ({ circle, users }) => device.removeMembers(circle, users),
+    async digests() {
+      const { audiences } = await device.status();
+      return Object.fromEntries(Object.entries(audiences).map(([id, { digest }]) => [id, digest]));
+    },
+  };
+
+  const request = JSON.parse(line);
+  try {
+    return JSON.stringify({ value: (await calls[request.call](request)) ?? null });
+  } catch (error) {
+    return JSON.stringify({ error: error.name, message: error.message });
+  }
+}

@@ -1,0 +1,195 @@
+/** What only a browser has: tabs that share a device and die at any moment, restarts, and its own storage. */
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Relay } from "../../conformance/relay.mjs";
+import { Browser } from "./rig/platforms.js";
+import { newStore } from "./rig/store.js";
+
+const ADD = "INSERT INTO claim (shift, nurse) VALUES (uuid7(), ?) RETURNING id";
+let relay, browser, first;
+
+before(async () => (relay = await new Relay().start()));
+after(() => relay.kill());
+afterEach(() => browser.close());
+beforeEach(async () => {
+  browser = await Browser.start();
+  first = await browser.openTab();
+  await first.run(async (context, store) => {
+    context.device = await context.sdk.create("ada", store);
+  }, newStore(relay));
+});
+
+async function anotherTab(options = {}) {
+  const tab = await browser.openTab();
+  await tab.run(async (context, options) => {
+    context.device = await context.sdk.open("ada", options);
+  }, options);
+  return tab;
+}
+
+/** Ends the tab's process, with its worker, wherever that has got to. */
+async function crash({ page }) {
+  const session = await browser.context.newCDPSession(page);
+  await Promise.all([page.waitForEvent("crash"), void session.send("Page.crash").catch(() => {})]);
+  await page.close();
+}
+
+/** Writes without a pause until `context.stop`, and notes what was acknowledged. Any number can be written twice. */
+function keepWriting(context, { label, ADD }) {
+  const { device } = context;
+  const ways = [
+    (name) => device.execute(ADD, [name]).then(({ rows }) => rows),
+    (name) => device.transaction((transaction) => transaction.query(ADD, [name])).then(({ value }) => value),
+    async (name) => [{ id: await device.createCircle(name) }],
+  ];
+  context.acknowledged = [];
+  context.writing = (async () => {
+    for (let count = 0; !context.stop; count++) {
+      const name = `${label} ${count}`;
+      const way = ways[count % 16 === 15 ? 2 : count % 2];
+      try {
+        context.acknowledged.push(`${name} ${(await way(name))[0].id}`);
+      } catch (error) {
+        if (error.name !== "RolledBack") throw error;
+      }
+    }
+  })();
+}
+
+async function stopWriting(context) {
+  context.stop = true;
+  await context.writing;
+  return context.acknowledged;
+}
+
+async function everythingWritten({ device }) {
+  const sql = `SELECT nurse || ' ' || id AS line FROM claim UNION ALL SELECT name || ' ' || id FROM circlestore_circles`;
+  return (await device.query(sql)).map(({ line }) => line).sort();
+}
+
+test("as owners close and crash under load, each acknowledged write applies once, and no other does", async () => {
+  const owners = [first];
+  while (owners.length < 12) owners.push(await anotherTab());
+  const writers = [await anotherTab(), await anotherTab(), await anotherTab()];
+  await Promise.all(writers.map((tab, at) => tab.run(keepWriting, { label: `tab ${at}`, ADD })));
+
+  const ends = [crash, crash, ({ page }) => page.close(), (tab) => tab.run(({ device }) => device.close())];
+  for (const [at, owner] of owners.entries()) {
+    await writers[0].run(async ({ acknowledged }) => {
+      for (const { length } = acknowledged; acknowledged.length < length + 5;) await new Promise(setTimeout);
+    });
+    await sleep(Math.random() * 20);
+    await ends[at % ends.length](owner);
+  }
+  const acknowledged = (await Promise.all(writers.map((tab) => tab.run(stopWriting)))).flat().sort();
+  assert.deepEqual(await writers[1].run(everythingWritten), acknowledged);
+
+  await writers[2].run(async (context) => {
+    const { code } = await context.device.link();
+    await context.device.sync();
+    context.device = await context.sdk.join("another", code);
+  });
+  assert.deepEqual(await writers[2].run(everythingWritten), acknowledged);
+});
+
+for (const heir of ["the writer's own tab", "a third tab"]) {
+  test(`a write whose answer died with the owner is answered by ${heir}, and not made again`, async () => {
+    if (heir === "a third tab") await anotherTab();
+    const second = await anotherTab();
+    const [worker] = first.page.workers();
+    await worker.evaluate(() => {
+      globalThis.answered = new Promise((resolve) => {
+        BroadcastChannel.prototype.postMessage = (message) => message.answer && resolve(message.answer);
+      });
+    });
+    const written = second.run(({ device }, ADD) => device.execute(ADD, ["once"]), ADD);
+    const { value: lost } = JSON.parse(await worker.evaluate(() => globalThis.answered));
+    await crash(first);
+
+    const { rows, write } = await written;
+    assert.deepEqual([rows, write], [[{ id: lost.rows[0][0] }], lost.write]);
+    assert.deepEqual(await second.run(({ device }) => device.query("SELECT id FROM claim")), rows);
+  });
+}
+
+test("a live query sees other tabs' writes, before and after a hand-over", async () => {
+  const [second, third] = [await anotherTab(), await anotherTab()];
+  await third.run(({ device }) => {
+    device.watch("SELECT count(*) AS claims FROM claim", [], ([{ claims }]) => (globalThis.claims = claims));
+  });
+  await first.run(({ device }, ADD) => device.execute(ADD, ["first"]), ADD);
+  await third.page.waitForFunction(() => globalThis.claims === 1);
+  await first.page.close();
+  await second.run(({ device }, ADD) => device.execute(ADD, ["second"]), ADD);
+  await third.page.waitForFunction(() => globalThis.claims === 2);
+});
+
+test("a device taken offline stays so for a new tab, and under a new owner", async () => {
+  await first.run(({ device }) => device.setOnline(false));
+  const second = await anotherTab();
+  await first.page.close();
+  const outcome = await second.run(({ device }) =>
+    device.sync().catch(({ name }) => [name, device.connection]),
+  );
+  assert.deepEqual(outcome, ["RelayUnreachable", "offline"]);
+});
+
+test("the transaction of a tab that dies is rolled back, and holds up no other", async () => {
+  const second = await anotherTab();
+  await second.run(
+    ({ device }) =>
+      new Promise((begun) => {
+        device.transaction(async (transaction) => {
+          await transaction.execute("DELETE FROM supply");
+          begun();
+          for (;;) await transaction.query("SELECT 1");
+        });
+      }),
+  );
+  await crash(second);
+  assert.deepEqual(await first.run(({ device }) => device.query("SELECT qty FROM supply")), [{ qty: 100 }]);
+});
+
+test("pending writes survive a restart of the browser, whose files show none of them", async () => {
+  const secret = "Mrs Okafor has stopped her warfarin";
+  await first.run(
+    async ({ device }, [ADD, secret]) => {
+      await device.setOnline(false);
+      await device.execute(ADD, [secret]);
+      const control = await (
+        await navigator.storage.getDirectory()
+      ).getFileHandle("control", { create: true });
+      const writable = await control.createWritable();
+      await writable.write("a file in the clear");
+      await writable.close();
+    },
+    [ADD, secret],
+  );
+  await browser.context.close();
+
+  const entries = readdirSync(browser.profile, { recursive: true, withFileTypes: true });
+  const files = entries
+    .filter((entry) => entry.isFile())
+    .map((entry) => readFileSync(join(entry.parentPath, entry.name)));
+  const onDisk = (text) => files.some((file) => file.includes(text));
+  assert.deepEqual(["a file in the clear", secret, "nurse TEXT NOT NULL"].map(onDisk), [true, false, false]);
+
+  await browser.launch();
+  const states = await (
+    await anotherTab({ online: false })
+  ).run(async ({ device }) => {
+    const { id, state } = (await device.outbox()).at(-1);
+    await device.setOnline(true);
+    return [state, (await device.verdict(id)).state, await device.query("SELECT nurse FROM claim")];
+  });
+  assert.deepEqual(states, ["pending", "applied", [{ nurse: secret }]]);
+});
+
+test("a device that is open cannot be erased", async () => {
+  assert.equal(await first.run(({ sdk }) => sdk.erase("ada").catch(({ name }) => name)), "Busy");
+});
