@@ -6,6 +6,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 #[derive(Clone, Default)]
 pub(crate) struct Metrics {
     pub relays: Gauge,
+    pub settled_relays: Gauge,
     pub sequencing: Gauge,
     pub cut_off: Gauge,
     pub etcd_members: Gauge,
@@ -24,6 +25,11 @@ impl Metrics {
     pub fn register(&self, hub: &Hub) {
         let gauges = [
             ("relays", "Relays that hold a lease", &self.relays),
+            (
+                "settled_relays",
+                "Relays that have held it for long enough to be preferred",
+                &self.settled_relays,
+            ),
             ("sequencing_stores", "Stores whose sequencer is this relay", &self.sequencing),
             (
                 "cut_off_stores",

@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 use crate::{
     Alarm, Creation, Host, Limits, Unserved,
     checkpoints::ChunkCache,
-    engine::Engine,
+    engine::{Engine, EngineError},
     metrics::{Counted, Metrics},
     sequencer::{Router, Sequencer},
     session,
@@ -145,7 +145,7 @@ impl Hub {
         }
         let is_open = self.slots.lock().contains_key(&id);
         let is_empty = async || Ok::<_, Unserved>(self.site.engine.head(id).await?.position.0 == 0);
-        if !is_open && is_empty().await? && self.site.engine.snapshot(id).await?.is_none() {
+        if !is_open && is_empty().await? && !self.has_left_traces(id).await? {
             return Ok(None);
         }
         let store = self.open(id).await?;
@@ -156,6 +156,14 @@ impl Hub {
     /// A store that is open already.
     pub(crate) fn opened(&self, id: StoreId) -> Option<Arc<Store>> {
         self.slots.lock().get(&id)?.store.get().cloned()
+    }
+
+    /// Whether a store whose log is empty once had one. Opening it then raises the alarm.
+    async fn has_left_traces(&self, id: StoreId) -> Result<bool, EngineError> {
+        match self.site.engine.snapshot(id).await {
+            Err(EngineError::Corrupt(_)) => Ok(true),
+            snapshot => Ok(snapshot?.is_some()),
+        }
     }
 
     pub(crate) async fn open(&self, id: StoreId) -> Result<Arc<Store>, Unserved> {

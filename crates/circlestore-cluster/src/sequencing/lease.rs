@@ -165,6 +165,8 @@ impl Holder {
             .sequencing
             .set(open.filter(|&&it| roll.sequencer(it) == Some(&self.address)).count() as i64);
         self.metrics.relays.set(roll.leases.len() as i64);
+        let settled = roll.leases.values().filter(|lease| lease.standing == Standing::Settled);
+        self.metrics.settled_relays.set(settled.count() as i64);
         self.roll.send_replace(roll);
     }
 

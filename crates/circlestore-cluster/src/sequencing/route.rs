@@ -65,6 +65,8 @@ struct Courier {
     unanswered: Mutex<VecDeque<Pending>>,
     /// In witnessed time.
     heard_at: Mutex<Duration>,
+    /// Why the sequencer could not be dialled, for the operator.
+    dial_error: Mutex<Option<String>>,
     is_cut_off: AtomicBool,
 }
 
@@ -77,7 +79,7 @@ impl Route {
     ) -> Self {
         holder.opened(store);
         let (queue, requests) = mpsc::unbounded_channel();
-        let (unanswered, heard_at, is_cut_off) = Default::default();
+        let (unanswered, heard_at, dial_error, is_cut_off) = Default::default();
         let courier = Arc::new(Courier {
             store,
             local,
@@ -86,6 +88,7 @@ impl Route {
             tls,
             unanswered,
             heard_at,
+            dial_error,
             is_cut_off,
         });
         let task = AbortOnDropHandle::new(tokio::spawn(courier.clone().run(requests)));
@@ -184,7 +187,8 @@ impl Courier {
             self.holder.complain_of(sequencer);
         }
         if silence >= CUT_OFF && !self.is_cut_off.swap(true, Ordering::Relaxed) {
-            tracing::warn!(store = %self.store, sequencer, "cannot reach the sequencer, so devices are sent away");
+            let error = self.dial_error.lock().take();
+            tracing::warn!(store = %self.store, sequencer, error, "cannot reach the sequencer, so devices are sent away");
             self.holder.metrics.cut_off.inc();
         }
     }
@@ -204,7 +208,7 @@ impl Courier {
         } else {
             match link::forward(self.tls.as_ref(), sequencer, self.store, requests).await {
                 Ok(replies) => replies,
-                Err(error) => return tracing::debug!(sequencer, %error, "cannot reach the sequencer"),
+                Err(error) => return *self.dial_error.lock() = Some(error.to_string()),
             }
         };
         while let Some(reply) = replies.next().await {

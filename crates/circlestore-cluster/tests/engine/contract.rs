@@ -21,14 +21,14 @@ struct Archiving {
 }
 
 async fn check(archives: [bool; 2]) {
-    let nodes = Nodes::start(None);
+    let nodes = Nodes::start();
     let engine = Clustered::connect(&Storage { etcd_retention_ms: 0, ..nodes.storage() }).await.unwrap();
     contract::check(&Archiving { engine, archives }).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_contract_holds_with_every_record_in_the_tail() {
-    let nodes = Nodes::start(None);
+    let nodes = Nodes::start();
     contract::check(&Clustered::connect(&nodes.storage()).await.unwrap()).await;
 }
 

@@ -1,4 +1,4 @@
-//! Real etcd and PostgreSQL nodes, and relays if asked for, as `./run cluster` starts them.
+//! Real etcd and PostgreSQL nodes, as `./run cluster` starts them.
 
 #![allow(dead_code, reason = "each suite uses a part of this")]
 
@@ -12,30 +12,28 @@ use circlestore_cluster::Storage;
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// Nine nodes are enough for a small machine, so tests take turns.
+/// Six nodes are enough for a small machine, so tests take turns.
 static TURN: Mutex<()> = Mutex::new(());
 
 pub struct Nodes {
     folder: TempDir,
-    relay_program: Option<PathBuf>,
     summary: Value,
     _turn: MutexGuard<'static, ()>,
 }
 
 impl Nodes {
-    pub fn start(relay_program: Option<&str>) -> Self {
+    pub fn start() -> Self {
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let (folder, relay_program) = (tempfile::tempdir().unwrap(), relay_program.map(PathBuf::from));
-        let mut nodes = Self { folder, relay_program, summary: Value::Null, _turn };
+        let mut nodes = Self { folder: tempfile::tempdir().unwrap(), summary: Value::Null, _turn };
         // Only this way in installs what is missing.
         nodes.summary =
-            serde_json::from_str(&nodes.run(&checkout().join("run"), "up", nodes.up_flags())).unwrap();
+            serde_json::from_str(&nodes.run(&checkout().join("run"), "up", &["--no-relays"])).unwrap();
         nodes
     }
 
     /// Starts whatever is dead, and waits until all serve.
     pub fn up(&self) {
-        self.tell("up", self.up_flags());
+        self.tell("up", &["--no-relays"]);
     }
 
     /// `kill`, `pause`, `resume`, `stop` or `start`.
@@ -50,7 +48,7 @@ impl Nodes {
         text(&leader.expect("a leader")["name"])
     }
 
-    /// One field of each of the `etcd`, `postgres` or `relays`.
+    /// One field of each of the `etcd` or `postgres` nodes.
     pub fn each(&self, kind: &str, field: &str) -> Vec<String> {
         self.summary[kind].as_array().unwrap().iter().map(|node| text(&node[field])).collect()
     }
@@ -65,14 +63,30 @@ impl Nodes {
         self.folder.path()
     }
 
-    fn up_flags(&self) -> &'static [&'static str] {
-        if self.relay_program.is_some() { &[] } else { &["--no-relays"] }
+    /// The same as [`Self::storage`] on a command line, with etcd at these URLs.
+    pub fn flags(&self, etcd: &[String]) -> Vec<String> {
+        let named = [
+            ("postgres", "postgres_url"),
+            ("cluster-ca", "ca"),
+            ("cluster-cert", "cert"),
+            ("cluster-key", "key"),
+        ];
+        let flags = named.map(|(flag, field)| format!("--{flag}={}", text(&self.summary[field])));
+        [&flags[..], &[format!("--etcd={}", etcd.join(","))]].concat()
+    }
+
+    /// Kills every node of a kind, and starts them again as a new cluster with empty disks.
+    pub fn wipe(&self, kind: &str) {
+        self.tell("kill", &self.each(kind, "name"));
+        self.each(kind, "data").iter().for_each(|data| std::fs::remove_dir_all(data).unwrap());
+        std::fs::write(self.folder().join(format!("run/{kind}.unfounded")), "").unwrap();
+        self.up();
     }
 
     fn run(&self, program: &Path, verb: &str, rest: &[impl AsRef<str>]) -> String {
         let mut command = Command::new(program);
         command.args(["cluster", verb]).arg(self.folder()).args(rest.iter().map(AsRef::as_ref));
-        let output = command.envs(self.relay_program.iter().map(|it| ("CIRCLESTORE", it))).output().unwrap();
+        let output = command.output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() || std::thread::panicking(), "cluster {verb}: {complaint}");
         String::from_utf8_lossy(&output.stdout).lines().last().unwrap_or_default().into()
@@ -81,7 +95,7 @@ impl Nodes {
 
 impl Drop for Nodes {
     fn drop(&mut self) {
-        let kinds = ["relay", "postgres", "etcd"];
+        let kinds = ["postgres", "etcd"];
         self.tell("kill", &kinds.map(|kind| [1, 2, 3].map(|number| format!("{kind}-{number}"))).concat());
         if std::thread::panicking() {
             self.folder.disable_cleanup(true);

@@ -1,0 +1,137 @@
+//! Backups, restores and the move from an embedded relay to a cluster.
+
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::{
+    SCHEMA,
+    cluster::Cluster,
+    rig::{Device, Ran, Relay, Site, assert_agree, circlestore, eventually},
+};
+
+const NOTES: &str = "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, PRIMARY KEY (circle, id));";
+
+/// A store with a circle, a device that is behind, and a code that is not used yet.
+struct Agency {
+    ada: Device,
+    bo: Device,
+    code: String,
+}
+
+impl Agency {
+    fn new(site: &Site, urls: &str) -> Self {
+        let ada = site.store(urls, &[SCHEMA, NOTES].concat());
+        let bo = ada.invite("bo");
+        let circle = ada.circle("ward", &["bo"]);
+        let code = ada.field(&["invite", "cy"], "code");
+        ada.write(&format!("INSERT INTO note VALUES ('{circle}', 'slept well')"));
+        ada.write("INSERT INTO item VALUES ('early', randomblob(1500000))");
+        ada.sync();
+        bo.write("INSERT INTO item VALUES ('offline', 1)");
+        Self { ada, bo, code }
+    }
+
+    fn goes_on_at(&self, site: &Site, urls: &str, items: usize) {
+        let cy = site.device("cy");
+        cy.ok(&["join", &self.code, "--relay", urls]);
+        cy.write("INSERT INTO item VALUES ('late', 1)");
+        for device in [&self.ada, &self.bo] {
+            device.ok(&["relays", urls]);
+        }
+        assert_agree(&[&self.ada, &self.bo, &cy]);
+        assert_eq!((cy.count("item"), self.bo.count("note"), cy.count("note")), (items, 1, 0));
+    }
+}
+
+fn run(command: &str, folder: &Path, flags: &[String]) -> Ran {
+    Ran::of(circlestore(&[command, "--json"]).arg(folder).args(flags))
+}
+
+fn in_cluster(cluster: &Cluster) -> Vec<String> {
+    cluster.nodes.flags(&cluster.nodes.each("etcd", "url"))
+}
+
+fn in_folder(folder: &Path) -> Vec<String> {
+    vec![format!("--data={}", folder.display())]
+}
+
+fn position(copied: Value) -> Value {
+    copied["stores"][0]["position"].clone()
+}
+
+#[test]
+fn a_store_moves_from_an_embedded_relay_to_a_cluster_and_its_devices_go_on() {
+    let cluster = Cluster::start(&[]);
+    let mut embedded = cluster.site.relay();
+    let agency = Agency::new(&cluster.site, &embedded.url);
+    assert_eq!(run("move", &embedded.data, &in_cluster(&cluster)).error(), "FolderInUse");
+    embedded.stop();
+    let moved = run("move", &embedded.data, &in_cluster(&cluster)).ok();
+    assert_eq!(position(moved), agency.ada.status()["position"]);
+    assert_eq!(embedded.try_start(), Err("FolderRetired".into()));
+    agency.goes_on_at(&cluster.site, &cluster.urls().join(","), 3);
+}
+
+#[test]
+fn a_running_embedded_relay_is_backed_up_twice_and_restored() {
+    let site = Site::new();
+    let (mut relay, backup) = (site.relay(), site.path("backup"));
+    let agency = Agency::new(&site, &relay.url);
+    run("backup", &backup, &in_folder(&relay.data)).ok();
+    agency.ada.write("INSERT INTO item VALUES ('between', 1)");
+    agency.ada.sync();
+    assert_eq!(
+        position(run("backup", &backup, &in_folder(&relay.data)).ok()),
+        agency.ada.status()["position"]
+    );
+    relay.kill();
+
+    assert_eq!(run("restore", &site.path("typo"), &in_folder(&site.path("new"))).error(), "NoLog");
+    run("restore", &backup, &in_folder(&site.path("new"))).ok();
+    let restored = Relay::new(site.path("new")).started();
+    agency.goes_on_at(&site, &restored.url, 4);
+}
+
+#[test]
+fn a_running_cluster_is_backed_up_and_restored_to_a_new_one() {
+    let (site, cluster) = (Site::new(), Cluster::start(&["--etcd-retention-ms=0"]));
+    let agency = Agency::new(&site, &cluster.urls().join(","));
+    run("backup", &site.path("backup"), &in_cluster(&cluster)).ok();
+    drop(cluster);
+
+    let cluster = Cluster::start(&[]);
+    for _again in 0..2 {
+        let restored = run("restore", &site.path("backup"), &in_cluster(&cluster)).ok();
+        assert_eq!(position(restored), agency.ada.status()["position"]);
+    }
+    agency.goes_on_at(&site, &cluster.urls().join(","), 3);
+}
+
+#[test]
+fn the_loss_of_all_of_etcd_stops_the_store_until_it_is_resumed_from_the_archive() {
+    let mut cluster = Cluster::start(&[]);
+    let urls = cluster.urls().join(",");
+    let agency = Agency::new(&cluster.site, &urls);
+    run("backup", &cluster.site.path("backup"), &in_cluster(&cluster)).ok();
+    // A restore of what is already there returns once the archive is level.
+    run("restore", &cluster.site.path("backup"), &in_cluster(&cluster)).ok();
+    cluster.members[0].relay.kill();
+    cluster.nodes.tell("kill", &cluster.nodes.each("postgres", "name"));
+    cluster.nodes.wipe("etcd");
+    cluster.heal();
+
+    // One relay has no memory of the store, and learns of the loss from the archive.
+    agency.bo.ok(&["relays", &cluster.urls()[0]]);
+    assert_eq!(agency.bo.error(&["sync", "--timeout", "2"]), "RelayUnreachable");
+    eventually("every relay raises the alarm", || {
+        cluster.members.iter().all(|it| it.metric("stopped_stores") == 1)
+    });
+
+    cluster.members.iter_mut().for_each(|member| member.relay.stop());
+    let resumed =
+        Ran::of(circlestore(&["restore", "--json", "--from-archive"]).args(in_cluster(&cluster))).ok();
+    assert_eq!(position(resumed), agency.ada.status()["position"]);
+    cluster.heal();
+    agency.goes_on_at(&cluster.site, &urls, 3);
+}

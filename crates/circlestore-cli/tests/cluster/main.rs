@@ -1,0 +1,16 @@
+//! Relay processes over real etcd and PostgreSQL, broken while real devices write.
+//!
+//! A test waits for progress while its fault lasts, and times nothing. With `--nocapture` it prints each stall.
+
+#[path = "../../../circlestore-cluster/tests/engine/nodes.rs"]
+mod nodes;
+#[path = "../rig/mod.rs"]
+mod rig;
+
+mod cable;
+mod cluster;
+mod copies;
+mod faults;
+mod load;
+
+const SCHEMA: &str = "CREATE TABLE item (id TEXT PRIMARY KEY, body);";
