@@ -8,32 +8,22 @@
 //! the relay's use of CPU and memory from Linux's `/proc`.
 
 mod fleet;
+mod traffic;
 
 use std::{
     io::{BufRead, BufReader},
     process::{Command, Stdio},
     sync::Arc,
-    time::Duration,
 };
 
-use circlestore_protocol::{Stamp, codec::decode, message::*};
 use circlestore_relay::{
     Config, Relay,
     engine::{Embedded, Memory, transfer},
 };
-use fleet::{Fleet, Member};
-use futures_util::{SinkExt, StreamExt, future::join_all};
-use tokio::{
-    net::TcpStream,
-    runtime::Builder,
-    time::{Instant, sleep_until},
-};
-use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
-
-const RUN: Duration = Duration::from_secs(10);
-const SETTLE: Duration = Duration::from_secs(3);
-/// One device in so many decodes its blocks, since that costs more than sending them does.
-const SAMPLE: usize = 16;
+use fleet::Fleet;
+use futures_util::future::join_all;
+use tokio::{runtime::Builder, time::Instant};
+use traffic::{RUN, connect};
 
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -90,87 +80,15 @@ async fn measure(devices: usize, connected: usize, rate: usize) {
     );
     println!("{:.1} kB a connection", (resident_kb(relay.id()) - bare_kb) / connected as f64);
 
-    let (start, cpu) = (Instant::now() + Duration::from_millis(200), cpu_seconds(relay.id()));
-    let gap = Duration::from_secs(1).div_f64(rate as f64);
-    let run = |(index, (socket, member))| {
-        let schedule =
-            (index as u32..).step_by(connected).map(move |turn| gap * turn).take_while(|at| *at < RUN);
-        tokio::spawn(run(socket, fleet.clone(), member, start, schedule.collect(), index % SAMPLE == 0))
-    };
-    let waits: Vec<_> =
-        join_all(sockets.into_iter().enumerate().map(run)).await.into_iter().map(Result::unwrap).collect();
+    let cpu = cpu_seconds(relay.id());
+    traffic::write(sockets, fleet, rate).await;
     let cores = (cpu_seconds(relay.id()) - cpu) / RUN.as_secs_f64();
     println!(
         "{} writes due; relay used {cores:.2} cores, {} kB",
         rate as u64 * RUN.as_secs(),
         resident_kb(relay.id())
     );
-    report("saved", waits.iter().flat_map(|it| &it.saved).copied().collect());
-    report("visible", waits.iter().flat_map(|it| &it.visible).copied().collect());
     relay.wait().unwrap();
-}
-
-async fn connect(
-    address: String,
-    fleet: Arc<Fleet>,
-    member: Member,
-    mark: Mark,
-) -> (WebSocketStream<TcpStream>, Member) {
-    let stream = TcpStream::connect(address).await.unwrap();
-    stream.set_nodelay(true).unwrap();
-    let (mut socket, _) = ClientBuilder::new().uri("ws://relay/").unwrap().connect_on(stream).await.unwrap();
-    let challenge = socket.next().await.unwrap().unwrap();
-    socket.send(Message::binary(fleet.hello(&member.identity, challenge.as_payload(), mark))).await.unwrap();
-    assert!(matches!(
-        decode(socket.next().await.unwrap().unwrap().as_payload()),
-        Ok(ToDevice::Welcome { .. })
-    ));
-    (socket, member)
-}
-
-#[derive(Default)]
-struct Waits {
-    saved: Vec<Duration>,
-    visible: Vec<Duration>,
-}
-
-/// A write's id is the time at which it was due, in nanoseconds.
-async fn run(
-    socket: WebSocketStream<TcpStream>,
-    fleet: Arc<Fleet>,
-    mut member: Member,
-    start: Instant,
-    schedule: Vec<Duration>,
-    is_sampled: bool,
-) -> Waits {
-    let ((mut outgoing, incoming), mut waits) = (socket.split(), Waits::default());
-    let wait = |stamp: Stamp| start.elapsed() - Duration::from_nanos(u64::from_le_bytes(stamp.id.0));
-    let send = async {
-        for due in schedule {
-            sleep_until(start + due).await;
-            outgoing.send(Message::binary(fleet.write(&mut member, due.as_nanos() as u64))).await.unwrap();
-        }
-    };
-    let receive = incoming.take_until(sleep_until(start + RUN + SETTLE)).for_each(|message| {
-        let message = message.unwrap().into_payload();
-        match (is_sampled || message.len() < 64).then(|| decode(&message).unwrap()) {
-            Some(ToDevice::Saved(receipt)) => waits.saved.push(wait(receipt.stamp)),
-            Some(ToDevice::Block(Block { entries, .. }) | ToDevice::Private(entries)) => {
-                waits.visible.extend(entries.iter().map(|placed| wait(placed.entry.stamp)));
-            }
-            Some(other) => panic!("{other:?}"),
-            None => {}
-        }
-        async {}
-    });
-    tokio::join!(send, receive);
-    waits
-}
-
-fn report(name: &str, mut waits: Vec<Duration>) {
-    waits.sort();
-    let [p50, p99, most] = [0.5, 0.99, 1.0].map(|share| waits[((waits.len() - 1) as f64 * share) as usize]);
-    println!("{name}: {} times, p50 {p50:.1?}, p99 {p99:.1?}, longest {most:.1?}", waits.len());
 }
 
 fn resident_kb(process: u32) -> f64 {
