@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use circlestore_cluster::{Clustered, Storage};
 use circlestore_protocol::StoreId;
 use circlestore_relay::{
-    engine::{Embedded, Engine, EngineError, TransferError, transfer},
+    engine::{Embedded, Engine, TransferError, transfer},
     record::Tip,
 };
 use clap::ArgGroup;
@@ -80,7 +80,7 @@ pub fn restore(Restore { from, logs, .. }: Restore, output: Output) -> Result<()
         let source = Embedded::open_existing(&from)?;
         match &logs.data {
             Some(data) => copy_to_folder(&source, logs.store, data).await,
-            None => copy_to_cluster(&source, logs.store, &logs.storage).await,
+            None => copy(&source, logs.store, &Clustered::connect(&logs.storage).await?).await,
         }
     })
 }
@@ -88,7 +88,7 @@ pub fn restore(Restore { from, logs, .. }: Restore, output: Output) -> Result<()
 pub fn move_to_cluster(Move { from, storage }: Move, output: Output) -> Result<()> {
     report(output, "Moved", async {
         let source = Embedded::open_existing(&from)?;
-        let moved = copy_to_cluster(&source, None, &storage).await?;
+        let moved = copy(&source, None, &Clustered::connect(&storage).await?).await?;
         source.retire().await?;
         Ok(moved)
     })
@@ -103,38 +103,27 @@ async fn stores(source: &dyn Engine, only: Option<StoreId>) -> Result<Vec<StoreI
     }
 }
 
+async fn copy(
+    source: &dyn Engine,
+    only: Option<StoreId>,
+    destination: &dyn Engine,
+) -> Result<Vec<(StoreId, Tip)>> {
+    let mut copied = Vec::new();
+    for store in stores(source, only).await? {
+        copied.push((store, transfer(store, source, destination).await?));
+    }
+    Ok(copied)
+}
+
 async fn copy_to_folder(
     source: &dyn Engine,
     only: Option<StoreId>,
     folder: &Path,
 ) -> Result<Vec<(StoreId, Tip)>> {
-    let (destination, mut copied) = (Embedded::open(folder)?, Vec::new());
-    for store in stores(source, only).await? {
-        copied.push((store, transfer(store, source, &destination).await?));
-    }
+    let destination = Embedded::open(folder)?;
+    let copied = copy(source, only, &destination).await;
     destination.close().await;
-    Ok(copied)
-}
-
-/// It archives what it copies, since no relay need be running, and a long log does not fit in etcd.
-async fn copy_to_cluster(
-    source: &dyn Engine,
-    only: Option<StoreId>,
-    storage: &Storage,
-) -> Result<Vec<(StoreId, Tip)>> {
-    let (cluster, mut copied) = (Clustered::connect(storage).await?, Vec::new());
-    for store in stores(source, only).await? {
-        let archive = || async { cluster.archive(store).await.map_err(TransferError::Destination) };
-        let tip = loop {
-            match transfer(store, source, &cluster).await {
-                Err(TransferError::Destination(EngineError::Full)) => archive().await?,
-                outcome => break outcome?,
-            }
-        };
-        archive().await?;
-        copied.push((store, tip));
-    }
-    Ok(copied)
+    copied
 }
 
 fn report(output: Output, done: &str, work: impl Future<Output = Result<Vec<(StoreId, Tip)>>>) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use circlestore_cluster::Clustered;
 use serde_json::Value;
 
 use crate::{
@@ -113,9 +114,9 @@ fn the_loss_of_all_of_etcd_stops_the_store_until_it_is_resumed_from_the_archive(
     let mut cluster = Cluster::start(&[]);
     let urls = cluster.urls().join(",");
     let agency = Agency::new(&cluster.site, &urls);
-    run("backup", &cluster.site.path("backup"), &in_cluster(&cluster)).ok();
-    // A restore of what is already there returns once the archive is level.
-    run("restore", &cluster.site.path("backup"), &in_cluster(&cluster)).ok();
+    let store = agency.ada.status()["store"].as_str().unwrap().parse().unwrap();
+    let archive = async { Clustered::connect(&cluster.nodes.storage()).await.unwrap().archive(store).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(archive).unwrap();
     cluster.members[0].relay.kill();
     cluster.nodes.tell("kill", &cluster.nodes.each("postgres", "name"));
     cluster.nodes.wipe("etcd");

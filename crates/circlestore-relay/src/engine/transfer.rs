@@ -86,7 +86,7 @@ impl Transfer<'_> {
         let mut tip = self.destination.head(self.store).await.map_err(Destination)?;
         self.check_continues(tip, end).await?;
         let mut batches = self.source.follow(self.store, tip.position);
-        let (mut batch, mut bytes, mut has_gap, mut trimmed) = (Batch::new(), 0, false, Position::START);
+        let (mut batch, mut bytes, mut trimmed) = (Batch::new(), 0, Position::START);
         while tip.position < end.position {
             let next =
                 batches.next().await.unwrap_or_else(|| Err(EngineError::unavailable("its stream ended")));
@@ -100,10 +100,14 @@ impl Transfer<'_> {
                 if !follows || !filing.is_intact(self.store) {
                     return Err(Damaged(tip.position.next()));
                 }
-                (tip, bytes, has_gap) = (filing.record.tip(), bytes + filing.bytes(), has_gap || is_gap);
+                (tip, bytes) = (filing.record.tip(), bytes + filing.bytes());
                 batch.push(filing);
                 if bytes >= BATCH_BYTES || tip.position >= end.position {
-                    self.write(std::mem::take(&mut batch), std::mem::take(&mut has_gap)).await?;
+                    // Importing, even with no gap, keeps a cluster's relays from opening a store that is half there.
+                    self.destination
+                        .import(self.store, std::mem::take(&mut batch))
+                        .await
+                        .map_err(Destination)?;
                     bytes = 0;
                 }
                 if tip.position >= end.position {
@@ -129,13 +133,6 @@ impl Transfer<'_> {
                 .iter()
                 .any(passes);
         if continues { Ok(()) } else { Err(Diverged) }
-    }
-
-    async fn write(&self, batch: Batch, has_gap: bool) -> Result<(), TransferError> {
-        let Self { store, destination, .. } = *self;
-        if has_gap { destination.import(store, batch) } else { destination.append(store, batch) }
-            .await
-            .map_err(Destination)
     }
 
     /// A damaged chunk is left out, as its readers would be told, and does not keep the rest from being copied.
