@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use circlestore_protocol::{DeviceId, StoreId};
 use futures_util::{
     FutureExt,
-    future::{AbortHandle, abortable, join},
+    future::{AbortHandle, abortable, join3},
 };
 use parking_lot::Mutex;
 
@@ -33,7 +33,8 @@ impl Store {
     pub async fn open(site: Arc<Site>, id: StoreId) -> Result<Arc<Self>, Unserved> {
         let follower = Follower::open(site.clone(), id).await?;
         let log = follower.log().clone();
-        let (following, tasks) = abortable(join(follower.run(), log.clone().make_waves()));
+        let (following, tasks) =
+            abortable(join3(follower.run(), log.clone().make_waves(), log.clone().heed_router()));
         site.host.spawn(following.map(drop).boxed());
         let local = Arc::new(Local::start(log.clone()));
         let sequencer = site.router.route(id, local.clone());

@@ -22,7 +22,7 @@ use tokio::{
 
 use super::roll::{Address, Lease, Roll, Standing};
 use crate::{
-    etcd::{Etcd, Outcome, pack, unpack},
+    etcd::{Etcd, pack, unpack},
     fault::Fault,
     metrics::Metrics,
 };
@@ -33,7 +33,7 @@ pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(125);
 pub(super) const LAPSE: Duration = Duration::from_millis(750);
 const SETTLING: Duration = Duration::from_secs(3);
 /// Longer than an election in etcd, so that one of those sends no device away.
-const OUT_OF_TOUCH: Duration = Duration::from_millis(2500);
+const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
 /// How long a relay goes on saying that it could not reach a sequencer.
 const COMPLAINT: Duration = Duration::from_secs(30);
 
@@ -123,23 +123,23 @@ impl Holder {
 
     async fn renew(&self, watchman: &mut Watchman, stopped: &BTreeSet<StoreId>) -> Result<(), Fault> {
         let lease = self.lease(watchman.witnessed - watchman.held_since, stopped);
-        let anew = Lease { standing: lease.standing.min(Standing::Settling), ..lease.clone() };
         let (own, all) = (key(&self.address), TxnOp::get(LEASES, Some(GetOptions::new().with_prefix())));
+        // Each renewal names the last, so a relay that can send but not hear does not keep its lease.
+        let last = watchman.seen.get(&self.address).map_or(0, |(revision, _)| *revision);
         let txn = Txn::new()
-            .when([Compare::version(own.clone(), CompareOp::Greater, 0)])
-            .and_then([TxnOp::put(own.clone(), pack(&lease), None), all.clone()])
-            .or_else([TxnOp::put(own, pack(&anew), None), all]);
-        let read =
-            |found: Outcome| Ok((found.held, found.read(0).iter().map(renewal).collect::<Result<_, _>>()?));
-        let (was_held, renewals) = self.etcd.run(txn, 0, read).await?;
+            .when([Compare::mod_revision(own.clone(), CompareOp::Equal, last)])
+            .and_then([TxnOp::put(own, pack(&lease), None), all.clone()])
+            .or_else([all]);
+        let renewals = self.etcd.run(txn, 0, |found| found.read(0).iter().map(renewal).collect()).await?;
 
         let since_last = std::mem::replace(&mut *self.renewed_at.lock(), Instant::now()).elapsed();
         watchman.witnessed += since_last.min(RENEW_EVERY);
-        if !was_held {
-            tracing::info!(relay = self.address, "took a lease");
-            watchman.held_since = watchman.witnessed;
-        }
         let (leases, lapsed) = watchman.sort(renewals);
+        if !leases.contains_key(&self.address) {
+            tracing::warn!(relay = self.address, "this relay's lease was ended, so it takes a new one");
+            watchman.held_since = watchman.witnessed;
+            self.renew_now();
+        }
         self.publish(Roll { leases, witnessed: watchman.witnessed });
         for (relay, revision) in lapsed {
             self.end(&relay, revision).await?;

@@ -1,9 +1,18 @@
 //! The connection over which one relay forwards one store's requests to another.
 //!
-//! The caller names the store, then sends requests. The sequencer answers them in order, and keeps saying that
-//! it is alive. If it cannot answer one, it hangs up, and the caller sends the rest again.
+//! The caller names the store, then sends requests, with pings among them. The sequencer answers in order, and says
+//! that it is alive for as long as it hears the caller, so a cut in either direction is silence to the caller. If it
+//! cannot answer a request, it hangs up, and the caller sends the rest again.
 
-use std::{io, sync::Arc, task::Poll, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -22,22 +31,34 @@ use futures_util::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf},
+    io::{AsyncRead, AsyncWrite, WriteHalf},
     net::{TcpListener, TcpStream},
     task::JoinSet,
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls::pki_types::ServerName};
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::{
+    codec::{FramedRead, FramedWrite, LengthDelimitedCodec},
+    io::InspectReader,
+};
 
 use super::route::QUEUE_REQUESTS;
 
 /// Relays of different versions of this exchange refuse each other.
 const VERSION: u32 = 1;
+const PING_EVERY: Duration = Duration::from_millis(100);
 const ALIVE_EVERY: Duration = Duration::from_millis(200);
-const SILENCE: Duration = Duration::from_secs(2);
+const SILENT_SEQUENCER: Duration = Duration::from_secs(2);
+/// The largest request must arrive whole in this time.
+const SILENT_CALLER: Duration = Duration::from_secs(60);
 const CONNECT_WITHIN: Duration = Duration::from_secs(1);
 const GREETING_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Ping,
+    Request(Request),
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Reply {
@@ -48,7 +69,6 @@ pub(super) enum Reply {
 trait Wire: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Wire for T {}
 
-type Reader = FramedRead<ReadHalf<Box<dyn Wire>>, LengthDelimitedCodec>;
 type Writer = FramedWrite<WriteHalf<Box<dyn Wire>>, LengthDelimitedCodec>;
 
 /// A sequencer's answers, in order, up to the first request that it could not answer.
@@ -74,12 +94,14 @@ pub(super) async fn forward<'a>(
     store: StoreId,
     requests: impl Stream<Item = Request> + Send + 'a,
 ) -> io::Result<BoxStream<'a, Reply>> {
-    let (reader, mut writer) = frame(timeout(CONNECT_WITHIN, dial(tls, address)).await??);
+    let (reader, writer) = tokio::io::split(timeout(CONNECT_WITHIN, dial(tls, address)).await??);
+    let (reader, mut writer) = (FramedRead::new(reader, frames()), FramedWrite::new(writer, frames()));
     writer.send(Bytes::from(encode(&(VERSION, store)))).await?;
     let replies = stream::unfold(reader, async |mut reader| {
-        Some((timeout(SILENCE, receive(&mut reader)).await.ok()??, reader))
+        Some((timeout(SILENT_SEQUENCER, receive(&mut reader)).await.ok()??, reader))
     });
-    Ok(replies.take_until(send_all(requests, writer)).boxed())
+    let calls = interleave(requests.map(Call::Request).boxed(), PING_EVERY, || Some(Call::Ping));
+    Ok(replies.take_until(send_all(calls, writer)).boxed())
 }
 
 async fn dial(tls: Option<&TlsConnector>, address: &str) -> io::Result<Box<dyn Wire>> {
@@ -115,32 +137,71 @@ pub(crate) async fn serve_peers(port: TcpListener, tls: Option<TlsAcceptor>, hub
 
 async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, hub: &Hub) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let (mut reader, writer) = frame(match tls {
+    let (reader, writer) = tokio::io::split(match tls {
         Some(tls) => Box::new(timeout(GREETING_WITHIN, tls.accept(socket)).await??),
-        None => Box::new(socket),
+        None => Box::new(socket) as Box<dyn Wire>,
     });
+    let (has_heard, is_listening) = (&AtomicBool::new(true), &AtomicBool::new(true));
+    let mut reader = FramedRead::new(InspectReader::new(reader, hear(has_heard)), frames());
     let Some((VERSION, store)) = timeout(GREETING_WITHIN, receive(&mut reader)).await? else {
         return Err(io::ErrorKind::InvalidData.into());
     };
     let sequencer = hub.local_sequencer(store).await.map_err(io::Error::other)?;
-    let requests = stream::unfold(reader, async |mut reader| Some((receive(&mut reader).await?, reader)));
-    let mut answers = answers(&*sequencer, requests);
-    let mut beats = interval(ALIVE_EVERY);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let replies = stream::poll_fn(|cx| match beats.poll_tick(cx) {
-        Poll::Ready(_) => Poll::Ready(Some(Reply::Alive)),
-        Poll::Pending => answers.poll_next_unpin(cx),
+    let requests = stream::unfold(reader, |mut reader| async move {
+        is_listening.store(true, Relaxed);
+        let request = next_request(&mut reader).await?;
+        is_listening.store(false, Relaxed);
+        Some((request, reader))
     });
-    send_all(replies, writer).await
+    // A sequencer whose queue is full does not listen, and so cannot blame the caller for silence.
+    let alive = || (has_heard.swap(false, Relaxed) || !is_listening.load(Relaxed)).then_some(Reply::Alive);
+    send_all(
+        interleave(answers(&*sequencer, requests), ALIVE_EVERY, alive),
+        FramedWrite::new(writer, frames()),
+    )
+    .await
 }
 
-fn frame(wire: Box<dyn Wire>) -> (Reader, Writer) {
-    let codec = LengthDelimitedCodec::builder().max_frame_length(2 * MESSAGE_BYTES).new_codec();
-    let (reader, writer) = tokio::io::split(wire);
-    (FramedRead::new(reader, codec.clone()), FramedWrite::new(writer, codec))
+fn hear(has_heard: &AtomicBool) -> impl Fn(&[u8]) {
+    |_| has_heard.store(true, Relaxed)
 }
 
-async fn receive<T: DeserializeOwned>(reader: &mut Reader) -> Option<T> {
+async fn next_request(
+    reader: &mut FramedRead<impl AsyncRead + Unpin, LengthDelimitedCodec>,
+) -> Option<Request> {
+    loop {
+        if let Call::Request(request) = timeout(SILENT_CALLER, receive(reader)).await.ok()?? {
+            return Some(request);
+        }
+    }
+}
+
+/// The messages until they end, and among them whatever `beat` has to say, at once and then regularly.
+fn interleave<'a, T: 'a>(
+    mut messages: BoxStream<'a, T>,
+    every: Duration,
+    beat: impl Fn() -> Option<T> + Send + 'a,
+) -> BoxStream<'a, T> {
+    let mut beats = interval(every);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let next = move |cx: &mut std::task::Context| {
+        while beats.poll_tick(cx).is_ready() {
+            if let Some(message) = beat() {
+                return Poll::Ready(Some(message));
+            }
+        }
+        messages.poll_next_unpin(cx)
+    };
+    stream::poll_fn(next).boxed()
+}
+
+fn frames() -> LengthDelimitedCodec {
+    LengthDelimitedCodec::builder().max_frame_length(2 * MESSAGE_BYTES).new_codec()
+}
+
+async fn receive<T: DeserializeOwned>(
+    reader: &mut FramedRead<impl AsyncRead + Unpin, LengthDelimitedCodec>,
+) -> Option<T> {
     decode(&reader.next().await?.ok()?).ok()
 }
 

@@ -25,7 +25,7 @@ use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    lease::{Holder, LAPSE},
+    lease::{Holder, LAPSE, RENEW_EVERY},
     link::{self, Reply},
     roll::{Address, Roll},
 };
@@ -177,7 +177,7 @@ impl Courier {
             if oldest.is_some_and(|since| self.is_hopeless() || since.elapsed() >= PATIENCE) {
                 return;
             }
-            let _ = tokio::time::timeout(LAPSE, roll.changed()).await;
+            let _ = tokio::time::timeout(RENEW_EVERY, roll.changed()).await;
         }
     }
 

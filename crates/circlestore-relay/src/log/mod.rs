@@ -97,6 +97,16 @@ impl Log {
         async move { self.waves.run(&self.site, pulses).await }
     }
 
+    /// Sends the sessions away whenever the router is out of touch, though the engine may not have failed yet.
+    pub async fn heed_router(self: Arc<Self>) {
+        loop {
+            self.site.host.sleep(self.site.limits.beat() / 2).await;
+            if self.pulse().is_serving && !self.site.router.is_in_touch(self.id) {
+                self.dismiss();
+            }
+        }
+    }
+
     /// The end of the log, at or after everything that any relay had saved before the call.
     pub async fn true_head(&self) -> Result<Tip, Unserved> {
         self.check_serving()?;

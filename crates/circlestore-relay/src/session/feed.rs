@@ -115,13 +115,15 @@ impl Feed {
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
     ) -> End {
         replies.answers.close();
-        let site = self.log.site.clone();
+        let (site, store) = (self.log.site.clone(), self.log.id);
         let answer_all = async {
             while let Some(Ok(reply)) = replies.answers.next().await
                 && self.reply(reply, outlet).await.is_ok()
             {}
         };
-        site.host.within(site.limits.handshake() / 2, answer_all).await;
+        if site.router.is_in_touch(store) {
+            site.host.within(site.limits.handshake() / 2, answer_all).await;
+        }
         Farewell::Unavailable.into()
     }
 
