@@ -23,7 +23,7 @@ use circlestore_protocol::{
 use circlestore_relay::record::{Record, Stream, Tip};
 use deadpool_postgres::Pool;
 use serde::de::DeserializeOwned;
-use tokio_postgres::Row;
+use tokio_postgres::{Row, error::SqlState};
 
 use self::connection::Connection;
 pub(crate) use self::{
@@ -71,7 +71,15 @@ impl Archive {
         F: Future<Output = Result<T, Fault>>,
     {
         let work = &work;
-        self.readers.ask(pace, |pool| connection::lend(pool, work)).await
+        let ask = || self.readers.ask(pace, |pool| connection::lend(pool, work));
+        match ask().await {
+            // The cluster is new, and nothing has been written yet.
+            Err(Fault::Postgres(error)) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
+                self.reach_primary().await?;
+                ask().await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn on_primary<T, F>(&self, pace: Pace, work: impl Fn(Connection) -> F) -> Result<T, Fault>

@@ -14,7 +14,7 @@ use super::{Archive, AtLeast, BULK_PACE, Connection, PACE, array_in, bytes_in, n
 use crate::fault::Fault;
 
 /// About the size of a small record, and of a wrap. It sets how many rows are looked at for a page.
-const ROW_BYTES: usize = 256;
+const ROW_BYTES: i64 = 256;
 
 const TIPS: &str = "SELECT position, link, store FROM archived WHERE position > 0 ORDER BY store";
 const SNAPSHOT: &str = "SELECT snapshot FROM snapshots WHERE store = $1";
@@ -88,7 +88,7 @@ impl Archive {
             let bounds = |stretch: &Stretch| (number(stretch.after), number(stretch.through.min(through)));
             let streams: Vec<_> = indexed.iter().map(|stretch| encode(&stretch.stream)).collect();
             let (starts, ends): (Vec<_>, Vec<_>) = indexed.iter().copied().map(bounds).unzip();
-            let ((start, end), bytes) = (whole.map_or((0, 0), bounds), page_bytes.max(1) as i64);
+            let ((start, end), bytes) = (whole.map_or((0, 0), bounds), budget(page_bytes));
             let rows = node
                 .query(RECORDS, &[&&store.0[..], &streams, &starts, &ends, &start, &end, &most, &bytes])
                 .await?;
@@ -127,7 +127,7 @@ impl Archive {
     ) -> Result<(Batch, Position), Fault> {
         let work = |node: Connection| async move {
             let (id, start, end) = (&store.0[..], number(after), at_least.check(&node).await?.position);
-            let (most, bytes) = (most_rows(page_bytes), page_bytes as i64);
+            let (most, bytes) = (most_rows(page_bytes), budget(page_bytes));
             let records =
                 records_in(store, &node.query(LOG, &[&id, &start, &most, &bytes, &number(end)]).await?)?;
             let end = records.last().map_or(end, Record::position);
@@ -147,8 +147,12 @@ fn file(records: Vec<Record>, wraps: Vec<FiledWrap>) -> Batch {
     records.into_iter().map(file).collect()
 }
 
+fn budget(page_bytes: usize) -> i64 {
+    page_bytes.clamp(1, 64 << 20) as i64
+}
+
 fn most_rows(page_bytes: usize) -> i64 {
-    (page_bytes / ROW_BYTES + 2) as i64
+    budget(page_bytes) / ROW_BYTES + 2
 }
 
 fn records_in(store: StoreId, rows: &[Row]) -> Result<Vec<Record>, Fault> {

@@ -45,7 +45,7 @@ CREATE TABLE IF NOT EXISTS snapshots (
     snapshot bytea NOT NULL
 );
 
--- How many times anything below, or the set of trimmed records, has changed. etcd holds a copy of the count.
+-- How many times the snapshot, anything below, or the set of trimmed records has changed. etcd holds a copy of the count.
 CREATE TABLE IF NOT EXISTS editions (
     store bytea PRIMARY KEY,
     edits bigint NOT NULL,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use circlestore_protocol::{Position, StoreId, codec::encode};
 use circlestore_relay::record::{FiledWrap, Filing, Tip};
 
-use super::{Archive, BULK_PACE, Connection, index_rows, number, tip_in};
+use super::{Archive, BULK_PACE, Connection, Edition, index_rows, number, tip_in};
 use crate::fault::Fault;
 
 /// It writes even if it changes nothing: a transaction that only reads waits for no standby, so it could vouch for
@@ -64,11 +64,16 @@ impl Archive {
         self.on_primary(BULK_PACE, work).await
     }
 
-    pub async fn keep_snapshot(&self, store: StoreId, at: Position, snapshot: &[u8]) -> Result<(), Fault> {
+    pub async fn keep_snapshot(
+        &self,
+        store: StoreId,
+        at: Position,
+        snapshot: &[u8],
+    ) -> Result<((), Edition), Fault> {
         let work = |node: Connection| async move {
             node.query(SNAPSHOT, &[&&store.0[..], &number(at), &snapshot]).await.map(drop)
         };
-        self.on_primary(BULK_PACE, work).await
+        self.edit(store, work).await
     }
 }
 

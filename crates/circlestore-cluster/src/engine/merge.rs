@@ -10,7 +10,7 @@ use circlestore_relay::{
     engine::{Batch, Page, Stretch},
     record::{FiledWrap, Record},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Logs;
 use crate::{
@@ -55,7 +55,7 @@ impl Logs {
         let either = async {
             let merged = tokio::select! {
                 merged = self.merge(store, search) => merged,
-                Ok(page) = async { sleep(ARCHIVE_HEAD_START).await; tail_alone().await } => Ok(page),
+                Ok(page) = async { let _ = timeout(ARCHIVE_HEAD_START, self.archive_is_silent()).await; tail_alone().await } => Ok(page),
             };
             match merged {
                 Err(fault) => tail_alone().await.or(Err(fault)),

@@ -26,7 +26,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::archiver::Archiver;
@@ -37,6 +37,8 @@ use crate::{
 };
 
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
+/// Long enough to get past a frozen node, since only the archive can show that etcd has lost a store.
+const SILENT_ARCHIVE: Duration = Duration::from_secs(2);
 /// How long an append waits for room in the tail before it says that there is none.
 const ROOM_WITHIN: Duration = Duration::from_secs(1);
 
@@ -57,6 +59,7 @@ pub(crate) struct Logs {
     tail_limit: u64,
     retention: Duration,
     is_full: AtomicBool,
+    archive_heard_at: Mutex<Instant>,
     /// The stores whose archive their log does not lead to, and where each then ended.
     stopped: Mutex<BTreeMap<StoreId, (Position, Position)>>,
 }
@@ -77,6 +80,7 @@ impl Clustered {
             tail_limit: storage.etcd_limit_bytes,
             retention: Duration::from_millis(storage.etcd_retention_ms),
             is_full: AtomicBool::new(false),
+            archive_heard_at: Mutex::new(Instant::now()),
             stopped: Mutex::default(),
         });
         let surveyed = logs.clone();
@@ -117,6 +121,14 @@ impl Logs {
 
     fn is_full(&self) -> bool {
         self.is_full.load(Ordering::Relaxed)
+    }
+
+    /// Ends once no PostgreSQL node has answered for some time.
+    async fn archive_is_silent(&self) {
+        let given_up_at = || *self.archive_heard_at.lock() + SILENT_ARCHIVE;
+        while Instant::now() < given_up_at() {
+            sleep_until(given_up_at()).await;
+        }
     }
 
     /// Stops a store whose log does not lead to the end of its archive.
@@ -163,7 +175,11 @@ impl Logs {
 
     async fn survey_readers(&self) {
         loop {
-            self.metrics.archive_readable.set(self.archive.reach_any().await.is_ok().into());
+            let is_readable = self.archive.reach_any().await.is_ok();
+            self.metrics.archive_readable.set(is_readable.into());
+            if is_readable {
+                *self.archive_heard_at.lock() = Instant::now();
+            }
             sleep(SURVEY_EVERY).await;
         }
     }
@@ -227,15 +243,20 @@ impl Engine for Clustered {
     }
 
     async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {
-        match self.logs.checked_snapshot(store).await {
+        // Without the archive, a store can still be opened if its whole log is in the tail.
+        let needs_none = || async { Ok::<_, Fault>(self.logs.tail.start(store).await? == Position::START) };
+        let outcome = tokio::select! {
+            outcome = self.logs.checked_snapshot(store) => outcome,
+            Ok(true) = async { self.logs.archive_is_silent().await; needs_none().await } => Ok(None),
+        };
+        match outcome {
             Err(fault @ Fault::RolledBack { .. }) => Err(fault.into()),
-            // Without the archive, a store can still be opened if its whole log is in the tail.
-            Err(_) if self.logs.tail.start(store).await? == Position::START => Ok(None),
+            Err(_) if needs_none().await? => Ok(None),
             outcome => Ok(outcome?),
         }
     }
 
     async fn keep_snapshot(&self, store: StoreId, at: Position, snapshot: Bytes) -> Result<(), EngineError> {
-        Ok(self.logs.archive.keep_snapshot(store, at, &snapshot).await?)
+        self.logs.announce(store, self.logs.archive.keep_snapshot(store, at, &snapshot).await?).await
     }
 }

@@ -1,5 +1,7 @@
 //! The clustered engine, against real etcd and PostgreSQL.
 
 mod contract;
+mod log;
 mod nodes;
+mod outages;
 mod trimming;

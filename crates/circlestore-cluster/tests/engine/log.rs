@@ -1,0 +1,60 @@
+//! A log of unsigned writes, and what an engine says that it holds.
+
+use std::sync::Arc;
+
+use circlestore_cluster::Clustered;
+use circlestore_protocol::{
+    Audience, Body, DeviceId, Entry, Epoch, Head, Kind, Part, Position, Sealed, Signature, Slot, Stamp,
+    StoreId, Write,
+};
+use circlestore_relay::{
+    engine::{Batch, Engine, EngineError, Stretch},
+    record::{Filing, Record, Stream, Tip},
+};
+
+pub const STORE: StoreId = StoreId([7; 16]);
+
+#[derive(Clone, Default)]
+pub struct Log {
+    pub tip: Tip,
+}
+
+impl Log {
+    /// The next write, as a batch.
+    pub fn write(&mut self, bytes: usize) -> Batch {
+        let sealed = Sealed { nonce: [0; 12], bytes: vec![7; bytes].into() };
+        let part =
+            Part { audience: Audience::Store, epoch: Epoch(0), guard: None, seen: Head::default(), sealed };
+        let body = Body::Write(Write { kind: Kind::Changes, in_store: true, slots: vec![Slot::Shown(part)] });
+        let entry = Entry {
+            author: DeviceId([1; 8]),
+            stamp: Stamp::default(),
+            body,
+            signature: Signature::default(),
+        };
+        let record = Record::new(STORE, self.tip, vec![self.tip.position; 2], Vec::new(), entry);
+        self.tip = record.tip();
+        vec![Arc::new(Filing { record, wraps: Vec::new() })]
+    }
+
+    pub async fn grow(&mut self, engine: &Clustered, writes: usize) {
+        for _ in 0..writes {
+            engine.append(STORE, self.write(10)).await.unwrap();
+        }
+    }
+
+    /// How many of the writes after a position an engine returns.
+    pub async fn count_after(&self, engine: &Clustered, after: u64) -> Result<usize, EngineError> {
+        let all = Stretch {
+            stream: Stream::Writes(Audience::Store),
+            after: Position(after),
+            through: self.tip.position,
+        };
+        let page = engine.read(STORE, &[all], 1 << 30).await?;
+        assert!(
+            page.is_last
+                && page.items.iter().zip(after..).all(|(it, before)| it.previous.position.0 == before)
+        );
+        Ok(page.items.len())
+    }
+}

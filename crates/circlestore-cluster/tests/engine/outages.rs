@@ -1,0 +1,174 @@
+//! What the engine does when an answer is lost, a node is behind or down, or what is kept is wrong.
+
+use std::{process::Command, time::Duration};
+
+use circlestore_cluster::{Clustered, Storage};
+use circlestore_protocol::Position;
+use circlestore_relay::engine::{Engine, EngineError, Trimming};
+use etcd_client::{Certificate, Client, ConnectOptions, GetOptions, Identity, TlsOptions};
+use futures_util::StreamExt;
+
+use crate::{
+    log::{Log, STORE},
+    nodes::Nodes,
+};
+
+/// Its archiver trims the tail at once.
+async fn engine(storage: Storage) -> Clustered {
+    Clustered::connect(&Storage { etcd_retention_ms: 0, ..storage }).await.unwrap()
+}
+
+async fn eventually<T>(attempt: impl AsyncFn() -> Result<T, EngineError>) -> T {
+    for _ in 0..1800 {
+        match attempt().await {
+            Err(EngineError::Unavailable(_) | EngineError::Full) => {
+                tokio::time::sleep(Duration::from_millis(100)).await
+            }
+            outcome => return outcome.unwrap(),
+        }
+    }
+    panic!("it never worked")
+}
+
+async fn etcd(storage: &Storage) -> Client {
+    let read = |path: &Option<_>| std::fs::read::<&std::path::PathBuf>(path.as_ref().unwrap()).unwrap();
+    let identity = Identity::from_pem(read(&storage.cluster_cert), read(&storage.cluster_key));
+    let tls =
+        TlsOptions::new().ca_certificate(Certificate::from_pem(read(&storage.cluster_ca))).identity(identity);
+    Client::connect(&storage.etcd, Some(ConnectOptions::new().with_tls(tls))).await.unwrap()
+}
+
+/// Runs a statement on one node, as the operator.
+fn psql(storage: &Storage, node: &str, sql: &str) {
+    let mut psql = Command::new("psql");
+    psql.args([&format!("{node}/circlestore?user=postgres&sslmode=require"), "-c", sql]);
+    psql.env("PGSSLCERT", storage.cluster_cert.as_ref().unwrap())
+        .env("PGSSLKEY", storage.cluster_key.as_ref().unwrap());
+    let output = psql.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_that_arrives_twice_succeeds_twice_and_a_deposed_sequencers_fails() {
+    let nodes = Nodes::start();
+    let (engine, mut log) = (engine(nodes.storage()).await, Log::default());
+    let (deposed, batch) = (log.clone().write(11), log.write(10));
+    engine.append(STORE, batch.clone()).await.unwrap();
+    log.grow(&engine, 2).await;
+    engine.append(STORE, batch).await.unwrap();
+    assert!(matches!(engine.append(STORE, deposed).await, Err(EngineError::Conflict)));
+    assert_eq!((engine.head(STORE).await.unwrap(), log.count_after(&engine, 0).await.unwrap()), (log.tip, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_that_is_behind_is_topped_up_from_the_tail_and_never_hides_a_gap() {
+    let nodes = Nodes::start();
+    let (names, urls, storage) =
+        (nodes.each("postgres", "name"), nodes.each("postgres", "url"), nodes.storage());
+    let standby = &urls[names.iter().position(|name| *name != nodes.leader("postgres")).unwrap()];
+    let hosts = urls.join(",").replace("postgresql://", "");
+    let postgres =
+        storage.postgres.as_ref().map(|url| url.replace(&hosts, standby.trim_start_matches("postgresql://")));
+    let (whole, behind) =
+        (engine(storage.clone()).await, engine(Storage { postgres, ..storage.clone() }).await);
+    let mut log = Log::default();
+    log.grow(&whole, 5).await;
+    whole.archive(STORE).await.unwrap();
+    assert_eq!(eventually(async || log.count_after(&behind, 0).await).await, 5);
+
+    psql(&storage, standby, "SELECT pg_wal_replay_pause()");
+    log.grow(&whole, 5).await;
+    assert_eq!(log.count_after(&behind, 0).await.unwrap(), 10);
+    whole.archive(STORE).await.unwrap();
+    log.grow(&whole, 5).await;
+    assert!(matches!(log.count_after(&behind, 0).await, Err(EngineError::Unavailable(_))));
+    assert!(matches!(behind.follow(STORE, Position(5)).next().await, Some(Err(EngineError::Unavailable(_)))));
+    assert_eq!(log.count_after(&behind, 10).await.unwrap(), 5);
+    whole.raise_floors(STORE, 0, "floors".into(), None).await.unwrap();
+    assert!(matches!(behind.floors(STORE, 0).await, Err(EngineError::Unavailable(_))));
+    for _ in 0..10 {
+        assert_eq!(
+            log.count_after(&engine(storage.clone()).await, 0).await.unwrap(),
+            15,
+            "whichever node is first"
+        );
+    }
+
+    psql(&storage, standby, "SELECT pg_wal_replay_resume()");
+    assert_eq!(eventually(async || log.count_after(&behind, 0).await).await, 15);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tail_is_not_trimmed_while_the_archive_is_on_one_disk() {
+    let nodes = Nodes::start();
+    let (engine, mut log) = (engine(nodes.storage()).await, Log::default());
+    log.grow(&engine, 1).await;
+    engine.archive(STORE).await.unwrap();
+    let primary = nodes.leader("postgres");
+    let standbys: Vec<_> =
+        nodes.each("postgres", "name").into_iter().filter(|name| *name != primary).collect();
+    nodes.tell("pause", &standbys);
+    log.grow(&engine, 5).await;
+    for _again in 0..2 {
+        let archived = tokio::time::timeout(Duration::from_secs(2), engine.archive(STORE)).await;
+        assert!(!matches!(archived, Ok(Ok(()))));
+    }
+    nodes.tell("kill", &[primary]);
+    assert_eq!(log.count_after(&engine, 1).await.unwrap(), 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_the_archive_down_writes_go_on_to_the_limit_and_then_wait_for_it() {
+    let nodes = Nodes::start();
+    let (engine, mut log) =
+        (engine(Storage { etcd_limit_bytes: 8 << 20, ..nodes.storage() }).await, Log::default());
+    nodes.tell("kill", &nodes.each("postgres", "name"));
+    assert_eq!(engine.snapshot(STORE).await.unwrap(), None, "a new store opens");
+    let (saved, waiting) = loop {
+        let (saved, batch) = (log.clone(), log.write(500_000));
+        match engine.append(STORE, batch.clone()).await {
+            Err(EngineError::Full) => break (saved, batch),
+            outcome => outcome.unwrap(),
+        }
+        assert!(log.tip.position.0 < 1000, "there is no limit");
+    };
+    assert!(saved.tip.position.0 >= 15);
+    assert_eq!(saved.count_after(&engine, 0).await.unwrap() as u64, saved.tip.position.0);
+
+    nodes.up();
+    eventually(async || engine.archive(STORE).await).await;
+    eventually(async || engine.append(STORE, waiting.clone()).await).await;
+    assert_eq!(log.count_after(&engine, 0).await.unwrap() as u64, log.tip.position.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_went_backwards_and_grew_again_is_stopped_and_never_archived() {
+    let nodes = Nodes::start();
+    let (engine, mut etcd, mut log) =
+        (engine(nodes.storage()).await, etcd(&nodes.storage()).await, Log::default());
+    log.grow(&engine, 1).await;
+    let (key, mut fork) = (format!("/circlestore/head/{STORE}"), log.clone());
+    let old_head = etcd.get(&*key, None).await.unwrap().kvs()[0].value().to_vec();
+    log.grow(&engine, 1).await;
+    engine.archive(STORE).await.unwrap();
+
+    etcd.put(key, old_head, None).await.unwrap();
+    engine.append(STORE, [fork.write(20), fork.write(20)].concat()).await.unwrap();
+    assert!(matches!(engine.archive(STORE).await, Err(EngineError::Corrupt(_))));
+    assert!(matches!(engine.append(STORE, fork.write(20)).await, Err(EngineError::Corrupt(_))));
+    assert!(matches!(engine.head(STORE).await, Err(EngineError::Corrupt(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_on_every_etcd_member_is_reported_and_not_served() {
+    let nodes = Nodes::start();
+    let (engine, mut etcd, mut log) =
+        (engine(nodes.storage()).await, etcd(&nodes.storage()).await, Log::default());
+    log.grow(&engine, 1).await;
+    let mut batches = etcd.get("/circlestore/batch/", Some(GetOptions::new().with_prefix())).await.unwrap();
+    let (key, mut value) = batches.take_kvs().remove(0).into_key_value();
+    value[60] ^= 1;
+    etcd.put(key, value, None).await.unwrap();
+    let outcome = log.count_after(&engine, 0).await;
+    assert!(matches!(outcome, Err(EngineError::Corrupt(_))), "{outcome:?}");
+}
