@@ -42,7 +42,7 @@ pub struct Restore {
     /// The backup's folder
     #[arg(required_unless_present = "from_archive")]
     from: Option<PathBuf>,
-    /// After the loss of all of etcd, go on from what PostgreSQL holds
+    /// After etcd or PostgreSQL has lost data, go on from what PostgreSQL holds; stop the relays first
     #[arg(long, conflicts_with_all = ["from", "data", "store"])]
     from_archive: bool,
     #[command(flatten)]

@@ -97,19 +97,21 @@ impl Clustered {
         Ok(())
     }
 
-    /// After the loss of all of etcd, has each store go on from the end of its archive, and returns those ends.
-    /// Whatever was saved but not yet archived is lost. A store that etcd knows is left alone.
+    /// Makes etcd agree with the archive after either has lost data, and returns each store's head. No relay may run.
+    ///
+    /// A log that ends before its archive goes on from there, without whatever was saved but not yet archived.
     pub async fn resume_from_archive(&self) -> Result<Vec<(StoreId, Tip)>, EngineError> {
-        let mut resumed = Vec::new();
-        for (store, tip) in self.logs.archive.tips().await? {
-            self.logs.announce(store, self.logs.archive.confirm_edition(store).await?).await?;
-            if self.logs.tail.head(store).await? == Tip::default()
-                && self.logs.tail.move_head(store, Tip::default(), tip).await?
-            {
-                resumed.push((store, tip));
+        let (Logs { archive, tail, .. }, mut heads) = (&*self.logs, Vec::new());
+        for (store, archived) in archive.tips().await? {
+            tail.reset_edition(store, archive.confirm_edition(store).await?.1).await?;
+            let head = tail.head(store).await?;
+            if head.position < archived.position {
+                tail.trim(store, head).await?;
+                tail.move_head(store, head, archived).await?;
             }
+            heads.push((store, tail.head(store).await?));
         }
-        Ok(resumed)
+        Ok(heads)
     }
 }
 

@@ -158,6 +158,13 @@ impl Tail {
         Ok(())
     }
 
+    /// Takes effect even if a later edition is known, which the archive has lost.
+    pub async fn reset_edition(&self, store: StoreId, edition: Edition) -> Result<(), Fault> {
+        self.etcd
+            .run(Txn::new().and_then([TxnOp::put(keys::edition(store), pack(&edition), None)]), 0, |_| Ok(()))
+            .await
+    }
+
     async fn announced(&self, store: StoreId) -> Result<(Edition, i64), Fault> {
         let read = |found: Outcome| match found.read(0).first() {
             Some(kept) => Ok((unpack(kept)?, kept.mod_revision())),

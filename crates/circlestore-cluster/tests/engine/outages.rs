@@ -38,14 +38,15 @@ async fn etcd(storage: &Storage) -> Client {
     Client::connect(&storage.etcd, Some(ConnectOptions::new().with_tls(tls))).await.unwrap()
 }
 
-/// Runs a statement on one node, as the operator.
-fn psql(storage: &Storage, node: &str, sql: &str) {
+/// Signals the process that replays WAL on a standby. Patroni would undo `pg_wal_replay_pause()` within a second.
+fn signal_replay(storage: &Storage, standby: &str, signal: &str) {
     let mut psql = Command::new("psql");
-    psql.args([&format!("{node}/circlestore?user=postgres&sslmode=require"), "-c", sql]);
-    psql.env("PGSSLCERT", storage.cluster_cert.as_ref().unwrap())
-        .env("PGSSLKEY", storage.cluster_key.as_ref().unwrap());
-    let output = psql.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    psql.arg(format!("{standby}/circlestore?user=postgres&sslmode=require"));
+    psql.args(["-Atc", "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'"]);
+    psql.env("PGSSLCERT", storage.cluster_cert.as_ref().unwrap());
+    let process = psql.env("PGSSLKEY", storage.cluster_key.as_ref().unwrap()).output().unwrap().stdout;
+    let kill = format!("kill -s {signal} {}", String::from_utf8_lossy(&process));
+    assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -76,7 +77,7 @@ async fn a_standby_that_is_behind_is_topped_up_from_the_tail_and_never_hides_a_g
     whole.archive(STORE).await.unwrap();
     assert_eq!(eventually(async || log.count_after(&behind, 0).await).await, 5);
 
-    psql(&storage, standby, "SELECT pg_wal_replay_pause()");
+    signal_replay(&storage, standby, "STOP");
     log.grow(&whole, 5).await;
     assert_eq!(log.count_after(&behind, 0).await.unwrap(), 10);
     whole.archive(STORE).await.unwrap();
@@ -94,7 +95,7 @@ async fn a_standby_that_is_behind_is_topped_up_from_the_tail_and_never_hides_a_g
         );
     }
 
-    psql(&storage, standby, "SELECT pg_wal_replay_resume()");
+    signal_replay(&storage, standby, "CONT");
     assert_eq!(eventually(async || log.count_after(&behind, 0).await).await, 15);
 }
 
