@@ -40,7 +40,7 @@ async fn break_things(nodes: &Nodes, soak: &Soak, mut relays: [ClusteredRelay; 3
 
 #[test]
 fn readers_get_every_saved_write_while_relays_trim_and_nodes_are_killed() {
-    let (nodes, runtime, soak) = (Nodes::start(None), Runtime::new().unwrap(), Soak::default());
+    let (nodes, runtime, soak) = (Nodes::start(), Runtime::new().unwrap(), Soak::default());
     let relays = [(); 3].map(|()| runtime.block_on(relay(&nodes)));
     announce(&soak, &relays);
     std::thread::scope(|scope| {
