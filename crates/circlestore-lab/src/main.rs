@@ -31,12 +31,17 @@ enum Command {
     Bench(bench::Arguments),
     /// Runs a fleet of devices under a workload, and checks the five promises
     Run(fleet::Arguments),
+    /// Times a first install, days offline, a reopened app and a join, beside plain SQLite
+    CatchUp(fleet::Arguments),
+    /// One of those cases, in a process whose memory is its own
+    #[command(hide = true)]
+    Timed { order: String },
     /// The relay that a run starts for itself
     #[command(hide = true)]
     Relay(relay_process::Arguments),
     /// One timed catch-up of the benchmark, in a process whose memory is its own
     #[command(hide = true)]
-    CatchUp {
+    Replay {
         database: PathBuf,
         #[arg(long)]
         plain: Option<PathBuf>,
@@ -48,7 +53,9 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bench(arguments) => bench::run(&arguments)?,
         Command::Run(arguments) => return fleet::run(&arguments),
         Command::Relay(arguments) => relay_process::serve(arguments)?,
-        Command::CatchUp { database, plain } => bench::catch_up::child(&database, plain.as_deref())?,
+        Command::CatchUp(arguments) => fleet::catch_up::run(&arguments)?,
+        Command::Timed { order } => fleet::catch_up::timed::child(&order)?,
+        Command::Replay { database, plain } => bench::catch_up::child(&database, plain.as_deref())?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -48,9 +48,9 @@ pub(super) fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Res
         rig.sync()?;
         let before = rig.reader.status()?.position;
         write_backlog(rig, sizes.catch_up_writes / sizes.rounds, &backlog)?;
-        ours.add(Command::new(&program).arg("catch-up").arg(rig.path("reader")))?;
+        ours.add(Command::new(&program).arg("replay").arg(rig.path("reader")))?;
         plain.add(
-            Command::new(&program).arg("catch-up").arg(rig.path("reader.db")).arg("--plain").arg(&backlog),
+            Command::new(&program).arg("replay").arg(rig.path("reader.db")).arg("--plain").arg(&backlog),
         )?;
         let after = rig.reader.status()?.position;
         ensure!(after == rig.writer.status()?.position, "the reader stopped short of the writer");

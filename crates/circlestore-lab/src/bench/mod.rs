@@ -5,7 +5,7 @@
 
 pub mod catch_up;
 mod commit;
-mod plain;
+pub mod plain;
 mod rig;
 mod visible;
 mod wire;

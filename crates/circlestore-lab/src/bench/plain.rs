@@ -38,6 +38,10 @@ impl Plain {
         Ok(plain)
     }
 
+    pub fn connection(&self) -> &Connection {
+        &self.0
+    }
+
     /// Runs the statements as one durable transaction.
     pub fn commit(&self, statements: &[Statement]) -> Result<()> {
         self.select("BEGIN IMMEDIATE", &[])?;

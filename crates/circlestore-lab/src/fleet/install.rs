@@ -23,13 +23,20 @@ pub struct Installed {
     _links: tokio::runtime::Runtime,
 }
 
+impl Relays {
+    /// What a real device needs to reach them. Their authority's certificate is put in `folder`.
+    pub fn options(&self, folder: &Path) -> Result<Options> {
+        let root_certificates = self.authority.as_ref().map(|_| folder.join("authority.pem"));
+        if let (Some(path), Some(pem)) = (&root_certificates, &self.authority) {
+            std::fs::write(path, pem)?;
+        }
+        Ok(Options { allow_plain: true, root_certificates, ..Options::default() })
+    }
+}
+
 /// A device installs over a direct connection, and has its own link from then on.
 pub fn install(world: &World, relays: &Relays, codes: Vec<(u32, &Code)>, folder: &Path) -> Result<Installed> {
-    let root_certificates = relays.authority.as_ref().map(|_| folder.join("authority.pem"));
-    if let (Some(path), Some(pem)) = (&root_certificates, &relays.authority) {
-        std::fs::write(path, pem)?;
-    }
-    let options = Options { allow_plain: true, root_certificates, ..Options::default() };
+    let options = relays.options(folder)?;
     let links = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mut urls = Vec::new();
     for class in &world.settings.links {

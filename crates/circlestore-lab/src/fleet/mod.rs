@@ -3,6 +3,7 @@
 //! The [`founder`] builds the store. Each shard then runs a [`crew`] of [`full`] and [`light`] devices by the
 //! [`schedule`], and shard 0 merges what they recorded into one history, which is checked and reported.
 
+pub mod catch_up;
 mod crew;
 mod founder;
 mod full;
@@ -75,6 +76,13 @@ pub struct Arguments {
     /// Threads for this shard's light devices
     #[arg(long, value_name = "N", help_heading = "Shards")]
     threads: Option<std::num::NonZeroUsize>,
+}
+
+impl Arguments {
+    fn token(&self) -> Result<Option<String>> {
+        let read = |path| std::fs::read_to_string(path).map(|token| token.trim().to_owned());
+        self.token_file.as_ref().map(read).transpose().context("cannot read the token")
+    }
 }
 
 /// Fails, after printing the report, if a promise was broken.

@@ -29,6 +29,7 @@ pub struct Settings {
     pub events: Vec<Event>,
     #[serde(default)]
     pub relay: OwnRelay,
+    pub catch_up: Option<super::catch_up::Plan>,
 }
 
 #[derive(Debug, Deserialize)]

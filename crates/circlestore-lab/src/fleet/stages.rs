@@ -111,9 +111,7 @@ impl<'a> Run<'a> {
     }
 
     async fn build<'w>(&self, world: &'w World) -> Result<(Founder<'w>, Vec<Code>)> {
-        let read = |path| std::fs::read_to_string(path).map(|token| token.trim().to_owned());
-        let token =
-            self.arguments.token_file.as_ref().map(read).transpose().context("cannot read the token")?;
+        let token = self.arguments.token()?;
         let mut founder = Founder::found(&world.population, &world.dialer, world.data.ddl(), token).await?;
         self.say("enrolling the light devices");
         founder.enrol_light_devices().await?;

@@ -51,6 +51,13 @@ impl Founder<'_> {
         Ok(devices.map(code).collect())
     }
 
+    /// Makes a code for one more device of a user.
+    pub async fn link_another(&mut self, user: u32) -> Result<Code> {
+        let device = self.population.devices() + rand::random_range(0..1 << 30);
+        self.link(vec![(user, vec![device])]).await?;
+        Ok(Code { store: self.rosters.id(), seed: *self.secret.code(device).seed(), relays: Vec::new() })
+    }
+
     /// Has each user's first device make the codes for some others.
     async fn link(&mut self, mut links: Vec<(u32, Vec<u32>)>) -> Result<()> {
         links.retain(|(_, devices)| !devices.is_empty());

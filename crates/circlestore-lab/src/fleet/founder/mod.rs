@@ -86,6 +86,17 @@ impl<'a> Founder<'a> {
         self.change(adds.flatten().collect()).await.map(drop)
     }
 
+    /// Makes some users managers of a circle, and removes others.
+    pub async fn set_members(&mut self, circle: usize, added: &[u32], removed: &[u32]) -> Result<()> {
+        let (circle, decided_at) = (self.directory.circles[circle], Rosters::NOW);
+        let (added, removed) = (self.directory.user_ids(added), self.directory.user_ids(removed));
+        if !removed.is_empty() {
+            self.change(vec![Intent::Remove { circle, users: removed, decided_at }]).await?;
+            self.change(vec![Intent::Open { audience: circle.into(), void: Vec::new() }]).await?;
+        }
+        self.change(vec![Intent::Add { circle, users: added, manager: true, decided_at }]).await.map(drop)
+    }
+
     pub fn directory(&mut self) -> &mut Directory {
         &mut self.directory
     }

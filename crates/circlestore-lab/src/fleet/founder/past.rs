@@ -54,7 +54,7 @@ impl Founder<'_> {
         self.write_occasions(data, (0..count).map(occasion).collect()).await
     }
 
-    async fn write_occasions(&mut self, data: &Data, occasions: Vec<Occasion>) -> Result<()> {
+    pub async fn write_occasions(&mut self, data: &Data, occasions: Vec<Occasion>) -> Result<()> {
         for batch in occasions.chunks(BATCH) {
             self.write(data, batch, |occasion| data.write(*occasion)).await?;
         }

@@ -1,0 +1,225 @@
+//! The four cases, one after the other on one store, and a day's bytes.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use circlestore::{Audience, CircleId, Code, Device, ItemState, Options};
+
+use super::{
+    Bench, NURSE, PATIENCE,
+    floor::Floor,
+    timed::{Job, Timing},
+};
+use crate::{
+    contents,
+    data::{Class, Occasion, draws},
+    fleet::schedule::draw_class,
+    link::{LinkClass, Proxy},
+};
+
+/// The publishers see the log in steps of so many writes. Real ones see it write by write, and publish smaller tiers too.
+const STEP: usize = 4_000;
+const SECONDS_A_DAY: f64 = 86_400.0;
+/// The slow link goes first, so that the folder which is kept is the one from loopback.
+const LINKS: [&str; 2] = ["slow_", ""];
+
+impl Bench<'_> {
+    pub(super) fn run_cases(&mut self, codes: [&Code; 2]) -> Result<()> {
+        let floor = Floor::create(&self.path("plain.db"), &self.data.schema)?;
+        self.first_install(&floor, codes)?;
+        self.days_offline(&floor)?;
+        self.reopened()?;
+        self.a_days_bytes()?;
+        self.join(&floor)
+    }
+
+    fn first_install(&mut self, floor: &Floor, codes: [&Code; 2]) -> Result<()> {
+        eprintln!("first install");
+        let (plain, rows) = floor.level_with(&self.keeper, Audience::Store)?;
+        self.note("install_rows", rows as f64);
+        for (link, code) in LINKS.into_iter().zip(codes) {
+            let _ = std::fs::remove_dir_all(self.path("nurse"));
+            self.time("install", link, "nurse", Job::Install(code.to_string()), Some(plain))?;
+            self.compare("nurse", Audience::Store)?;
+        }
+        Ok(())
+    }
+
+    fn days_offline(&mut self, floor: &Floor) -> Result<()> {
+        eprintln!("days offline");
+        let missed = self.occasions(self.plan.offline_writes, Some((Class::Store, 0)));
+        self.write(&missed, STEP)?;
+        let (plain, rows) = floor.level_with(&self.keeper, Audience::Store)?;
+        self.note("offline_rows", rows as f64);
+        for link in LINKS {
+            let device = Device::open(&self.copy("nurse", "copy")?, self.options.clone())?;
+            let mut queued = Vec::new();
+            for occasion in self.occasions(self.plan.queued_writes, Some((Class::Circle, 1))) {
+                let mut write = self.data.write(occasion);
+                let statements = write.statements(&self.data.schema, &self.founder.directory().circles, true);
+                queued.extend(write.commit(&device, &statements)?);
+            }
+            drop(device);
+            self.time("offline", link, "copy", Job::Sync, Some(plain))?;
+            let device = self.compare("copy", Audience::Store)?;
+            for id in queued {
+                let state = device.outbox_item(id)?.map(|item| item.state);
+                ensure!(
+                    matches!(state, Some(ItemState::Applied | ItemState::Lost)),
+                    "a queued write is {state:?}"
+                );
+            }
+        }
+        self.copy("copy", "nurse").map(drop)
+    }
+
+    fn reopened(&mut self) -> Result<()> {
+        eprintln!("app reopened");
+        let missed = self.occasions((self.plan.closed_seconds * self.plan.writes_a_second) as u64, None);
+        self.write(&missed, 100)?;
+        for link in LINKS {
+            self.copy("nurse", "copy")?;
+            self.time("reopen", link, "copy", Job::Sync, None)?;
+            self.compare("copy", Audience::Store)?;
+        }
+        self.copy("copy", "nurse").map(drop)
+    }
+
+    /// Counts what two copies of the nurse's device receive at the average load, without the headers of TCP and IP.
+    fn a_days_bytes(&mut self) -> Result<()> {
+        eprintln!("a day's bytes");
+        let mut listeners = Vec::new();
+        for (name, cadence) in [("live", Duration::ZERO), ("background", Options::BACKGROUND)] {
+            let proxy = self.proxy(None)?;
+            let device =
+                Device::open(&self.copy("nurse", name)?, Options { cadence, ..self.options.clone() })?;
+            device.set_relays(std::slice::from_ref(&proxy.url))?;
+            let following = device.follow();
+            device.sync(PATIENCE)?;
+            listeners.push((name, proxy.bytes().1, proxy, device, following));
+        }
+        let (seconds, rate, began) = (self.plan.listening_seconds, self.plan.writes_a_second, Instant::now());
+        for (number, occasion) in (1..).zip(self.occasions((seconds * rate) as u64, None)) {
+            self.runtime.block_on(self.founder.write_occasions(self.data, vec![occasion]))?;
+            std::thread::sleep(
+                Duration::from_secs_f64(f64::from(number) / rate).saturating_sub(began.elapsed()),
+            );
+        }
+        for (name, before, proxy, device, _following) in listeners {
+            device.sync(PATIENCE)?;
+            self.note(
+                format!("day_{name}_mb"),
+                (proxy.bytes().1 - before) as f64 / 1e6 * SECONDS_A_DAY / seconds,
+            );
+        }
+        ["live", "background"].into_iter().try_for_each(|name| Ok(std::fs::remove_dir_all(self.path(name))?))
+    }
+
+    fn join(&mut self, floor: &Floor) -> Result<()> {
+        eprintln!("join");
+        let history = self.occasions(self.settings.past.busiest_circle_writes, Some((Class::Circle, 0)));
+        self.write(&history, STEP)?;
+        let [circle, other]: [CircleId; 2] = self.founder.directory().circles[..2].try_into()?;
+        let (plain, rows) = floor.level_with(&self.member, circle.into())?;
+        self.note("join_rows", rows as f64);
+        self.time("", "", "nurse", Job::Sync, None)?;
+        self.member.add_members(circle, &self.founder.directory().user_ids(&[NURSE]), false)?;
+        self.member.sync(PATIENCE)?;
+        for link in LINKS {
+            self.copy("nurse", "copy")?;
+            let (keeper, done) = (self.keeper.clone(), AtomicBool::new(false));
+            let timing = std::thread::scope(|scope| {
+                let colleague = scope.spawn(|| keep_writing(&keeper, &done));
+                let timing = self.time("join", link, "copy", Job::Join { circle, other }, Some(plain));
+                done.store(true, Ordering::Relaxed);
+                colleague.join().expect("it does not panic").and(timing)
+            })?;
+            for (name, value) in timing.meanwhile {
+                self.note(format!("join_{link}{name}"), value);
+            }
+            self.compare("copy", circle.into())?;
+        }
+        Ok(())
+    }
+
+    /// Runs a job in a process of its own, and notes its figures unless the case has no name.
+    fn time(
+        &mut self,
+        case: &str,
+        link: &str,
+        name: &str,
+        job: Job,
+        plain: Option<Duration>,
+    ) -> Result<Timing> {
+        let proxy = self.proxy((!link.is_empty()).then_some(self.plan.slow_link))?;
+        let timing = job.run_apart(&self.path(name), &proxy.url, &self.options)?;
+        let figures = [
+            ("ms", timing.seconds * 1e3),
+            ("peak_mb", timing.peak_mb),
+            ("download_mb", proxy.bytes().1 as f64 / 1e6),
+        ];
+        let plain = plain.filter(|_| link.is_empty()).map(|plain| plain.as_secs_f64());
+        let beside = plain
+            .into_iter()
+            .flat_map(|plain| [("plain_ms", plain * 1e3), ("ratio", timing.seconds / plain)]);
+        for (name, value) in figures.into_iter().chain(beside).filter(|_| !case.is_empty()) {
+            self.note(format!("{case}_{link}{name}"), value);
+        }
+        Ok(timing)
+    }
+
+    fn proxy(&self, class: Option<LinkClass>) -> Result<Proxy> {
+        self.runtime.block_on(Proxy::start(&self.relays.urls[0], class))
+    }
+
+    /// Fails unless a folder's rows of an audience are those of the member, who has followed the log.
+    fn compare(&self, name: &str, audience: Audience) -> Result<Device> {
+        let device = Device::open(&self.path(name), self.options.clone())?;
+        device.set_relays(&self.relays.urls)?;
+        let rows = |device: &Device| {
+            device.sync(PATIENCE)?;
+            anyhow::Ok(contents::read(device, &self.data.schema, |_, _, _| {})?.remove(&audience.to_string()))
+        };
+        let expected = rows(&self.member)?;
+        ensure!(expected.is_some() && rows(&device)? == expected, "the rows of {audience} differ");
+        Ok(device)
+    }
+
+    /// So many writes, of one class and circle or else of the workload's mix.
+    fn occasions(&mut self, count: u64, only: Option<(Class, u32)>) -> Vec<Occasion> {
+        let (settings, draws) = (self.settings, &mut draws(self.settings.seed, "catch-up", self.serial));
+        let serials = self.serial..self.serial + count;
+        self.serial = serials.end;
+        let occasion = |serial| {
+            let circle = settings.load.circle_skew.pick(settings.people.circles.into(), draws) as u32;
+            let (class, circle) = only.unwrap_or((draw_class(settings, draws), circle));
+            Occasion { serial, class, circle, at_ms: serial, may_contend: false }
+        };
+        serials.map(occasion).collect()
+    }
+
+    fn write(&mut self, occasions: &[Occasion], step: usize) -> Result<()> {
+        let _following = [self.keeper.follow(), self.member.follow()];
+        for occasions in occasions.chunks(step) {
+            self.runtime.block_on(self.founder.write_occasions(self.data, occasions.to_vec()))?;
+            std::thread::scope(|scope| {
+                let member = scope.spawn(|| self.member.sync(PATIENCE));
+                self.keeper.sync(PATIENCE).and(member.join().expect("it does not panic"))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// A colleague's writes to the store, which must keep arriving while a circle loads.
+fn keep_writing(device: &Device, done: &AtomicBool) -> Result<()> {
+    let _following = device.follow();
+    while !done.load(Ordering::Relaxed) {
+        device.execute("INSERT INTO task (title) VALUES ('Order gloves')", &[])?;
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(device.sync(PATIENCE)?)
+}

@@ -1,0 +1,138 @@
+//! What is timed, in a process whose memory is its own.
+
+use std::{
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use circlestore::{Audience, AudienceState, CircleId, Code, Device, Event, ItemState, Options};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::PATIENCE;
+use crate::{latency::Latency, usage};
+
+const BETWEEN_COMMITS: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Job {
+    /// From a code to being current.
+    Install(String),
+    /// From opening the folder to being current, with every queued write decided.
+    Sync,
+    /// From hearing of a circle to showing it, while the app writes to the store and to another circle.
+    Join { circle: CircleId, other: CircleId },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Order {
+    job: Job,
+    folder: PathBuf,
+    relay: String,
+    root_certificates: Option<PathBuf>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Timing {
+    pub seconds: f64,
+    pub peak_mb: f64,
+    pub meanwhile: Vec<(String, f64)>,
+}
+
+/// What the app hears while a circle loads.
+#[derive(Default)]
+struct Heard {
+    began: Option<Instant>,
+    ready: Option<Instant>,
+    saved: u32,
+    arrived: u32,
+}
+
+impl Job {
+    pub fn run_apart(self, folder: &Path, relay: &str, options: &Options) -> Result<Timing> {
+        if folder.exists() {
+            Device::open(folder, options.clone())?.set_relays(&[relay.to_owned()])?;
+        }
+        let root_certificates = options.root_certificates.clone();
+        let order = Order { job: self, folder: folder.into(), relay: relay.into(), root_certificates };
+        let mut command = Command::new(std::env::current_exe()?);
+        let output =
+            command.args(["timed", &serde_json::to_string(&order)?]).stderr(Stdio::inherit()).output()?;
+        ensure!(output.status.success(), "the timed process failed");
+        Ok(serde_json::from_slice(&output.stdout)?)
+    }
+}
+
+/// The child's side.
+pub fn child(order: &str) -> Result<()> {
+    let Order { job, folder, relay, root_certificates } = serde_json::from_str(order)?;
+    let (options, began) =
+        (Options { allow_plain: true, root_certificates, ..Options::default() }, Instant::now());
+    let device = match &job {
+        Job::Install(code) => {
+            Device::prepare_join(&folder, &Code { relays: vec![relay], ..code.parse()? }, options)?
+        }
+        Job::Sync | Job::Join { .. } => Device::open(&folder, options)?,
+    };
+    let timing = match job {
+        Job::Join { circle, other } => join(&device, circle, other)?,
+        _ => device
+            .sync(PATIENCE)
+            .map(|()| Timing { seconds: began.elapsed().as_secs_f64(), ..Timing::default() })?,
+    };
+    let peak_mb = usage::peak_memory_mb(std::process::id())?;
+    println!("{}", serde_json::to_string(&Timing { peak_mb, ..timing })?);
+    Ok(())
+}
+
+fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
+    let (heard, me) = (Arc::new(Mutex::new(Heard::default())), device.id());
+    let listener = heard.clone();
+    let _subscription = device.subscribe(move |event| {
+        let mut heard = listener.lock();
+        let is_loading = u32::from(heard.began.is_some() && heard.ready.is_none());
+        match *event {
+            Event::Circle { id, state: AudienceState::Reloading } if id == circle => {
+                heard.began = heard.began.or(Some(Instant::now()))
+            }
+            Event::Circle { id, state: AudienceState::Ready } if id == circle => {
+                heard.ready = Some(Instant::now())
+            }
+            Event::Outbox { state: ItemState::Saved, .. } => heard.saved += is_loading,
+            Event::Decided { author, .. } if author != me => heard.arrived += is_loading,
+            _ => {}
+        }
+    });
+    let _following = device.follow();
+    let (mut commits, deadline) = (Latency::default(), PATIENCE.map(|patience| Instant::now() + patience));
+    for audience in
+        [Audience::Store, other.into()].into_iter().cycle().take_while(|_| heard.lock().ready.is_none())
+    {
+        let began = Instant::now();
+        ensure!(Some(began) < deadline, "the circle does not appear");
+        device.execute(
+            "INSERT INTO task (audience, title) VALUES (?, 'Ring the pharmacy')",
+            &[audience.to_string().into()],
+        )?;
+        commits.record(began.elapsed());
+        std::thread::sleep(BETWEEN_COMMITS);
+    }
+    device.sync(PATIENCE)?;
+    let heard = heard.lock();
+    let loading =
+        heard.ready.zip(heard.began).map(|(ready, began)| ready - began).context("it was there already")?;
+    let meanwhile = [
+        ("commit_p99_ms", commits.quantile_ms(0.99)),
+        ("commit_longest_ms", commits.quantile_ms(1.0)),
+        ("writes_saved", heard.saved.into()),
+        ("writes_arrived", heard.arrived.into()),
+    ];
+    Ok(Timing {
+        seconds: loading.as_secs_f64(),
+        peak_mb: 0.0,
+        meanwhile: meanwhile.map(|(name, it)| (name.into(), it)).into(),
+    })
+}
