@@ -92,10 +92,10 @@ impl Follower {
         }
     }
 
-    /// Notes that the host is listening again, after a time in which it could not have heard anything.
-    pub fn listening(&mut self, now: u64) {
+    /// Notes a time for which the host was too busy to hear anything, so that it does not count as silence.
+    pub fn was_busy(&mut self, milliseconds: u64) {
         if let Link::Open { heard_at } = &mut self.link {
-            *heard_at = now;
+            *heard_at += milliseconds;
         }
     }
 

@@ -63,6 +63,7 @@ impl Core {
 
     /// Runs a command, and returns its answer. With a ticket, it is safe to repeat.
     pub fn run(&mut self, command: &str, ticket: Option<String>) -> String {
+        let began = now();
         let mut run = || match &ticket {
             Some(ticket) => {
                 self.session.run_once(serde_json::from_str(command)?, serde_json::from_str(ticket)?)
@@ -72,6 +73,7 @@ impl Core {
         let answer = Answer::from(run()).to_json();
         self.session.refresh();
         self.pass_on_notices();
+        self.was_busy_since(began);
         answer
     }
 
@@ -112,9 +114,10 @@ impl Core {
     /// Takes in the socket's messages.
     pub fn received(&mut self, messages: Vec<Uint8Array>) {
         let Some(follower) = &mut self.follower else { return };
-        follower.received(now() as u64, &messages.iter().map(Uint8Array::to_vec).collect::<Vec<_>>());
-        follower.listening(now() as u64);
+        let began = now();
+        follower.received(began as u64, &messages.iter().map(Uint8Array::to_vec).collect::<Vec<_>>());
         self.session.refresh();
+        self.was_busy_since(began);
     }
 
     /// Notes that the socket has ended, or was refused, with the error of this name.
@@ -131,7 +134,9 @@ impl Core {
 
     /// Does what is due, and returns how many milliseconds may pass before the next call.
     pub fn poll(&mut self) -> Option<f64> {
-        let actions = self.follower.as_mut()?.poll(now() as u64);
+        let began = now();
+        let actions = self.follower.as_mut()?.poll(began as u64);
+        self.was_busy_since(began);
         self.pass_on_notices();
         self.act(actions);
         Some(self.follower.as_ref()?.wake_at()? as f64 - now())
@@ -154,6 +159,12 @@ impl Core {
         let tell: Tell = Arc::new(move |notice| drop(sender.send(notice)));
         let session = Session::new(device?, tell.clone());
         Ok(Self { session, follower: None, cadence_ms: opening.cadence_ms, tell, notices, surroundings })
+    }
+
+    fn was_busy_since(&mut self, began: f64) {
+        if let Some(follower) = &mut self.follower {
+            follower.was_busy((now() - began) as u64);
+        }
     }
 
     fn pass_on_notices(&self) {
