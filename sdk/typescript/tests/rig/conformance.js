@@ -48,6 +48,17 @@ export async function answer(context, line) {
     createCircle: ({ name }) => device.createCircle(name),
     addMembers: ({ circle, users }) => device.addMembers(circle, users),
     removeMembers: ({ circle, users }) => device.removeMembers(circle, users),
+    ready() {},
+    async timeCommits({ sql, count }) {
+      await device.setOnline(false);
+      const times = [];
+      for (let number = 0; number < count; number++) {
+        const began = performance.now();
+        await device.execute(sql, [String(number)]);
+        times.push(performance.now() - began);
+      }
+      return times;
+    },
     async digests() {
       const { audiences } = await device.status();
       return Object.fromEntries(Object.entries(audiences).map(([id, { digest }]) => [id, digest]));
