@@ -11,11 +11,15 @@ use std::{
 
 use rusqlite::{hooks::PreUpdateCase, types::ValueRef};
 
-use super::Draft;
+use super::{
+    Draft,
+    authorizer::Caller,
+    departures::{self, Departure, Departures},
+};
 use crate::{
     Error, Result, Rows, Value,
     key::Key,
-    schema::{ColumnId, Table, TableId},
+    schema::{Column, ColumnId, Table, TableId},
     state::{catalog::Catalog, edit::Edit, tables::Place},
     value::Row,
 };
@@ -24,6 +28,7 @@ use crate::{
 pub(super) struct Recording {
     catalog: Arc<Catalog>,
     touched: BTreeMap<Key, Touched>,
+    departures: Departures,
     unreadable_key: bool,
     /// What `uuid7()` returned.
     pub(super) minted: BTreeSet<[u8; 16]>,
@@ -33,8 +38,6 @@ struct Touched {
     table: TableId,
     /// A row with only its primary key filled in.
     key: Row,
-    /// A key column that an UPDATE changed, moving the row away from this key.
-    rekeyed: Option<ColumnId>,
 }
 
 impl Recording {
@@ -49,14 +52,25 @@ impl Recording {
             }
             PreUpdateCase::Unknown => return,
         };
-        let old = old.and_then(|old| self.read_key(table, |index| old.get_old_column_value(index)));
-        let new = new.and_then(|new| self.read_key(table, |index| new.get_new_column_value(index)));
-        let rekeyed = old.as_ref().zip(new.as_ref()).filter(|(old, new)| old.0 != new.0);
-        let rekeyed = rekeyed.and_then(|(old, new)| (0..old.1.len()).find(|&id| old.1[id] != new.1[id]));
-        for (side, rekeyed) in [(old, rekeyed), (new, None)] {
-            let Some((name, key)) = side else { continue };
-            let touched = self.touched.entry(name).or_insert(Touched { table: table.id, key, rekeyed });
-            touched.rekeyed = touched.rekeyed.or(rekeyed);
+        let was = old.and_then(|old| self.read_key(table, |index| old.get_old_column_value(index)));
+        let is = new.and_then(|new| self.read_key(table, |index| new.get_new_column_value(index)));
+        match (old, &was, &is) {
+            (_, Some((from, old)), Some((to, new))) if from != to => {
+                let column = (0..old.len()).find(|&id| old[id] != new[id]).unwrap_or_default();
+                self.departures.push(from.clone(), Departure::Rekeyed(column));
+            }
+            (Some(old), Some((key, _)), None) if self.touched.contains_key(key) => {
+                let read = |(id, column): (ColumnId, &Column)| {
+                    let value = column.immutable.then(|| old.get_old_column_value(id as i32).ok()).flatten();
+                    value.and_then(Value::from_sql).unwrap_or_default()
+                };
+                let row = table.columns.iter().enumerate().map(read).collect();
+                self.departures.push(key.clone(), Departure::Deleted(table.id, row));
+            }
+            _ => {}
+        }
+        for (name, key) in was.into_iter().chain(is) {
+            self.touched.entry(name).or_insert(Touched { table: table.id, key });
         }
     }
 
@@ -86,6 +100,7 @@ impl Rows {
         self.sandbox.state().recording = Some(Recording {
             catalog: self.catalog.clone(),
             touched: BTreeMap::new(),
+            departures: Departures::default(),
             unreadable_key: false,
             minted: BTreeSet::new(),
         });
@@ -100,19 +115,27 @@ impl Rows {
         let (tables, schema) = (self.tables(Place::Shown), &self.catalog.schema);
         let read = |touched: &Touched| tables.row(&schema[touched.table], &touched.key);
         let after: Result<Vec<_>> = recording.touched.values().map(read).collect();
+        let departed = recording.departures.standing(&self.connection);
         let taken_back = self.take_back_capture();
-        let (after, ()) = (after?, taken_back?);
+        let (after, mut departed, ()) = (after?, departed?, taken_back?);
         if recording.unreadable_key {
             return Err(Error::InvalidText);
         }
-        let mut edits = Vec::with_capacity(after.len());
-        for (touched, new) in recording.touched.values().zip(after) {
+        let (mut edits, mut short_lived) = (Vec::with_capacity(after.len()), Vec::new());
+        for ((key, touched), new) in recording.touched.iter().zip(after) {
             let edit = Edit { table: touched.table, old: read(touched)?, new };
-            if edit.old != edit.new {
-                check_key_kept(&schema[edit.table], &edit, touched.rekeyed)?;
-                edits.push(edit);
+            match departed.remove(key) {
+                Some(Departure::Deleted(table, row)) if edit.old.is_none() && edit.new.is_none() => {
+                    short_lived.push((table, row));
+                }
+                departure if edit.old != edit.new => {
+                    check_key_kept(&schema[edit.table], &edit, departure)?;
+                    edits.push(edit);
+                }
+                _ => {}
             }
         }
+        departures::bury(tables, &mut edits, short_lived)?;
         Draft::new(tables, edits, &recording.minted)
     }
 
@@ -121,6 +144,17 @@ impl Rows {
         let capturing = self.is_capturing();
         self.sandbox.stop_recording();
         if capturing { self.take_back_capture() } else { Ok(()) }
+    }
+
+    /// Notes the departures of the statement that has just ended, unless SQLite took it back.
+    pub(super) fn end_statement(&self, stands: bool) -> Result<()> {
+        let range = self.sandbox.state().recording.as_mut().and_then(|it| it.departures.end_statement());
+        let Some(range) = range.filter(|_| stands && self.in_transaction()) else { return Ok(()) };
+        let _entered = self.sandbox.enter(Caller::Library);
+        self.connection
+            .prepare_cached("INSERT INTO circlestore__departures VALUES (?, ?)")?
+            .execute(range)?;
+        Ok(())
     }
 
     pub(super) fn is_capturing(&self) -> bool {
@@ -134,13 +168,13 @@ impl Rows {
 }
 
 /// A row that this write inserted may still change its key: no other device has seen it.
-fn check_key_kept(table: &Table, edit: &Edit, rekeyed: Option<ColumnId>) -> Result<()> {
-    let changed = match (&edit.old, &edit.new) {
-        (Some(old), Some(new)) => {
+fn check_key_kept(table: &Table, edit: &Edit, departure: Option<Departure>) -> Result<()> {
+    let changed = match (&edit.old, &edit.new, departure) {
+        (Some(old), Some(new), _) => {
             (0..old.len()).find(|&id| table.columns[id].immutable && old[id] != new[id])
         }
-        (Some(_), None) => rekeyed,
-        (None, _) => None,
+        (Some(_), None, Some(Departure::Rekeyed(column))) => Some(column),
+        _ => None,
     };
     changed.map_or(Ok(()), |id| {
         Err(Error::KeyIsImmutable { table: table.name.clone(), column: table.columns[id].name.clone() })

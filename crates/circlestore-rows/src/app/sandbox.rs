@@ -25,12 +25,12 @@ pub(super) struct State {
     pub(super) recording: Option<Recording>,
 }
 
-/// While this lives, statements are the app's.
-pub(super) struct Entered<'s>(&'s Sandbox);
+/// While this lives, statements are another caller's. It remembers whose they were before.
+pub(super) struct Entered<'s>(&'s Sandbox, Caller);
 
 impl Drop for Entered<'_> {
     fn drop(&mut self) {
-        self.0.state().caller = Caller::Library;
+        self.0.state().caller = self.1;
     }
 }
 
@@ -61,8 +61,8 @@ impl Sandbox {
 
     pub(super) fn enter(&self, caller: Caller) -> Entered<'_> {
         let mut state = self.state();
-        (state.caller, state.refusal) = (caller, None);
-        Entered(self)
+        state.refusal = None;
+        Entered(self, std::mem::replace(&mut state.caller, caller))
     }
 
     pub(super) fn state(&self) -> MutexGuard<'_, State> {

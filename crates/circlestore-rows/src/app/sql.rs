@@ -57,14 +57,16 @@ impl Rows {
         self.each_statement(caller, sql, |statement, alone| {
             let own = unused.split_off(..statement.parameter_count());
             let own = own.filter(|_| !alone || unused.is_empty()).ok_or_else(wrong_parameters)?;
-            let rows = statement.query_and_then(params_from_iter(own), read_row)?.collect::<Result<_>>()?;
+            let rows: Result<_> = statement.query_and_then(params_from_iter(own), read_row)?.collect();
+            let changes = if statement.readonly() { 0 } else { self.connection.changes() };
+            // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
+            self.end_statement(rows.is_ok() || changes > 0)?;
+            let rows = rows?;
             if statement.column_count() > 0 {
                 result.columns = statement.column_names().map(str::to_owned).collect();
                 result.rows = rows;
             }
-            if !statement.readonly() {
-                result.changes += self.connection.changes();
-            }
+            result.changes += changes;
             Ok(())
         })?;
         if unused.is_empty() { Ok(result) } else { Err(wrong_parameters()) }

@@ -71,6 +71,9 @@ CREATE INDEX IF NOT EXISTS circlestore__changes_in_order ON circlestore__changes
 -- Rows that an import has taken out until their unique values are free. Empty between transactions.
 CREATE TABLE IF NOT EXISTS circlestore__lifted (edit BLOB NOT NULL);
 
+-- Which of a capture's departures have not been rolled back. Empty between captures.
+CREATE TABLE IF NOT EXISTS circlestore__departures (first INTEGER NOT NULL, last INTEGER NOT NULL);
+
 CREATE TABLE IF NOT EXISTS circlestore__digests (
   audience TEXT PRIMARY KEY,
   sum      BLOB NOT NULL

@@ -33,6 +33,41 @@ fn a_failed_statement_leaves_nothing_and_the_write_goes_on() {
 }
 
 #[test]
+fn a_parent_that_one_write_inserts_and_deletes_takes_its_children_along() {
+    let (mut device, _) = larkspur(&[A]);
+    let parent = "INSERT INTO patient (id, mrn, name) VALUES ('q', '2', 'Bo')";
+    let children = "INSERT INTO visit (id, patient, starts_at) VALUES ('w', 'q', '10:00');
+        INSERT INTO note (circle, visit, body) VALUES ($A, 'w', 'x');
+        INSERT INTO task (id, title, patient) VALUES ('t', 'call', 'q')";
+    let never_there = format!("SAVEPOINT s; {parent}; DELETE FROM patient; ROLLBACK TO s; {children}");
+    assert_eq!(device.refusal(&never_there), "ParentMissing");
+    device.write(&format!(
+        "{parent}; {children}; UPDATE visit SET patient = 'q'; DELETE FROM patient WHERE id = 'q'"
+    ));
+    let left = "SELECT id, patient, (SELECT count(*) FROM visit), (SELECT count(*) FROM note) FROM task";
+    assert_eq!(device.read(left), ["t|null|0|0"]);
+}
+
+#[test]
+fn a_key_change_that_is_taken_back_does_not_stop_a_delete() {
+    let (mut device, _) = larkspur(&[]);
+    for sql in [
+        "SAVEPOINT s; UPDATE visit SET id = 'w'; ROLLBACK TO s; DELETE FROM visit",
+        "UPDATE visit SET id = 'w'; UPDATE visit SET id = 'v'; DELETE FROM visit",
+    ] {
+        assert_eq!(kinds(&device.draft(sql).unwrap()), ["delete"], "{sql}");
+    }
+    let delete_taken_back = "UPDATE visit SET minutes = 1; SAVEPOINT s; DELETE FROM visit; ROLLBACK TO s";
+    assert_eq!(device.refusal(&format!("{delete_taken_back}; UPDATE visit SET id = 'w'")), "KeyIsImmutable");
+
+    device.write("INSERT INTO visit (id, patient, starts_at) VALUES ('x', 'p', '10:00')");
+    device.rows.start_capture().unwrap();
+    device.rows.execute("UPDATE visit SET id = 'w'", &[]).unwrap_err();
+    device.rows.execute("DELETE FROM visit", &[]).unwrap();
+    assert_eq!(kinds(&device.rows.finish_capture().unwrap()), ["delete", "delete"]);
+}
+
+#[test]
 fn replace_is_an_update_and_the_children_stay() {
     let (mut device, _) = larkspur(&[]);
     let sql = "REPLACE INTO patient (id, mrn, name) VALUES ('p', '1', 'Bo')";
