@@ -17,7 +17,7 @@ CREATE TABLE visit (
   patient   TEXT NOT NULL REFERENCES patient ON DELETE CASCADE,
   starts_at TEXT NOT NULL,
   minutes   INTEGER NOT NULL DEFAULT 45 CHECK (minutes > 0),
-  carer     TEXT,
+  carer     TEXT /* merge: first */,            -- of two who take the same visit, the second is told
   status    TEXT NOT NULL DEFAULT 'planned' CHECK (status IN ('planned', 'done', 'missed')),
   UNIQUE (carer, starts_at)                     -- nobody is booked twice
 );
@@ -25,7 +25,7 @@ CREATE TABLE visit (
 CREATE TABLE supply (
   id       TEXT PRIMARY KEY DEFAULT (uuid7()),
   name     TEXT NOT NULL UNIQUE COLLATE NOCASE,
-  quantity INTEGER NOT NULL DEFAULT 0 CHECK (quantity >= 0)
+  quantity INTEGER NOT NULL DEFAULT 0 CHECK (quantity >= 0) /* merge: sum */
 );
 
 -- Either: a task is for the whole agency ('store') or for one care team.
@@ -46,7 +46,7 @@ CREATE TABLE medication (
   id      TEXT NOT NULL DEFAULT (uuid7()),
   patient TEXT NOT NULL REFERENCES patient ON DELETE CASCADE,
   drug    TEXT NOT NULL,
-  dosage  TEXT,
+  dosage  TEXT /* merge: first */,
   PRIMARY KEY (circle, id),
   UNIQUE (circle, patient, drug)
 );
@@ -55,8 +55,8 @@ CREATE TABLE dose (
   circle     TEXT NOT NULL REFERENCES circlestore_circles,
   id         TEXT NOT NULL DEFAULT (uuid7()),
   medication TEXT NOT NULL,
-  due_at     TEXT NOT NULL,
-  given_by   TEXT,
+  due_at     TEXT NOT NULL /* merge: first */,
+  given_by   TEXT /* merge: first */,           -- an old record cannot replace a newer one unnoticed
   PRIMARY KEY (circle, id),
   UNIQUE (circle, medication, due_at),          -- a dose is recorded once
   FOREIGN KEY (circle, medication) REFERENCES medication ON DELETE CASCADE

@@ -61,7 +61,15 @@ pub fn fold(
 ) -> Verdicts {
     let (id, spanning) = (WriteId(position.0.to_le_bytes()), parts.len() > 1);
     parts.retain(|(audience, _)| is_member || *audience == Audience::Store);
-    let write = Write { id, device: DeviceId([1; 8]), author: UserId([2; 8]), withdrawn, spanning, parts };
+    let write = Write {
+        id,
+        device: DeviceId([1; 8]),
+        author: UserId([2; 8]),
+        by_admin: false,
+        withdrawn,
+        spanning,
+        parts,
+    };
     rows.fold(position, &write).unwrap()
 }
 

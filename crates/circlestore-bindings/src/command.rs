@@ -30,7 +30,10 @@ pub enum Command {
         parameters: Vec<Value>,
     },
     /// Opens a transaction. Until it ends, any command but the next three fails as `Busy`.
-    Begin,
+    Begin {
+        #[serde(default)]
+        strict: bool,
+    },
     /// Runs statements in the open transaction.
     Step {
         sql: String,

@@ -83,7 +83,13 @@ impl Session {
             }
             Command::Rollback => self.transaction = None,
             _ if self.in_transaction() => return Err(Failure::in_transaction()),
-            Command::Begin => self.transaction = Some(self.device.begin()?),
+            Command::Begin { strict } => {
+                let mut transaction = self.device.begin()?;
+                if strict {
+                    transaction.strict()?;
+                }
+                self.transaction = Some(transaction);
+            }
             Command::Execute { sql, parameters } => {
                 return self.execute(&sql, &parameters, ticket).map(Reply::Rows);
             }
@@ -169,7 +175,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         }
         Command::Dismiss { id } => Reply::Flag(device.dismiss(parse(&id)?)?),
         Command::Execute { .. }
-        | Command::Begin
+        | Command::Begin { .. }
         | Command::Step { .. }
         | Command::Commit
         | Command::Rollback

@@ -74,6 +74,9 @@ pub enum Command {
         /// Without it: the SQL on stdin, or a shell at a terminal
         #[arg(allow_hyphen_values = true, value_parser = sql_text)]
         sql: Option<String>,
+        /// Lose if any row that it updates or deletes has changed by the time it reaches the log
+        #[arg(long)]
+        strict: bool,
     },
     /// Send and receive until nothing is pending and every audience is current
     Sync {

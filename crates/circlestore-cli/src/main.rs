@@ -69,7 +69,7 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Reset { audience } => membership::reset(&folder.open()?, &audience, output),
         Command::Users => membership::users(&folder.open()?, output),
         Command::Circle(command) => circle::run(&folder.open()?, command, output),
-        Command::Sql { sql } => sql::run(&folder.open()?, sql, output),
+        Command::Sql { sql, strict } => sql::run(&folder.open()?, sql, strict, output),
         Command::Migrate { file } => schema::migrate(&folder.open()?, &file, output),
         Command::Sync { follow: true, background, timeout } => {
             let mut options = folder.options();

@@ -1,5 +1,7 @@
 //! One audience's share of a write, as it travels.
 
+use std::borrow::Cow;
+
 use circlestore_protocol::{Position, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,35 @@ pub struct Part {
     pub after: Vec<WriteId>,
     /// The loss that readers record if the write is withdrawn. `None` means `AnotherPartLost`.
     pub withdrawn_for: Option<Loss>,
+    /// What it asks of the fold beyond its changes.
+    pub terms: Terms,
+}
+
+/// The conditions on which a part applies. Most parts have none, and spend no byte on them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// What its author read, change by change. The list may end early.
+    pub reads: Vec<Read>,
+    /// Whether it loses unless every row that it updates or removes is just as its author read it.
+    pub strict: bool,
+}
+
+/// The values that some of a row's columns had on the writing device, long ones as their hashes. A column that
+/// is left out counts as NULL, so leaving one out escapes no rule. Only a strict write that was made before a
+/// migration has not read the columns that it added: they must still have their defaults.
+pub type Read = Vec<(ColumnId, Value)>;
+
+pub(crate) fn value_read(read: &Read, id: ColumnId) -> Option<&Value> {
+    read.iter().find(|(column, _)| *column == id).map(|(_, value)| value)
+}
+
+/// A value as a [`Read`] holds it.
+pub(crate) fn brief(value: &Value) -> Cow<'_, Value> {
+    const LONGEST: usize = 40;
+    match value.size() {
+        0..=LONGEST => Cow::Borrowed(value),
+        _ => Cow::Owned(blake3::hash(&pack(Vec::new(), value)).as_bytes()[..].into()),
+    }
 }
 
 /// The bytes are not a part.
@@ -36,15 +67,26 @@ impl Part {
     /// assert_eq!(Part::decode(&part.encode()), Ok(part));
     /// ```
     pub fn encode(&self) -> Vec<u8> {
-        pack(Vec::with_capacity(128), self)
+        let bytes = pack(Vec::with_capacity(128), &(&self.changes, &self.after, self.withdrawn_for));
+        if self.terms == Terms::default() { bytes } else { pack(bytes, &self.terms) }
     }
 
     /// Parses bytes from a peer.
     pub fn decode(bytes: &[u8]) -> Result<Self, BadPart> {
-        match postcard::take_from_bytes(bytes) {
-            Ok((part, [])) => Ok(part),
-            _ => Err(BadPart),
-        }
+        let ((changes, after, withdrawn_for), rest) =
+            postcard::take_from_bytes(bytes).map_err(|_| BadPart)?;
+        let terms = match postcard::take_from_bytes(rest) {
+            _ if rest.is_empty() => Terms::default(),
+            Ok((terms, [])) if terms != Terms::default() => terms,
+            _ => return Err(BadPart),
+        };
+        Ok(Self { changes, after, withdrawn_for, terms })
+    }
+
+    /// Each change, with what its author read of its row.
+    pub fn changes_and_reads(&self) -> impl Iterator<Item = (&Change, &Read)> {
+        const NOTHING: &Read = &Vec::new();
+        self.changes.iter().zip(self.terms.reads.iter().chain(std::iter::repeat(NOTHING)))
     }
 }
 
@@ -104,6 +146,11 @@ impl Table {
             let column = &self.columns[id];
             !column.generated && column.since <= position && !self.is_audience_column(id)
         })
+    }
+
+    /// The columns outside the primary key that a row stores at `position`.
+    pub(crate) fn changeable_columns(&self, position: Position) -> impl Iterator<Item = ColumnId> {
+        self.sent_columns(position).filter(|&id| !self.is_key(id))
     }
 
     /// The columns by which an update or a delete names its row.

@@ -24,6 +24,10 @@ pub enum Loss {
     AnotherPartLost,
     /// No honest writer could have made it.
     Malformed,
+    /// A `first` column, or a row of a strict write, is no longer as its author read it.
+    ChangedSinceRead,
+    /// It changes a table that only admins may write, and its author is not one.
+    NotPermitted,
 }
 
 impl Loss {
@@ -38,6 +42,8 @@ impl Loss {
             Self::DependsOnLostWrite => "DependsOnLostWrite",
             Self::AnotherPartLost => "AnotherPartLost",
             Self::Malformed => "Malformed",
+            Self::ChangedSinceRead => "ChangedSinceRead",
+            Self::NotPermitted => "NotPermitted",
         }
     }
 
@@ -55,7 +61,10 @@ impl Loss {
             Self::ParentMissing => "insert the referenced row, or reference one that exists",
             Self::RowStillReferenced => "delete or move the rows that reference it first",
             Self::CheckFailed => "change the values so that they keep the table's rules",
-            Self::DependsOnLostWrite => "look at the rows as they are now, and make the write again",
+            Self::NotPermitted => "ask an admin to make the change",
+            Self::DependsOnLostWrite | Self::ChangedSinceRead => {
+                "look at the rows as they are now, and make the write again"
+            }
             Self::AnotherPartLost => "put right the part that lost, and make the write again",
             Self::Malformed => "check that the writing device runs a current, unmodified library",
         }

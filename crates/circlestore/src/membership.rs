@@ -157,9 +157,13 @@ impl Database {
     }
 
     pub(crate) fn require_admin(&self) -> Result<()> {
+        if self.is_admin()? { Ok(()) } else { Err(Rejection::NotPermitted.into()) }
+    }
+
+    pub(crate) fn is_admin(&self) -> Result<bool> {
         let sql = "SELECT admin FROM circlestore_users WHERE id = ?";
         let admin: Vec<bool> = self.select(sql, [self.user()?.to_string()], |row| row.get(0))?;
-        if admin == [true] { Ok(()) } else { Err(Rejection::NotPermitted.into()) }
+        Ok(admin == [true])
     }
 }
 

@@ -34,6 +34,11 @@ impl OpenTransaction {
         Ok(self.database.0.rows.execute(sql, parameters)?)
     }
 
+    /// As [`crate::Transaction::strict`].
+    pub fn strict(&mut self) -> Result<()> {
+        Ok(self.database.0.rows.make_strict()?)
+    }
+
     /// Makes it durable on this device, with a receipt for the ticket if there is one. Returns its id in the outbox,
     /// unless it changed no row.
     pub fn commit(self, ticket: Option<&Ticket>) -> Result<Option<WriteId>> {

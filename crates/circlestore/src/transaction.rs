@@ -16,6 +16,12 @@ impl Transaction<'_> {
     pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
         Ok(self.0.execute(sql, parameters)?)
     }
+
+    /// Makes this write strict: it loses as `ChangedSinceRead` unless every row that it updates or deletes is, at its
+    /// place in the log, just as this device has it now. It may be called at any time before the commit.
+    pub fn strict(&mut self) -> Result<()> {
+        Ok(self.0.make_strict()?)
+    }
 }
 
 /// A transaction that is durable on this device.

@@ -59,9 +59,13 @@ export class Device {
   /**
    * Runs `work` as one write, which every reader will see whole or not at all. If it throws, nothing changes.
    * The device is locked meanwhile, so `work` must await only the transaction.
+   * A `strict` write loses as `ChangedSinceRead` if any row that it updates or deletes has changed meanwhile.
    */
-  transaction<V>(work: (transaction: T.Transaction) => Promise<V> | V): Promise<T.Written & { value: V }> {
-    return this.#inTurn(() => transact(this.#host, { command: "begin" }, work));
+  transaction<V>(
+    work: (transaction: T.Transaction) => Promise<V> | V,
+    options: { strict?: boolean } = {},
+  ): Promise<T.Written & { value: V }> {
+    return this.#inTurn(() => transact(this.#host, { ...options, command: "begin" }, work));
   }
 
   /** Calls `onRows` with the query's rows, and again whenever they change, whoever changed them. */

@@ -18,6 +18,8 @@ export type VerdictName =
   | "DependsOnLostWrite"
   | "AnotherPartLost"
   | "Malformed"
+  | "ChangedSinceRead"
+  | "NotPermitted"
   | "ParentDeleted"
   | "RowDeleted";
 

@@ -15,14 +15,17 @@ use crate::{
     table,
 };
 
-pub fn run(device: &Device, sql: Option<String>, output: Output) -> Result<()> {
+pub fn run(device: &Device, sql: Option<String>, strict: bool, output: Output) -> Result<()> {
     let sql = match sql {
         Some(sql) => sql,
-        None if std::io::stdin().is_terminal() && !output.json => return shell::run(device, output),
+        None if std::io::stdin().is_terminal() && !output.json && !strict => {
+            return shell::run(device, output);
+        }
         None => std::io::read_to_string(std::io::stdin())
             .map_err(|source| Failure::Unreadable { path: "stdin".into(), source })?,
     };
-    let Committed { value: results, write } = execute(device, &Script::read(&sql).in_one_transaction()?)?;
+    let Committed { value: results, write } =
+        execute(device, &Script::read(&sql).in_one_transaction()?, strict)?;
     let mut tables = results.iter().filter(|result| !result.columns.is_empty());
     if output.json {
         let rows = tables.next_back().map_or(json!([]), objects);
@@ -36,14 +39,19 @@ pub fn run(device: &Device, sql: Option<String>, output: Output) -> Result<()> {
     }
 }
 
-fn execute(device: &Device, statements: &[Statement<'_>]) -> Result<Committed<Vec<ResultSet>>> {
+fn execute(device: &Device, statements: &[Statement<'_>], strict: bool) -> Result<Committed<Vec<ResultSet>>> {
     // A lone query takes no write lock.
-    if let [only] = statements {
+    if let [only] = statements
+        && !strict
+    {
         let Committed { value, write } = device.execute(only.text, &[])?;
         return Ok(Committed { value: vec![value], write });
     }
     let mut failed_line = None;
     let committed = device.transaction(|transaction| {
+        if strict {
+            transaction.strict()?;
+        }
         let results = statements.iter().map(|statement| {
             transaction.execute(statement.text, &[]).inspect_err(|_| failed_line = Some(statement.line))
         });

@@ -21,7 +21,7 @@ use device::Device;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
-const SCHEMA: &str = include_str!("../../../../examples/larkspur/schema.sql");
+const SCHEMA: &str = include_str!("../../../../workloads/parts/larkspur.sql");
 const STORE: Audience = Audience::Store;
 const CIRCLE: CircleId = CircleId([7; 12]);
 const OTHER_CIRCLE: CircleId = CircleId([8; 12]);

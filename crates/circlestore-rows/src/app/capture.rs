@@ -30,6 +30,7 @@ pub(super) struct Recording {
     touched: BTreeMap<Key, Touched>,
     departures: Departures,
     unreadable_key: bool,
+    strict: bool,
     /// What `uuid7()` returned.
     pub(super) minted: BTreeSet<[u8; 16]>,
 }
@@ -102,8 +103,16 @@ impl Rows {
             touched: BTreeMap::new(),
             departures: Departures::default(),
             unreadable_key: false,
+            strict: false,
             minted: BTreeSet::new(),
         });
+        Ok(())
+    }
+
+    /// Makes the write in progress strict: it loses unless every row that it updates or removes is, at its
+    /// place in the log, just as this device has it now.
+    pub fn make_strict(&mut self) -> Result<()> {
+        self.sandbox.state().recording.as_mut().ok_or(Error::RolledBack)?.strict = true;
         Ok(())
     }
 
@@ -136,7 +145,7 @@ impl Rows {
             }
         }
         departures::bury(tables, &mut edits, short_lived)?;
-        Draft::new(tables, edits, &recording.minted)
+        Draft::new(tables, edits, &recording.minted, recording.strict)
     }
 
     /// Takes back the statements of the capture in progress, if there is one. The transaction goes on.

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Audience;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, json};
+use serde_json::json;
 
-use super::dependencies::Fingerprint;
+use super::{cascades, dependencies::Fingerprint};
 use crate::{
-    Change, Error, Loss, Part, Result, Rows, Value,
+    Change, Error, Loss, Part, Read, Result, Rows, Value,
     key::Key,
-    part::LATEST,
-    schema::{ReferenceId, Table},
+    part::{LATEST, brief},
+    schema::{ColumnId, MergeRule, ReferenceId, Table},
     state::{conflicts, edit::Edit, tables::Tables},
     value::Row,
 };
@@ -30,7 +30,13 @@ pub struct Draft {
 
 impl Draft {
     /// `tables` are as they were before the edits.
-    pub(super) fn new(tables: Tables<'_>, edits: Vec<Edit>, minted: &BTreeSet<[u8; 16]>) -> Result<Self> {
+    pub(super) fn new(
+        tables: Tables<'_>,
+        edits: Vec<Edit>,
+        minted: &BTreeSet<[u8; 16]>,
+        strict: bool,
+    ) -> Result<Self> {
+        let edits = if strict { cascades::spell_out(tables, edits)? } else { edits };
         let mut draft = Self::default();
         let mut born = BTreeSet::new();
         for edit in &edits {
@@ -42,11 +48,11 @@ impl Draft {
                     .extend(row.iter().filter_map(Value::as_uuid).filter(|uuid| minted.contains(uuid)));
             }
         }
-        edits.into_iter().try_for_each(|edit| draft.add(tables, edit, &born))?;
+        edits.into_iter().try_for_each(|edit| draft.add(tables, edit, &born, strict))?;
         Ok(draft)
     }
 
-    fn add(&mut self, tables: Tables<'_>, edit: Edit, born: &BTreeSet<Key>) -> Result<()> {
+    fn add(&mut self, tables: Tables<'_>, edit: Edit, born: &BTreeSet<Key>, strict: bool) -> Result<()> {
         let table = &tables.catalog.schema[edit.table];
         let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { return Ok(()) };
         let audience = table.audience_of(row).ok_or_else(|| not_an_audience(table, row))?;
@@ -58,7 +64,13 @@ impl Draft {
         }
         let parents = existing_parents(tables, &edit, audience, born)?;
         self.used.extend(parents.into_iter().map(|parent| (audience, parent)));
-        self.parts.entry(audience).or_default().changes.extend(change(table, edit));
+        let (part, read) = (self.parts.entry(audience).or_default(), read(tables, &edit, strict));
+        part.terms.strict |= strict && edit.old.is_some();
+        if !read.is_empty() {
+            part.terms.reads.resize(part.changes.len(), Read::new());
+            part.terms.reads.push(read);
+        }
+        part.changes.extend(change(table, edit));
         Ok(())
     }
 }
@@ -91,6 +103,17 @@ fn existing_parents(
     Ok(parents)
 }
 
+/// The old values that the fold will need in order to judge the edit.
+fn read(tables: Tables<'_>, edit: &Edit, strict: bool) -> Read {
+    let (table, Some(old)) = (&tables.catalog.schema[edit.table], &edit.old) else { return Read::new() };
+    let is_needed = |&id: &ColumnId| match &edit.new {
+        _ if strict => !old[id].is_null() || !tables.catalog.defaults(table.id)[id].is_null(),
+        Some(new) => table.columns[id].merge != MergeRule::Later && old[id] != new[id] && !old[id].is_null(),
+        None => false,
+    };
+    table.changeable_columns(LATEST).filter(is_needed).map(|id| (id, brief(&old[id]).into_owned())).collect()
+}
+
 fn change(table: &Table, edit: Edit) -> Option<Change> {
     let key = |row: &Row| table.sent_key().map(|id| row[id].clone()).collect();
     Some(match (edit.old, edit.new) {
@@ -116,14 +139,15 @@ impl Rows {
     /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
     pub fn describe(&self, draft: &Draft) -> String {
         let changes = draft.parts.iter().flat_map(|(audience, part)| {
-            part.changes.iter().map(move |change| {
+            part.changes_and_reads().map(move |(change, read)| {
                 let table = self.catalog.schema.table(change.table());
-                let values = conflicts::named_values(table, LATEST, change);
-                let content: Map<_, _> = values.map(|(name, value)| (name, value.to_json())).collect();
-                let (audience, table) = (audience.to_string(), table.map(|table| &table.name));
-                json!({ "audience": audience, "table": table, "change": change.kind(), "content": content })
+                let (kind, content) = (change.kind(), conflicts::content(table, LATEST, change, read));
+                let table = json!(table.map(|table| &table.name));
+                format!(
+                    r#"{{"audience":"{audience}","table":{table},"change":"{kind}","content":{content}}}"#
+                )
             })
         });
-        serde_json::Value::Array(changes.collect()).to_string()
+        format!("[{}]", changes.collect::<Vec<_>>().join(","))
     }
 }

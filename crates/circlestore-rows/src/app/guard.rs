@@ -9,7 +9,7 @@ use crate::{
     Change, Rows, Value,
     key::Key,
     part::LATEST,
-    schema::{KeyColumn, Table},
+    schema::{KeyColumn, MergeRule, Table},
     value::Row,
 };
 
@@ -17,15 +17,20 @@ impl Rows {
     /// False only if, given that the draft holds now, no other write to the circle can make its part lose.
     ///
     /// That is so when the part depends on no undecided write, and only inserts under keys that `uuid7()`
-    /// minted in it and edits unconstrained columns. Any delete can lose: even if nothing references its table
-    /// now, a migration and a child row may reach the log first.
+    /// minted in it and edits, not strictly, columns with no constraint and no merge rule. Any delete can
+    /// lose: even if nothing references its table now, a migration and a child row may reach the log first.
     pub fn can_lose(&self, draft: &Draft, circle: CircleId) -> bool {
         let audience = Audience::Circle(circle);
         let Some(part) = draft.parts.get(&audience) else { return false };
         let mut inserted = Vec::new();
         for change in &part.changes {
             let Some(table) = self.catalog.schema.table(change.table()) else { return true };
-            let constrained = |id: usize| table.columns.get(id).is_none_or(|column| column.constrained);
+            let constrained = |id: usize| {
+                table
+                    .columns
+                    .get(id)
+                    .is_none_or(|column| column.constrained || column.merge != MergeRule::Later)
+            };
             match change {
                 Change::Insert { values, .. } => {
                     inserted.push((table, self.whole_row(table, audience, values)))
@@ -42,6 +47,7 @@ impl Rows {
         });
         let own_keys = own_keys.collect();
         !part.after.is_empty()
+            || part.terms.strict
             || inserted.iter().any(|(table, row)| {
                 claims_a_value(draft, table, row) || needs_a_circle_row(table, row, audience, &own_keys)
             })

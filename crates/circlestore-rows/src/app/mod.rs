@@ -2,6 +2,7 @@
 
 mod authorizer;
 mod capture;
+mod cascades;
 mod departures;
 mod dependencies;
 mod draft;

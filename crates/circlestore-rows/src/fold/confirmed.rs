@@ -4,7 +4,7 @@ use circlestore_protocol::{Audience, Position};
 
 use super::{Fold, Write, merge::Merged, verdict};
 use crate::{
-    Change, Error, Failure, Part, Result, Rows, Verdicts,
+    Error, Failure, Part, Result, Rows, Verdicts,
     state::{
         changes::Changes,
         conflicts::{self, Conflict, Origin},
@@ -22,6 +22,7 @@ impl Rows {
     /// rows that the store's deletes reach.
     pub fn fold(&mut self, position: Position, write: &Write<'_>) -> Result<Verdicts> {
         let mut confirmed = self.confirmed(Place::Shown, write.origin(position), write.spanning, false);
+        confirmed.fold.by_admin = write.by_admin;
         let (mut parts, mut verdicts) = (write.by_audience(), Verdicts::default());
         let mut deaths = Vec::new();
         if let Some(part) = parts.remove(&Audience::Store) {
@@ -51,6 +52,7 @@ impl Rows {
             tables,
             position: origin.position,
             orphan_rule: spanning,
+            by_admin: false,
             later: behind.then_some(&self.lives),
         };
         Confirmed {
@@ -82,8 +84,8 @@ impl Confirmed<'_> {
         store_part_lost: bool,
         store_deaths: &[Gone],
     ) -> Result<Result<Merged, Failure>> {
-        let changes = self.fold.admit(write, audience, part, store_part_lost);
-        match verdict(changes.and_then(|changes| self.apply(audience, changes, store_deaths)))? {
+        let admitted = self.fold.admit(write, audience, part, store_part_lost);
+        match verdict(admitted.and_then(|part| self.apply(audience, part, store_deaths)))? {
             Ok(merged) => self.record(audience, merged).map(Ok),
             Err(failure) => {
                 self.fold.lost().record(
@@ -113,14 +115,14 @@ impl Confirmed<'_> {
         lost: Vec<Conflict>,
     ) -> Result<()> {
         // The schema rules leave a circle no way to object to a delete in the store.
-        let mut merged =
-            verdict(self.apply(audience, &[], store_deaths))?.map_err(|_| Error::Damaged("schema"))?;
+        let mut merged = verdict(self.apply(audience, &Part::default(), store_deaths))?
+            .map_err(|_| Error::Damaged("schema"))?;
         merged.conflicts.extend(lost);
         self.record(audience, merged).map(drop)
     }
 
-    fn apply(&self, audience: Audience, changes: &[Change], store_deaths: &[Gone]) -> Result<Merged> {
-        let merged = self.fold.merge(audience, changes, store_deaths)?;
+    fn apply(&self, audience: Audience, part: &Part, store_deaths: &[Gone]) -> Result<Merged> {
+        let merged = self.fold.merge(audience, part, store_deaths)?;
         self.fold.tables.write(&merged.edits)?;
         Ok(merged)
     }

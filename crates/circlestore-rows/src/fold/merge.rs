@@ -9,7 +9,7 @@ use circlestore_protocol::{Audience, Position};
 
 use super::{Fold, shape::malformed};
 use crate::{
-    Change, Loss, Result, Value,
+    Change, Loss, Read, Result, Value,
     key::Key,
     schema::{ColumnId, ReferenceId, Table},
     state::{
@@ -42,6 +42,7 @@ pub(super) struct Merge<'a> {
     pub(super) fold: Fold<'a>,
     pub(super) catalog: &'a Catalog,
     pub(super) audience: Audience,
+    pub(super) strict: bool,
     /// Every row looked at so far, by primary key.
     pub(super) rows: BTreeMap<Key, Edit>,
     pub(super) written_links: BTreeMap<Link, Linked>,
@@ -66,11 +67,12 @@ pub(super) struct Merged {
 }
 
 impl<'a> Merge<'a> {
-    pub(super) fn new(fold: Fold<'a>, audience: Audience) -> Self {
+    pub(super) fn new(fold: Fold<'a>, audience: Audience, strict: bool) -> Self {
         Self {
             fold,
             catalog: fold.tables.catalog,
             audience,
+            strict,
             rows: BTreeMap::new(),
             written_links: BTreeMap::new(),
             broken_links: BTreeMap::new(),
@@ -80,13 +82,14 @@ impl<'a> Merge<'a> {
         }
     }
 
-    pub(super) fn apply(&mut self, change: &Change) -> Result<()> {
+    pub(super) fn apply(&mut self, change: &Change, read: &Read) -> Result<()> {
         let (table, row) = self.fold.check_shape(self.audience, change)?;
         let key = Key::primary(table, &row);
         if self.rows.contains_key(&key) {
             return Err(malformed(table, "is the second for its row"));
         }
         let old = self.fold.tables.row(table, &row)?;
+        self.check_read(table, change, read, old.as_ref())?;
         let new = match (change, &old) {
             (Change::Insert { .. }, Some(_)) => {
                 return Err(
@@ -100,12 +103,19 @@ impl<'a> Merge<'a> {
             }
             (Change::Update { values, .. }, Some(old)) => {
                 let mut row = old.clone();
-                values.iter().for_each(|(id, value)| row[*id] = value.clone());
+                for (id, value) in values {
+                    row[*id] = self.merged_value(table, *id, read, &old[*id], value)?;
+                }
                 self.note_links(table, &key, &row, |column| values.iter().any(|(id, _)| *id == column))?;
                 Some(row)
             }
             (Change::Update { .. }, None) => {
-                self.conflicts.push(Conflict::row_deleted(&self.catalog.schema, self.fold.position, change));
+                self.conflicts.push(Conflict::row_deleted(
+                    &self.catalog.schema,
+                    self.fold.position,
+                    change,
+                    read,
+                ));
                 None
             }
             (Change::Delete { .. }, old) => {

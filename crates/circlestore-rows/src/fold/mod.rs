@@ -4,7 +4,7 @@
 //!
 //! 1. [`Fold::admit`] asks whether the part may be tried at all.
 //! 2. `shape` checks that each change is one that an honest writer could have made.
-//! 3. `merge` lays the changes over the stored rows, in memory.
+//! 3. `merge` lays the changes over the stored rows, in memory, by the merge rules of `reads`.
 //! 4. `references` derives delete actions and checks references on the merged rows.
 //! 5. The result is written, and SQLite checks CHECK, NOT NULL and UNIQUE.
 //!
@@ -14,6 +14,7 @@ mod agenda;
 mod aside;
 mod confirmed;
 mod merge;
+pub(crate) mod reads;
 mod references;
 mod shape;
 mod tentative;
@@ -26,6 +27,7 @@ use merge::{Merge, Merged};
 
 use crate::{
     Change, Error, Failure, Loss, Part, Result,
+    schema::TableId,
     state::{conflicts::Origin, ledger::Gone, lives::Lives, lost::Lost, tables::Tables},
 };
 
@@ -38,6 +40,8 @@ pub struct Write<'a> {
     pub device: DeviceId,
     /// That device's user.
     pub author: UserId,
+    /// Whether that user is an admin.
+    pub by_admin: bool,
     /// Whether its writer sent it only to have it recorded as lost.
     pub withdrawn: bool,
     /// Whether it has several parts, counting those that this device cannot read.
@@ -63,6 +67,8 @@ struct Fold<'a> {
     position: Position,
     /// Whether a circle's row whose parent is missing is set aside, instead of making its part lose.
     orphan_rule: bool,
+    /// Whether the write may change the tables that are for admins.
+    by_admin: bool,
     /// What has happened to the store since, if it is ahead.
     later: Option<&'a Lives>,
 }
@@ -72,14 +78,14 @@ impl<'a> Fold<'a> {
         Lost(self.tables.connection)
     }
 
-    /// The part's changes, unless it has lost whatever they are.
+    /// The part, unless it has lost whatever its changes are.
     fn admit<'p>(
         &self,
         write: &Write<'_>,
         audience: Audience,
         part: Option<&'p Part>,
         store_part_lost: bool,
-    ) -> Result<&'p [Change]> {
+    ) -> Result<&'p Part> {
         let part = part.ok_or_else(|| Loss::Malformed.because("the part does not open or does not parse"))?;
         if write.withdrawn {
             return Err(part
@@ -99,15 +105,27 @@ impl<'a> Fold<'a> {
                 return Err(depends_on(earlier));
             }
         }
-        Ok(&part.changes)
+        Ok(part)
     }
 
     /// One audience's rows after its changes and the same write's deaths in the store. Nothing is written.
-    fn merge(&self, audience: Audience, changes: &[Change], store_deaths: &[Gone]) -> Result<Merged> {
-        let mut merge = Merge::new(*self, audience);
-        changes.iter().try_for_each(|change| merge.apply(change))?;
+    fn merge(&self, audience: Audience, part: &Part, store_deaths: &[Gone]) -> Result<Merged> {
+        self.permit(part.changes.iter().map(Change::table))?;
+        let mut merge = Merge::new(*self, audience, part.terms.strict);
+        part.changes_and_reads().try_for_each(|(change, read)| merge.apply(change, read))?;
         merge.settle_references(store_deaths)?;
-        Ok(merge.finish())
+        let merged = merge.finish();
+        // Delete actions may have reached further tables.
+        self.permit(merged.edits.iter().map(|edit| edit.table))?;
+        Ok(merged)
+    }
+
+    fn permit(&self, written: impl Iterator<Item = TableId>) -> Result<()> {
+        let mut tables = written.filter_map(|id| self.tables.catalog.schema.table(id));
+        match tables.find(|table| table.admins_only && table.since <= self.position && !self.by_admin) {
+            Some(table) => Err(Loss::NotPermitted.because(format!("only admins may change {}", table.name))),
+            None => Ok(()),
+        }
     }
 
     /// The shown circles that have a row which references one of these store values.

@@ -64,6 +64,13 @@ impl Merge<'_> {
             if reference.on_delete == OnDelete::Cascade {
                 for child in self.children(&link, &values)? {
                     let Some((table, row)) = self.remove(&child) else { continue };
+                    if removed == Removed::Deleted && self.strict {
+                        return Err(self.broken(
+                            Loss::ChangedSinceRead,
+                            id,
+                            "and its author had not seen that",
+                        ));
+                    }
                     self.note_deaths(table, &row, &mut deaths)?;
                     if removed == Removed::SetAside {
                         self.conflicts.push(Conflict::parent_deleted(table, self.fold.position, &row));

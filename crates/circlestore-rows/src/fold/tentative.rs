@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, WriteId};
 
 use super::{Fold, Write, depends_on, verdict};
 use crate::{
-    Change, Failure, Loss, Result, Rows, Undo, Verdicts,
+    Failure, Loss, Part, Result, Rows, Undo, Verdicts,
     part::LATEST,
     state::{ledger::Gone, tables::Place},
 };
@@ -21,15 +21,20 @@ impl Rows {
         write: &Write<'_>,
         lost_before: &dyn Fn(WriteId) -> bool,
     ) -> Result<(Verdicts, Undo)> {
-        let fold =
-            Fold { tables: self.tables(Place::Shown), position: LATEST, orphan_rule: false, later: None };
+        let fold = Fold {
+            tables: self.tables(Place::Shown),
+            position: LATEST,
+            orphan_rule: false,
+            by_admin: write.by_admin,
+            later: None,
+        };
         let parts = write.by_audience();
         let (mut undo, mut deaths) = (Undo::default(), Vec::new());
         for (&audience, &part) in &parts {
-            let applied = fold.admit(write, audience, part, false).and_then(|changes| {
-                match part.iter().flat_map(|part| &part.after).find(|&&earlier| lost_before(earlier)) {
+            let applied = fold.admit(write, audience, part, false).and_then(|part| {
+                match part.after.iter().find(|&&earlier| lost_before(earlier)) {
                     Some(&earlier) => Err(depends_on(earlier)),
-                    None => fold.show(audience, changes, &deaths, &mut undo),
+                    None => fold.show(audience, part, &deaths, &mut undo),
                 }
             });
             match verdict(applied)? {
@@ -41,7 +46,7 @@ impl Rows {
             }
         }
         for circle in fold.circles_reached_by(&deaths)? {
-            fold.show(circle, &[], &deaths, &mut undo)?;
+            fold.show(circle, &Part::default(), &deaths, &mut undo)?;
         }
         Ok((Verdicts(parts.into_keys().map(|audience| (audience, None)).collect()), undo))
     }
@@ -56,11 +61,11 @@ impl Fold<'_> {
     fn show(
         &self,
         audience: Audience,
-        changes: &[Change],
+        part: &Part,
         store_deaths: &[Gone],
         undo: &mut Undo,
     ) -> Result<Vec<Gone>> {
-        let merged = self.merge(audience, changes, store_deaths)?;
+        let merged = self.merge(audience, part, store_deaths)?;
         self.tables.remember(&self.tables.write(&merged.edits)?, undo);
         Ok(merged.deaths)
     }

@@ -24,6 +24,7 @@
 
 mod actions;
 mod added_column;
+mod annotation;
 mod draft;
 mod error;
 mod expansion;
@@ -106,6 +107,7 @@ impl Schema {
         draft.tables.iter_mut().for_each(|table| keys::check(table, &mut report));
         let links = references::resolve(&mut draft, self, &mut report);
         actions::check(&draft, &links, &mut report);
+        draft.tables.iter().for_each(|table| annotation::check(table, &mut report));
         expansion::check_views_and_triggers(&draft, &mut report);
         let mut steps = Vec::new();
         if report.is_clean() {
@@ -115,7 +117,10 @@ impl Schema {
         report.conclude(sql)?;
 
         let mut history = self.history.clone();
-        history.push((position, definitions.iter().flat_map(|statement| [statement.text(), ";"]).collect()));
+        history.push((
+            position,
+            definitions.iter().flat_map(|statement| [statement.annotated_text(), ";".to_owned()]).collect(),
+        ));
         let (install, installs) = steps.into_iter().map(|step| (step.sql, step.kind)).unzip();
         Ok(Self {
             tables: draft.tables.into_iter().map(|draft| draft.table).collect(),

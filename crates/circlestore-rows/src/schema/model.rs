@@ -33,6 +33,8 @@ pub struct Table {
     pub referenced_by: Vec<ReferenceId>,
     /// Whether it is `STRICT`.
     pub strict: bool,
+    /// Whether only admins may change its rows.
+    pub admins_only: bool,
 }
 
 impl Table {
@@ -80,6 +82,20 @@ pub struct Column {
     /// Whether the success of an update to it can depend on anything but the new value: it is read by a
     /// CHECK, a unique key, a generated column, a reference, or an index whose expression can fail.
     pub constrained: bool,
+    /// What becomes of an update to it that meets one which its author had not seen.
+    pub merge: MergeRule,
+}
+
+/// How concurrent updates to one column are merged.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MergeRule {
+    /// The later write's value stands.
+    #[default]
+    Later,
+    /// A write loses if the column no longer holds what its author read.
+    First,
+    /// Each write adds the difference that it made on its own device.
+    Sum,
 }
 
 /// SQLite's type affinities.

@@ -39,7 +39,12 @@ pub(super) enum Problem {
     NotShared,
     ReservedName,
     TableFromQuery,
-    MergeRule,
+    /// The words of the comment.
+    UnknownRule(String),
+    MisplacedRule,
+    /// Why the column cannot have its rule.
+    BadMergeRule(&'static str),
+    AdminsInCircles,
     Autoincrement,
     ConflictClause,
     RepeatedKeyColumn,
@@ -81,6 +86,7 @@ fn unsupported(message: &str, why: &str, fix: &str) -> Explanation {
 }
 
 const MUST_INSTALL: &str = "every device must be able to install the schema and write to its tables";
+const RULE_IGNORED: &str = "writes would not be treated as the comment says";
 const UNSEEN_ROWS: &str = "a migration must succeed on rows that its author cannot see: those of other \
                            circles, and those that offline devices have yet to send";
 
@@ -183,10 +189,25 @@ impl Problem {
                 "a change names its row by key, and each device would fill the table from what it alone can read",
                 "declare the columns and a primary key, then fill the table with INSERT … SELECT",
             ),
-            Self::MergeRule => unsupported(
-                "merge rules are not supported by this version",
-                "the later write to a column would win, which is not what the comment asks for",
-                "remove the comment; record claims as rows under a UNIQUE key, and amounts as rows to be summed",
+            Self::UnknownRule(words) => unsupported(
+                &format!("`{words}` is not a rule"),
+                RULE_IGNORED,
+                "write `merge: first`, `merge: sum` or `write: admins`, or reword the comment",
+            ),
+            Self::MisplacedRule => unsupported(
+                "this rule belongs to no column or table, or is its column's second",
+                RULE_IGNORED,
+                "put a merge rule after its column's name, and `write: admins` inside CREATE TABLE",
+            ),
+            Self::BadMergeRule(obstacle) => unsupported(
+                &format!("`{subject}` cannot have this merge rule: {obstacle}"),
+                RULE_IGNORED,
+                "remove the rule, or change the column",
+            ),
+            Self::AdminsInCircles => unsupported(
+                &format!("`{subject}` is for admins to write, but its rows can be a circle's"),
+                "an admin need not be in the circle, and anyone's delete in the store can reach its rows",
+                "remove the audience column, or make the circle's other members read-only",
             ),
             Self::Autoincrement => unsupported(
                 &format!("`{subject}` uses AUTOINCREMENT"),

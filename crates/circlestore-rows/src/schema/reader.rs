@@ -13,6 +13,7 @@ use sqlite3_parser::{
 };
 
 use super::{
+    annotation,
     draft::{Draft, IndexOrigin, View},
     expression::is_deterministic,
     head::Head,
@@ -48,6 +49,7 @@ impl Reader {
             self.report.add(*at, problem.clone());
         }
         for statement in source.statements() {
+            annotation::check_place(statement, Head::of(statement).ok().as_ref(), &mut self.report);
             if statement.is_frame() || statement.is_seed() && position == Position::START {
                 continue;
             }
@@ -147,8 +149,14 @@ impl Reader {
         let mut reader = TableReader { draft, report, scratch: &self.scratch, position };
         let rest = statement.after(head.name_index);
         match parsed {
-            Stmt::CreateTable { body, .. } => reader.create(body, rest),
-            Stmt::AlterTable(_, AlterTableBody::AddColumn(column)) => reader.add_column(column, rest),
+            Stmt::CreateTable { body, .. } => reader.create(body, rest).map(|()| {
+                let mut definitions = rest.parenthesised().items();
+                definitions.truncate(reader.draft.table.columns.len());
+                reader.annotate(statement, &definitions);
+            }),
+            Stmt::AlterTable(_, AlterTableBody::AddColumn(column)) => {
+                reader.add_column(column, rest).map(|()| reader.annotate(statement, &[rest]))
+            }
             Stmt::CreateIndex { unique, columns, where_clause, .. } => {
                 let origin = IndexOrigin::Statement {
                     name: head.name.clone(),

@@ -7,7 +7,7 @@ use sqlite3_parser::lexer::{
     sql::{TokenType, TokenType::*, Tokenizer},
 };
 
-use super::problem::Problem;
+use super::{annotation::Annotation, problem::Problem};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
@@ -16,6 +16,8 @@ pub(super) struct Token {
     pub kind: TokenType,
     pub start: usize,
     pub end: usize,
+    /// What a comment after it declares.
+    annotation: Option<Annotation>,
 }
 
 pub(super) struct Source {
@@ -47,12 +49,14 @@ impl Source {
         // SQLite takes a NUL for the end of the text.
         match next.filter(|(_, text)| !text.is_empty() && !text.contains('\0')) {
             Some((Some((_, kind)), text)) => {
-                self.tokens.push(Token { kind, start, end: start + text.len() });
+                self.tokens.push(Token { kind, start, end: start + text.len(), annotation: None });
                 self.text.push_str(text);
             }
             Some((None, gap)) => {
-                if declares_merge_rule(gap) {
-                    self.problems.push((start, Problem::MergeRule));
+                let attached =
+                    Annotation::of(gap).map(|annotation| self.attach(annotation?, gap, &rest[gap.len()..]));
+                if let Some(Err(problem)) = attached {
+                    self.problems.push((start, problem));
                 }
                 self.text.extend(gap.bytes().map(|byte| if byte == b'\n' { '\n' } else { ' ' }));
             }
@@ -61,6 +65,20 @@ impl Source {
                 self.unreadable = true;
             }
         }
+    }
+
+    /// An annotation belongs to the token before it. One that ends a line may stand after the comma or the
+    /// semicolon of what it describes.
+    fn attach(&mut self, annotation: Annotation, comment: &str, rest: &str) -> Result<(), Problem> {
+        let is_separator = |token: &Token| matches!(token.kind, TK_COMMA | TK_SEMI);
+        let ends_line =
+            comment.ends_with('\n') || rest.lines().next().is_none_or(|line| line.trim().is_empty());
+        let trails = |last: &Token| is_separator(last) && ends_line && !self.text[last.end..].contains('\n');
+        let skipped = usize::from(self.tokens.last().is_some_and(trails));
+        let token = self.tokens.iter_mut().nth_back(skipped);
+        let token = token.filter(|token| !is_separator(token) && token.annotation.is_none());
+        token.ok_or(Problem::MisplacedRule)?.annotation = Some(annotation);
+        Ok(())
     }
 
     pub fn whole(&self) -> Statement<'_> {
@@ -88,13 +106,6 @@ impl Source {
             .filter(|statement| !statement.is_seed() && !statement.is_frame())
             .collect()
     }
-}
-
-fn declares_merge_rule(comment: &str) -> bool {
-    let words = comment.trim_matches(|c: char| c.is_whitespace() || "/*-".contains(c));
-    words.split_once(':').is_some_and(|(label, rule)| {
-        label.trim().eq_ignore_ascii_case("merge") && rule.split_whitespace().count() == 1
-    })
 }
 
 /// A run of tokens: one statement without its semicolon, or a piece of one.
@@ -142,6 +153,22 @@ impl<'a> Statement<'a> {
 
     pub fn text(self) -> &'a str {
         &self.source[self.span()]
+    }
+
+    /// Each annotation, with the offset of its token.
+    pub fn annotations(self) -> impl Iterator<Item = (usize, Annotation)> {
+        self.tokens.iter().filter_map(|token| Some((token.start, token.annotation?)))
+    }
+
+    /// The text with its annotations, and no other comments. Reading it again gives the same text, since an
+    /// annotation takes the place of the gap after its token.
+    pub fn annotated_text(self) -> String {
+        let starts = self.tokens.iter().skip(1).map(|next| next.start).chain([self.span().end]);
+        let pieces = self.tokens.iter().zip(starts).flat_map(|(token, next)| {
+            let gap = token.annotation.map_or(&self.source[token.end..next], |it| it.comment());
+            [&self.source[token.start..token.end], gap]
+        });
+        pieces.collect()
     }
 
     /// The text with `table.column` written as `column`, so that it serves the table's twin as well.

@@ -12,7 +12,7 @@ use sqlite3_parser::{
 };
 
 use super::{
-    Affinity, Collation, Column, ColumnId, Table, TableId,
+    Affinity, Collation, Column, ColumnId, MergeRule, Table, TableId,
     draft::{DraftTable, ForeignKey, IndexOrigin, Rule},
     expression::Facts,
     keys::is_audience_table,
@@ -46,6 +46,7 @@ impl TableReader<'_> {
             references: vec![],
             referenced_by: vec![],
             strict: false,
+            admins_only: false,
         };
         DraftTable {
             at: statement.at(),
@@ -122,6 +123,7 @@ impl TableReader<'_> {
             generated: declared.generated,
             immutable: false,
             constrained: false,
+            merge: MergeRule::Later,
         });
     }
 

@@ -12,8 +12,10 @@ use super::{
     tables::{Place, read_row},
 };
 use crate::{
-    Change, Loss, Part, Result, Value,
-    schema::{ColumnId, Schema, Table},
+    Change, Loss, Part, Read, Result, Value,
+    fold::reads::Number,
+    part::value_read,
+    schema::{Affinity, ColumnId, MergeRule, Schema, Table},
     value::Row,
 };
 
@@ -37,37 +39,40 @@ pub(crate) struct Conflict {
 impl Conflict {
     /// One for each change of a lost part, and at least one.
     pub(crate) fn lost(schema: &Schema, position: Position, part: Option<&Part>, loss: Loss) -> Vec<Self> {
-        let changes = part.map_or(&[][..], |part| &part.changes);
-        if changes.is_empty() {
+        let Some(part) = part.filter(|part| !part.changes.is_empty()) else {
             return vec![Self { error: loss.name(), table: None, change: None, content: "{}".to_owned() }];
-        }
-        changes.iter().map(|change| Self::of_change(schema, position, change, loss.name())).collect()
+        };
+        let conflict = |(change, read)| Self::of_change(schema, position, change, read, loss.name());
+        part.changes_and_reads().map(conflict).collect()
     }
 
     /// An update of a row that is gone.
-    pub(crate) fn row_deleted(schema: &Schema, position: Position, change: &Change) -> Self {
-        Self::of_change(schema, position, change, "RowDeleted")
+    pub(crate) fn row_deleted(schema: &Schema, position: Position, change: &Change, read: &Read) -> Self {
+        Self::of_change(schema, position, change, read, "RowDeleted")
     }
 
     /// A circle's row that went with a parent in the store.
     pub(crate) fn parent_deleted(table: &Table, position: Position, row: &Row) -> Self {
-        let content = json_text(table.sent_columns(position).map(|id| (&table.columns[id].name, &row[id])));
+        let content =
+            json_text(table.sent_columns(position).map(|id| (&table.columns[id].name, json(&row[id]))));
         Self { error: "ParentDeleted", table: Some(table.name.clone()), change: Some("delete"), content }
     }
 
-    fn of_change(schema: &Schema, position: Position, change: &Change, error: &'static str) -> Self {
+    fn of_change(
+        schema: &Schema,
+        position: Position,
+        change: &Change,
+        read: &Read,
+        error: &'static str,
+    ) -> Self {
         let table = schema.table(change.table()).filter(|table| table.since <= position);
-        let content = json_text(named_values(table, position, change));
+        let content = content(table, position, change, read);
         Self { error, table: table.map(|table| table.name.clone()), change: Some(change.kind()), content }
     }
 }
 
-/// A change's values by column name. Those that fit no column are named by their place: `#0`, `#1`, ...
-pub(crate) fn named_values<'c>(
-    table: Option<&Table>,
-    position: Position,
-    change: &'c Change,
-) -> impl Iterator<Item = (String, &'c Value)> {
+/// A change as a JSON object of columns. Values that fit no column are named by their place: `#0`, `#1`, ...
+pub(crate) fn content(table: Option<&Table>, position: Position, change: &Change, read: &Read) -> String {
     let sent_columns = table.into_iter().flat_map(|table| table.sent_columns(position));
     let sent_key = table.into_iter().flat_map(Table::sent_key);
     let (columns, listed, updated): (Vec<ColumnId>, _, &[_]) = match change {
@@ -75,20 +80,33 @@ pub(crate) fn named_values<'c>(
         Change::Update { key, values, .. } => (sent_key.collect(), key, values),
         Change::Delete { key, .. } => (sent_key.collect(), key, &[]),
     };
-    let listed = listed.iter().enumerate().map(move |(index, value)| (columns.get(index).copied(), value));
-    let values = listed.chain(updated.iter().map(|(id, value)| (Some(*id), value)));
-    values.enumerate().map(move |(index, (id, value))| {
-        let column = id.and_then(|id| table?.columns.get(id)).filter(|column| column.since <= position);
-        (column.map_or_else(|| format!("#{index}"), |column| column.name.clone()), value)
-    })
+    let column = |id: ColumnId| table?.columns.get(id).filter(|column| column.since <= position);
+    let listed = listed.iter().enumerate().map(|(index, value)| (columns.get(index).copied(), json(value)));
+    let updated = updated.iter().map(|(id, value)| {
+        let sums = column(*id).filter(|column| column.merge == MergeRule::Sum);
+        let amount = sums.and_then(|_| amount(*id, read, value));
+        (Some(*id), amount.map_or_else(|| json(value), |amount| format!(r#"{{"add":{}}}"#, json(&amount))))
+    });
+    json_text(listed.chain(updated).enumerate().map(|(index, (id, value))| {
+        (id.and_then(column).map_or_else(|| format!("#{index}"), |column| column.name.clone()), value)
+    }))
+}
+
+/// What an update adds to a `sum` column.
+fn amount(id: ColumnId, read: &Read, written: &Value) -> Option<Value> {
+    Number::between(value_read(read, id).unwrap_or(&Value::Null), written)?.stored_as(Affinity::Numeric)
 }
 
 /// Spells reals itself: the text is hashed, so it must not change with the version of a JSON library.
-fn json_text<'v>(fields: impl Iterator<Item = (impl AsRef<str>, &'v Value)>) -> String {
-    let fields = fields.map(|(name, value)| match (Json::from(name.as_ref()), value) {
-        (name, Value::Real(real)) if real.is_finite() => format!("{name}:{real:?}"),
-        (name, _) => format!("{name}:{}", value.to_json()),
-    });
+fn json(value: &Value) -> String {
+    match value {
+        Value::Real(real) if real.is_finite() => format!("{real:?}"),
+        _ => value.to_json().to_string(),
+    }
+}
+
+fn json_text(fields: impl Iterator<Item = (impl AsRef<str>, String)>) -> String {
+    let fields = fields.map(|(name, value)| format!("{}:{value}", Json::from(name.as_ref())));
     format!("{{{}}}", fields.collect::<Vec<_>>().join(","))
 }
 

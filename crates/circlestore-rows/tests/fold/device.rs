@@ -30,6 +30,7 @@ pub fn open(connection: Connection) -> Rows {
 #[derive(Debug, Clone)]
 pub struct Entry {
     pub id: WriteId,
+    pub by_admin: bool,
     pub withdrawn: bool,
     pub parts: Vec<(Audience, Option<Part>)>,
 }
@@ -38,7 +39,7 @@ impl Entry {
     pub fn new(parts: impl IntoIterator<Item = (Audience, Part)>) -> Self {
         let over_the_wire = |(audience, part): (_, Part)| (audience, Part::decode(&part.encode()).ok());
         let id = WriteId(fastrand::u64(..).to_le_bytes());
-        Self { id, withdrawn: false, parts: parts.into_iter().map(over_the_wire).collect() }
+        Self { id, by_admin: false, withdrawn: false, parts: parts.into_iter().map(over_the_wire).collect() }
     }
 
     /// What a reader of the store and these circles is given.
@@ -49,6 +50,7 @@ impl Entry {
             id: self.id,
             device: DeviceId([1; 8]),
             author: UserId([2; 8]),
+            by_admin: self.by_admin,
             withdrawn: self.withdrawn,
             spanning: self.parts.len() > 1,
             parts: parts.map(|(audience, part)| (*audience, part.as_ref())).collect(),
@@ -87,6 +89,14 @@ impl Device {
         self.rows.start_capture()?;
         self.rows.execute(&with_circles(sql), &[]).inspect_err(|_| self.rows.abandon_capture().unwrap())?;
         self.rows.finish_capture()
+    }
+
+    /// A strict write, not yet applied anywhere.
+    pub fn make_strict(&mut self, sql: &str) -> Entry {
+        self.rows.start_capture().unwrap();
+        self.rows.make_strict().unwrap();
+        self.rows.execute(&with_circles(sql), &[]).unwrap();
+        Entry::new(self.rows.finish_capture().unwrap().parts)
     }
 
     /// The name of the error with which a local commit fails.

@@ -15,7 +15,12 @@ fn parts_conflicts_and_digests_keep_their_form() {
          UPDATE t SET b = -3, c = 'é\"' WHERE id = 'kept'; DELETE FROM t WHERE id = 'gone'",
     );
     let changes = draft.unwrap().parts[&Audience::Store].changes.clone();
-    let part = Part { changes, after: vec![WriteId([9; 8])], withdrawn_for: Some(Loss::CheckFailed) };
+    let part = Part {
+        changes,
+        after: vec![WriteId([9; 8])],
+        withdrawn_for: Some(Loss::CheckFailed),
+        ..Part::default()
+    };
     assert_eq!(
         HEXLOWER.encode(&part.encode()),
         "030200010304676f6e6501000103046b65707402020105030303c3a922000004050190000000007000800000000000000102408cb5781daf1544040200ff02000000000000f07f0109090909090909090104"

@@ -10,6 +10,7 @@ mod golden;
 mod histories;
 mod large_circles;
 mod late_circles;
+mod merge_rules;
 mod migrations;
 mod model;
 mod plain_sqlite;

@@ -90,7 +90,7 @@ fn only_parts_that_another_circle_write_could_beat_can_lose() {
     device.write(&format!("{ADD_NOTE}; INSERT INTO medication VALUES ($A, 'm', 'p', 'aspirin', NULL)"));
     for (sql, can_lose) in [
         ("INSERT INTO note (circle, visit, body) VALUES ($A, 'v', 'x')", false),
-        ("UPDATE medication SET dosage = '5 mg'", false),
+        ("UPDATE note SET body = 'better'", false), ("UPDATE medication SET dosage = '5 mg'", true),
         ("DELETE FROM note", true),
         ("INSERT INTO note (circle, id, visit, body) VALUES ($A, 'chosen', 'v', 'x')", true),
         ("INSERT INTO task (audience, id, title) VALUES ($A, '01900000-0000-7000-8000-000000000000', 'x')", true),

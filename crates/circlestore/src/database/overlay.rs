@@ -34,8 +34,7 @@ impl Overlay {
 impl Database {
     /// Puts a new write on top and in the outbox, or fails with the rule that it breaks.
     pub fn push_write(&mut self, device: DeviceId, id: WriteId, draft: Draft) -> Result<()> {
-        let (verdicts, undo) =
-            self.rows.apply_tentative(&tentative(device, self.user()?, id, &draft), &|_| false)?;
+        let (verdicts, undo) = self.rows.apply_tentative(&self.tentative(device, id, &draft)?, &|_| false)?;
         if let Some(failure) = verdicts.failure() {
             return Err(circlestore_rows::Error::from(failure.clone()).into());
         }
@@ -66,7 +65,7 @@ impl Database {
             let overlay = if *doomed || !self.can_show(draft)? {
                 Overlay::default()
             } else {
-                let write = tentative(device, self.user()?, item.id, draft);
+                let write = self.tentative(device, item.id, draft)?;
                 let (verdicts, undo) = self.rows.apply_tentative(&write, &|id| hidden.contains(&id))?;
                 Overlay::of(&verdicts, undo)
             };
@@ -92,14 +91,17 @@ impl Database {
         }
         Ok(!self.progress.revoked && self.rows.schema().is_some())
     }
-}
 
-fn tentative(
-    device: DeviceId,
-    author: circlestore_protocol::UserId,
-    id: WriteId,
-    draft: &Draft,
-) -> Write<'_> {
-    let parts = draft.parts.iter().map(|(audience, part)| (*audience, Some(part))).collect();
-    Write { id, device, author, withdrawn: false, spanning: draft.parts.len() > 1, parts }
+    fn tentative<'d>(&self, device: DeviceId, id: WriteId, draft: &'d Draft) -> Result<Write<'d>> {
+        let matters = self.rows.schema().is_some_and(|schema| schema.tables.iter().any(|it| it.admins_only));
+        Ok(Write {
+            id,
+            device,
+            author: self.user()?,
+            by_admin: matters && self.is_admin()?,
+            withdrawn: false,
+            spanning: draft.parts.len() > 1,
+            parts: draft.parts.iter().map(|(audience, part)| (*audience, Some(part))).collect(),
+        })
+    }
 }

@@ -57,10 +57,12 @@ impl Knowledge {
         write: &Write,
         opened: &'a Opened,
     ) -> circlestore_rows::Write<'a> {
+        let author = self.rosters.store().holder(entry.author).map(|holder| holder.user).unwrap_or_default();
         circlestore_rows::Write {
             id: entry.stamp.id,
             device: entry.author,
-            author: self.rosters.store().holder(entry.author).map(|holder| holder.user).unwrap_or_default(),
+            author,
+            by_admin: self.rosters.store().is_admin(author),
             withdrawn: write.kind == Kind::Withdrawn,
             spanning: write.is_spanning(),
             parts: opened.iter().map(|(audience, body)| (*audience, body.changes())).collect(),

@@ -1,0 +1,56 @@
+//! Spelling out what a strict write's deletes take with them, so that it can insist on those rows too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    Result, Value,
+    key::Key,
+    schema::{OnDelete, ReferenceId, Table},
+    state::{edit::Edit, tables::Tables},
+    value::Row,
+};
+
+/// The stored rows of the row's own audience that reference it, each with its reference.
+pub(super) fn children(tables: Tables<'_>, table: &Table, row: &Row) -> Result<Vec<(ReferenceId, Row)>> {
+    let Some(audience) = table.audience_of(row) else { return Ok(Vec::new()) };
+    let mut found = Vec::new();
+    for &id in table.referenced_by.iter().filter(|id| tables.catalog.schema[id.child].can_hold(audience)) {
+        let columns = &tables.catalog.reference(id).parent_columns;
+        let values: Vec<Value> = columns.iter().map(|key| row[key.column].clone()).collect();
+        found.extend(tables.children(id, &values, audience)?.into_iter().map(|child| (id, child)));
+    }
+    Ok(found)
+}
+
+/// Adds a delete for each row that a cascade within one audience would remove. `tables` are as they were
+/// before the edits.
+pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+    let (catalog, schema) = (tables.catalog, &tables.catalog.schema);
+    let (mut by_key, mut kept_values, mut dead) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    for edit in edits {
+        let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { continue };
+        if edit.new.is_none() {
+            dead.push((edit.table, row.clone()));
+        } else if edit.old.is_none() {
+            let keys = catalog.referenced_keys(edit.table).iter();
+            kept_values.extend(keys.map(|key| Key::of(edit.table, &key.columns, row)));
+        }
+        by_key.insert(Key::primary(&schema[edit.table], row), edit);
+    }
+    while let Some((table, parent)) = dead.pop() {
+        for (id, child) in children(tables, &schema[table], &parent)? {
+            let reference = catalog.reference(id);
+            let value = Key::of(table, &reference.parent_columns, &parent);
+            if reference.on_delete != OnDelete::Cascade || kept_values.contains(&value) {
+                continue;
+            }
+            let unchanged = Edit { table: id.child, old: Some(child.clone()), new: Some(child.clone()) };
+            let edit = by_key.entry(Key::primary(&schema[id.child], &child)).or_insert(unchanged);
+            let still_references = |row: &mut Row| {
+                reference.values(row).is_some_and(|values| Key::referenced(reference, &values) == value)
+            };
+            dead.extend(edit.new.take_if(still_references).map(|_| (id.child, child)));
+        }
+    }
+    Ok(by_key.into_values().collect())
+}

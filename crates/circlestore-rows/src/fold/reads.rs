@@ -1,0 +1,141 @@
+//! Merge rules and strict writes: what a change does if its row is no longer as its author read it.
+//!
+//! Values are compared, not versions. A column that was changed and changed back is what the author read, so
+//! the write does exactly what it would have done if it had been made now.
+
+use circlestore_protocol::Audience;
+
+use super::merge::Merge;
+use crate::{
+    Change, Error, Loss, Result, Value,
+    key::as_integer,
+    part::{Read, brief, value_read},
+    schema::{Affinity, ColumnId, MergeRule, OnDelete, Table},
+    value::Row,
+};
+
+impl Merge<'_> {
+    /// Refuses a change that insists on a row, or on values, that are no longer there.
+    pub(super) fn check_read(
+        &self,
+        table: &Table,
+        change: &Change,
+        read: &Read,
+        stored: Option<&Row>,
+    ) -> Result<()> {
+        let insisted: Vec<ColumnId> = match change {
+            Change::Insert { .. } => return Ok(()),
+            _ if self.strict => table.changeable_columns(self.fold.position).collect(),
+            Change::Update { values, .. } => values
+                .iter()
+                .map(|(id, _)| *id)
+                .filter(|&id| table.columns[id].merge == MergeRule::First)
+                .collect(),
+            Change::Delete { .. } => Vec::new(),
+        };
+        let Some(stored) = stored else {
+            let may_be_gone = self.bears_store_deletes() || (insisted.is_empty() && !self.strict);
+            let gone =
+                || Loss::ChangedSinceRead.because(format!("the row of {} has been deleted", table.name));
+            return if may_be_gone { Ok(()) } else { Err(gone()) };
+        };
+        let was_nulled = |id: ColumnId| {
+            let mut nulling = table.references.iter().filter(|it| it.on_delete == OnDelete::SetNull);
+            self.bears_store_deletes() && stored[id].is_null() && nulling.any(|it| it.columns.contains(&id))
+        };
+        let changed =
+            |&id: &ColumnId| *brief(&stored[id]) != *self.as_read(table, id, read) && !was_nulled(id);
+        insisted.into_iter().find(changed).map_or(Ok(()), |id| Err(changed_since_read(table, id)))
+    }
+
+    /// What a column holds after a write of `written` to it.
+    pub(super) fn merged_value(
+        &self,
+        table: &Table,
+        id: ColumnId,
+        read: &Read,
+        stored: &Value,
+        written: &Value,
+    ) -> Result<Value> {
+        let (column, was) = (&table.columns[id], self.as_read(table, id, read));
+        if column.merge != MergeRule::Sum || *brief(stored) == *was {
+            return Ok(written.clone());
+        }
+        let (stored, amount) = Number::of(stored)
+            .zip(Number::between(was, written))
+            .ok_or_else(|| changed_since_read(table, id))?;
+        let overflow =
+            || Loss::CheckFailed.because(format!("the sum in {}.{} overflows", table.name, column.name));
+        stored.plus(amount).stored_as(column.affinity).ok_or_else(overflow)
+    }
+
+    /// A spanning write's guard keeps other writes to the circle away, but not the store's deletes, and outsiders
+    /// could not learn of a loss. So the part applies as if it had come just before such a delete.
+    fn bears_store_deletes(&self) -> bool {
+        self.fold.orphan_rule && self.audience != Audience::Store
+    }
+
+    fn as_read<'r>(&'r self, table: &Table, id: ColumnId, read: &'r Read) -> &'r Value {
+        let unread = if self.strict { &self.catalog.defaults(table.id)[id] } else { &Value::Null };
+        value_read(read, id).unwrap_or(unread)
+    }
+}
+
+fn changed_since_read(table: &Table, id: ColumnId) -> Error {
+    Loss::ChangedSinceRead
+        .because(format!("{}.{} has changed since it was read", table.name, table.columns[id].name))
+}
+
+/// A value of a `sum` column, or a difference of two. Integers stay exact.
+#[derive(Clone, Copy)]
+pub(crate) enum Number {
+    Integer(i128),
+    Real(f64),
+}
+
+impl Number {
+    /// NULL counts as zero. Text and blobs are not numbers.
+    pub(crate) fn of(value: &Value) -> Option<Self> {
+        match value {
+            Value::Null => Some(Self::Integer(0)),
+            Value::Integer(integer) => Some(Self::Integer(i128::from(*integer))),
+            Value::Real(real) => Some(Self::Real(*real)),
+            Value::Text(_) | Value::Blob(_) => None,
+        }
+    }
+
+    pub(crate) fn between(from: &Value, to: &Value) -> Option<Self> {
+        let negated = match Self::of(from)? {
+            Self::Integer(integer) => Self::Integer(-integer),
+            Self::Real(real) => Self::Real(-real),
+        };
+        Some(Self::of(to)?.plus(negated))
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Integer(a), Self::Integer(b)) => Self::Integer(a + b),
+            _ => Self::Real(self.real() + other.real()),
+        }
+    }
+
+    /// The value as SQLite would store it, unless it is too large.
+    pub(crate) fn stored_as(self, affinity: Affinity) -> Option<Value> {
+        match (self, affinity) {
+            _ if !self.real().is_finite() => None,
+            // Adding zero turns a negative zero, which SQLite does not keep, into a positive one.
+            (_, Affinity::Real) => Some(Value::Real(self.real() + 0.0)),
+            (Self::Integer(integer), _) => i64::try_from(integer).ok().map(Value::Integer),
+            (Self::Real(real), _) => Some(
+                as_integer(real).filter(|&whole| whole != i64::MIN).map_or(Value::Real(real), Value::Integer),
+            ),
+        }
+    }
+
+    fn real(self) -> f64 {
+        match self {
+            Self::Integer(integer) => integer as f64,
+            Self::Real(real) => real,
+        }
+    }
+}
