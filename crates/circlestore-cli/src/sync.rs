@@ -114,9 +114,15 @@ pub fn hidden(names: &Names, audience: Audience) -> String {
 /// What to do about a loss or a rejection, given its name.
 pub fn advice(name: &str) -> String {
     use {Loss::*, Rejection::*};
-    let rejections = [AccessLost, NotPermitted, UnknownUser, Superseded, LastAdmin, InviteEnded];
+    let rejections = [AccessLost, Rejection::NotPermitted, UnknownUser, Superseded, LastAdmin, InviteEnded];
     let rules = [DuplicateKey, UniqueTaken, ParentMissing, RowStillReferenced, CheckFailed];
-    let mut losses = rules.into_iter().chain([DependsOnLostWrite, AnotherPartLost, Malformed]);
+    let mut losses = rules.into_iter().chain([
+        DependsOnLostWrite,
+        ChangedSinceRead,
+        Loss::NotPermitted,
+        AnotherPartLost,
+        Malformed,
+    ]);
     let rejection = rejections.iter().find(|rejection| rejection.name() == name).map(ToString::to_string);
     let loss = losses.find(|loss| loss.name() == name).map(Loss::advice);
     rejection.unwrap_or_else(|| loss.unwrap_or("`circlestore outbox` has its content").to_owned())

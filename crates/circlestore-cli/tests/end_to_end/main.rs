@@ -9,6 +9,7 @@ mod connecting;
 mod demo;
 mod disks;
 mod following;
+mod guides;
 mod interface;
 mod kills;
 mod membership;
