@@ -5,8 +5,9 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Denial, DeviceId, Epoch, Hash, Head, Identity, Manifest, Position, PublicKeys,
-    Purpose, RosterChange, Sealed, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require, limits,
+    Audience, AudienceKey, Change, Denial, DeviceId, Epoch, Hash, Head, Identity, Manifest, Position,
+    PublicKeys, Purpose, RosterChange, Sealed, Signature, StoreId, Wrap, WriteId, codec::digest,
+    denial::require, limits,
 };
 
 /// Where an entry stands among those of its device.
@@ -181,7 +182,7 @@ impl Entry {
 
     /// Skips the signature, for an entry from storage or a peer that the caller trusts to have verified it.
     pub fn trust(self, store: StoreId, signer: PublicKeys) -> VerifiedEntry {
-        VerifiedEntry { digest: self.signed_digest(store), entry: self, signer }
+        VerifiedEntry { digest: self.signed_digest(store), entry: self, signer, voucher: None }
     }
 
     /// The write, if it is one.
@@ -232,6 +233,8 @@ pub struct VerifiedEntry {
     entry: Entry,
     signer: PublicKeys,
     digest: Hash,
+    /// For a join: the keys of a code that are known to have signed its proof.
+    voucher: Option<Box<PublicKeys>>,
 }
 
 impl VerifiedEntry {
@@ -248,6 +251,18 @@ impl VerifiedEntry {
     /// Opens one of its parts. With the key that the roster commits to, `None` means that the author sealed garbage.
     pub fn open(&self, part: &Part, key: &AudienceKey) -> Option<Vec<u8>> {
         key.open(Purpose::Part(self.author, self.stamp.id), &part.sealed)
+    }
+
+    /// Checks a join's proof ahead of time, where that can be done on many cores. The rosters check it otherwise.
+    pub fn check_proof_early(&mut self, store: StoreId, code: PublicKeys) {
+        self.voucher = self.is_vouched_for(store, &code).then(|| code.into());
+    }
+
+    pub(crate) fn is_vouched_for(&self, store: StoreId, code: &PublicKeys) -> bool {
+        let Some(Change::Join { keys, proof, .. }) = self.roster().map(|roster| &roster.change) else {
+            return false;
+        };
+        self.voucher.as_deref() == Some(code) || code.signed(Change::join_proof(store, keys), *proof)
     }
 
     /// The entry itself.

@@ -182,6 +182,10 @@ impl Rosters {
         let is_later = record.numbers.get(&entry.author).is_none_or(|last| *last < entry.stamp.number);
         require(is_later && record.chain.last() < position, Denial::OutOfOrder)?;
         self.decide(entry.author, roster, position)?;
+        if let Change::Join { invite, .. } = roster.change {
+            let code = self.store.holder(invite).ok_or(Denial::Invalid)?;
+            require(entry.is_vouched_for(self.id, &code.keys), Denial::BadSignature)?;
+        }
         record.chain.check_seen(roster.seen)
     }
 

@@ -160,13 +160,9 @@ impl StoreRoster {
                     Denial::Stale,
                 )
             }
-            Change::Join { invite, keys, proof } => {
+            Change::Join { invite, keys, .. } => {
                 require(self.unused.contains(invite), Rejection::InviteEnded)?;
-                require(keys.id() == author && is_new(keys), Denial::Invalid)?;
-                require(
-                    self.holders[invite].keys.signed(Change::join_proof(store, keys), *proof),
-                    Denial::BadSignature,
-                )
+                require(keys.id() == author && is_new(keys), Denial::Invalid)
             }
             Change::Revoke { users, devices } => self.decide_revocation(acting_user()?, users, devices),
             Change::Keeper { user, .. } => {

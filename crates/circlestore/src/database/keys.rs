@@ -31,10 +31,14 @@ impl Database {
     pub fn compact_rosters(&self, rosters: &Rosters) -> Result<()> {
         let sql = "SELECT coalesce(max(rowid), 0) FROM circlestore__roster_changes";
         if self.select(sql, [], |row| row.get(0))?.pop() > Some(CHANGES_BETWEEN_SNAPSHOTS) {
-            self.clear(&["_rosters", "_roster_changes"])?;
-            self.run("INSERT INTO circlestore__rosters VALUES (?)", [encode(rosters)])?;
+            self.keep_rosters(rosters)?;
         }
         Ok(())
+    }
+
+    pub fn keep_rosters(&self, rosters: &Rosters) -> Result<()> {
+        self.clear(&["_rosters", "_roster_changes"])?;
+        self.run("INSERT INTO circlestore__rosters VALUES (?)", [encode(rosters)]).map(drop)
     }
 
     pub fn load_keyring(&self) -> Result<Keyring> {

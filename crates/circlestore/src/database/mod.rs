@@ -66,6 +66,7 @@ pub(crate) struct Database {
     /// SQLite's `data_version` when the copies above were read. Another process's commit changes it.
     version: Option<i64>,
     durability: Option<Durability>,
+    is_loading: bool,
 }
 
 impl Database {
@@ -91,6 +92,7 @@ impl Database {
                 stored_progress: Progress::default(),
                 version: None,
                 durability: None,
+                is_loading: false,
             }),
             newer => Err(Error::NewerFormat(newer)),
         }
@@ -115,6 +117,20 @@ impl Database {
             self.durability = Some(durability);
         }
         Ok(self.rows.begin()?)
+    }
+
+    /// While checkpoints load, SQLite moves its log into the file less often, since each move waits for the disk,
+    /// and sorts new indexes on disk, where they take no memory.
+    pub fn set_loading(&mut self, is_loading: bool) -> Result<()> {
+        if self.is_loading != is_loading {
+            self.rows.connection().execute_batch(if is_loading {
+                "PRAGMA wal_autocheckpoint = 16000; PRAGMA temp_store = FILE"
+            } else {
+                "PRAGMA wal_autocheckpoint = 1000; PRAGMA temp_store = MEMORY"
+            })?;
+            self.is_loading = is_loading;
+        }
+        Ok(())
     }
 
     /// Runs `work` on one snapshot, without the write lock.

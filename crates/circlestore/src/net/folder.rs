@@ -73,7 +73,8 @@ impl Folder {
             tries < BUSY_TRIES
         }))?;
         connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA temp_store = MEMORY",
+            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA temp_store = MEMORY;
+             PRAGMA journal_size_limit = 67108864",
         )?;
         Ok((folder, connection))
     }

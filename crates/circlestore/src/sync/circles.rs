@@ -37,6 +37,7 @@ impl Syncer {
             let stay = knowledge.rosters.access(self.device.id(), audience, held.since);
             let is_in = stay.is_some_and(|stay| stay.holds(session.delivered) && stay.until.is_none());
             let waits = load.missing.is_some()
+                || session.preparing.contains(&circle)
                 || knowledge.transfers.contains_key(&audience)
                 || session.downloads.is_resting(audience);
             if !is_in || waits || !session.fetching.insert(circle) {
@@ -143,10 +144,10 @@ impl Batch<'_> {
         self.edit_load(circle, |load| load.through = through);
         self.report_progress(circle.into(), through);
         if through == cursor && self.database.rows.prepare_swap(circle)? {
-            self.show(circle, cursor)
-        } else {
-            Ok(())
+            return self.show(circle, cursor);
         }
+        self.session.preparing.extend((through == cursor).then_some(circle));
+        Ok(())
     }
 
     /// Folds a write in a circle that is behind the store. Returns its epoch instead, if that key is missing.
@@ -253,6 +254,7 @@ impl Batch<'_> {
     fn drop_work_on(&mut self, circle: CircleId) -> Result<()> {
         self.knowledge.is_untidy = true;
         self.session.publisher.abandon(circle.into());
+        self.session.preparing.remove(&circle);
         self.forget_gap(circle);
         self.drop_transfer(circle.into())
     }

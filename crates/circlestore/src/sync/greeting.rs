@@ -4,8 +4,8 @@
 //! the store, or read the rosters and keys as its code and then join. Each of these takes a connection.
 
 use circlestore_protocol::{
-    Audience, Change, Composer, Denial, Identity, Intent, Keyring, Position, Rejection, Rosters, Stamp,
-    Submission, Terms, Unready, WriteId,
+    Audience, Change, Composer, Denial, Identity, Intent, Keyring, Position, Rejection, Rosters, Sealed,
+    Stamp, Submission, Terms, Unready, WriteId,
     message::{Farewell, Hello, Mark, Placed, Refusal, ToDevice, ToRelay, VERSION},
 };
 
@@ -30,7 +30,8 @@ enum Role {
     #[default]
     Device,
     Code(Box<Invited>),
-    Enrol(Box<ToRelay>),
+    /// With what the code was shown, which the device goes on from once it has joined.
+    Enrol(Box<ToRelay>, Option<Box<Invited>>),
 }
 
 /// What a code is shown.
@@ -38,6 +39,9 @@ struct Invited {
     code: Identity,
     rosters: Rosters,
     keyring: Keyring,
+    /// The rosters are complete up to here.
+    head: Mark,
+    first_schema: Option<Sealed>,
 }
 
 impl Greeting {
@@ -67,9 +71,13 @@ impl Syncer {
                     .for_each(|wrap| drop(invited.keyring.accept(&invited.code, &invited.rosters, wrap)));
             }
             (ToDevice::Own(_) | ToDevice::Offer(_), Role::Code(_), true) => {}
-            (ToDevice::Welcome { .. }, Role::Code(_), true) => self.prepare_join()?,
-            (ToDevice::Saved(_), Role::Enrol(_), true) => self.reconnect_as(Role::Device),
-            (ToDevice::Refused { refusal, .. }, Role::Enrol(_), true) => self.enrolment_refused(refusal)?,
+            (ToDevice::Welcome { head, .. }, Role::Code(_), true) => self.prepare_join(head)?,
+            (ToDevice::Saved(_), Role::Enrol(_, invited), true) => {
+                let invited = invited.take();
+                self.reconnect_as(Role::Device);
+                invited.map_or(Ok(()), |invited| self.adopt(*invited))?;
+            }
+            (ToDevice::Refused { refusal, .. }, Role::Enrol(..), true) => self.enrolment_refused(refusal)?,
             _ => return Err(Tampering::Nonsense.into()),
         }
         Ok(None)
@@ -82,14 +90,23 @@ impl Syncer {
             (Farewell::UnknownStore, Some(Enrolment::Found { name, schema, token })) => {
                 let (rosters, keyring) = (Rosters::new(self.device.store()), Keyring::default());
                 let submission = self.first_entry(&rosters, &keyring, &Intent::Found { name, schema })?;
-                self.enrol(token, submission);
+                self.enrol(token, submission, None);
             }
             (Farewell::UnknownDevice, Some(Enrolment::Join { code_seed })) => {
                 if std::mem::take(&mut self.greeting.code_has_ended) {
                     return Err(Rejection::InviteEnded.into());
                 }
                 let (code, rosters) = (Identity::from_seed(code_seed), Rosters::new(self.device.store()));
-                self.reconnect_as(Role::Code(Invited { code, rosters, keyring: Keyring::default() }.into()));
+                self.reconnect_as(Role::Code(
+                    Invited {
+                        code,
+                        rosters,
+                        keyring: Keyring::default(),
+                        head: Mark::default(),
+                        first_schema: None,
+                    }
+                    .into(),
+                ));
             }
             (Farewell::UnknownDevice, None) if !is_device => return Err(Rejection::InviteEnded.into()),
             // The store has welcomed this device before, so a relay that knows the store has lost that part of it.
@@ -135,21 +152,37 @@ impl Syncer {
                 )
             }
             Role::Code(invited) => hello(&invited.code, Default::default()),
-            Role::Enrol(message) => (**message).clone(),
+            Role::Enrol(message, _) => (**message).clone(),
         };
         self.session.outgoing.push(message);
         Ok(())
     }
 
-    fn prepare_join(&mut self) -> Result<()> {
-        let Role::Code(invited) = std::mem::take(&mut self.greeting.role) else { return Ok(()) };
+    fn prepare_join(&mut self, head: Mark) -> Result<()> {
+        let Role::Code(mut invited) = std::mem::take(&mut self.greeting.role) else { return Ok(()) };
         let proof =
             invited.code.sign(Change::join_proof(self.device.store(), &self.device.0.identity.keys()));
         let join = Intent::Join { invite: invited.code.id(), proof };
         let submission = self.first_entry(&invited.rosters, &invited.keyring, &join)?;
         self.inherit(&invited.keyring)?;
-        self.enrol(None, submission);
+        invited.head = head;
+        self.enrol(None, submission, Some(invited));
         Ok(())
+    }
+
+    /// Keeps the rosters that were verified as the code, so that a large one is not downloaded and verified twice.
+    ///
+    /// The join has been admitted, so the user is still in every circle that the code saw her in.
+    fn adopt(&mut self, Invited { rosters, head, first_schema, .. }: Invited) -> Result<()> {
+        if self.knowledge.rosters.chain(Audience::Store).is_some_and(|chain| chain.last() > Position::START) {
+            return Ok(());
+        }
+        self.transact(|batch| {
+            batch.database.put("first schema", &first_schema.ok_or(Tampering::Nonsense)?)?;
+            batch.database.keep_rosters(&rosters)?;
+            (batch.knowledge.rosters, batch.database.progress.roster) = (rosters, head);
+            Ok(())
+        })
     }
 
     /// The join hands on only the newest keys, and the relay then deletes the code's wraps. If a dishonest member has
@@ -173,9 +206,10 @@ impl Syncer {
         })
     }
 
-    fn enrol(&mut self, token: Option<String>, submission: Submission) {
+    fn enrol(&mut self, token: Option<String>, submission: Submission, invited: Option<Box<Invited>>) {
         self.reconnect_as(Role::Enrol(
             ToRelay::Enrol { store: self.device.store(), token, submission }.into(),
+            invited,
         ));
     }
 
@@ -201,6 +235,9 @@ impl Invited {
     fn read(&mut self, entries: Vec<Placed>) -> Result<()> {
         let steps = verify(vec![Step { action: Action::Rosters(vec![]), entries }], &self.rosters)?;
         for (position, entry) in steps.into_iter().flat_map(|step| step.entries) {
+            if let Some(Change::Found { schema, .. }) = entry.roster().map(|roster| &roster.change) {
+                self.first_schema.get_or_insert_with(|| schema.clone());
+            }
             if !is_known(&self.rosters, position, &entry) {
                 self.rosters.apply(&entry, position).map_err(|denial| Tampering::Entry(position, denial))?;
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    CircleId, Hash, Offer, Position, Rosters, VerifiedEntry, Wrap,
+    Change, CircleId, DeviceId, Entry, Hash, Offer, Position, PublicKeys, Rosters, VerifiedEntry, Wrap,
     message::{Mark, Placed, Receipt},
 };
 
@@ -47,21 +47,36 @@ pub(super) fn verify(
 ) -> Result<Vec<Step<Verified>>, Tampering> {
     let counts: Vec<_> = steps.iter().map(|step| step.entries.len()).collect();
     let entries: Vec<_> = steps.iter_mut().flat_map(|step| std::mem::take(&mut step.entries)).collect();
-    let enrolling =
-        |Placed { entry, .. }: &Placed| Some((entry.author, entry.roster()?.change.enrolling_keys()?));
-    let enrolling: BTreeMap<_, _> = entries.iter().filter_map(enrolling).collect();
+    let arriving: BTreeMap<_, _> = entries.iter().filter_map(|placed| new_keys(&placed.entry)).collect();
+    let code_keys =
+        |code| rosters.store().holder(code).map(|holder| holder.keys).or(arriving.get(&code).copied());
 
     let verified = map_on_all_cores(entries, |Placed { position, entry }| {
         let signer =
-            rosters.signer(&entry).or_else(|denial| enrolling.get(&entry.author).copied().ok_or(denial));
+            rosters.signer(&entry).or_else(|denial| arriving.get(&entry.author).copied().ok_or(denial));
         let verified = signer.and_then(|signer| entry.verify(rosters.id(), signer));
-        verified.map(|entry| (position, entry)).map_err(|denial| Tampering::Entry(position, denial))
+        let mut entry = verified.map_err(|denial| Tampering::Entry(position, denial))?;
+        if let Some(Change::Join { invite, .. }) = entry.roster().map(|roster| &roster.change)
+            && let Some(code) = code_keys(*invite)
+        {
+            entry.check_proof_early(rosters.id(), code);
+        }
+        Ok::<_, Tampering>((position, entry))
     });
     let mut verified = verified.into_iter();
     let rebuild = |(step, count): (Step<Placed>, usize)| {
         Ok(Step { action: step.action, entries: verified.by_ref().take(count).collect::<Result<_, _>>()? })
     };
     steps.into_iter().zip(counts).map(rebuild).collect()
+}
+
+/// The device or code that an entry brings into the roster.
+fn new_keys(entry: &Entry) -> Option<(DeviceId, PublicKeys)> {
+    let keys = match &entry.roster()?.change {
+        Change::Invite { keys, .. } => *keys,
+        change => change.enrolling_keys()?,
+    };
+    Some((keys.id(), keys))
 }
 
 fn map_on_all_cores<T: Send, U: Send>(items: Vec<T>, map: impl Fn(T) -> U + Send + Sync) -> Vec<U> {

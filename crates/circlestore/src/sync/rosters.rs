@@ -34,7 +34,7 @@ impl Batch<'_> {
         let progress = &mut self.database.progress;
         if through.position >= progress.roster.position {
             progress.roster = through;
-            self.session.rosters_incomplete = false;
+            self.unsaved.rosters |= std::mem::take(&mut self.session.rosters_incomplete);
         }
         Ok(())
     }
@@ -50,7 +50,6 @@ impl Batch<'_> {
         }
         self.knowledge.rosters.apply(entry, position).map_err(|denial| Tampering::Entry(position, denial))?;
         self.knowledge.unsettled = self.knowledge.unsettled.max(Some(position));
-        self.unsaved.rosters = true;
         self.note_for_directory(position, entry, *audience, change);
 
         if entry.author == self.identity.id() {
@@ -71,7 +70,7 @@ impl Batch<'_> {
         match change {
             // Which members it may list depends on whose device it is, so those read before this were not listed.
             Change::Join { .. } if entry.author == self.identity.id() => {
-                self.unsaved.users.extend(user_of(&entry.author));
+                self.unsaved.users.extend(rosters.store().users().map(|(user, _)| user));
                 self.unsaved.members.extend(rosters.circles().map(|(circle, _)| circle));
             }
             Change::Found { .. } | Change::Join { .. } => self.unsaved.users.extend(user_of(&entry.author)),

@@ -39,6 +39,8 @@ pub(super) struct Session {
     pub delivered: Position,
     /// The furthest that the relay has said that the log goes.
     pub head: Position,
+    /// Circles that are level with the store, and being made ready for a short swap.
+    pub preparing: BTreeSet<CircleId>,
     pub fetching: BTreeSet<CircleId>,
     private: Vec<Placed>,
     pings: u64,

@@ -21,9 +21,15 @@ impl Syncer {
             let is_in_order = **audience != Audience::Store || session.passing_over;
             is_in_order && transfer.gaps.are_filled() && if transfer.is_jump { has_all() } else { has_needed }
         };
-        let Some((&audience, _)) = transfers.iter().find(can_go_on) else { return self.tidy(now_ms) };
+        let Some((&audience, _)) = transfers.iter().find(can_go_on) else {
+            if transfers.is_empty() && !self.knowledge.is_loading() {
+                self.device.lock().set_loading(false)?;
+            }
+            return self.tidy(now_ms);
+        };
         // Another process that waits for the write lock gets it in this pause.
         self.session.wake_by(now_ms + 1);
+        self.device.lock().set_loading(true)?;
         match self.transact(|batch| batch.import_step(audience)) {
             Err(Error::Rows(circlestore_rows::Error::BadCheckpoint(_))) => {
                 self.recover()?;
@@ -33,17 +39,24 @@ impl Syncer {
         }
     }
 
-    /// Takes one step in clearing away what loads and purges have left out of sight.
+    /// Takes one step in readying a circle to be shown, or in clearing away what loads and purges have left.
     fn tidy(&mut self, now_ms: u64) -> Result<()> {
-        if self.knowledge.is_untidy {
-            self.session.wake_by(now_ms + 1);
-            self.transact(|batch| {
-                batch.take_writes_off()?;
-                batch.knowledge.is_untidy = !batch.database.rows.tidy()?;
-                Ok(())
-            })?;
+        let preparing = self.session.preparing.first().copied();
+        if preparing.is_none() && !self.knowledge.is_untidy {
+            return Ok(());
         }
-        Ok(())
+        self.session.wake_by(now_ms + 1);
+        self.transact(|batch| {
+            batch.take_writes_off()?;
+            match preparing {
+                Some(circle) if batch.database.rows.prepare_swap(circle)? => {
+                    drop(batch.session.preparing.remove(&circle))
+                }
+                Some(_) => {}
+                None => batch.knowledge.is_untidy = !batch.database.rows.tidy()?,
+            }
+            Ok(())
+        })
     }
 }
 
@@ -58,7 +71,13 @@ impl Batch<'_> {
             Ok(select.query_row((&name, runs[run].chunks[index].hash.0), |row| row.get(0)).optional()?)
         };
         let mut step = self.database.rows.import_step(&mut transfer.import, &mut staged)?;
-        while transfer.is_jump && step == Step::More {
+        // No app can write until the store is installed, so those transactions may be longer.
+        let mut further = match audience {
+            Audience::Store if transfer.is_jump => 0..usize::MAX,
+            Audience::Store => 1..STEPS_OF_AN_INSTALL,
+            Audience::Circle(_) => 0..0,
+        };
+        while step == Step::More && further.next().is_some() {
             step = self.database.rows.import_step(&mut transfer.import, &mut staged)?;
         }
         self.events.push(transfer.progress(audience));
@@ -112,5 +131,6 @@ impl Batch<'_> {
     }
 }
 
+const STEPS_OF_AN_INSTALL: usize = 16;
 /// How many of the latest manifests that it loaded a device watches for disputes of.
 const SOURCES_KEPT: usize = 256;
