@@ -48,12 +48,11 @@ impl Syncer {
         self.session.wake_by(now_ms + 1);
         self.transact(|batch| {
             batch.take_writes_off()?;
-            match preparing {
-                Some(circle) if batch.database.rows.prepare_swap(circle)? => {
-                    drop(batch.session.preparing.remove(&circle))
-                }
-                Some(_) => {}
-                None => batch.knowledge.is_untidy = !batch.database.rows.tidy()?,
+            if let Some(circle) = preparing {
+                let is_ready = batch.database.rows.prepare_swap(circle)?;
+                batch.session.preparing.retain(|it| *it != circle || !is_ready);
+            } else {
+                batch.knowledge.is_untidy = !batch.database.rows.tidy()?;
             }
             Ok(())
         })
