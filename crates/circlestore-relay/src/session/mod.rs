@@ -5,6 +5,7 @@
 
 mod allowance;
 mod chunks;
+mod dormant;
 mod enrolment;
 mod feed;
 mod greeting;
@@ -15,6 +16,8 @@ mod requests;
 mod rosters;
 mod writes;
 
+use std::{future::poll_fn, pin::pin};
+
 use bytes::Bytes;
 use circlestore_protocol::{
     DeviceId, UserId,
@@ -24,7 +27,7 @@ use circlestore_protocol::{
 use futures_util::{Sink, Stream, StreamExt};
 
 pub(crate) use self::allowance::Allowance;
-use self::outlet::Outlet;
+use self::{dormant::Dormant, outlet::Outlet};
 use crate::{Hub, Unserved};
 
 /// Why a session is over.
@@ -95,9 +98,10 @@ async fn converse(
         _ => return Err(Farewell::BadMessage.into()),
     };
     let Some((feed, requests, replies)) = greeted else { return Ok(()) };
+    let (dormant, mut requests) = (Dormant::new(), pin!(requests.run(incoming)));
     let end = tokio::select! {
         biased;
-        end = requests.run(incoming) => end,
+        end = poll_fn(|task| dormant.poll(task, |own| requests.as_mut().poll(own))) => end,
         Err(end) = feed.run(replies, outlet) => end,
     };
     Err(end)
