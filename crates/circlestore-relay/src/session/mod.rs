@@ -5,7 +5,6 @@
 
 mod allowance;
 mod chunks;
-mod dormant;
 mod enrolment;
 mod feed;
 mod greeting;
@@ -16,8 +15,6 @@ mod requests;
 mod rosters;
 mod writes;
 
-use std::{future::poll_fn, pin::pin};
-
 use bytes::Bytes;
 use circlestore_protocol::{
     DeviceId, UserId,
@@ -27,7 +24,7 @@ use circlestore_protocol::{
 use futures_util::{Sink, Stream, StreamExt};
 
 pub(crate) use self::allowance::Allowance;
-use self::{dormant::Dormant, outlet::Outlet};
+use self::outlet::Outlet;
 use crate::{Hub, Unserved};
 
 /// Why a session is over.
@@ -98,10 +95,9 @@ async fn converse(
         _ => return Err(Farewell::BadMessage.into()),
     };
     let Some((feed, requests, replies)) = greeted else { return Ok(()) };
-    let (dormant, mut requests) = (Dormant::new(), pin!(requests.run(incoming)));
     let end = tokio::select! {
         biased;
-        end = poll_fn(|task| dormant.poll(task, |own| requests.as_mut().poll(own))) => end,
+        end = requests.run(incoming) => end,
         Err(end) = feed.run(replies, outlet) => end,
     };
     Err(end)

@@ -1,10 +1,5 @@
 //! What the receiving half of a session leaves for the sending half to answer.
 
-use std::{
-    future::poll_fn,
-    task::{Context, Poll, ready},
-};
-
 use bytes::Bytes;
 use circlestore_protocol::{
     Audience, CircleId, Position, Terms, limits::IN_FLIGHT_ENTRIES, message::ToDevice,
@@ -12,7 +7,7 @@ use circlestore_protocol::{
 use futures_util::future::BoxFuture;
 use tokio::sync::mpsc;
 
-use super::{Dormant, End};
+use super::End;
 
 /// What the sending half is to do about a request.
 pub(super) enum Reply {
@@ -38,33 +33,27 @@ pub(super) struct Replies {
 pub(super) struct Lane<T> {
     queue: mpsc::Receiver<Awaited<T>>,
     first: Option<Awaited<T>>,
-    dormant: Dormant,
 }
 
 impl<T> Lane<T> {
     pub fn new() -> (mpsc::Sender<Awaited<T>>, Self) {
         let (sender, queue) = mpsc::channel(IN_FLIGHT_ENTRIES);
-        (sender, Self { queue, first: None, dormant: Dormant::new() })
+        (sender, Self { queue, first: None })
     }
 
     /// The next reply, unless the queue is closed and empty. Dropping the call loses nothing.
     pub async fn next(&mut self) -> Option<Result<T, End>> {
-        let Self { queue, first, dormant } = self;
-        let mut poll = |own: &mut Context| {
-            if first.is_none() {
-                *first = ready!(queue.poll_recv(own));
-            }
-            let Some(reply) = first else { return Poll::Ready(None) };
-            let reply = ready!(reply.as_mut().poll(own));
-            *first = None;
-            Poll::Ready(Some(reply))
+        let first = match &mut self.first {
+            Some(first) => first,
+            empty => empty.insert(self.queue.recv().await?),
         };
-        poll_fn(|task| dormant.poll(task, &mut poll)).await
+        let reply = first.await;
+        self.first = None;
+        Some(reply)
     }
 
     /// Takes no more requests.
     pub fn close(&mut self) {
         self.queue.close();
-        self.dormant.rouse();
     }
 }
