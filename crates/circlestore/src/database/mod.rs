@@ -222,7 +222,8 @@ impl Database {
     }
 
     pub fn put(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        self.run("INSERT OR REPLACE INTO circlestore__meta VALUES (?, ?)", (name, encode(value))).map(drop)
+        let sql = "INSERT INTO circlestore__meta VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2";
+        self.run(sql, (name, encode(value))).map(drop)
     }
 
     pub fn run(&self, sql: &str, parameters: impl Params) -> Result<usize> {

@@ -1,6 +1,7 @@
 -- Tables named circlestore__* are private to the library. The others are the system tables that apps read.
 
-CREATE TABLE circlestore__meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+-- Without a rowid the cursors would overflow their page, and every block would write two pages more.
+CREATE TABLE circlestore__meta (name TEXT PRIMARY KEY, value BLOB NOT NULL);
 CREATE TABLE circlestore__keys (
   audience TEXT NOT NULL,
   epoch    INTEGER NOT NULL,
