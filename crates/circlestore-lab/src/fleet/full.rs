@@ -195,6 +195,7 @@ impl Told {
             Event::Progress { audience: Audience::Store, position, head } if position >= head => {
                 self.record.became_current(now);
             }
+            Event::Trouble(error) => self.record.complaints.push(format!("{}: {error}", error.name())),
             Event::Connected => self.record.connections += 1,
             Event::Disconnected(error) if error.name() != "RelayUnreachable" => {
                 self.record.complaints.push(format!("{}: {error}", error.name()));

@@ -9,6 +9,7 @@ mod founder;
 mod full;
 mod glimpse;
 mod install;
+mod keeper;
 mod light;
 mod population;
 mod schedule;

@@ -36,6 +36,8 @@ impl Population {
         {
             further.push((settings.load.circle_skew.pick(people.circles.into(), draws) as usize, user));
         }
+        // A full member publishes the busiest circle's checkpoints.
+        further.extend((people.full > 0).then_some((0, ADMIN)));
         for (circle, user) in further {
             if !members[circle].contains(&user) {
                 members[circle].push(user);

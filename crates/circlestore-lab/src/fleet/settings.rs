@@ -39,6 +39,8 @@ pub struct People {
     /// Light and full together.
     pub devices: u32,
     pub full: u32,
+    /// Whether a keeper publishes the store's checkpoints. Without one, a full device replays the whole log.
+    pub keeper: bool,
     pub circles: u32,
     /// The least and the most users in a circle.
     pub circle_size: [u32; 2],
@@ -163,6 +165,8 @@ impl Settings {
         if settings.past.busiest_circle_writes > 0 {
             data.require(Class::Circle)?;
         }
+        let has_rows = data.tables().any(|table| data.first_rows(table, None) > 0);
+        ensure!(has_rows || !settings.people.keeper, "a keeper needs store rows to publish");
         Ok((settings, data))
     }
 

@@ -13,6 +13,7 @@ use super::{
     founder::Founder,
     glimpse,
     install::{Installed, install},
+    keeper::Keeper,
     population::Population,
     schedule::{self, Planned, micros},
     servers::Servers,
@@ -33,6 +34,7 @@ const LEAD_IN: Micros = 500_000;
 const SAMPLE_GAP: Micros = 1_000_000;
 const CONNECTING: Duration = Duration::from_secs(600);
 const DEVICES_A_THREAD: usize = 1_500;
+const WRITES_A_THREAD: usize = 3_000;
 
 pub struct Run<'a> {
     arguments: &'a Arguments,
@@ -69,10 +71,15 @@ impl<'a> Run<'a> {
     /// Only shard 0's result is the whole run's.
     pub fn perform(mut self) -> Result<(History, Conditions)> {
         let world = self.world.clone();
-        let (mut founder, codes) =
-            self.servers.map(|_| self.runtime.block_on(self.build(&world))).transpose()?.unzip();
+        let built = self.servers.map(|_| self.runtime.block_on(self.build(&world))).transpose()?;
+        let (mut founder, codes, keeper) = match built {
+            Some((founder, codes, keeper)) => (Some(founder), Some(codes), keeper),
+            None => (None, None, None),
+        };
+        let keeper = keeper.map(|code| self.start_keeper(&code)).transpose()?;
         let installed = self.install_full_devices(codes, founder.as_mut())?;
         let site = founder.as_mut().map(|it| self.runtime.block_on(self.finish_building(it))).transpose()?;
+        keeper.iter().try_for_each(Keeper::catch_up)?;
         let mut site: Site = self.shards.share(site)?;
         let (start, directory) = (site.away_at.position.0, Arc::new(std::mem::take(&mut site.directory)));
         let plan = schedule::plan(&world.settings, &world.population);
@@ -83,6 +90,7 @@ impl<'a> Run<'a> {
         let glimpses = self.load(&crew, &plan, &directory, &installed, began, ended)?;
         let end = self.settle(&crew, founder.as_ref())?;
 
+        drop(keeper);
         self.say("reading every full device's rows");
         let mut history = History {
             began,
@@ -110,7 +118,8 @@ impl<'a> Run<'a> {
         }
     }
 
-    async fn build<'w>(&self, world: &'w World) -> Result<(Founder<'w>, Vec<Code>)> {
+    /// Returns the codes for the full devices and for the keeper, too.
+    async fn build<'w>(&self, world: &'w World) -> Result<(Founder<'w>, Vec<Code>, Option<Code>)> {
         let token = self.arguments.token()?;
         let mut founder = Founder::found(&world.population, &world.dialer, world.data.ddl(), token).await?;
         self.say("enrolling the light devices");
@@ -120,8 +129,17 @@ impl<'a> Run<'a> {
         self.say("inserting the first rows");
         founder.insert_first_rows(&world.data).await?;
         founder.write_to_busiest_circle(&world.data, world.settings.past.busiest_circle_writes).await?;
+        let keeper = match world.settings.people.keeper {
+            true => Some(founder.invite_keeper(&self.relays.urls).await?),
+            false => None,
+        };
         let codes = founder.invite_full_devices(&self.relays.urls).await?;
-        Ok((founder, codes))
+        Ok((founder, codes, keeper))
+    }
+
+    fn start_keeper(&self, code: &Code) -> Result<Keeper> {
+        self.say("the keeper replays the store and publishes it");
+        Keeper::start(self.folder, code, self.relays.options(self.folder)?)
     }
 
     fn install_full_devices(
@@ -156,14 +174,20 @@ impl<'a> Run<'a> {
         let (world, head) = (&self.world, site.head.position.0);
         self.conditions.idle = self.servers.and_then(|servers| servers.sample(0));
         let light: Vec<_> = (0..world.population.light).filter(|number| self.shards.has(*number)).collect();
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads =
-            self.arguments.threads.map_or(light.len().div_ceil(DEVICES_A_THREAD).min(cores), usize::from);
+        let threads = self.arguments.threads.map_or(self.threads_for(light.len()), usize::from);
         let crew = Crew::start(world, directory, site, &light, &installed.devices, threads)?;
         let late = crew.settle(head, CONNECTING, |number| !world.starts_away(number))?;
         ensure!(late == 0, "{late} devices did not connect; a process may be out of files");
         self.shards.gather(())?;
         Ok(crew)
+    }
+
+    /// Enough for the sockets, and for verifying every write and signing a share of them.
+    fn threads_for(&self, devices: usize) -> usize {
+        let rate =
+            self.world.settings.load.rate.iter().map(|[_, rate]| *rate as usize).max().unwrap_or_default();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        (devices.div_ceil(DEVICES_A_THREAD) + rate / WRITES_A_THREAD).min(devices).min(cores)
     }
 
     fn load(

@@ -100,6 +100,7 @@ fn happened(history: &History) -> BTreeMap<&'static str, u64> {
         ("entries", in_log(|_| 1)),
         ("connections", on_devices(|device| device.connections)),
         ("epochs_opened", in_log(|body| matches!(body, Body::Open { .. }).into())),
+        ("pins_and_manifests", in_log(|body| matches!(body, Body::Write { changes: false, .. }).into())),
         ("old_key_races", on_devices(|device| device.stale_refusals)),
         ("guard_failures", on_devices(|device| device.guard_refusals)),
         ("deletes_committed", on_devices(|device| device.sent.iter().map(|sent| sent.deletes).sum())),

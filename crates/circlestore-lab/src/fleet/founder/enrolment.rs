@@ -38,6 +38,19 @@ impl Founder<'_> {
         self.join(users..light).await
     }
 
+    /// Makes the code with which a keeper joins. An admin's device may be one.
+    pub async fn invite_keeper(&mut self, relays: &[String]) -> Result<Code> {
+        let code = Identity::generate(&mut rand::rng());
+        self.change(vec![Intent::Invite {
+            keys: code.keys(),
+            expires: NEVER,
+            name: "keeper".into(),
+            admin: true,
+        }])
+        .await?;
+        Ok(Code { store: self.rosters.id(), seed: *code.seed(), relays: relays.into() })
+    }
+
     /// Makes the codes with which the full devices join by themselves.
     pub async fn invite_full_devices(&mut self, relays: &[String]) -> Result<Vec<Code>> {
         let devices = self.population.light..self.population.devices();

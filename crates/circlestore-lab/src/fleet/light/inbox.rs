@@ -9,7 +9,7 @@ use circlestore_protocol::{
     message::{Farewell, History, Mark, Placed, Receipt, ToDevice, ToRelay},
 };
 
-use super::{Light, Load, shared::Checked};
+use super::{Light, Load};
 use crate::history::{Delivery, Micros, Reload};
 
 /// What a message means for the connection.
@@ -28,8 +28,7 @@ impl Light {
         }
         match decode(bytes)? {
             ToDevice::Block(block) => {
-                let checked = Checked::new(block, &self.shared, &self.keyring)?;
-                self.blocks.borrow_mut().0.insert(hash, checked);
+                self.blocks.borrow_mut().add(hash, block, &self.shared, &self.keyring)?;
                 self.read_block(hash, now)?;
             }
             ToDevice::Private(entries) => {
@@ -57,24 +56,16 @@ impl Light {
 
     /// Returns false if no block with this hash has been checked.
     fn read_block(&mut self, hash: blake3::Hash, now: Micros) -> Result<bool> {
-        let blocks = self.blocks.clone();
-        let mut blocks = blocks.borrow_mut();
-        let Some(block) = blocks.0.get_mut(&hash) else { return Ok(false) };
-        let (after, through, cursor) = (block.after, block.through.position, self.data.position);
+        let timed = self.record.is_live().then(|| now.saturating_sub(self.record.one_way));
+        let Some((after, end)) = self.blocks.borrow_mut().arrive(hash, timed) else { return Ok(false) };
+        let (through, cursor) = (end.position, self.data.position);
         ensure!(after == cursor && after <= through, "a block from {after} to {through} followed {cursor}");
-        if self.record.is_live() {
-            block.arrived(now.saturating_sub(self.record.one_way));
-        }
         if self.outbox.awaits_receipts() {
-            let me = self.identity.id();
-            block
-                .receipts
-                .iter()
-                .filter(|(author, _)| *author == me)
-                .for_each(|(_, it)| self.saved(*it, now));
+            let own = self.blocks.borrow().receipts(hash, self.identity.id());
+            own.into_iter().for_each(|receipt| self.saved(receipt, now));
         }
-        self.data = block.through;
-        self.move_roster(block.through);
+        self.data = end;
+        self.move_roster(end);
         self.record
             .deliveries
             .extend(self.private.drain(..).map(|delivery| Delivery { at: now, ..delivery }));

@@ -3,6 +3,7 @@
 //! Thousands share a process. They share one copy of the rosters, which each reads at its own cursor, and a message
 //! or a signature that one has checked is not checked again. A device's keys are its own.
 
+mod blocks;
 mod inbox;
 mod outbox;
 mod session;
@@ -22,7 +23,7 @@ use circlestore_protocol::{
 use tokio::sync::mpsc::UnboundedReceiver;
 
 pub use self::shared::Shared;
-use self::{outbox::Outbox, shared::Blocks};
+use self::{blocks::Blocks, outbox::Outbox};
 use super::world::{Gauge, Timed};
 use crate::history::{self, History, Micros};
 

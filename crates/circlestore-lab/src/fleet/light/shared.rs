@@ -1,15 +1,15 @@
 //! The checks that the light devices of a process make once for all of them.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashSet},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
 use circlestore_protocol::{
-    Audience, DeviceId, Entry, Hash, Keyring, Position, Rosters, Stamp, StoreId, VerifiedEntry,
+    Audience, Entry, Hash, Keyring, Position, Rosters, Stamp, StoreId, VerifiedEntry,
     codec::digest,
-    message::{Block, Mark, Placed, Receipt},
+    message::{Mark, Placed},
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -19,11 +19,8 @@ use crate::{
         site::{Directory, Secret, Site},
         world::World,
     },
-    history::{self, Micros, Name},
+    history::{self, Name},
 };
-
-/// Arrivals of one block this close together are recorded as one, at the later time.
-const GRAIN: Micros = 100;
 
 pub struct Shared {
     pub world: Arc<World>,
@@ -36,7 +33,7 @@ pub struct Shared {
     pub away_at: Mark,
     pub head: Mark,
     keys: Vec<[u8; 32]>,
-    /// Each stands for an entry with its signature, verified, at its position.
+    /// Each stands for an entry with its signature, at its position, that some device has verified.
     verified: Mutex<HashSet<Hash>>,
     pub sightings: Mutex<BTreeSet<(history::Position, Name)>>,
 }
@@ -87,59 +84,15 @@ impl Shared {
         let signer = self.rosters.read().signer(&entry)?;
         let trusted = entry.trust(self.store, signer);
         let mark = digest("lab verified", &(position, trusted.digest(), trusted.signature));
-        if self.verified.lock().contains(&mark) {
+        // Threads meet a new entry at the same moment. The first claims it, and the run fails if it is forged.
+        if !self.verified.lock().insert(mark) {
             return Ok(trusted);
         }
         let entry =
             trusted.into_entry().verify(self.store, signer).with_context(|| format!("at {position}"))?;
-        self.verified.lock().insert(mark);
         if position > self.away_at.position {
             self.sightings.lock().insert((position.0, self.directory.name(entry.author, entry.stamp.id)));
         }
         Ok(entry)
-    }
-}
-
-/// A block that has passed its checks.
-pub struct Checked {
-    pub after: Position,
-    pub through: Mark,
-    pub receipts: Vec<(DeviceId, Receipt)>,
-    arrivals: Vec<(Micros, u32)>,
-}
-
-/// The blocks that one thread's devices have been sent, by the hash of the message.
-#[derive(Default)]
-pub struct Blocks(pub HashMap<blake3::Hash, Checked>);
-
-impl Checked {
-    pub fn new(block: Block, shared: &Shared, keyring: &Keyring) -> Result<Self> {
-        let receipt = |Placed { position, entry }: &Placed| {
-            (entry.author, Receipt { stamp: entry.stamp, position: *position })
-        };
-        let receipts = block.entries.iter().map(receipt).collect();
-        for placed in block.entries {
-            ensure!(shared.open(placed, keyring)? == [Audience::Store], "a block shows a circle's part");
-        }
-        Ok(Self { after: block.after, through: block.through, receipts, arrivals: Vec::new() })
-    }
-
-    pub fn arrived(&mut self, at: Micros) {
-        let at = at.next_multiple_of(GRAIN);
-        match self.arrivals.last_mut() {
-            _ if self.receipts.is_empty() => {}
-            Some((latest, count)) if *latest == at => *count += 1,
-            _ => self.arrivals.push((at, 1)),
-        }
-    }
-}
-
-impl Blocks {
-    pub fn into_history(self) -> Vec<history::Block> {
-        let record = |Checked { after, through, receipts, arrivals }| {
-            let positions = receipts.iter().map(|(_, receipt)| receipt.position.0).collect();
-            history::Block { after: after.0, through: through.position.0, positions, arrivals }
-        };
-        self.0.into_values().map(record).collect()
     }
 }

@@ -1,0 +1,79 @@
+//! The blocks that one thread's devices have been sent. Most are the same bytes for many devices, and the rest are
+//! the same entries cut differently, so each block and each entry is checked once.
+
+use std::collections::{HashMap, hash_map};
+
+use anyhow::{Result, ensure};
+use circlestore_protocol::{
+    Audience, DeviceId, Entry, Keyring, Position,
+    message::{Block, Mark, Receipt},
+};
+
+use super::Shared;
+use crate::history::{self, Micros};
+
+/// Arrivals of one block this close together are recorded as one, at the later time.
+const GRAIN: Micros = 100;
+
+#[derive(Default)]
+pub struct Blocks {
+    by_hash: HashMap<blake3::Hash, Checked>,
+    entries: HashMap<Position, Entry>,
+}
+
+struct Checked {
+    through: Mark,
+    record: history::Block,
+}
+
+impl Blocks {
+    /// Checks a block that came in a message with this hash.
+    pub fn add(
+        &mut self,
+        hash: blake3::Hash,
+        block: Block,
+        shared: &Shared,
+        keyring: &Keyring,
+    ) -> Result<()> {
+        let positions = block.entries.iter().map(|placed| placed.position.0).collect();
+        for placed in block.entries {
+            match self.entries.entry(placed.position) {
+                hash_map::Entry::Occupied(known) => {
+                    ensure!(*known.get() == placed.entry, "two entries came at {}", placed.position);
+                }
+                hash_map::Entry::Vacant(unknown) => {
+                    let audiences = shared.open(placed.clone(), keyring)?;
+                    ensure!(audiences == [Audience::Store], "a block shows a circle's part");
+                    unknown.insert(placed.entry);
+                }
+            }
+        }
+        let (after, through) = (block.after.0, block.through);
+        let record = history::Block { after, through: through.position.0, positions, arrivals: Vec::new() };
+        self.by_hash.insert(hash, Checked { through, record });
+        Ok(())
+    }
+
+    /// Where a block that has been checked starts and ends. Its arrival is noted, if a time is given.
+    pub fn arrive(&mut self, hash: blake3::Hash, at: Option<Micros>) -> Option<(Position, Mark)> {
+        let Checked { through, record } = self.by_hash.get_mut(&hash)?;
+        if let Some(at) = at.filter(|_| !record.positions.is_empty()).map(|at| at.next_multiple_of(GRAIN)) {
+            match record.arrivals.last_mut() {
+                Some((latest, count)) if *latest == at => *count += 1,
+                _ => record.arrivals.push((at, 1)),
+            }
+        }
+        Some((Position(record.after), *through))
+    }
+
+    /// One device's entries in a block that has been checked.
+    pub fn receipts(&self, hash: blake3::Hash, author: DeviceId) -> Vec<Receipt> {
+        let positions = self.by_hash[&hash].record.positions.iter().copied().map(Position);
+        let own = positions.map(|it| (it, &self.entries[&it])).filter(|(_, entry)| entry.author == author);
+        own.map(|(position, entry)| Receipt { stamp: entry.stamp, position }).collect()
+    }
+
+    pub fn into_history(self) -> Vec<history::Block> {
+        self.by_hash.into_values().map(|checked| checked.record).collect()
+    }
+}
