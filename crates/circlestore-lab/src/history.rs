@@ -141,6 +141,8 @@ pub struct Device {
     pub deliveries: Vec<Delivery>,
     /// The keys that a light device gained: audience, epoch, and how far it then had read.
     pub keys: Vec<(Scope, u32, Position)>,
+    /// The stretches of the log that it crossed by checkpoints.
+    pub jumps: Vec<(Position, Position)>,
     pub spells: Vec<Spell>,
     pub reloads: Vec<Reload>,
     pub connections: u32,
@@ -230,8 +232,6 @@ pub struct Reload {
 pub struct Database {
     /// What SQL returned at the end, conflicts included.
     pub contents: BTreeMap<Scope, Summary>,
-    /// The stretches of the log that it crossed between two connections, by a checkpoint.
-    pub jumps: Vec<(Position, Position)>,
     /// How its attempt to write to a circle that it is not in ended: an error's name, or nothing.
     pub trespass: Option<Option<String>>,
 }

@@ -86,6 +86,5 @@ pub fn missed_in_circles(
 }
 
 fn has_jumped(device: &Device, position: Position) -> bool {
-    let mut jumps = device.database.iter().flat_map(|database| &database.jumps);
-    jumps.any(|(after, through)| *after < position && position <= *through)
+    device.jumps.iter().any(|(after, through)| *after < position && position <= *through)
 }

@@ -71,7 +71,7 @@ fn device(number: usize, deliveries: &[(Position, Scope)]) -> Device {
 
 fn full(number: usize) -> Device {
     let contents = BTreeMap::from([(STORE, rows(7)), (TEAM, rows(2))]);
-    let database = Some(Database { contents, jumps: Vec::new(), trespass: Some(Some("NotAMember".into())) });
+    let database = Some(Database { contents, trespass: Some(Some("NotAMember".into())) });
     Device { database, ..device(number, &[(11, STORE), (11, TEAM), (12, STORE), (15, TEAM)]) }
 }
 

@@ -36,21 +36,20 @@ pub struct Crew {
 }
 
 impl Crew {
-    /// Starts the light devices on a few threads, and each full one on its own.
+    /// Starts the light devices of each group on one thread, and each full one on its own.
     pub fn start(
         world: &Arc<World>,
         directory: &Arc<Directory>,
         site: Site,
-        light: &[u32],
+        light: &[Vec<u32>],
         full: &[(u32, Device)],
-        threads: usize,
     ) -> Result<Self> {
-        let start = site.away_at.position.0;
+        let start = site.away_at.mark.position.0;
         let shared = Arc::new(Shared::new(world.clone(), directory.clone(), site));
         let mut crew = Self { world: world.clone(), shared, members: HashMap::new(), threads: Vec::new() };
-        for thread in 0..threads {
-            let numbers = light.iter().skip(thread).step_by(threads);
-            let (shared, devices) = (crew.shared.clone(), numbers.map(|it| crew.enlist(*it, None)).collect());
+        for numbers in light {
+            let (shared, devices) =
+                (crew.shared.clone(), numbers.iter().map(|it| crew.enlist(*it, None)).collect());
             crew.spawn("light devices", move || Ok(light::run(&shared, devices)?))?;
         }
         for (number, device) in full.iter().cloned() {

@@ -43,7 +43,6 @@ struct Told {
     saved: HashMap<u64, Micros>,
     ended: HashMap<u64, (Micros, Outcome)>,
     loading: BTreeMap<Scope, Micros>,
-    jumps: Vec<(Position, Position)>,
 }
 
 impl Full {
@@ -100,7 +99,7 @@ impl Full {
     }
 
     fn conclude(&self, told: Told) -> Result<History> {
-        let Told { mut record, sightings, saved, mut ended, jumps, .. } = told;
+        let Told { mut record, sightings, saved, mut ended, .. } = told;
         for sent in &mut record.sent {
             sent.ended = ended.remove(&sent.id);
             let in_the_log =
@@ -116,7 +115,7 @@ impl Full {
             |number: &usize| !status.audiences.contains_key(&self.directory.circles[*number].into());
         let trespass =
             (0..self.directory.circles.len()).find(is_outside).and_then(|it| self.trespass(it as u32));
-        record.database = Some(Database { contents, jumps, trespass });
+        record.database = Some(Database { contents, trespass });
         Ok(History { devices: vec![record], sightings, new_rows, ..History::default() })
     }
 
@@ -189,7 +188,7 @@ impl Told {
                     self.record.reloads.push(Reload { circle, began, ready: now });
                 }
             }
-            Event::Jumped { from, to } => self.jumps.push((from.0, to.0)),
+            Event::Jumped { from, to } => self.record.jumps.push((from.0, to.0)),
             Event::AccessLost(Audience::Store) => self.record.became_current(now),
             Event::AccessLost(circle) => drop(self.loading.remove(&directory.scope(*circle))),
             Event::Progress { audience: Audience::Store, position, head } if position >= head => {

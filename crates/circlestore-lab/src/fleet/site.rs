@@ -34,8 +34,16 @@ pub struct Site {
     /// Each light device's latest entry.
     pub stamps: Vec<Stamp>,
     /// How far the devices that are away have read, and how far the others have.
-    pub away_at: Mark,
-    pub head: Mark,
+    pub away_at: Start,
+    pub head: Start,
+}
+
+/// A place in the log at which light devices start.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Start {
+    pub mark: Mark,
+    /// How many writes the store has had up to there, but for any that a keeper has only just made.
+    pub length: u64,
 }
 
 /// The ids behind the lab's numbers, and the other way round.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use circlestore_protocol::{
-    Identity, StoreId,
+    Identity, StoreId, Terms,
     codec::{decode, encode},
     message::{Hello, Mark, ToDevice, ToRelay, VERSION},
 };
@@ -91,10 +91,17 @@ impl Dialer {
     }
 }
 
-/// The answer to a challenge. It takes no checkpoint, so every entry after the cursors is sent.
-pub fn hello(store: StoreId, identity: &Identity, nonce: [u8; 16], roster: Mark, data: Mark) -> ToRelay {
+/// The answer to a challenge. Without terms, every entry after the cursors is sent.
+pub fn hello(
+    store: StoreId,
+    identity: &Identity,
+    nonce: [u8; 16],
+    roster: Mark,
+    data: Mark,
+    terms: Option<Terms>,
+) -> ToRelay {
     let (keys, signature) = (identity.keys(), identity.sign(Hello::proof(store, &nonce)));
-    ToRelay::Hello(Hello { store, keys, signature, roster, data, cadence_ms: 0, terms: None }.into())
+    ToRelay::Hello(Hello { store, keys, signature, roster, data, cadence_ms: 0, terms }.into())
 }
 
 impl Socket {

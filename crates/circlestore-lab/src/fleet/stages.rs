@@ -1,10 +1,9 @@
 //! The stages of a run. Every shard goes through them all, and what only shard 0 does hangs on an `Option`.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use circlestore::Code;
-use circlestore_protocol::message::Mark;
 use tokio::runtime::Runtime;
 
 use super::{
@@ -15,7 +14,7 @@ use super::{
     install::{Installed, install},
     keeper::Keeper,
     population::Population,
-    schedule::{self, Planned, micros},
+    schedule::{self, Change, Order, Planned, micros},
     servers::Servers,
     settings::Settings,
     shards::Shards,
@@ -81,9 +80,10 @@ impl<'a> Run<'a> {
         let site = founder.as_mut().map(|it| self.runtime.block_on(self.finish_building(it))).transpose()?;
         keeper.iter().try_for_each(Keeper::catch_up)?;
         let mut site: Site = self.shards.share(site)?;
-        let (start, directory) = (site.away_at.position.0, Arc::new(std::mem::take(&mut site.directory)));
+        let (start, directory) =
+            (site.away_at.mark.position.0, Arc::new(std::mem::take(&mut site.directory)));
         let plan = schedule::plan(&world.settings, &world.population);
-        let crew = self.connect(site, &directory, &installed)?;
+        let crew = self.connect(site, &plan, &directory, &installed)?;
 
         let began = self.shards.share(self.servers.map(|_| world.clock.now() + LEAD_IN))?;
         let ended = began + micros(world.settings.load.seconds);
@@ -163,23 +163,46 @@ impl<'a> Run<'a> {
 
     async fn finish_building(&self, founder: &mut Founder<'_>) -> Result<Site> {
         founder.read_on().await?;
-        let away_at: Mark = founder.read_to();
+        let away_at = founder.start_at(founder.read_to());
         self.say("making the writes that absent devices miss");
         founder.write_missed(&self.world.data, &self.world.settings).await?;
-        founder.site(away_at, founder.head().await?)
+        founder.site(away_at, founder.start_at(founder.head().await?))
     }
 
-    fn connect(&mut self, site: Site, directory: &Arc<Directory>, installed: &Installed) -> Result<Crew> {
+    fn connect(
+        &mut self,
+        site: Site,
+        plan: &[Planned],
+        directory: &Arc<Directory>,
+        installed: &Installed,
+    ) -> Result<Crew> {
         self.say("connecting");
-        let (world, head) = (&self.world, site.head.position.0);
+        let (world, head) = (&self.world, site.head.mark.position.0);
         self.conditions.idle = self.servers.and_then(|servers| servers.sample(0));
-        let light: Vec<_> = (0..world.population.light).filter(|number| self.shards.has(*number)).collect();
-        let threads = self.arguments.threads.map_or(self.threads_for(light.len()), usize::from);
-        let crew = Crew::start(world, directory, site, &light, &installed.devices, threads)?;
+        let crew = Crew::start(world, directory, site, &self.light_groups(plan), &installed.devices)?;
         let late = crew.settle(head, CONNECTING, |number| !world.starts_away(number))?;
         ensure!(late == 0, "{late} devices did not connect; a process may be out of files");
         self.shards.gather(())?;
         Ok(crew)
+    }
+
+    /// Which light devices share a thread. Those with a long catch-up ahead are kept apart, since on phones of their
+    /// own they would slow nobody else.
+    fn light_groups(&self, plan: &[Planned]) -> Vec<Vec<u32>> {
+        let (world, mut joiners) = (&self.world, BTreeSet::<u32>::new());
+        for planned in plan.iter().filter(|_| world.settings.past.busiest_circle_writes > 0) {
+            if let Order::Change(Change::Add { circle: 0, users }) = &planned.order {
+                joiners.extend(users);
+            }
+        }
+        let is_behind = |it: &u32| world.starts_away(*it) || joiners.contains(&world.population.user_of(*it));
+        let own = (0..world.population.light).filter(|number| self.shards.has(*number));
+        let spread = |devices: Vec<u32>| {
+            let threads = self.arguments.threads.map_or(self.threads_for(devices.len()), usize::from);
+            (0..threads).map(move |thread| devices.iter().copied().skip(thread).step_by(threads).collect())
+        };
+        let (behind, others) = own.partition(is_behind);
+        spread(behind).chain(spread(others)).collect()
     }
 
     /// Enough for the sockets, and for verifying every write and signing a share of them.

@@ -101,6 +101,7 @@ fn happened(history: &History) -> BTreeMap<&'static str, u64> {
         ("connections", on_devices(|device| device.connections)),
         ("epochs_opened", in_log(|body| matches!(body, Body::Open { .. }).into())),
         ("pins_and_manifests", in_log(|body| matches!(body, Body::Write { changes: false, .. }).into())),
+        ("jumps", on_devices(|device| device.jumps.len() as u32)),
         ("old_key_races", on_devices(|device| device.stale_refusals)),
         ("guard_failures", on_devices(|device| device.guard_refusals)),
         ("deletes_committed", on_devices(|device| device.sent.iter().map(|sent| sent.deletes).sum())),

@@ -23,7 +23,7 @@ impl Founder<'_> {
         let (pipeline, store, mut read) = (&self.pipeline, self.rosters.id(), self.read);
         let head = self.head().await?;
         let reading = pipeline.persist(async |mut socket, nonce| {
-            socket.send([hello(store, &self.identity, nonce, read, read)]).await?;
+            socket.send([hello(store, &self.identity, nonce, read, read, None)]).await?;
             while read.position < head.position {
                 let placed = match pipeline.receive(&mut socket).await? {
                     ToDevice::Rosters { entries, wraps: more } => {
@@ -47,6 +47,7 @@ impl Founder<'_> {
         reading.await.context("cannot read the log back")?;
         entries.retain(|position, _| (self.read.position.next()..=read.position).contains(position));
         self.read = read;
+        self.length += entries.values().filter(|it| it.write().is_some_and(|it| it.in_store)).count() as u64;
 
         for (position, entry) in entries.iter().filter(|(_, entry)| entry.roster().is_some()) {
             let applied =

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use self::pipeline::Pipeline;
 use super::{
     population::Population,
-    site::{Directory, Secret, Site},
+    site::{Directory, Secret, Site, Start},
     socket::Dialer,
 };
 
@@ -37,6 +37,8 @@ pub struct Founder<'a> {
     stamps: Vec<Stamp>,
     /// Up to here it has applied every roster change.
     read: Mark,
+    /// The store's writes that it has made or read.
+    length: u64,
 }
 
 impl<'a> Founder<'a> {
@@ -60,6 +62,7 @@ impl<'a> Founder<'a> {
             directory: Directory::default(),
             stamps: vec![Stamp::default(); population.light as usize],
             read: Mark::default(),
+            length: 0,
         };
         let found = Intent::Found { name: "founder".into(), schema: schema.into() };
         let submission =
@@ -106,7 +109,12 @@ impl<'a> Founder<'a> {
         self.pipeline.head(&self.identity).await
     }
 
-    pub fn site(&self, away_at: Mark, head: Mark) -> Result<Site> {
+    /// A start at a mark up to which it has made or read every write.
+    pub fn start_at(&self, mark: Mark) -> Start {
+        Start { mark, length: self.length }
+    }
+
+    pub fn site(&self, away_at: Start, head: Start) -> Result<Site> {
         let audiences =
             [Audience::Store].into_iter().chain(self.directory.circles.iter().map(|it| (*it).into()));
         let keys =
@@ -152,6 +160,8 @@ impl<'a> Founder<'a> {
         let built = items.par_iter().zip(stamps).map(|(item, stamp)| build(composer, stamp, item));
         let submissions = built.collect::<Result<Vec<_>, _>>()?;
         let positions = self.pipeline.submit(&self.identity, &submissions).await?;
+        self.length +=
+            submissions.iter().filter(|it| it.entry.write().is_some_and(|it| it.in_store)).count() as u64;
         Ok(positions.into_iter().zip(submissions).collect())
     }
 

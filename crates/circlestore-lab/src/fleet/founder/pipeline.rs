@@ -47,7 +47,9 @@ impl<'a> Pipeline<'a> {
     pub async fn submit(&self, identity: &Identity, submissions: &[Submission]) -> Result<Vec<Position>> {
         let mut positions = Vec::new();
         self.persist(async |mut socket, nonce| {
-            socket.send([hello(self.store, identity, nonce, self.latest.get(), self.latest.get())]).await?;
+            socket
+                .send([hello(self.store, identity, nonce, self.latest.get(), self.latest.get(), None)])
+                .await?;
             let mut sent = positions.len();
             while positions
                 .last()
@@ -72,7 +74,9 @@ impl<'a> Pipeline<'a> {
 
     pub async fn head(&self, identity: &Identity) -> Result<Mark> {
         self.persist(async |mut socket, nonce| {
-            socket.send([hello(self.store, identity, nonce, self.latest.get(), self.latest.get())]).await?;
+            socket
+                .send([hello(self.store, identity, nonce, self.latest.get(), self.latest.get(), None)])
+                .await?;
             loop {
                 if let ToDevice::Welcome { head, .. } = self.receive(&mut socket).await? {
                     return Ok(head);

@@ -54,8 +54,9 @@ impl Blocks {
         Ok(())
     }
 
-    /// Where a block that has been checked starts and ends. Its arrival is noted, if a time is given.
-    pub fn arrive(&mut self, hash: blake3::Hash, at: Option<Micros>) -> Option<(Position, Mark)> {
+    /// Where a block that has been checked starts and ends, and how many writes it has.
+    /// Its arrival is noted, if a time is given.
+    pub fn arrive(&mut self, hash: blake3::Hash, at: Option<Micros>) -> Option<(Position, Mark, u64)> {
         let Checked { through, record } = self.by_hash.get_mut(&hash)?;
         if let Some(at) = at.filter(|_| !record.positions.is_empty()).map(|at| at.next_multiple_of(GRAIN)) {
             match record.arrivals.last_mut() {
@@ -63,7 +64,7 @@ impl Blocks {
                 _ => record.arrivals.push((at, 1)),
             }
         }
-        Some((Position(record.after), *through))
+        Some((Position(record.after), *through, record.positions.len() as u64))
     }
 
     /// One device's entries in a block that has been checked.

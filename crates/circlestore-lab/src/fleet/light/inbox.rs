@@ -16,6 +16,7 @@ use crate::history::{Delivery, Micros, Reload};
 pub enum Heard {
     More,
     Welcome { heartbeat_ms: u32 },
+    Jumped,
     Bye,
     Revoked,
 }
@@ -23,10 +24,15 @@ pub enum Heard {
 impl Light {
     pub fn hear(&mut self, bytes: &[u8], now: Micros) -> Result<Heard> {
         let hash = blake3::hash(bytes);
-        if self.read_block(hash, now)? {
+        if self.jump.is_none() && self.read_block(hash, now)? {
             return Ok(Heard::More);
         }
-        match decode(bytes)? {
+        let message = match self.hear_in_jump(decode(bytes)?, now)? {
+            Ok(heard) => return Ok(heard),
+            Err(message) => message,
+        };
+        match message {
+            ToDevice::Offer(offer) => self.take_offer(*offer)?,
             ToDevice::Block(block) => {
                 self.blocks.borrow_mut().add(hash, block, &self.shared, &self.keyring)?;
                 self.read_block(hash, now)?;
@@ -57,14 +63,16 @@ impl Light {
     /// Returns false if no block with this hash has been checked.
     fn read_block(&mut self, hash: blake3::Hash, now: Micros) -> Result<bool> {
         let timed = self.record.is_live().then(|| now.saturating_sub(self.record.one_way));
-        let Some((after, end)) = self.blocks.borrow_mut().arrive(hash, timed) else { return Ok(false) };
+        let Some((after, end, writes)) = self.blocks.borrow_mut().arrive(hash, timed) else {
+            return Ok(false);
+        };
         let (through, cursor) = (end.position, self.data.position);
         ensure!(after == cursor && after <= through, "a block from {after} to {through} followed {cursor}");
         if self.outbox.awaits_receipts() {
             let own = self.blocks.borrow().receipts(hash, self.identity.id());
             own.into_iter().for_each(|receipt| self.saved(receipt, now));
         }
-        self.data = end;
+        (self.data, self.length) = (end, self.length + writes);
         self.move_roster(end);
         self.record
             .deliveries
@@ -78,7 +86,7 @@ impl Light {
         Ok(true)
     }
 
-    fn move_roster(&mut self, mark: Mark) {
+    pub fn move_roster(&mut self, mark: Mark) {
         if mark.position > self.roster.position {
             self.roster = mark;
         }
@@ -119,7 +127,7 @@ impl Light {
         }
     }
 
-    fn open_circle_parts(
+    pub fn open_circle_parts(
         &mut self,
         entries: Vec<Placed>,
         replayed: bool,
@@ -132,7 +140,7 @@ impl Light {
             let circles =
                 self.shared.open(placed, &self.keyring)?.into_iter().filter(|it| it.circle().is_some());
             let scopes = circles.map(|circle| self.shared.directory.scope(circle));
-            let recorded = scopes.filter(|_| position > self.shared.away_at.position);
+            let recorded = scopes.filter(|_| position > self.shared.away_at.mark.position);
             deliveries.extend(recorded.map(|scope| Delivery {
                 position: position.0,
                 scope,

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod inbox;
+mod jump;
 mod outbox;
 mod session;
 mod shared;
@@ -23,8 +24,11 @@ use circlestore_protocol::{
 use tokio::sync::mpsc::UnboundedReceiver;
 
 pub use self::shared::Shared;
-use self::{blocks::Blocks, outbox::Outbox};
-use super::world::{Gauge, Timed};
+use self::{blocks::Blocks, jump::Jump, outbox::Outbox};
+use super::{
+    site::Start,
+    world::{Gauge, Timed},
+};
 use crate::history::{self, History, Micros};
 
 /// A light device that has yet to start.
@@ -43,6 +47,9 @@ struct Light {
     keyring: Keyring,
     roster: Mark,
     data: Mark,
+    /// About how many writes the store has had up to `data`, from which a relay tells what a replay would cost.
+    length: u64,
+    jump: Option<Jump>,
     /// The head of this connection's `Welcome`, once that has come.
     welcome: Option<Position>,
     outbox: Outbox,
@@ -85,12 +92,12 @@ impl Light {
         let record = shared.world.record(number);
         let user = shared.directory.users[record.user as usize];
         let mut keyring = Keyring::default();
-        let circles: Vec<_> = shared.rosters.read().circles_of(user, shared.away_at.position).collect();
+        let circles: Vec<_> = shared.rosters.read().circles_of(user, shared.away_at.mark.position).collect();
         for audience in circles.into_iter().map(Audience::Circle).chain([Audience::Store]) {
             let key = AudienceKey::from_slice(shared.first_key(audience));
             key.into_iter().for_each(|key| keyring.restore(audience, Epoch(0), key));
         }
-        let mark = if record.is_live() { shared.head } else { shared.away_at };
+        let Start { mark, length } = if record.is_live() { shared.head } else { shared.away_at };
         Self {
             identity: shared.secret.device(number),
             outbox: Outbox::after(shared.stamps[number as usize]),
@@ -101,6 +108,8 @@ impl Light {
             keyring,
             roster: mark,
             data: mark,
+            length,
+            jump: None,
             welcome: None,
             loads: BTreeMap::new(),
             private: Vec::new(),

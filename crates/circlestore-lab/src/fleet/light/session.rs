@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
 use anyhow::Result;
+use circlestore_protocol::Terms;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{Instant, sleep, sleep_until, timeout},
@@ -129,13 +130,15 @@ impl Light {
             Ok(_) => return Break::Failed,
             Err(next) => return next,
         };
-        self.outgoing = vec![hello(self.shared.store, &self.identity, nonce, self.roster, self.data)];
+        let terms = Some(Terms { length: self.length, ..Terms::default() });
+        self.outgoing = vec![hello(self.shared.store, &self.identity, nonce, self.roster, self.data, terms)];
         let next = self.converse(&mut socket, greeting, orders).await.unwrap_or(Break::Failed);
         if self.welcome.take().is_some_and(|head| head <= self.data.position) {
             *failures = 0;
         }
         self.outbox.restart();
         self.private.clear();
+        self.jump = None;
         self.loads.values_mut().for_each(|load| load.asked = false);
         if let Break::Closed { silently: true } = next {
             tokio::spawn(async move {
@@ -182,6 +185,7 @@ impl Light {
                             self.record.connections += 1;
                             patience = Duration::from_millis(heartbeat_ms.into()) * MISSED_HEARTBEATS;
                         }
+                        Ok(Heard::Jumped) => return Ok(Break::Opened),
                         Ok(Heard::Bye) => return Ok(Break::Failed),
                         Ok(Heard::Revoked) => return Ok(Break::Revoked),
                         Err(error) => return Ok(self.complain(&error)),

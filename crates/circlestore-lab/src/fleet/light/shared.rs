@@ -7,16 +7,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use circlestore_protocol::{
-    Audience, Entry, Hash, Keyring, Position, Rosters, Stamp, StoreId, VerifiedEntry,
-    codec::digest,
-    message::{Mark, Placed},
+    Audience, Entry, Hash, Keyring, Position, Rosters, Stamp, StoreId, VerifiedEntry, codec::digest,
+    message::Placed,
 };
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
     fleet::{
         sealing,
-        site::{Directory, Secret, Site},
+        site::{Directory, Secret, Site, Start},
         world::World,
     },
     history::{self, Name},
@@ -30,8 +29,8 @@ pub struct Shared {
     /// Every change that any of the devices has been sent.
     pub rosters: RwLock<Rosters>,
     pub stamps: Vec<Stamp>,
-    pub away_at: Mark,
-    pub head: Mark,
+    pub away_at: Start,
+    pub head: Start,
     keys: Vec<[u8; 32]>,
     /// Each stands for an entry with its signature, at its position, that some device has verified.
     verified: Mutex<HashSet<Hash>>,
@@ -53,7 +52,7 @@ impl Shared {
     pub fn take_change(&self, Placed { position, entry }: Placed) -> Result<()> {
         let audience = entry.roster().context("a write came as a roster change")?.audience;
         let is_known = |rosters: &Rosters| rosters.chain(audience).is_some_and(|it| it.last() >= position);
-        if position <= self.away_at.position && is_known(&self.rosters.read()) {
+        if position <= self.away_at.mark.position && is_known(&self.rosters.read()) {
             return Ok(());
         }
         let entry = self.verify(position, entry)?;
@@ -90,7 +89,7 @@ impl Shared {
         }
         let entry =
             trusted.into_entry().verify(self.store, signer).with_context(|| format!("at {position}"))?;
-        if position > self.away_at.position {
+        if position > self.away_at.mark.position {
             self.sightings.lock().insert((position.0, self.directory.name(entry.author, entry.stamp.id)));
         }
         Ok(entry)

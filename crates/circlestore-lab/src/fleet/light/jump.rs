@@ -1,0 +1,86 @@
+//! A light device that is far behind asks of a relay what a real one does: the offered checkpoints' chunks, and its
+//! circles' share of the gap. It checks the manifests and the chunks' hashes, imports nothing, and connects again.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use circlestore_protocol::{
+    Audience, Chunk, CircleId, Hash, Offer, Position,
+    message::{Farewell, History, Mark, ToDevice, ToRelay},
+};
+
+use super::{Light, inbox::Heard};
+use crate::history::Micros;
+
+pub struct Jump {
+    to: Mark,
+    /// The length of the store's chain of writes there.
+    length: u64,
+    /// What has been asked for and has not all come.
+    chunks: BTreeSet<Hash>,
+    circles: BTreeSet<CircleId>,
+}
+
+impl Light {
+    pub fn take_offer(&mut self, Offer { cover, through: to, .. }: Offer) -> Result<()> {
+        ensure!(!cover.is_empty() && to.position > self.data.position, "the relay offers no way on");
+        let mut jump = Jump { to, length: 0, chunks: BTreeSet::new(), circles: BTreeSet::new() };
+        for placed in cover {
+            let manifest = placed.entry.write().and_then(|write| write.manifest()).context("no manifest")?;
+            jump.length = manifest.length;
+            jump.chunks.extend(manifest.chunks().map(|chunk| chunk.hash));
+            self.shared.open(placed, &self.keyring)?;
+        }
+        let rosters = self.shared.rosters.read();
+        let has_stayed = |circle: &CircleId| {
+            let stay = rosters.access(self.identity.id(), (*circle).into(), to.position);
+            stay.is_some_and(|stay| stay.from <= self.data.position && stay.until.is_none())
+        };
+        jump.circles.extend(rosters.circles_of(self.user, to.position).filter(has_stayed));
+
+        let (after, through) = (self.data.position, to.position);
+        self.outgoing.extend(jump.circles.iter().map(|&circle| ToRelay::FetchBetween {
+            circle,
+            after,
+            through,
+        }));
+        self.outgoing
+            .extend(jump.chunks.iter().map(|&hash| ToRelay::GetChunk { audience: Audience::Store, hash }));
+        self.jump = Some(jump);
+        Ok(())
+    }
+
+    /// Deals with a message if it means something else during a jump, and otherwise hands it back.
+    pub fn hear_in_jump(&mut self, message: ToDevice, now: Micros) -> Result<Result<Heard, ToDevice>> {
+        let Some(jump) = &mut self.jump else { return Ok(Err(message)) };
+        match message {
+            // A device that is revoked meanwhile replays instead, on its next connection.
+            ToDevice::Chunk { bytes: None, .. } | ToDevice::Bye(Farewell::Revoked) => {
+                return Ok(Ok(Heard::Bye));
+            }
+            ToDevice::Chunk { hash, bytes: Some(bytes) } => {
+                let is_right = Chunk::of(&bytes).hash == hash;
+                ensure!(is_right && jump.chunks.remove(&hash), "chunk {hash} is not one that was asked for");
+            }
+            ToDevice::History(History { circle, after, through, entries }) => {
+                let end = jump.to.position;
+                if after < through && through < end {
+                    self.outgoing.push(ToRelay::FetchBetween { circle, after: through, through: end });
+                } else if !jump.circles.remove(&circle) {
+                    bail!("a history came unasked");
+                }
+                let deliveries = self.open_circle_parts(entries, true, now)?;
+                self.record.deliveries.extend(deliveries);
+            }
+            ToDevice::Block(block) => self.move_roster(block.through),
+            ToDevice::Private(_) => {}
+            other => return Ok(Err(other)),
+        }
+        let is_done = |jump: &mut Jump| jump.chunks.is_empty() && jump.circles.is_empty();
+        let Some(Jump { to, length, .. }) = self.jump.take_if(is_done) else { return Ok(Ok(Heard::More)) };
+        let Position(from) = self.data.position;
+        self.record.jumps.push((from, to.position.0));
+        (self.data, self.length) = (to, length);
+        Ok(Ok(Heard::Jumped))
+    }
+}
