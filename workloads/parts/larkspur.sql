@@ -1,5 +1,9 @@
--- Larkspur's tables as the benchmarks and fleets use them. Commits are compared on these, so they do not follow the
--- example. They have no merge rules: a light device holds no rows, and so could not say what it had read.
+-- The example's schema as it was at the baseline. Commits are compared by these workloads, so it does not follow the example.
+--
+-- Larkspur Home Care, a made-up agency.
+--
+-- The office plans visits, and everyone sees the plan. What happens at a visit is for the patient's care
+-- team alone: each team is a circle.
 
 -- The store: everyone at the agency reads these rows.
 
