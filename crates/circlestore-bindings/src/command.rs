@@ -46,6 +46,22 @@ pub enum Command {
         ddl: String,
     },
 
+    RestoreConflicts {
+        write: String,
+        audience: Option<String>,
+    },
+    DismissConflicts {
+        write: String,
+        audience: Option<String>,
+    },
+    MoveRow {
+        table: String,
+        #[serde(deserialize_with = "read_values")]
+        key: Vec<Value>,
+        from: String,
+        to: String,
+    },
+
     /// Starts a live query, whose rows come as notices under the name `watch`.
     Watch {
         watch: String,

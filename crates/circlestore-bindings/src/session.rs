@@ -135,6 +135,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
     let users = |names: &[String]| -> Result<Vec<UserId>, _> {
         names.iter().map(|name| device.find_user(name)).collect()
     };
+    let within = |name: Option<String>| name.map(|name| device.find_audience(&name)).transpose();
     let lasting = |ms: Option<u64>| ms.map_or(Invitation::WEEK, Duration::from_millis);
     Ok(match command {
         Command::Identity => Reply::Identity(Identity {
@@ -147,6 +148,15 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::SetRelays { relays } => device.set_relays(&relays).map(|()| Reply::Nothing)?,
         Command::Query { sql, parameters } => Reply::Rows(device.query(&sql, &parameters)?.into()),
         Command::Migrate { ddl } => device.migrate(&ddl)?.into(),
+        Command::RestoreConflicts { write, audience } => {
+            device.restore_conflicts(parse(&write)?, within(audience)?)?.into()
+        }
+        Command::DismissConflicts { write, audience } => {
+            device.dismiss_conflicts(parse(&write)?, within(audience)?)?.into()
+        }
+        Command::MoveRow { table, key, from, to } => {
+            device.move_row(&table, &key, device.find_audience(&from)?, device.find_audience(&to)?)?.into()
+        }
         Command::Invite { name, admin, valid_for_ms } => {
             device.invite(&name, admin, lasting(valid_for_ms))?.into()
         }
@@ -166,9 +176,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::TrustKeeper { user, trusted } => {
             device.trust_keeper(device.find_user(&user)?, trusted)?.into()
         }
-        Command::Reset { audience } => {
-            device.reset(audience.parse().or_else(|_| device.find_circle(&audience).map(Into::into))?)?.into()
-        }
+        Command::Reset { audience } => device.reset(device.find_audience(&audience)?)?.into(),
         Command::OutboxItem { id } => {
             let item = device.outbox_item(parse(&id)?)?.ok_or_else(|| Failure::unknown_item(&id))?;
             Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))

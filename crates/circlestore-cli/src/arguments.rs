@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use circlestore::{DeviceId, WriteId};
 use clap::{ArgGroup, Args, Parser, Subcommand};
 
-use crate::{backup, circle, demo, enrolment, folder::Folder, keeper, relay};
+use crate::{backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, relay};
 
 /// One SQL database on all of a group's devices, with rows that only a circle's members can read
 #[derive(Parser)]
@@ -108,8 +108,14 @@ pub enum Command {
         #[arg(long)]
         all: bool,
     },
-    /// List the rows that lost or were set aside, in every audience that this device reads
-    Conflicts,
+    /// List the rows that lost or were set aside, in every audience that this device reads, or resolve them
+    Conflicts {
+        #[command(subcommand)]
+        command: Option<conflicts::Command>,
+    },
+    /// Work with one row
+    #[command(subcommand)]
+    Row(conflicts::RowCommand),
     /// Take finished items out of the outbox
     Dismiss {
         /// The items

@@ -3,6 +3,7 @@
 mod arguments;
 mod backup;
 mod circle;
+mod conflicts;
 mod demo;
 mod enrolment;
 mod failure;
@@ -82,7 +83,8 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Sync { follow: false, timeout, .. } => sync::run(&folder.open()?, timeout, output),
         Command::Status => status::status(&folder.open()?, output),
         Command::Outbox { all } => status::outbox(&folder.open()?, all, output),
-        Command::Conflicts => status::conflicts(&folder.open()?, output),
+        Command::Conflicts { command } => conflicts::run(&folder.open()?, command, output),
+        Command::Row(command) => conflicts::move_row(&folder.open()?, command, output),
         Command::Dismiss { ids, all } => status::dismiss(&folder.open()?, ids, all, output),
     }
 }

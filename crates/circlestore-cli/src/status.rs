@@ -61,9 +61,7 @@ pub fn outbox(device: &Device, all: bool, output: Output) -> Result<()> {
 pub fn conflicts(device: &Device, output: Output) -> Result<()> {
     let columns = match output.json {
         true => "audience, position, write, author, conflict.error, table_name, change, content",
-        false => {
-            "coalesce(name, audience) AS audience, position, conflict.error, table_name, change, content"
-        }
+        false => "coalesce(name, audience) AS audience, write, conflict.error, table_name, change, content",
     };
     let sql = format!(
         "SELECT {columns} FROM circlestore_conflicts AS conflict LEFT JOIN circlestore_circles ON id = audience

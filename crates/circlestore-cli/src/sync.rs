@@ -119,6 +119,7 @@ pub fn advice(name: &str) -> String {
     let mut losses = rules.into_iter().chain([
         DependsOnLostWrite,
         ChangedSinceRead,
+        AlreadyResolved,
         Loss::NotPermitted,
         AnotherPartLost,
         Malformed,

@@ -1,5 +1,6 @@
 //! What can go wrong, by name.
 
+use circlestore_protocol::WriteId;
 use rusqlite::ErrorCode;
 
 use crate::{Failure, Loss, schema::SchemaErrors};
@@ -44,6 +45,24 @@ pub enum Error {
         table: String,
         /// What the column holds, as JSON.
         value: String,
+    },
+    /// The write has no conflicts on this device, or no longer.
+    #[error(
+        "write {0} has no conflicts here; look in circlestore_conflicts, as somebody may have resolved them"
+    )]
+    NoSuchConflict(WriteId),
+    /// Conflicts cannot be turned back into changes.
+    #[error(
+        "these conflicts cannot be restored: {0}; make the change by hand from their content, and dismiss them"
+    )]
+    CannotRestore(&'static str),
+    /// A row, or one of its descendants, cannot go to another audience.
+    #[error("a row of {table} cannot be moved: {why}; check the table, the key and the audiences")]
+    CannotMove {
+        /// The table.
+        table: String,
+        /// The obstacle.
+        why: &'static str,
     },
     /// Text that is not UTF-8 was written or selected.
     #[error("a text value is not valid UTF-8; keep such bytes as a BLOB")]
@@ -96,6 +115,9 @@ impl Error {
             Self::KeyIsImmutable { .. } => "KeyIsImmutable",
             Self::ReferenceOutsideAudience { .. } => "ReferenceOutsideAudience",
             Self::NotAMember { .. } => "NotAMember",
+            Self::NoSuchConflict(_) => "NoSuchConflict",
+            Self::CannotRestore(_) => "CannotRestore",
+            Self::CannotMove { .. } => "CannotMove",
             Self::InvalidText => "InvalidText",
             Self::InvalidSql(_) | Self::WrongParameters { .. } => "InvalidSql",
             Self::SqlNotAllowed(_) => "SqlNotAllowed",

@@ -26,7 +26,7 @@ pub use app::{Dependencies, Draft, Entropy, Refusal, ResultSet};
 pub use checkpoint::{Chunks, Export, Import, ImportMode, Step};
 pub use error::{Error, Result};
 pub use fold::Write;
-pub use part::{BadPart, Change, Part, Read, Terms};
+pub use part::{BadPart, Change, Part, Purpose, Read, Terms};
 pub use rows::Rows;
 pub use state::edit::Undo;
 pub use value::Value;

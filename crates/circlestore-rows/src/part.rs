@@ -31,6 +31,37 @@ pub struct Terms {
     pub reads: Vec<Read>,
     /// Whether it loses unless every row that it updates or removes is just as its author read it.
     pub strict: bool,
+    /// What kind of write it belongs to.
+    pub purpose: Purpose,
+}
+
+/// Why a write was made. Only an edit leaves conflicts when it loses: what the others hold is still where it was.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The app's own statements.
+    #[default]
+    Edit,
+    /// It takes away the audience's conflicts at these positions, if they are still there.
+    Dismiss(Vec<Position>),
+    /// It takes them away, and loses if they are not.
+    Restore(Vec<Position>),
+    /// It moves rows from one audience to another.
+    Move,
+}
+
+impl Purpose {
+    /// The positions of the conflicts that it takes away.
+    pub fn resolved(&self) -> &[Position] {
+        match self {
+            Self::Dismiss(positions) | Self::Restore(positions) => positions,
+            Self::Edit | Self::Move => &[],
+        }
+    }
+
+    /// Those of them that must still be there.
+    pub(crate) fn restored(&self) -> &[Position] {
+        if let Self::Restore(positions) = self { positions } else { &[] }
+    }
 }
 
 /// The values that some of a row's columns had on the writing device, long ones as their hashes. A column that
@@ -81,6 +112,18 @@ impl Part {
             _ => return Err(BadPart),
         };
         Ok(Self { changes, after, withdrawn_for, terms })
+    }
+
+    /// The part as it goes out in a withdrawn write. A move that does not happen shows its rows to nobody new.
+    pub fn withdrawn(&self, withdrawn_for: Option<Loss>) -> Self {
+        match self.terms.purpose {
+            Purpose::Move => Self {
+                withdrawn_for,
+                terms: Terms { purpose: Purpose::Move, ..Terms::default() },
+                ..Self::default()
+            },
+            _ => Self { withdrawn_for, ..self.clone() },
+        }
     }
 
     /// Each change, with what its author read of its row.

@@ -53,6 +53,20 @@ impl Value {
         }
     }
 
+    /// The reverse of [`to_json`](Self::to_json).
+    pub(crate) fn from_json(json: &serde_json::Value) -> Option<Self> {
+        let tagged = |tag| json.get(tag)?.as_str();
+        let blob = || data_encoding::HEXLOWER.decode(tagged("blob")?.as_bytes()).ok().map(Self::Blob);
+        match json {
+            serde_json::Value::Null => Some(Self::Null),
+            serde_json::Value::Number(number) => {
+                number.as_i64().map(Self::Integer).or(number.as_f64().map(Self::Real))
+            }
+            serde_json::Value::String(text) => Some(text.as_str().into()),
+            _ => blob().or_else(|| tagged("real")?.parse().ok().map(Self::Real)),
+        }
+    }
+
     /// Roughly the bytes that it takes.
     pub(crate) fn size(&self) -> usize {
         match self {

@@ -28,6 +28,8 @@ pub enum Loss {
     ChangedSinceRead,
     /// It changes a table that only admins may write, and its author is not one.
     NotPermitted,
+    /// It restores conflicts that another write has restored or dismissed.
+    AlreadyResolved,
 }
 
 impl Loss {
@@ -44,6 +46,7 @@ impl Loss {
             Self::Malformed => "Malformed",
             Self::ChangedSinceRead => "ChangedSinceRead",
             Self::NotPermitted => "NotPermitted",
+            Self::AlreadyResolved => "AlreadyResolved",
         }
     }
 
@@ -61,6 +64,7 @@ impl Loss {
             Self::ParentMissing => "insert the referenced row, or reference one that exists",
             Self::RowStillReferenced => "delete or move the rows that reference it first",
             Self::CheckFailed => "change the values so that they keep the table's rules",
+            Self::AlreadyResolved => "look at the rows as they are now: somebody else has dealt with it",
             Self::NotPermitted => "ask an admin to make the change",
             Self::DependsOnLostWrite | Self::ChangedSinceRead => {
                 "look at the rows as they are now, and make the write again"

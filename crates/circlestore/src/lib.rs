@@ -35,6 +35,7 @@ mod membership;
 mod net;
 mod open_transaction;
 mod receipt;
+mod repairs;
 mod status;
 mod sync;
 mod transaction;

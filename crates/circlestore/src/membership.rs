@@ -119,6 +119,11 @@ impl Device {
         found.ok_or_else(|| Error::UnknownCircle(id_or_name.to_owned()))
     }
 
+    /// `store`, or the circle with this id or name.
+    pub fn find_audience(&self, id_or_name: &str) -> Result<Audience> {
+        id_or_name.parse().or_else(|_| self.find_circle(id_or_name).map(Into::into))
+    }
+
     fn find<Id: FromStr>(&self, sql: &str, name: &str) -> Result<Option<Id>> {
         if let Ok(id) = name.parse() {
             return Ok(Some(id));

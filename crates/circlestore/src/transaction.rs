@@ -103,14 +103,17 @@ impl Database {
 
     /// Puts what the app's statements have changed in the outbox, if they have changed anything.
     pub(crate) fn queue_write(&mut self, device: DeviceId, id: WriteId) -> Result<Option<WriteId>> {
-        let mut draft = self.rows.finish_capture()?;
+        let draft = self.rows.finish_capture()?;
         if draft.parts.is_empty() {
             return Ok(None);
         }
+        self.queue_draft(device, id, draft).map(|()| Some(id))
+    }
+
+    pub(crate) fn queue_draft(&mut self, device: DeviceId, id: WriteId, mut draft: Draft) -> Result<()> {
         self.name_dependencies(&mut draft);
         self.check_audiences(&draft)?;
-        self.push_write(device, id, draft)?;
-        Ok(Some(id))
+        self.push_write(device, id, draft)
     }
 
     fn check_audiences(&self, draft: &Draft) -> Result<()> {

@@ -89,6 +89,29 @@ export class Device {
     return this.#listeners.subscribe(listener);
   }
 
+  /** What lost or was set aside and is not resolved yet, oldest first. `circlestore_conflicts` can be watched too. */
+  conflicts(): Promise<T.Conflict[]> {
+    return this.query("SELECT * FROM circlestore_conflicts ORDER BY position, audience DESC, ordinal");
+  }
+
+  /**
+   * Makes the lost changes of `write` again and puts back the rows that it set aside, with their deleted parents.
+   * Like the next two it is a write itself, and returns its outbox id. Of two that race, one applies.
+   */
+  restoreConflicts(write: string, options: { audience?: string } = {}): Promise<string> {
+    return this.#run("restoreConflicts", { write, ...options });
+  }
+
+  /** Takes the conflicts of `write` away for every reader, in one audience or in all that this device reads. */
+  dismissConflicts(write: string, options: { audience?: string } = {}): Promise<string> {
+    return this.#run("dismissConflicts", { write, ...options });
+  }
+
+  /** Moves a row and its descendants to another audience. `key` is its primary key without the audience. */
+  moveRow(table: string, key: readonly T.Parameter[], route: { from: string; to: string }): Promise<string> {
+    return this.#run("moveRow", { table, key: key.map(encodeValue), ...route });
+  }
+
   /** Queues a change to the schema, and returns its outbox id. Only an admin may. */
   migrate(ddl: string): Promise<string> {
     return this.#run("migrate", { ddl });

@@ -19,6 +19,7 @@ export type VerdictName =
   | "AnotherPartLost"
   | "Malformed"
   | "ChangedSinceRead"
+  | "AlreadyResolved"
   | "NotPermitted"
   | "ParentDeleted"
   | "RowDeleted";
@@ -31,6 +32,9 @@ export type CommitErrorName =
   | "ReferenceOutsideAudience"
   | "KeyIsImmutable"
   | "WriteTooLarge"
+  | "NoSuchConflict"
+  | "CannotRestore"
+  | "CannotMove"
   | "InvalidSql"
   | "InvalidText"
   | "SqlNotAllowed"

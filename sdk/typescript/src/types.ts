@@ -45,6 +45,23 @@ export interface OutboxItem {
   content: string;
 }
 
+/** A row of `circlestore_conflicts`: one change that lost, or one row that was set aside. */
+export interface Conflict {
+  audience: string;
+  position: number;
+  ordinal: number;
+  /** The write that lost, or that deleted the parent. Its conflicts are resolved together. */
+  write: string;
+  author: string;
+  error: ErrorName;
+  table_name: string | null;
+  change: "insert" | "update" | "delete" | null;
+  /** The columns, as a JSON object. */
+  content: string;
+  /** On the write's first conflict in the audience: the deleted store rows that it needs, as JSON `{table, content}[]`. */
+  parents: string | null;
+}
+
 export type AudienceState = "reloading" | "ready";
 
 /** Where a device stands. */

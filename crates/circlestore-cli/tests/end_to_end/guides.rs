@@ -43,6 +43,16 @@ fn follow(guide: &str) {
 }
 
 #[test]
+fn the_guide_to_conflicts_is_true() {
+    follow(include_str!("../../../../docs/conflicts.md"));
+}
+
+#[test]
+fn the_guide_to_moving_rows_is_true() {
+    follow(include_str!("../../../../docs/moving-rows.md"));
+}
+
+#[test]
 fn the_guide_to_merge_rules_is_true() {
     follow(include_str!("../../../../docs/merge-rules.md"));
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use circlestore_protocol::Audience;
+
 use crate::{
     Result, Value,
     key::Key,
@@ -10,9 +12,13 @@ use crate::{
     value::Row,
 };
 
-/// The stored rows of the row's own audience that reference it, each with its reference.
-pub(super) fn children(tables: Tables<'_>, table: &Table, row: &Row) -> Result<Vec<(ReferenceId, Row)>> {
-    let Some(audience) = table.audience_of(row) else { return Ok(Vec::new()) };
+/// The stored rows of one audience that reference it, each with its reference.
+pub(super) fn children(
+    tables: Tables<'_>,
+    table: &Table,
+    row: &Row,
+    audience: Audience,
+) -> Result<Vec<(ReferenceId, Row)>> {
     let mut found = Vec::new();
     for &id in table.referenced_by.iter().filter(|id| tables.catalog.schema[id.child].can_hold(audience)) {
         let columns = &tables.catalog.reference(id).parent_columns;
@@ -32,13 +38,13 @@ pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<Edit>) -> Result<Vec<Edit
         if edit.new.is_none() {
             dead.push((edit.table, row.clone()));
         } else if edit.old.is_none() {
-            let keys = catalog.referenced_keys(edit.table).iter();
-            kept_values.extend(keys.map(|key| Key::of(edit.table, &key.columns, row)));
+            kept_values.extend(catalog.referenced_values(edit.table, row));
         }
         by_key.insert(Key::primary(&schema[edit.table], row), edit);
     }
     while let Some((table, parent)) = dead.pop() {
-        for (id, child) in children(tables, &schema[table], &parent)? {
+        let Some(audience) = schema[table].audience_of(&parent) else { continue };
+        for (id, child) in children(tables, &schema[table], &parent, audience)? {
             let reference = catalog.reference(id);
             let value = Key::of(table, &reference.parent_columns, &parent);
             if reference.on_delete != OnDelete::Cascade || kept_values.contains(&value) {

@@ -67,12 +67,9 @@ pub(super) fn bury(tables: Tables<'_>, edits: &mut Vec<Edit>, mut dead: Vec<(Tab
     }
     let catalog = tables.catalog;
     let (mut born, mut children) = (BTreeSet::new(), BTreeMap::<Key, Vec<(usize, ReferenceId)>>::new());
-    let values_of = |table, row: &Row| -> Vec<Key> {
-        catalog.referenced_keys(table).iter().map(|key| Key::of(table, &key.columns, row)).collect()
-    };
     for (at, edit) in edits.iter().enumerate() {
         let Some(row) = &edit.new else { continue };
-        born.extend(values_of(edit.table, row));
+        born.extend(catalog.referenced_values(edit.table, row));
         for (index, reference) in catalog.schema[edit.table].references.iter().enumerate() {
             let (id, Some(values)) = (ReferenceId { child: edit.table, index }, reference.values(row)) else {
                 continue;
@@ -83,7 +80,7 @@ pub(super) fn bury(tables: Tables<'_>, edits: &mut Vec<Edit>, mut dead: Vec<(Tab
         }
     }
     while let Some((table, row)) = dead.pop() {
-        let keys = values_of(table, &row);
+        let keys = catalog.referenced_values(table, &row).collect::<Vec<_>>();
         for (at, id) in keys
             .iter()
             .filter(|key| !born.contains(key))
@@ -98,7 +95,7 @@ pub(super) fn bury(tables: Tables<'_>, edits: &mut Vec<Edit>, mut dead: Vec<(Tab
                 }
                 (OnDelete::Cascade, new) => {
                     if let Some(row) = new.take().filter(|_| edit.old.is_none()) {
-                        values_of(edit.table, &row).iter().for_each(|key| _ = born.remove(key));
+                        catalog.referenced_values(edit.table, &row).for_each(|key| _ = born.remove(&key));
                         dead.push((edit.table, row));
                     }
                 }

@@ -41,8 +41,7 @@ impl Draft {
         let mut born = BTreeSet::new();
         for edit in &edits {
             if let (None, Some(row)) = (&edit.old, &edit.new) {
-                let keys = tables.catalog.referenced_keys(edit.table).iter();
-                born.extend(keys.map(|key| Key::of(edit.table, &key.columns, row)));
+                born.extend(tables.catalog.referenced_values(edit.table, row));
                 draft
                     .minted
                     .extend(row.iter().filter_map(Value::as_uuid).filter(|uuid| minted.contains(uuid)));

@@ -42,12 +42,11 @@ impl Rows {
                 Change::Update { .. } => {}
             }
         }
-        let own_keys = inserted.iter().flat_map(|(table, row)| {
-            self.catalog.referenced_keys(table.id).iter().map(|key| Key::of(table.id, &key.columns, row))
-        });
+        let own_keys = inserted.iter().flat_map(|(table, row)| self.catalog.referenced_values(table.id, row));
         let own_keys = own_keys.collect();
         !part.after.is_empty()
             || part.terms.strict
+            || !part.terms.purpose.restored().is_empty()
             || inserted.iter().any(|(table, row)| {
                 claims_a_value(draft, table, row) || needs_a_circle_row(table, row, audience, &own_keys)
             })

@@ -8,6 +8,8 @@ mod dependencies;
 mod draft;
 mod functions;
 mod guard;
+mod moving;
+mod restore;
 mod sandbox;
 mod sql;
 

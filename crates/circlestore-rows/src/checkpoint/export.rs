@@ -185,6 +185,8 @@ impl Run {
                 Ok(())
             }
             Section::Conflicts => self.write_history(rows, CONFLICTS, from, room),
+            Section::Resolved if self.from.is_none() => Ok(()),
+            Section::Resolved => self.write_history(rows, RESOLVED, from, room),
             Section::Lost => self.write_history(rows, LOST, from, room),
             Section::Ledger => self.write_history(rows, LEDGER, self.horizon, room),
             Section::Table(id) => {
@@ -274,9 +276,12 @@ fn push_row(block: &mut BlockWriter, table: &Table, deleted: bool, row: &Row) {
 }
 
 // Each takes the audience, the position and the ordinal after which to begin, and the last position.
-const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content \
+const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content, parents \
     FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, ordinal";
+const RESOLVED: &str = "SELECT position, resolved \
+    FROM circlestore__resolved WHERE audience = ?1 AND (position, resolved) > (?2, ?3) AND position <= ?4 \
+    ORDER BY position, resolved";
 const LOST: &str = "SELECT position, 0, device, write, loss \
     FROM circlestore__lost WHERE audience = ?1 AND position > ?2 AND position <= ?4 ORDER BY position";
 const LEDGER: &str = "SELECT position, ordinal, body \

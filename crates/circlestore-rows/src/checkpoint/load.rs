@@ -88,9 +88,19 @@ impl Load {
                 self.extend_ledger(rows, (position, ordinal), body)
             }
             (Section::Conflicts | Section::Lost, _) if position <= self.held_through()? => Ok(()),
-            (Section::Conflicts, [Text(_), Text(_), Text(_), Text(_) | Null, Text(_) | Null, Text(_)]) => {
+            (
+                Section::Conflicts,
+                [Text(_), Text(_), Text(_), Text(_) | Null, Text(_) | Null, Text(_), Text(_) | Null],
+            ) => {
                 values.insert(0, self.audience.to_string().into());
                 conflicts::insert(&rows.connection, self.place(), &values, rows.digests.of(self.audience))
+            }
+            (Section::Resolved, []) => {
+                let tables =
+                    Tables { connection: &rows.connection, catalog: &rows.catalog, place: self.place() };
+                tables
+                    .resolve(self.audience, Position(ordinal.cast_unsigned()), rows.digests.of(self.audience))
+                    .map(drop)
             }
             (Section::Lost, [Blob(_), Blob(_), Text(loss)])
                 if ordinal == 0 && Loss::named(loss).is_some() =>

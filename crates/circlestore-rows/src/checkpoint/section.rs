@@ -20,6 +20,8 @@ pub(super) enum Section {
     Schema,
     /// The other columns of `circlestore_conflicts`.
     Conflicts,
+    /// Conflicts that a write resolved. Their position stands in the place of the ordinal.
+    Resolved,
     /// A device, a write and a loss.
     Lost,
     /// The body of a page.
@@ -39,7 +41,8 @@ impl Section {
         match self {
             Self::Base => Self::Schema,
             Self::Schema => Self::Conflicts,
-            Self::Conflicts => Self::Lost,
+            Self::Conflicts => Self::Resolved,
+            Self::Resolved => Self::Lost,
             Self::Lost => Self::Ledger,
             Self::Ledger => Self::Table(TableId(0)),
             Self::Table(id) => Self::Table(TableId(id.0 + 1)),

@@ -5,12 +5,15 @@ use circlestore_protocol::{Audience, Position};
 use super::{Fold, Write, merge::Merged, verdict};
 use crate::{
     Error, Failure, Part, Result, Rows, Verdicts,
+    key::Key,
     state::{
         changes::Changes,
         conflicts::{self, Conflict, Origin},
         digest::Digests,
+        edit::Edit,
         ledger::{Gone, Ledger},
         mirror::Mirrors,
+        remains::Remains,
         tables::{Place, Tables},
     },
 };
@@ -61,6 +64,7 @@ impl Rows {
             digests: &mut self.digests,
             changes: &mut self.changes,
             mirrors: &mut self.mirrors,
+            remains: None,
         }
     }
 }
@@ -72,6 +76,8 @@ pub(super) struct Confirmed<'a> {
     digests: &'a mut Digests,
     changes: &'a mut Changes,
     mirrors: &'a mut Mirrors,
+    /// Read when the first circle needs them.
+    remains: Option<Remains>,
 }
 
 impl Confirmed<'_> {
@@ -86,7 +92,10 @@ impl Confirmed<'_> {
     ) -> Result<Result<Merged, Failure>> {
         let admitted = self.fold.admit(write, audience, part, store_part_lost);
         match verdict(admitted.and_then(|part| self.apply(audience, part, store_deaths)))? {
-            Ok(merged) => self.record(audience, merged).map(Ok),
+            Ok(merged) => {
+                self.resolve(audience, part.map_or(&[], |part| part.terms.purpose.resolved()))?;
+                self.record(audience, merged).map(Ok)
+            }
             Err(failure) => {
                 self.fold.lost().record(
                     audience,
@@ -127,11 +136,30 @@ impl Confirmed<'_> {
         Ok(merged)
     }
 
+    fn resolve(&mut self, audience: Audience, positions: &[Position]) -> Result<()> {
+        for &position in positions {
+            if self.fold.tables.resolve(audience, position, self.digests.of(audience))? {
+                self.fold.tables.note_resolved(audience, self.origin.position, position)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The store rows that this write deleted and that these keys lead to, as JSON.
+    fn deleted_parents(&mut self, keys: Vec<Key>) -> Result<Option<String>> {
+        let (tables, position) = (self.fold.tables, self.origin.position);
+        if self.remains.is_none() && !keys.is_empty() {
+            self.remains = Some(Remains::at(tables, position)?);
+        }
+        Ok(self.remains.as_ref().and_then(|remains| remains.parents(tables, position, keys)))
+    }
+
     fn record(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
         if merged.edits.is_empty() && merged.conflicts.is_empty() {
             return Ok(merged);
         }
         let Tables { connection, catalog, place } = self.fold.tables;
+        let parents = self.deleted_parents(std::mem::take(&mut merged.wanted_parents))?;
         let digest = self.digests.of(audience);
         merged.edits.iter().for_each(|edit| digest.follow(catalog, edit));
         conflicts::record(
@@ -139,14 +167,21 @@ impl Confirmed<'_> {
             place,
             audience,
             self.origin,
-            std::mem::take(&mut merged.conflicts),
+            (std::mem::take(&mut merged.conflicts), parents),
             digest,
         )?;
         self.changes.note(connection, catalog, (audience, self.origin.position), &merged.edits)?;
         if place == Place::Shown {
             self.mirrors.follow(self.fold.tables, &merged.edits)?;
         }
-        Ledger(connection).record(self.origin, &merged.births, &merged.deaths)?;
+        let is_a_lost_parent =
+            |edit: &&Edit| edit.new.is_none() && !catalog.referenced_keys(edit.table).is_empty();
+        let remains = merged
+            .edits
+            .iter()
+            .filter(is_a_lost_parent)
+            .filter_map(|edit| Some((edit.table, edit.old.clone()?)));
+        Ledger(connection).record(self.origin, &merged.births, &merged.deaths, remains)?;
         Ok(merged)
     }
 }

@@ -49,6 +49,7 @@ pub(super) struct Merge<'a> {
     /// The links whose parent is gone, with their values.
     pub(super) broken_links: BTreeMap<Link, Vec<Value>>,
     pub(super) conflicts: Vec<Conflict>,
+    pub(super) wanted_parents: Vec<Key>,
     pub(super) foreseen: Vec<Position>,
     lives: BTreeMap<Key, Life>,
 }
@@ -58,6 +59,8 @@ pub(super) struct Merge<'a> {
 pub(super) struct Merged {
     pub(super) edits: Vec<Edit>,
     pub(super) conflicts: Vec<Conflict>,
+    /// What the rows that were set aside reference.
+    pub(super) wanted_parents: Vec<Key>,
     /// For the store: the values that circles may reference and that were born.
     pub(super) births: Vec<Key>,
     /// For the store: the deaths that circles must follow.
@@ -77,6 +80,7 @@ impl<'a> Merge<'a> {
             written_links: BTreeMap::new(),
             broken_links: BTreeMap::new(),
             conflicts: Vec::new(),
+            wanted_parents: Vec::new(),
             foreseen: Vec::new(),
             lives: BTreeMap::new(),
         }
@@ -166,8 +170,13 @@ impl<'a> Merge<'a> {
 
     pub(super) fn finish(self) -> Merged {
         let edits = self.rows.into_values().filter(|edit| edit.old != edit.new).collect();
-        let mut merged =
-            Merged { edits, conflicts: self.conflicts, foreseen: self.foreseen, ..Merged::default() };
+        let mut merged = Merged {
+            edits,
+            conflicts: self.conflicts,
+            wanted_parents: self.wanted_parents,
+            foreseen: self.foreseen,
+            ..Merged::default()
+        };
         if self.audience == Audience::Store {
             let died = |key: &Key| self.lives.get(key).is_some_and(|life| life.gained < 0);
             let crossing = self

@@ -105,6 +105,11 @@ impl<'a> Fold<'a> {
                 return Err(depends_on(earlier));
             }
         }
+        for &position in part.terms.purpose.restored() {
+            if !self.tables.has_conflicts_at(audience, position)? {
+                return Err(Loss::AlreadyResolved.because("the conflicts that it restores are gone"));
+            }
+        }
         Ok(part)
     }
 

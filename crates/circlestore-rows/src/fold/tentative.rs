@@ -14,7 +14,7 @@ use crate::{
 impl Rows {
     /// Applies one of this device's undecided writes: every part, or none and an empty [`Undo`].
     ///
-    /// It is the same fold, without the orphan rule, and it leaves conflicts, the ledger and digests alone.
+    /// It is the same fold, without the orphan rule, and it adds nothing to conflicts, the ledger or digests.
     /// `lost_before` says which of the device's earlier writes do not hold, beyond those lost in the log.
     pub fn apply_tentative(
         &mut self,
@@ -67,6 +67,9 @@ impl Fold<'_> {
     ) -> Result<Vec<Gone>> {
         let merged = self.merge(audience, part, store_deaths)?;
         self.tables.remember(&self.tables.write(&merged.edits)?, undo);
+        for &position in part.terms.purpose.resolved() {
+            undo.conflicts.extend(self.tables.take_conflicts(audience, position)?);
+        }
         Ok(merged.deaths)
     }
 }

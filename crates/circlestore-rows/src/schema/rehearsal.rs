@@ -24,7 +24,7 @@ const SYSTEM_TABLES: [(&str, &str); 7] = [
     ("circlestore_outbox", "seq, id, kind, state, error, content"),
     (
         "circlestore_conflicts",
-        "audience, position, ordinal, write, author, error, table_name, change, content",
+        "audience, position, ordinal, write, author, error, table_name, change, content, parents",
     ),
     ("circlestore_users", "id, name, admin"),
     ("circlestore_devices", "id, user"),

@@ -6,6 +6,7 @@ use rusqlite::{Connection, OptionalExtension};
 use super::{statements::Statements, tables::Place};
 use crate::{
     Error, Result, Rows, Value,
+    key::Key,
     schema::{
         Affinity, Column, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema, SchemaErrors, Table,
         TableId, quote,
@@ -64,6 +65,11 @@ impl Catalog {
 
     pub(crate) fn referenced_keys(&self, table: TableId) -> &[ReferencedKey] {
         &self.derived(table).referenced_keys
+    }
+
+    /// The values by which other rows can reference this one.
+    pub(crate) fn referenced_values(&self, table: TableId, row: &Row) -> impl Iterator<Item = Key> {
+        self.referenced_keys(table).iter().map(move |key| Key::of(table, &key.columns, row))
     }
 
     /// What each column that a migration added holds in a row written before it. NULL for the others.

@@ -126,6 +126,7 @@ impl Rows {
         self.changes.flush(&self.connection)?;
         for statement in [
             "UPDATE circlestore__tracked SET since = max(since, ?2) WHERE audience = ?1",
+            "DELETE FROM circlestore__resolved WHERE audience = ?1 AND position <= ?2",
             "DELETE FROM circlestore__changes WHERE audience = ?1 AND position <= ?2",
         ] {
             self.connection.prepare_cached(statement)?.execute((audience.to_string(), sql(through)))?;

@@ -12,7 +12,7 @@ use super::{
     tables::{Place, read_row},
 };
 use crate::{
-    Change, Loss, Part, Read, Result, Value,
+    Change, Loss, Part, Purpose, Read, Result, Value,
     fold::reads::Number,
     part::value_read,
     schema::{Affinity, ColumnId, MergeRule, Schema, Table},
@@ -37,8 +37,11 @@ pub(crate) struct Conflict {
 }
 
 impl Conflict {
-    /// One for each change of a lost part, and at least one.
+    /// One for each change of a lost edit, and at least one.
     pub(crate) fn lost(schema: &Schema, position: Position, part: Option<&Part>, loss: Loss) -> Vec<Self> {
+        if part.is_some_and(|part| part.terms.purpose != Purpose::Edit) {
+            return Vec::new();
+        }
         let Some(part) = part.filter(|part| !part.changes.is_empty()) else {
             return vec![Self { error: loss.name(), table: None, change: None, content: "{}".to_owned() }];
         };
@@ -53,8 +56,7 @@ impl Conflict {
 
     /// A circle's row that went with a parent in the store.
     pub(crate) fn parent_deleted(table: &Table, position: Position, row: &Row) -> Self {
-        let content =
-            json_text(table.sent_columns(position).map(|id| (&table.columns[id].name, json(&row[id]))));
+        let content = row_content(table, position, row);
         Self { error: "ParentDeleted", table: Some(table.name.clone()), change: Some("delete"), content }
     }
 
@@ -69,6 +71,11 @@ impl Conflict {
         let content = content(table, position, change, read);
         Self { error, table: table.map(|table| table.name.clone()), change: Some(change.kind()), content }
     }
+}
+
+/// A whole row as a JSON object of columns.
+pub(crate) fn row_content(table: &Table, position: Position, row: &Row) -> String {
+    json_text(table.sent_columns(position).map(|id| (&table.columns[id].name, json(&row[id]))))
 }
 
 /// A change as a JSON object of columns. Values that fit no column are named by their place: `#0`, `#1`, ...
@@ -118,12 +125,13 @@ pub(crate) fn table_name(place: Place) -> &'static str {
 }
 
 /// Stores all the conflicts that one entry causes in one audience, in an order that no reader's indexes affect.
+/// The first of them keeps the deleted `parents` of all.
 pub(crate) fn record(
     connection: &Connection,
     place: Place,
     audience: Audience,
     origin: Origin,
-    mut conflicts: Vec<Conflict>,
+    (mut conflicts, mut parents): (Vec<Conflict>, Option<String>),
     digest: &mut Sum,
 ) -> Result<()> {
     conflicts.sort();
@@ -138,6 +146,7 @@ pub(crate) fn record(
             conflict.table.into(),
             conflict.change.into(),
             Value::Text(conflict.content),
+            parents.take().into(),
         ];
         insert(connection, place, &row, digest)?;
     }
@@ -146,9 +155,14 @@ pub(crate) fn record(
 
 /// Takes a row of `circlestore_conflicts`.
 pub(crate) fn insert(connection: &Connection, place: Place, row: &Row, digest: &mut Sum) -> Result<()> {
-    let insert = format!("INSERT INTO {} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", table_name(place));
-    connection.prepare_cached(&insert)?.execute(params_from_iter(row))?;
     digest.add_conflict(row);
+    store(connection, place, row)
+}
+
+/// The same, for a row that the digest has already.
+pub(crate) fn store(connection: &Connection, place: Place, row: &Row) -> Result<()> {
+    let insert = format!("INSERT INTO {} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", table_name(place));
+    connection.prepare_cached(&insert)?.execute(params_from_iter(row))?;
     Ok(())
 }
 

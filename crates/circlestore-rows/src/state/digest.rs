@@ -44,6 +44,10 @@ impl Sum {
         self.combine(&expand(&pack(vec![b'c'], row)), u16::wrapping_add);
     }
 
+    pub(crate) fn remove_conflict(&mut self, row: &Row) {
+        self.combine(&expand(&pack(vec![b'c'], row)), u16::wrapping_sub);
+    }
+
     /// Takes a row of `circlestore__lost`.
     pub(crate) fn add_lost(&mut self, row: &Row) {
         self.combine(&expand(&pack(vec![b'l'], row)), u16::wrapping_add);

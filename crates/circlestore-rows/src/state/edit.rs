@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::tables::{Tables, primary_key};
+use super::{
+    conflicts,
+    tables::{Tables, primary_key},
+};
 use crate::{
     Error, Failure, Loss, Result, Value,
     schema::{ColumnId, Table, TableId},
@@ -55,7 +58,11 @@ impl Step<'_> {
 /// How to take one tentative write off the tables again. It is good only while the tables are exactly as
 /// that write left them: undo later writes first, and undo before a fold, a migration or a purge.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Undo(Vec<Edit>);
+pub struct Undo {
+    edits: Vec<Edit>,
+    /// The rows of the conflicts that it resolves.
+    pub(crate) conflicts: Vec<Row>,
+}
 
 impl Tables<'_> {
     /// Makes all the edits, or none and says which rule the result would break.
@@ -74,7 +81,7 @@ impl Tables<'_> {
     }
 
     pub(crate) fn remember(&self, steps: &[Step<'_>], undo: &mut Undo) {
-        undo.0.extend(steps.iter().map(|step| step.to_undo(&self.catalog.schema[step.table])));
+        undo.edits.extend(steps.iter().map(|step| step.to_undo(&self.catalog.schema[step.table])));
     }
 
     pub(crate) fn undo(&self, undo: &Undo) -> Result<()> {
@@ -82,10 +89,11 @@ impl Tables<'_> {
             let width = self.catalog.schema.table(edit.table).map(|table| table.columns.len());
             width.is_some() && edit.old.iter().chain(&edit.new).all(|row| Some(row.len()) == width)
         };
-        if !undo.0.iter().all(fits) {
+        if !undo.edits.iter().all(fits) {
             return Err(Error::Damaged("outbox"));
         }
-        self.take_back(undo.0.iter().map(Edit::step))
+        undo.conflicts.iter().try_for_each(|row| conflicts::store(self.connection, self.place, row))?;
+        self.take_back(undo.edits.iter().map(Edit::step))
     }
 
     /// Deletes, then updates, then inserts. SQLite checks UNIQUE row by row, and a write is judged only on

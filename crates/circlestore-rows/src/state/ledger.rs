@@ -13,7 +13,12 @@ use super::{
     conflicts::Origin,
     position_at, sql,
 };
-use crate::{Error, Result, Rows, Value, key::Key, schema::ReferenceId, value::pack};
+use crate::{
+    Error, Result, Rows, Value,
+    key::Key,
+    schema::{ReferenceId, TableId},
+    value::{Row, pack},
+};
 
 /// Few enough for a page to stay inside one of SQLite's. Pages are hashed, so every device uses this number.
 const EVENTS_IN_A_PAGE: usize = 32;
@@ -29,7 +34,13 @@ pub(crate) struct Gone {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Page {
     Born(Vec<Key>),
-    Died { write: WriteId, author: UserId, gone: Vec<Gone> },
+    Died {
+        write: WriteId,
+        author: UserId,
+        gone: Vec<Gone>,
+    },
+    /// A deleted row that something could reference.
+    Remains(TableId, Row),
 }
 
 impl Page {
@@ -42,6 +53,7 @@ impl Page {
         postcard::from_bytes(body).ok().filter(|page| match page {
             Self::Born(keys) => keys.len() <= EVENTS_IN_A_PAGE,
             Self::Died { gone, .. } => gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses),
+            Self::Remains(table, _) => catalog.schema.table(*table).is_some(),
         })
     }
 
@@ -55,6 +67,7 @@ impl Page {
         match self {
             Self::Born(keys) => keys,
             Self::Died { gone, .. } => gone.iter().map(key).collect(),
+            Self::Remains(..) => Vec::new(),
         }
     }
 }
@@ -69,7 +82,13 @@ pub(crate) struct Link {
 pub(crate) struct Ledger<'a>(pub(crate) &'a Connection);
 
 impl Ledger<'_> {
-    pub(crate) fn record(&self, origin: Origin, born: &[Key], gone: &[Gone]) -> Result<()> {
+    pub(crate) fn record(
+        &self,
+        origin: Origin,
+        born: &[Key],
+        gone: &[Gone],
+        remains: impl Iterator<Item = (TableId, Row)>,
+    ) -> Result<()> {
         if born.is_empty() && gone.is_empty() {
             return Ok(());
         }
@@ -77,8 +96,9 @@ impl Ledger<'_> {
         let births = born.chunks(EVENTS_IN_A_PAGE).map(|keys| Page::Born(keys.to_vec()));
         let deaths =
             gone.chunks(EVENTS_IN_A_PAGE).map(|gone| Page::Died { write, author, gone: gone.to_vec() });
+        let remains = remains.filter(|_| !gone.is_empty()).map(|(table, row)| Page::Remains(table, row));
         let mut head = self.head()?;
-        for (ordinal, page) in (0..).zip(births.chain(deaths)) {
+        for (ordinal, page) in (0..).zip(births.chain(deaths).chain(remains)) {
             head = self.append(head, (position, ordinal), &pack(Vec::new(), &page))?;
         }
         Ok(())

@@ -11,6 +11,8 @@ pub(crate) mod lives;
 pub(crate) mod lost;
 pub(crate) mod mirror;
 mod purge;
+pub(crate) mod remains;
+mod resolved;
 mod reveal;
 mod statements;
 pub(crate) mod tables;

@@ -12,13 +12,14 @@ CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   table_name TEXT,
   change     TEXT,
   content    TEXT NOT NULL,
+  parents    TEXT,
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
 -- The same for circles that are still loading. The two can exchange b-trees, so they must stay alike.
 CREATE TABLE IF NOT EXISTS circlestore__aside_conflicts (
   audience TEXT NOT NULL, position INTEGER NOT NULL, ordinal INTEGER NOT NULL, write TEXT NOT NULL,
-  author TEXT NOT NULL, error TEXT NOT NULL, table_name TEXT, change TEXT, content TEXT NOT NULL,
+  author TEXT NOT NULL, error TEXT NOT NULL, table_name TEXT, change TEXT, content TEXT NOT NULL, parents TEXT,
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
@@ -67,6 +68,14 @@ CREATE TABLE IF NOT EXISTS circlestore__changes (
   keys     BLOB NOT NULL
 );
 CREATE INDEX IF NOT EXISTS circlestore__changes_in_order ON circlestore__changes (audience, position);
+
+-- The conflicts that were resolved meanwhile: by the write at which position, and from which.
+CREATE TABLE IF NOT EXISTS circlestore__resolved (
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  resolved INTEGER NOT NULL,
+  PRIMARY KEY (audience, position, resolved)
+) WITHOUT ROWID;
 
 -- Rows that an import has taken out until their unique values are free. Empty between transactions.
 CREATE TABLE IF NOT EXISTS circlestore__lifted (edit BLOB NOT NULL);

@@ -85,7 +85,8 @@ impl Rows {
             shown: conflicts::table_name(Place::Shown).into(),
             aside: conflicts::table_name(Place::Aside).into(),
             audience: "audience".into(),
-            stored: "audience, position, ordinal, write, author, error, table_name, change, content".into(),
+            stored: "audience, position, ordinal, write, author, error, table_name, change, content, parents"
+                .into(),
         };
         tables.chain([conflicts]).collect()
     }

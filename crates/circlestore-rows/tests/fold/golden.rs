@@ -37,6 +37,6 @@ fn parts_conflicts_and_digests_keep_their_form() {
     assert_eq!(device.conflicts(), conflicts);
     assert_eq!(
         device.rows.digest(Audience::Store).unwrap().to_string(),
-        "27671954cc162788520c8d978bec510af42bba62012bfb66557bdd1cd87248c8"
+        "349d1699942fc0b883d6e68f20f1d4c43702e3fcb871787a98fb13c767bde869"
     );
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position, WriteId};
-use circlestore_rows::{Change, Part, Value, Verdicts, schema::TableId};
+use circlestore_rows::{Change, Part, Purpose, Value, Verdicts, schema::TableId};
 use fastrand::Rng;
 
 use crate::{
@@ -44,6 +44,10 @@ fn random_part(rng: &mut Rng, audience: Audience, earlier: &[Entry]) -> Part {
     if rng.u8(..12) == 0 {
         // Also ids that are yet to be used, whose later loss a late reader must not see too early.
         part.after.push(WriteId(rng.usize(..earlier.len() + 5).to_le_bytes()));
+    }
+    if rng.u8(..6) == 0 {
+        let position = |_| Position(rng.u64(..earlier.len() as u64 + 3));
+        part.terms.purpose = Purpose::Dismiss((0..4).map(position).collect());
     }
     part
 }

@@ -71,8 +71,11 @@ impl Planner<'_> {
             // A copy sent earlier may have been saved before the removal. Only a device that is current knows.
             return self.is_current().then_some(Plan::Reject(Rejection::AccessLost));
         }
-        if doomed || draft.parts.len() == 1 {
-            return Some(Plan::Write { withdrawn: doomed, parts: self.parts(draft) });
+        if doomed {
+            return Some(self.withdrawn(draft, &[]));
+        }
+        if draft.parts.len() == 1 {
+            return Some(Plan::Write { withdrawn: false, parts: self.parts(draft) });
         }
         self.plan_spanning(item, draft, first)
     }
@@ -103,8 +106,12 @@ impl Planner<'_> {
 
     fn withdrawn(&self, draft: &Draft, losses: &[(Audience, Loss)]) -> Plan {
         let part = |(audience, part): (&Audience, &Part)| {
-            let withdrawn_for = losses.iter().find(|(lost, _)| lost == audience).map(|(_, loss)| *loss);
-            self.plain(*audience, Body::of_changes(&Part { withdrawn_for, ..part.clone() }))
+            let withdrawn_for = losses
+                .iter()
+                .find(|(lost, _)| lost == audience)
+                .map(|(_, loss)| *loss)
+                .or(part.withdrawn_for);
+            self.plain(*audience, Body::of_changes(&part.withdrawn(withdrawn_for)))
         };
         Plan::Write { withdrawn: true, parts: draft.parts.iter().map(part).collect() }
     }

@@ -1,0 +1,66 @@
+//! `conflicts` and `row`: each change is a write, and needs no network.
+
+use circlestore::{Device, Value, WriteId};
+
+use crate::{Output, Result, status};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a write's lost changes again, and put back the rows that it set aside
+    #[command(alias = "retry")]
+    Restore(Which),
+    /// Take a write's conflicts away for every reader
+    Dismiss(Which),
+}
+
+#[derive(clap::Args)]
+pub struct Which {
+    /// The write that the conflicts are listed under
+    write: WriteId,
+    /// Only those in this audience: `store`, or a circle's id or name
+    #[arg(long = "in", value_name = "AUDIENCE")]
+    audience: Option<String>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum RowCommand {
+    /// Move a row and its descendants to another audience, as one write
+    Move {
+        /// Its table
+        table: String,
+        /// Its primary key, without the audience
+        #[arg(required = true)]
+        key: Vec<String>,
+        /// `store`, or a circle's id or name
+        #[arg(long, value_name = "AUDIENCE")]
+        from: String,
+        /// `store`, or a circle's id or name
+        #[arg(long, value_name = "AUDIENCE")]
+        to: String,
+    },
+}
+
+pub fn run(device: &Device, command: Option<Command>, output: Output) -> Result<()> {
+    let within = |name: Option<String>| name.map(|name| device.find_audience(&name)).transpose();
+    match command {
+        None => status::conflicts(device, output),
+        Some(Command::Restore(Which { write, audience })) => {
+            let id = device.restore_conflicts(write, within(audience)?)?;
+            output.queued(id, format_args!("restore the conflicts of {write}"))
+        }
+        Some(Command::Dismiss(Which { write, audience })) => {
+            let id = device.dismiss_conflicts(write, within(audience)?)?;
+            output.queued(id, format_args!("dismiss the conflicts of {write}"))
+        }
+    }
+}
+
+pub fn move_row(
+    device: &Device,
+    RowCommand::Move { table, key, from, to }: RowCommand,
+    output: Output,
+) -> Result<()> {
+    let key: Vec<Value> = key.into_iter().map(Value::Text).collect();
+    let id = device.move_row(&table, &key, device.find_audience(&from)?, device.find_audience(&to)?)?;
+    output.queued(id, format_args!("move a row of {table} to {to}"))
+}
