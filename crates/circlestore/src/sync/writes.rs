@@ -79,7 +79,7 @@ impl Batch<'_> {
             self.note_own(Receipt { stamp: entry.stamp, position })?;
         }
         if self.session.passing_over {
-            return self.purge_if_revoked(through.position);
+            return self.pass_over(through.position);
         }
         if self.database.progress.missing.is_none() {
             self.database.progress.missing = self.store_key_missing_for(&writes)?;
@@ -100,6 +100,18 @@ impl Batch<'_> {
         self.database.progress.data = through;
         self.report_progress(Audience::Store, through.position);
         self.settle_circles()
+    }
+
+    /// A device that is revoked in the middle of a jump can load no more. If a saved write awaits its verdict, it
+    /// connects again, and is then sent the log up to its revocation.
+    fn pass_over(&mut self, through: Position) -> Result<()> {
+        let is_revoked =
+            self.knowledge.rosters.access(self.identity.id(), Audience::Store, through).is_none();
+        if is_revoked && self.database.outbox.items().iter().any(|item| item.saved.is_some()) {
+            self.session.over = true;
+            return Ok(());
+        }
+        self.purge_if_revoked(through)
     }
 
     /// The data cursor moves by whole blocks, so one that needs a missing key waits whole.

@@ -88,3 +88,27 @@ fn a_migration_inside_the_gap_arrives_with_the_jump() {
     agency.assert_agrees(&ben);
     watch.assert_loaded(Audience::Store);
 }
+
+#[test]
+fn a_device_revoked_in_the_middle_of_a_jump_still_learns_its_verdicts() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    let write = run(&ben, "INSERT INTO patient (id, mrn, name) VALUES ('his', 'his', 'Someone')", &[]);
+    for _ in 0..40 {
+        run(&agency.ada, "INSERT INTO patient (mrn, name) VALUES (uuid7(), hex(randomblob(100000)))", &[]);
+    }
+    agency.admit(0..400);
+
+    // The jump takes several round trips, and Ben's syncing stands still in his listener.
+    let (ada, user) = (agency.ada.clone(), ben.user().unwrap());
+    let _revoking = ben.subscribe(move |event| {
+        if let Event::Outbox { state: ItemState::Saved, .. } = event {
+            ada.revoke(&[user], &[]).unwrap();
+            sync(&ada);
+        }
+    });
+    sync(&ben);
+    sync(&ben);
+    assert!(ben.status().unwrap().revoked);
+    assert_eq!(ben.outbox_item(write).unwrap().unwrap().state, ItemState::Applied);
+}
