@@ -91,6 +91,10 @@ pub enum Command {
         #[serde(default)]
         manager: bool,
     },
+    AddReadOnly {
+        circle: String,
+        users: Vec<String>,
+    },
     RemoveMembers {
         circle: String,
         users: Vec<String>,

@@ -165,6 +165,9 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::AddMembers { circle, users: names, manager } => {
             device.add_members(device.find_circle(&circle)?, &users(&names)?, manager)?.into()
         }
+        Command::AddReadOnly { circle, users: names } => {
+            device.add_read_only(device.find_circle(&circle)?, &users(&names)?)?.into()
+        }
         Command::RemoveMembers { circle, users: names } => {
             device.remove_members(device.find_circle(&circle)?, &users(&names)?)?.into()
         }

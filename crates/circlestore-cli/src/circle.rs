@@ -25,6 +25,9 @@ pub enum Command {
         /// Let them add and remove members
         #[arg(long)]
         manager: bool,
+        /// Let them read but not write; for members, take the right to write away
+        #[arg(long, conflicts_with = "manager")]
+        read_only: bool,
     },
     /// Remove users, whose devices then hide the circle's rows
     Remove(Members),
@@ -65,7 +68,11 @@ pub fn run(device: &Device, command: Command, output: Output) -> Result<()> {
             let id = device.create_circle(&name)?;
             output.reply(json!({ "id": id.to_string() }), format_args!("Created the circle {id}: {name}."))
         }
-        Command::Add { whom: Members { circle, users }, manager } => {
+        Command::Add { whom: Members { circle, users }, read_only: true, .. } => {
+            let id = device.add_read_only(device.find_circle(&circle)?, &find_users(device, &users)?)?;
+            output.queued(id, format_args!("add {} to {circle}", counted(users.len(), "read-only member")))
+        }
+        Command::Add { whom: Members { circle, users }, manager, .. } => {
             let id =
                 device.add_members(device.find_circle(&circle)?, &find_users(device, &users)?, manager)?;
             let whom = counted(users.len(), if manager { "manager" } else { "member" });

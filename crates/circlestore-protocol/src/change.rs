@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// What a user may do in an audience.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// Reads and writes.
     Member,
@@ -17,6 +17,8 @@ pub enum Role {
     Manager,
     /// In the store: also enrols and revokes users, and sees and removes the members of any circle.
     Admin,
+    /// In a circle: reads, looks after keys, disputes checkpoints and may leave, but writes nothing.
+    ReadOnly,
 }
 
 impl Role {
@@ -26,6 +28,7 @@ impl Role {
             Self::Member => "member",
             Self::Manager => "manager",
             Self::Admin => "admin",
+            Self::ReadOnly => "read-only",
         }
     }
 }
@@ -118,12 +121,12 @@ pub enum Change {
         /// The circle's name.
         name: Sealed,
     },
-    /// Adds users to a circle, or makes members managers.
+    /// Adds users to a circle, or gives members another role. A manager who is added as a member stays a manager.
     Add {
         /// Whom.
         users: Vec<UserId>,
-        /// Whether they will be managers.
-        manager: bool,
+        /// As what.
+        role: Role,
         /// How far the author had seen the rosters when the user asked for this.
         decided_at: Position,
     },

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AudienceKey, Body, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Head, Identity,
-    Invitee, Keyring, Kind, Opening, Part, Position, PublicKeys, Purpose, Rejection, RequiredWrap,
+    Invitee, Keyring, Kind, Opening, Part, Position, PublicKeys, Purpose, Rejection, RequiredWrap, Role,
     RosterChange, Rosters, Signature, Slot, Stamp, Submission, UserId, Wrap, Write,
 };
 
@@ -19,7 +19,7 @@ pub enum Intent {
     Join { invite: DeviceId, proof: Signature },
     Revoke { users: Vec<UserId>, devices: Vec<DeviceId> },
     Create { name: String },
-    Add { circle: CircleId, users: Vec<UserId>, manager: bool, decided_at: Position },
+    Add { circle: CircleId, users: Vec<UserId>, role: Role, decided_at: Position },
     Remove { circle: CircleId, users: Vec<UserId>, decided_at: Position },
     Open { audience: Audience, void: Vec<Epoch> },
     AskKey { audience: Audience, epoch: Epoch },
@@ -85,6 +85,11 @@ impl Composer<'_> {
         let author = self.identity.id();
         if parts.iter().any(|part| self.rosters.access(author, part.audience, Rosters::NOW).is_none()) {
             return Err(Denial::from(Rejection::AccessLost).into());
+        }
+        if !kind.is_open_to_read_only()
+            && parts.iter().any(|part| self.rosters.is_read_only(author, part.audience))
+        {
+            return Err(Denial::from(Rejection::NotPermitted).into());
         }
         let mut slots = Vec::with_capacity(parts.len());
         for &Plain { audience, guard, seen, ref body } in parts {
@@ -157,8 +162,8 @@ impl Composer<'_> {
                 let name = minted.seal(Purpose::Name, name.as_bytes(), rng);
                 (circle, Change::Create { commitment: minted.commitment(circle, Epoch(0)), name })
             }
-            Intent::Add { circle, users, manager, decided_at } => {
-                (circle.into(), Change::Add { users, manager, decided_at })
+            Intent::Add { circle, users, role, decided_at } => {
+                (circle.into(), Change::Add { users, role, decided_at })
             }
             Intent::Remove { circle, users, decided_at } => {
                 (circle.into(), Change::Remove { users, decided_at })

@@ -88,6 +88,13 @@ pub enum Kind {
     Dispute(Position),
 }
 
+impl Kind {
+    /// Whether a read-only member may log it. A checkpoint counts as writing, since its loaders take its rows.
+    pub fn is_open_to_read_only(&self) -> bool {
+        matches!(self, Self::Dispute(_))
+    }
+}
+
 /// One transaction, or a step in publishing a checkpoint.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {

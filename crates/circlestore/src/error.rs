@@ -21,6 +21,8 @@ pub enum Error {
     Rows(#[from] circlestore_rows::Error),
     #[error("this device is not in the audience {0}; ask a manager or an admin to add you, then sync")]
     NotAMember(Audience),
+    #[error("you may only read the circle {0}; ask one of its managers to add you as a member")]
+    ReadOnly(CircleId),
     #[error("the circle {0} is still loading; sync, and write again once its state is 'ready'")]
     CircleReloading(CircleId),
     #[error("the write is {0} bytes and the limit is {limit}; split it into several", limit = limits::WRITE_BYTES)]
@@ -121,6 +123,7 @@ impl Error {
             Self::Schema(errors) => errors.name(),
             Self::Rows(error) => error.name(),
             Self::NotAMember(_) => "NotAMember",
+            Self::ReadOnly(_) => Rejection::NotPermitted.name(),
             Self::CircleReloading(_) => "CircleReloading",
             Self::WriteTooLarge(_) | Self::TooManyAudiences(_) => "WriteTooLarge",
             Self::BadName => "BadName",

@@ -4,8 +4,8 @@
 use std::{str::FromStr, time::Duration};
 
 use circlestore_protocol::{
-    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, Rosters, UserId, WriteId,
-    limits,
+    Audience, CircleId, Code, DeviceId, Identity, Intent, PublicKeys, Rejection, Role, Rosters, UserId,
+    WriteId, limits,
 };
 use serde_json::json;
 
@@ -59,9 +59,19 @@ impl Device {
 
     /// Adds users to a circle that this user manages. They get its whole history.
     pub fn add_members(&self, circle: CircleId, users: &[UserId], manager: bool) -> Result<WriteId> {
+        self.add_as(circle, users, if manager { Role::Manager } else { Role::Member })
+    }
+
+    /// Adds users who may read the circle but not write to it, or takes that right from members.
+    /// [`Self::add_members`] gives it back.
+    pub fn add_read_only(&self, circle: CircleId, users: &[UserId]) -> Result<WriteId> {
+        self.add_as(circle, users, Role::ReadOnly)
+    }
+
+    fn add_as(&self, circle: CircleId, users: &[UserId], role: Role) -> Result<WriteId> {
         self.enqueue(|database, id| {
             let decided_at = database.progress.roster.position;
-            database.push_change(id, Intent::Add { circle, users: users.to_vec(), manager, decided_at })
+            database.push_change(id, Intent::Add { circle, users: users.to_vec(), role, decided_at })
         })
     }
 
@@ -188,8 +198,8 @@ fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Link { keys, .. } => json!({ "code": keys.id().to_string() }),
         Intent::Revoke { users, devices } => json!({ "users": texts(users), "devices": texts(devices) }),
         Intent::Create { name } => json!({ "name": name }),
-        Intent::Add { circle, users, manager, .. } => {
-            json!({ "circle": circle.to_string(), "users": texts(users), "manager": manager })
+        Intent::Add { circle, users, role, .. } => {
+            json!({ "circle": circle.to_string(), "users": texts(users), "role": role.name() })
         }
         Intent::Remove { circle, users, .. } => {
             json!({ "circle": circle.to_string(), "users": texts(users) })

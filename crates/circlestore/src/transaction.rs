@@ -122,6 +122,9 @@ impl Database {
         }
         for circle in draft.parts.keys().filter_map(|audience| audience.circle()) {
             match self.circle_state(circle)? {
+                Some(AudienceState::Ready) if self.is_read_only(circle)? => {
+                    return Err(Error::ReadOnly(circle));
+                }
                 Some(AudienceState::Ready) => {}
                 Some(AudienceState::Reloading) => return Err(Error::CircleReloading(circle)),
                 None => return Err(Error::NotAMember(circle.into())),

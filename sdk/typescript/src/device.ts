@@ -132,9 +132,14 @@ export class Device {
     return this.#run("createCircle", { name });
   }
 
-  /** Adds users, who get the circle's whole history. Like the next three, it returns the change's outbox id. */
+  /** Adds users, who get the circle's whole history. Like the next four, it returns the change's outbox id. */
   addMembers(circle: string, users: readonly string[], options: { manager?: boolean } = {}): Promise<string> {
     return this.#run("addMembers", { circle, users, ...options });
+  }
+
+  /** Adds users who may read but not write, or takes that right from members. `addMembers` gives it back. */
+  addReadOnly(circle: string, users: readonly string[]): Promise<string> {
+    return this.#run("addReadOnly", { circle, users });
   }
 
   /** Removes users from a circle. Its managers may, and any admin. */

@@ -43,6 +43,11 @@ fn follow(guide: &str) {
 }
 
 #[test]
+fn the_guide_to_permissions_is_true() {
+    follow(include_str!("../../../../docs/permissions.md"));
+}
+
+#[test]
 fn the_guide_to_conflicts_is_true() {
     follow(include_str!("../../../../docs/conflicts.md"));
 }

@@ -93,13 +93,13 @@ impl Change {
         directory: &Directory,
         decided_at: circlestore::Position,
     ) -> circlestore_protocol::Intent {
-        use circlestore_protocol::Intent;
+        use circlestore_protocol::{Intent, Role};
         let id = |circle: &u32| directory.circles[*circle as usize];
         match self {
             Self::Add { circle, users } => Intent::Add {
                 circle: id(circle),
                 users: directory.user_ids(users),
-                manager: false,
+                role: Role::Member,
                 decided_at,
             },
             Self::Remove { circle, users } => {

@@ -13,8 +13,31 @@ struct Membership {
     /// Each stay, as the circle's own changes tell it.
     stays: Vec<Span>,
     manager: bool,
+    /// The stretches of those stays in which the user could not write.
+    read_only: Vec<Span>,
     /// The latest removal by each device, even of a user who was not in: it supersedes adds that had not seen it.
+    /// Taking away the right to write counts as one.
     removals: BTreeMap<DeviceId, Position>,
+}
+
+impl Membership {
+    fn is_read_only(&self, position: Position) -> bool {
+        self.read_only.iter().any(|span| span.holds(position))
+    }
+
+    fn role(&self, is_heir: bool, position: Position) -> Role {
+        match self.manager || is_heir {
+            true => Role::Manager,
+            false if self.is_read_only(position) => Role::ReadOnly,
+            false => Role::Member,
+        }
+    }
+
+    fn end_read_only(&mut self, position: Position) {
+        if let Some(span) = self.read_only.last_mut() {
+            span.until.get_or_insert(position);
+        }
+    }
 }
 
 /// Everyone who is or was in a circle.
@@ -48,15 +71,17 @@ impl CircleRoster {
     /// The members and their roles, after the circle's latest change.
     pub fn roles(&self, store: &StoreRoster, position: Position) -> Vec<(UserId, Role)> {
         let heir = self.heir(store, position);
-        let role = |user| {
-            if self.members[&user].manager || heir == Some(user) { Role::Manager } else { Role::Member }
-        };
+        let role = |user| self.members[&user].role(heir == Some(user), position);
         self.members(store, position).map(|user| (user, role(user))).collect()
     }
 
     /// Whether a user lost their place after `position`, whether or not they have been added again.
     pub fn left_since(&self, user: UserId, position: Position) -> bool {
         self.stays(user).iter().any(|stay| stay.until.is_some_and(|until| until > position))
+    }
+
+    pub(super) fn is_read_only(&self, user: UserId, position: Position) -> bool {
+        self.members.get(&user).is_some_and(|membership| membership.is_read_only(position))
     }
 
     pub(super) fn stay_at(&self, user: UserId, position: Position) -> Option<Span> {
@@ -68,18 +93,18 @@ impl CircleRoster {
     }
 
     pub(super) fn role(&self, store: &StoreRoster, user: UserId, position: Position) -> Option<Role> {
-        self.has_member(store, user, position).then(|| {
-            let manages = self.members[&user].manager || self.heir(store, position) == Some(user);
-            if manages { Role::Manager } else { Role::Member }
-        })
+        self.has_member(store, user, position)
+            .then(|| self.members[&user].role(self.heir(store, position) == Some(user), position))
     }
 
-    /// The longest-standing member, if the circle has no manager left.
+    /// The longest-standing member, if the circle has no manager left. One who is read-only comes last, and can
+    /// write only from the circle's next change on: whatever made her the heir has closed the epoch.
     fn heir(&self, store: &StoreRoster, position: Position) -> Option<UserId> {
         if self.members(store, position).any(|user| self.members[&user].manager) {
             return None;
         }
-        self.members(store, position).min_by_key(|user| self.stay_at(*user, position).map(|stay| stay.from))
+        let since = |user| self.stay_at(user, position).map(|stay| stay.from);
+        self.members(store, position).min_by_key(|&user| (self.is_read_only(user, position), since(user)))
     }
 
     /// Whether the store revoked a device that held this circle's key, after `opened` and up to `position`.
@@ -101,10 +126,13 @@ impl CircleRoster {
         position: Position,
     ) -> Result<(), Denial> {
         let actor = store.acting_user(author, position)?;
-        // A change that its author decided on before being removed stays dead if the author comes back, so one that
-        // was shown as rejected cannot turn up later from an old connection.
+        // A change that its author decided on before being removed or made read-only stays dead if that is undone, so
+        // one that was shown as rejected cannot turn up later from an old connection.
         let role_since = |decided_at| {
             let role = self.role(store, actor, position).filter(|_| !self.left_since(actor, decided_at));
+            let mut demotions = self.members.get(&actor).into_iter().flat_map(|it| &it.read_only);
+            let role = role
+                .map(|role| if demotions.any(|span| span.from > decided_at) { Role::ReadOnly } else { role });
             role.ok_or(if self.stays(actor).is_empty() {
                 Rejection::NotPermitted
             } else {
@@ -112,8 +140,10 @@ impl CircleRoster {
             })
         };
         match change {
-            Change::Add { users, decided_at, .. } => {
+            Change::Add { users, role, decided_at } => {
+                require(*role != Role::Admin, Denial::Invalid)?;
                 require(role_since(*decided_at)? == Role::Manager, Rejection::NotPermitted)?;
+                require(*role != Role::ReadOnly || !users.contains(&actor), Rejection::NotPermitted)?;
                 require(users.iter().all(|user| store.has_user(*user, position)), Rejection::UnknownUser)?;
                 let unseen = |(remover, at): (&DeviceId, &Position)| *remover != author && at > decided_at;
                 let mut removals =
@@ -142,35 +172,46 @@ impl CircleRoster {
         position: Position,
     ) -> Vec<UserId> {
         if let Some(heir) = self.heir(store, position) {
-            self.admit(heir, true, position);
+            self.admit(heir, Role::Manager, author, position);
         }
-        let (admitted, manager) = match change {
+        let (admitted, role) = match change {
             Change::Create { name, .. } => {
                 self.name = Some(name.clone());
-                (store.acting_user(author, position).into_iter().collect(), true)
+                (store.acting_user(author, position).into_iter().collect(), Role::Manager)
             }
-            Change::Add { users, manager, .. } => (users.clone(), *manager),
+            Change::Add { users, role, .. } => (users.clone(), *role),
             Change::Remove { users, .. } => {
                 users.iter().for_each(|user| self.remove(*user, author, position));
                 return Vec::new();
             }
             _ => return Vec::new(),
         };
-        admitted.iter().for_each(|user| self.admit(*user, manager, position));
+        admitted.iter().for_each(|user| self.admit(*user, role, author, position));
         admitted
     }
 
-    fn admit(&mut self, user: UserId, manager: bool, position: Position) {
+    fn admit(&mut self, user: UserId, role: Role, author: DeviceId, position: Position) {
         let membership = self.members.entry(user).or_default();
-        membership.manager |= manager;
-        if membership.stays.last().is_none_or(|stay| stay.until.is_some()) {
-            membership.stays.push(Span::starting(position));
+        let is_new = membership.stays.last().is_none_or(|stay| stay.until.is_some());
+        membership.stays.extend(is_new.then(|| Span::starting(position)));
+        if role != Role::ReadOnly {
+            membership.manager |= role == Role::Manager;
+            membership.end_read_only(position);
+        } else if !membership.is_read_only(position) {
+            membership.manager = false;
+            membership.read_only.push(Span::starting(position));
+            if !is_new {
+                membership.removals.insert(author, position);
+                // The user's writes that are under way will be shown as rejected, and must never be admitted.
+                self.record.epochs.close(position);
+            }
         }
     }
 
     fn remove(&mut self, user: UserId, remover: DeviceId, position: Position) {
         let membership = self.members.entry(user).or_default();
         membership.manager = false;
+        membership.end_read_only(position);
         membership.removals.insert(remover, position);
         if let Some(stay) = membership.stays.last_mut().filter(|stay| stay.until.is_none()) {
             stay.until = Some(position);

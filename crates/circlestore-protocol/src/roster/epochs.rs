@@ -109,7 +109,10 @@ impl Rosters {
         let epochs = self.epochs(audience).ok_or(Rejection::AccessLost)?;
         match change {
             Change::Open(opening) => {
-                require(opening.void.is_empty() || role > Role::Member, Rejection::NotPermitted)?;
+                require(
+                    opening.void.is_empty() || matches!(role, Role::Manager | Role::Admin),
+                    Rejection::NotPermitted,
+                )?;
                 require(looks_only_backwards(opening), Denial::Invalid)?;
                 require(opening.epoch == epochs.next(), Denial::Stale)?;
                 require(opening.recipients == self.recipients_digest(audience, position), Denial::Stale)

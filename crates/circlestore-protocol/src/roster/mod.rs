@@ -130,7 +130,7 @@ impl Rosters {
         (record.span.holds(position) && !audience.circle().is_some_and(lost_a_device)).then_some(epoch)
     }
 
-    /// Whether a write's author may put this part at `position`: it is a member, and the epoch is open.
+    /// Whether a write's author may put this part at `position`: it is a member who may write, and the epoch is open.
     pub fn check_part(&self, entry: &VerifiedEntry, part: &Part, position: Position) -> Result<(), Denial> {
         require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
         let user = self.store.acting_user(entry.author, position)?;
@@ -143,7 +143,19 @@ impl Rosters {
             )?;
         }
         require(self.access(entry.author, part.audience, position).is_some(), Rejection::AccessLost)?;
+        let circle = part.audience.circle().and_then(|circle| self.circle(circle));
+        let is_open_to_all = entry.write().is_some_and(|write| write.kind.is_open_to_read_only());
+        require(
+            is_open_to_all || !circle.is_some_and(|it| it.is_read_only(user, position)),
+            Rejection::NotPermitted,
+        )?;
         require(self.open_epoch(part.audience, position) == Some(part.epoch), Denial::Stale)
+    }
+
+    /// Whether the device's user is read-only in an audience, after its latest change.
+    pub fn is_read_only(&self, device: DeviceId, audience: Audience) -> bool {
+        let role = self.store.holder(device).and_then(|holder| self.role(holder.user, audience, Self::NOW));
+        role == Some(Role::ReadOnly)
     }
 
     /// Whether `author` may make a change at `position`, which is after all of that roster's changes.

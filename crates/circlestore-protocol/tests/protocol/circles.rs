@@ -55,6 +55,52 @@ fn a_circle_with_no_manager_promotes_its_longest_standing_member_for_good() {
 }
 
 #[test]
+fn a_read_only_member_writes_nothing_as_of_the_entrys_position_but_looks_after_keys_and_may_leave() {
+    let (mut log, [bob, cy, _], circle) = Log::with_circle();
+    let (early, before) = (log.write(cy, &[circle.into()]), log.head());
+    let early = log.rosters.verify(early).unwrap();
+    let check = |log: &Log, at| {
+        log.rosters.check_part(&early, early.write().unwrap().part(circle.into()).unwrap(), at)
+    };
+    let unaware = log.add(circle, cy, false);
+    assert_eq!(log.change(bob, log.add_as(circle, bob, Role::ReadOnly)), rejected(NotPermitted));
+    log.change(bob, log.add_as(circle, cy, Role::ReadOnly)).unwrap();
+    assert_eq!((check(&log, before), check(&log, log.head().next())), (Ok(()), rejected(NotPermitted)));
+
+    log.change(cy, Intent::AskKey { audience: circle.into(), epoch: Epoch(0) }).unwrap();
+    log.change(cy, open(circle)).unwrap();
+    assert_eq!(
+        log.change(cy, Intent::Open { audience: circle.into(), void: vec![Epoch(0)] }),
+        rejected(NotPermitted)
+    );
+    assert_eq!(log.change(cy, unaware), rejected(NotPermitted));
+
+    log.change(bob, log.add(circle, cy, false)).unwrap();
+    assert_eq!(
+        (log.role(cy, circle), check(&log, log.head().next())),
+        (Some(Role::Member), Err(Denial::Stale))
+    );
+    log.change(bob, log.add_as(circle, cy, Role::ReadOnly)).unwrap();
+    assert_eq!(log.role(cy, circle), Some(Role::ReadOnly));
+    assert_eq!(log.change(cy, log.remove(circle, cy)), Ok(()));
+}
+
+#[test]
+fn a_read_only_member_becomes_the_manager_only_when_nobody_else_is_left() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(bob, log.add_as(circle, cy, Role::ReadOnly)).unwrap();
+    log.change(bob, log.add(circle, dee, false)).unwrap();
+    log.change(ADA, log.revoke(bob)).unwrap();
+    assert_eq!([cy, dee].map(|who| log.role(who, circle)), [Some(Role::ReadOnly), Some(Role::Manager)]);
+    log.change(ADA, log.revoke(dee)).unwrap();
+    log.change(cy, open(circle)).unwrap();
+    let write = log.write(cy, &[circle.into()]);
+    let write = log.rosters.verify(write).unwrap();
+    let part = write.write().unwrap().part(circle.into()).unwrap();
+    assert_eq!(log.rosters.check_part(&write, part, log.head().next()), Ok(()));
+}
+
+#[test]
 fn nobody_creates_a_circle_under_an_id_of_their_choosing() {
     let (mut log, [_, _, dee], circle) = Log::with_circle();
     let create = log.compose(dee, Intent::Create { name: "Mine".into() }).unwrap();

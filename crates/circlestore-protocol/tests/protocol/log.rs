@@ -184,7 +184,11 @@ impl Log {
     }
 
     pub fn add(&self, circle: CircleId, who: usize, manager: bool) -> Intent {
-        Intent::Add { circle, users: vec![self.user(who)], manager, decided_at: self.head() }
+        self.add_as(circle, who, if manager { Role::Manager } else { Role::Member })
+    }
+
+    pub fn add_as(&self, circle: CircleId, who: usize, role: Role) -> Intent {
+        Intent::Add { circle, users: vec![self.user(who)], role, decided_at: self.head() }
     }
 
     pub fn remove(&self, circle: CircleId, who: usize) -> Intent {

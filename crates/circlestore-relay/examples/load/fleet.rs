@@ -1,6 +1,7 @@
 //! Builds a store of many devices and circles, without waiting for a disk.
 
 use circlestore_protocol::{
+    Role,
     codec::{decode, encode},
     message::*,
     *,
@@ -29,7 +30,7 @@ impl Fleet {
             let (users, joined): (Vec<_>, Vec<_>) = (0..CIRCLE_MEMBERS).map(|_| builder.user()).unzip();
             builder.change(&Intent::Create { name: "Ward".into() });
             let circle = CircleId::created_by(builder.admin.id(), builder.stamp.id);
-            builder.change(&Intent::Add { circle, users, manager: false, decided_at: Position::START });
+            builder.change(&Intent::Add { circle, users, role: Role::Member, decided_at: Position::START });
             members.extend(joined.into_iter().map(|(identity, stamp)| Member { identity, stamp, circle }));
         }
         members.truncate(devices);

@@ -1,4 +1,4 @@
-use circlestore_protocol::{codec::encode, message::*, *};
+use circlestore_protocol::{Role, codec::encode, message::*, *};
 use circlestore_relay::{Creation, Limits, Stepped};
 
 use crate::{device::Device, world::*};
@@ -112,7 +112,7 @@ fn an_add_that_races_a_new_phone_is_stale() {
     let bob = world.user();
     let circle = world.circle(ADA, &[]);
     let (users, decided_at) = (vec![world[bob].user()], world.head());
-    let add = world[ADA].change(Intent::Add { circle, users, manager: false, decided_at });
+    let add = world[ADA].change(Intent::Add { circle, users, role: Role::Member, decided_at });
     world.code(bob, |keys| Intent::Link { keys, expires: u64::MAX });
     assert_eq!(world.submit(ADA, &add), denied(Denial::Stale));
     world.add(ADA, circle, bob);

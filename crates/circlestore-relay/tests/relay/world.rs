@@ -7,6 +7,7 @@ use std::{
 };
 
 use circlestore_protocol::{
+    Role,
     codec::{decode, encode},
     message::*,
     *,
@@ -212,7 +213,7 @@ impl World {
 
     pub fn add(&mut self, manager: usize, circle: CircleId, who: usize) -> Position {
         let (users, decided_at) = (vec![self[who].user()], self.head());
-        self.change(manager, Intent::Add { circle, users, manager: false, decided_at })
+        self.change(manager, Intent::Add { circle, users, role: Role::Member, decided_at })
     }
 
     pub fn remove(&mut self, manager: usize, circle: CircleId, who: usize) -> Position {

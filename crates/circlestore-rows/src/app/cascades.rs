@@ -33,6 +33,7 @@ pub(super) fn children(
 pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<Edit>) -> Result<Vec<Edit>> {
     let (catalog, schema) = (tables.catalog, &tables.catalog.schema);
     let (mut by_key, mut kept_values, mut dead) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    let mut written = BTreeMap::<Key, Vec<_>>::new();
     for edit in edits {
         let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { continue };
         if edit.new.is_none() {
@@ -40,11 +41,21 @@ pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<Edit>) -> Result<Vec<Edit
         } else if edit.old.is_none() {
             kept_values.extend(catalog.referenced_values(edit.table, row));
         }
+        for (index, reference) in schema[edit.table].references.iter().enumerate() {
+            let link = reference.values(row).map(|values| Key::referenced(reference, &values));
+            link.into_iter().for_each(|link| {
+                written.entry(link).or_default().push((ReferenceId { child: edit.table, index }, row.clone()))
+            });
+        }
         by_key.insert(Key::primary(&schema[edit.table], row), edit);
     }
     while let Some((table, parent)) = dead.pop() {
         let Some(audience) = schema[table].audience_of(&parent) else { continue };
-        for (id, child) in children(tables, &schema[table], &parent, audience)? {
+        let mut found = children(tables, &schema[table], &parent, audience)?;
+        let newcomers =
+            catalog.referenced_values(table, &parent).filter_map(|value| written.remove(&value)).flatten();
+        found.extend(newcomers.filter(|(id, child)| schema[id.child].audience_of(child) == Some(audience)));
+        for (id, child) in found {
             let reference = catalog.reference(id);
             let value = Key::of(table, &reference.parent_columns, &parent);
             if reference.on_delete != OnDelete::Cascade || kept_values.contains(&value) {
@@ -58,5 +69,5 @@ pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<Edit>) -> Result<Vec<Edit
             dead.extend(edit.new.take_if(still_references).map(|_| (id.child, child)));
         }
     }
-    Ok(by_key.into_values().collect())
+    Ok(by_key.into_values().filter(|edit| edit.old != edit.new).collect())
 }

@@ -123,6 +123,17 @@ fn a_strict_write_insists_on_every_row_that_it_updates_or_removes() {
 }
 
 #[test]
+fn a_strict_write_may_put_rows_under_a_parent_that_it_deletes() {
+    let (mut device, _) = larkspur(&[]);
+    device.write("INSERT INTO patient (id, mrn, name) VALUES ('q', '2', 'Bo')");
+    let strict = device.make_strict(
+        "UPDATE visit SET patient = 'q'; INSERT INTO visit (patient, starts_at) VALUES ('q', '10:00');
+         DELETE FROM patient WHERE id = 'q'",
+    );
+    assert_eq!((device.loss(&strict), device.read("SELECT id FROM visit")), (None, vec![]));
+}
+
+#[test]
 fn rules_outlive_migrations_and_come_with_added_columns() {
     let (mut device, _) = larkspur(&[]);
     let strict = device.make_strict("UPDATE patient SET name = 'Bo'");

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use circlestore_protocol::{Audience, Change, CircleId, DeviceId, Invitee, RosterChange, UserId};
+use circlestore_protocol::{Audience, Change, CircleId, DeviceId, Invitee, Role, RosterChange, UserId};
 
 use crate::violation::{Checked, ensure, violation};
 
@@ -26,9 +26,11 @@ pub struct Members {
     pub admins: BTreeSet<UserId>,
     /// Each circle's members, longest-standing first, and whether they manage it.
     pub circles: BTreeMap<CircleId, Vec<(UserId, bool)>>,
+    /// The members who may not write.
+    pub read_only: BTreeSet<(CircleId, UserId)>,
     /// The positions at which each device has been a reader of each audience.
     pub stays: BTreeMap<(DeviceId, Audience), Vec<Range<u64>>>,
-    /// The position of the latest removal or revocation.
+    /// The position of the latest removal, revocation or change to read-only.
     pub last_departure: u64,
     codes: BTreeMap<DeviceId, Code>,
 }
@@ -50,7 +52,10 @@ impl Members {
             (Audience::Store, change) => self.change_store(author, change)?,
             (Audience::Circle(circle), change) => self.change_circle(author, circle, change),
         }
-        if matches!(roster.change, Change::Remove { .. } | Change::Revoke { .. }) {
+        if matches!(
+            roster.change,
+            Change::Remove { .. } | Change::Revoke { .. } | Change::Add { role: Role::ReadOnly, .. }
+        ) {
             self.last_departure = position;
         }
         let users: BTreeSet<_> = self.devices.values().collect();
@@ -59,10 +64,14 @@ impl Members {
             Outcome,
             "no admin is left at {position}"
         );
-        for members in self.circles.values_mut() {
+        for (circle, members) in &mut self.circles {
             members.retain(|(user, _)| users.contains(user));
             let has_manager = members.iter().any(|(_, manages)| *manages);
-            members.iter_mut().take(1).for_each(|(_, manages)| *manages |= !has_manager);
+            let heir = members.iter_mut().min_by_key(|(user, _)| self.read_only.contains(&(*circle, *user)));
+            if let Some((user, manages)) = heir.filter(|_| !has_manager) {
+                *manages = true;
+                self.read_only.remove(&(*circle, *user));
+            }
         }
         Ok(self.update_stays(position))
     }
@@ -119,12 +128,15 @@ impl Members {
         let members = self.circles.entry(circle).or_default();
         match change {
             Change::Create { .. } => members.push((self.devices[&author], true)),
-            Change::Add { users, manager, .. } => {
+            Change::Add { users, role, .. } => {
+                let (manager, read_only) = (*role == Role::Manager, *role == Role::ReadOnly);
                 for user in users.iter().collect::<BTreeSet<_>>() {
                     match members.iter_mut().find(|(member, _)| member == user) {
-                        Some((_, manages)) => *manages |= manager,
-                        None => members.push((*user, *manager)),
+                        Some((_, manages)) => *manages = manager || (*manages && !read_only),
+                        None => members.push((*user, manager)),
                     }
+                    self.read_only.remove(&(circle, *user));
+                    self.read_only.extend(read_only.then_some((circle, *user)));
                 }
             }
             Change::Remove { users, .. } => members.retain(|(user, _)| !users.contains(user)),
@@ -176,6 +188,11 @@ impl Members {
 
     pub fn is_admin(&self, device: DeviceId) -> bool {
         self.devices.get(&device).is_some_and(|user| self.admins.contains(user))
+    }
+
+    pub fn is_read_only(&self, device: DeviceId, audience: Audience) -> bool {
+        let member = audience.circle().zip(self.devices.get(&device).copied());
+        self.reads(device, audience) && member.is_some_and(|member| self.read_only.contains(&member))
     }
 
     pub fn manages(&self, device: DeviceId, circle: CircleId) -> bool {

@@ -58,7 +58,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
 
     Mutant { name: "removal-leaves-the-epoch-open", breaks: Secrecy, edits: &[
-        edit(CIRCLE, "self.record.epochs.close(position);", ""),
+        edit(CIRCLE, "stay.until = Some(position); self.record.epochs.close(position);", "stay.until = Some(position);"),
     ]},
     Mutant { name: "retry-by-number", breaks: Saved, edits: &[
         edit(ADMISSION, "self.state.receipt(entry.author, entry.stamp.id)",
@@ -85,7 +85,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(REFERENCES, "if removed == Removed::SetAside", "if false"),
     ]},
     Mutant { name: "any-member-may-add", breaks: Outcome, edits: &[
-        edit(CIRCLE, "require(role_since(*decided_at)? == Role::Manager,", "require(role_since(*decided_at)? >= Role::Member,"),
+        edit(CIRCLE, "require(role_since(*decided_at)? == Role::Manager,", "require(role_since(*decided_at)? != Role::ReadOnly,"),
     ]},
     Mutant { name: "relays-word-hides-rows", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/greeting.rs", "(Farewell::Revoked, _) if self.knowledge.revoked => {}",

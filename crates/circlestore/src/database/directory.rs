@@ -1,6 +1,6 @@
 //! The system tables that show the rosters to the app. No decision about an entry reads them.
 
-use circlestore_protocol::{Audience, CircleId, Keyring, Purpose, Rosters, UserId};
+use circlestore_protocol::{Audience, CircleId, Keyring, Purpose, Role, Rosters, UserId};
 
 use super::{Database, parsed};
 use crate::{AudienceState, Result};
@@ -11,6 +11,12 @@ impl Database {
         Ok(self
             .select(sql, [circle.to_string()], |row| Ok(AudienceState::named(row.get_ref(0)?.as_str()?)))?
             .pop())
+    }
+
+    pub fn is_read_only(&self, circle: CircleId) -> Result<bool> {
+        let sql = "SELECT 1 FROM circlestore__members WHERE circle = ? AND user = ? AND role = ?";
+        let member = (circle.to_string(), self.user()?.to_string(), Role::ReadOnly.name());
+        Ok(!self.select(sql, member, |_| Ok(()))?.is_empty())
     }
 
     pub fn shown_circles(&self) -> Result<Vec<(Audience, AudienceState, Option<String>)>> {

@@ -71,6 +71,9 @@ impl Planner<'_> {
             // A copy sent earlier may have been saved before the removal. Only a device that is current knows.
             return self.is_current().then_some(Plan::Reject(Rejection::AccessLost));
         }
+        if draft.parts.keys().any(|audience| self.knowledge.rosters.is_read_only(self.me, *audience)) {
+            return self.is_current().then_some(Plan::Reject(Rejection::NotPermitted));
+        }
         if doomed {
             return Some(self.withdrawn(draft, &[]));
         }

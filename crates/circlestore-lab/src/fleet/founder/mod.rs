@@ -10,8 +10,8 @@ mod pipeline;
 
 use anyhow::{Context, Result};
 use circlestore_protocol::{
-    Audience, CircleId, Composer, Epoch, Identity, Intent, Keyring, Position, Rosters, Stamp, Submission,
-    Unready, WriteId, message::Mark,
+    Audience, CircleId, Composer, Epoch, Identity, Intent, Keyring, Position, Role, Rosters, Stamp,
+    Submission, Unready, WriteId, message::Mark,
 };
 use rayon::prelude::*;
 
@@ -79,13 +79,14 @@ impl<'a> Founder<'a> {
         for stamp in self.change(names.collect()).await? {
             self.directory.add_circle(CircleId::created_by(self.identity.id(), stamp.id));
         }
-        let add = |circle: &CircleId, users: &[u32], manager| {
+        let add = |circle: &CircleId, users: &[u32], role| {
             let (users, decided_at) = (self.directory.user_ids(users), Position::START);
-            (!users.is_empty()).then_some(Intent::Add { circle: *circle, users, manager, decided_at })
+            (!users.is_empty()).then_some(Intent::Add { circle: *circle, users, role, decided_at })
         };
         let circles = self.directory.circles.iter().zip(members);
-        let adds =
-            circles.flat_map(|(id, members)| [add(id, &members[..1], true), add(id, &members[1..], false)]);
+        let adds = circles.flat_map(|(id, members)| {
+            [add(id, &members[..1], Role::Manager), add(id, &members[1..], Role::Member)]
+        });
         self.change(adds.flatten().collect()).await.map(drop)
     }
 
@@ -97,7 +98,9 @@ impl<'a> Founder<'a> {
             self.change(vec![Intent::Remove { circle, users: removed, decided_at }]).await?;
             self.change(vec![Intent::Open { audience: circle.into(), void: Vec::new() }]).await?;
         }
-        self.change(vec![Intent::Add { circle, users: added, manager: true, decided_at }]).await.map(drop)
+        self.change(vec![Intent::Add { circle, users: added, role: Role::Manager, decided_at }])
+            .await
+            .map(drop)
     }
 
     pub fn directory(&mut self) -> &mut Directory {

@@ -188,7 +188,8 @@ impl Syncer {
                 held.is_some_and(|held| held.load.is_none()) && rules.first_weight < u64::MAX
             }
         };
-        if !may_publish || rosters.access(self.device.id(), audience, Rosters::NOW).is_none() {
+        let may_write = !rosters.is_read_only(self.device.id(), audience);
+        if !may_publish || !may_write || rosters.access(self.device.id(), audience, Rosters::NOW).is_none() {
             return Ok(None);
         }
         self.device.lock().read(|database| {
