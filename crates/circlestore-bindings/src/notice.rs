@@ -38,6 +38,12 @@ pub enum Notice {
         position: u64,
         verdicts: BTreeMap<String, Option<&'static str>>,
     },
+    Conflicts {
+        audience: String,
+        position: u64,
+        id: String,
+        rows: usize,
+    },
     Circle {
         id: String,
         state: &'static str,
@@ -93,6 +99,12 @@ impl Notice {
                 id: id.to_string(),
                 position: position.0,
                 verdicts: verdicts.iter().map(|(audience, loss)| (audience.to_string(), *loss)).collect(),
+            },
+            Event::Conflicts(new) => Self::Conflicts {
+                audience: new.audience.to_string(),
+                position: new.position.0,
+                id: new.write.to_string(),
+                rows: new.rows,
             },
             Event::Circle { id, state } => Self::Circle { id: id.to_string(), state: state.name() },
             Event::AccessLost(audience) => Self::AccessLost { audience: audience.to_string() },

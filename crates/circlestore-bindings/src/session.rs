@@ -3,7 +3,7 @@
 use std::{collections::HashMap, fmt::Display, str::FromStr, time::Duration};
 
 use circlestore::{
-    CircleId, Device, Invitation, OpenTransaction, Receipt, Subscription, Ticket, UserId, Value,
+    CircleId, Device, Invitation, OpenTransaction, Receipt, Subscription, Ticket, UserId, Value, Watch,
 };
 
 use crate::{Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, reply::to_json};
@@ -16,12 +16,6 @@ pub struct Session {
     watches: HashMap<String, Watch>,
     tell: Tell,
     _events: Subscription,
-}
-
-struct Watch {
-    sql: String,
-    parameters: Vec<Value>,
-    rows: Vec<Vec<Value>>,
 }
 
 impl Session {
@@ -57,20 +51,6 @@ impl Session {
         }
     }
 
-    /// Runs the live queries again, and tells of those whose rows have changed.
-    pub fn refresh(&mut self) {
-        for (name, watch) in self.watches.iter_mut().filter(|_| self.transaction.is_none()) {
-            match self.device.query(&watch.sql, &watch.parameters) {
-                Ok(rows) if rows.rows == watch.rows => {}
-                Ok(rows) => {
-                    watch.rows.clone_from(&rows.rows);
-                    (self.tell)(Notice::Rows { watch: name.clone(), rows: rows.into() });
-                }
-                Err(error) => (self.tell)(Notice::WatchFailed { watch: name.clone(), failure: error.into() }),
-            }
-        }
-    }
-
     fn dispatch(&mut self, command: Command, ticket: Option<Ticket>) -> Result<Reply, Failure> {
         match command {
             Command::Step { sql, parameters } => {
@@ -93,17 +73,25 @@ impl Session {
             Command::Execute { sql, parameters } => {
                 return self.execute(&sql, &parameters, ticket).map(Reply::Rows);
             }
-            Command::Watch { watch, sql, parameters } => {
-                let rows = self.device.query(&sql, &parameters)?;
-                self.watches.insert(watch.clone(), Watch { sql, parameters, rows: rows.rows.clone() });
-                (self.tell)(Notice::Rows { watch, rows: rows.into() });
-            }
+            Command::Watch { watch, sql, parameters } => self.watch(watch, &sql, &parameters)?,
             Command::Unwatch { watch } => drop(self.watches.remove(&watch)),
             other => {
                 return call(&ticket.map_or(self.device.clone(), |it| self.device.with_ticket(it)), other);
             }
         }
         Ok(Reply::Nothing)
+    }
+
+    fn watch(&mut self, name: String, sql: &str, parameters: &[Value]) -> Result<(), Failure> {
+        let (tell, watch) = (self.tell.clone(), name.clone());
+        let live = self.device.watch(sql, parameters, move |answer| {
+            tell(match answer {
+                Ok(rows) => Notice::Rows { watch: watch.clone(), rows: rows.clone().into() },
+                Err(error) => Notice::WatchFailed { watch: watch.clone(), failure: error.into() },
+            });
+        })?;
+        self.watches.insert(name, live);
+        Ok(())
     }
 
     fn execute(&self, sql: &str, parameters: &[Value], ticket: Option<Ticket>) -> Result<Rows, Failure> {

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use circlestore::{DeviceId, WriteId};
 use clap::{ArgGroup, Args, Parser, Subcommand};
 
-use crate::{backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, relay};
+use crate::{backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, relay, sql, watch};
 
 /// One SQL database on all of a group's devices, with rows that only a circle's members can read
 #[derive(Parser)]
@@ -69,7 +69,7 @@ pub enum Command {
         #[arg(long = "device", value_name = "ID", group = "whom")]
         devices: Vec<DeviceId>,
     },
-    /// Run statements as one transaction, with no network
+    /// Run statements as one transaction, with no network unless --wait is given
     Sql {
         /// Without it: the SQL on stdin, or a shell at a terminal
         #[arg(allow_hyphen_values = true, value_parser = sql_text)]
@@ -77,7 +77,11 @@ pub enum Command {
         /// Lose if any row that it updates or deletes has changed by the time it reaches the log
         #[arg(long)]
         strict: bool,
+        #[command(flatten)]
+        wait: sql::Wait,
     },
+    /// Print a query's rows, and again whenever they change, syncing meanwhile
+    Watch(watch::Arguments),
     /// Send and receive until nothing is pending and every audience is current
     Sync {
         /// Stay on, and print what happens
@@ -154,7 +158,7 @@ pub struct Expiry {
     pub expires_in: Duration,
 }
 
-fn seconds(text: &str) -> Result<Duration, &'static str> {
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     duration.ok_or("give a number of seconds, such as 30 or 0.5")
 }

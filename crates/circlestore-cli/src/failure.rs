@@ -38,6 +38,9 @@ pub enum Failure {
     /// A change that had to be saved before the command returned, with the name of its rejection.
     #[error("the change was rejected: {}", crate::sync::advice(.0))]
     Rejected(String),
+    /// A write that was waited for, with the name of the reason.
+    #[error("write {id} is {}: {}", state.name(), crate::sync::advice(name))]
+    Unapplied { id: circlestore::WriteId, state: circlestore::ItemState, name: String },
     #[error(
         "this device may not publish the store's checkpoints; an admin must run `circlestore keeper trust USER`"
     )]
@@ -66,7 +69,7 @@ impl Failure {
             Self::Unreadable { .. } => "UnreadableFile",
             Self::UnknownItem(_) => "UnknownItem",
             Self::NotAKeeper => "NotPermitted",
-            Self::Rejected(name) => name,
+            Self::Rejected(name) | Self::Unapplied { name, .. } => name,
             Self::System { .. } | Self::ClosedPipe => "SystemFailed",
         }
     }
@@ -75,6 +78,9 @@ impl Failure {
         let mut value = json!({ "error": self.name(), "message": self.to_string() });
         if let Self::Device(Error::Schema(errors)) = self {
             value["errors"] = json!(errors);
+        }
+        if let Self::Unapplied { id, state, .. } | Self::Device(Error::WaitTimeout { id, state }) = self {
+            (value["write"], value["state"]) = (json!(id.to_string()), json!(state.name()));
         }
         value
     }

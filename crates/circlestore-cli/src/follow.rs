@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::{
     Output, Result,
     circle::Names,
-    output::{printable, to_stderr},
+    output::{counted, printable, to_stderr},
     signals, sync,
 };
 
@@ -32,7 +32,7 @@ pub fn run(device: &Device, timeout: Option<Duration>, detail: Detail, output: O
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let (sender, events) = mpsc::sync_channel(UNREAD_EVENTS);
     let _subscription = device.subscribe(move |event| {
-        if detail == Detail::Writes || !matches!(event, Event::Decided { .. }) {
+        if detail == Detail::Writes || !matches!(event, Event::Decided { .. } | Event::Conflicts(_)) {
             let _ = sender.try_send(event.clone());
         }
     });
@@ -134,6 +134,12 @@ impl Printer<'_> {
                 self.names.get(*audience),
                 indicatif::DecimalBytes(*bytes)
             ),
+            Event::Conflicts(new) => format!(
+                "Position {}: {} in the conflicts of {}.",
+                new.position,
+                counted(new.rows, "new row"),
+                self.names.get(new.audience)
+            ),
             Event::AccessLost(audience) => sync::hidden(&self.names, *audience),
             _ => return None,
         })
@@ -180,6 +186,13 @@ fn to_json(event: &Event) -> Option<serde_json::Value> {
             "position": through.0,
             "base": is_base,
             "bytes": bytes,
+        }),
+        Event::Conflicts(new) => json!({
+        "event": "conflicts",
+        "audience": new.audience.to_string(),
+        "position": new.position.0,
+        "id": new.write.to_string(),
+        "rows": new.rows,
         }),
         Event::AccessLost(audience) => json!({ "event": "hidden", "audience": audience.to_string() }),
         _ => return None,

@@ -20,6 +20,7 @@ mod sql;
 mod status;
 mod sync;
 mod table;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -70,7 +71,8 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Reset { audience } => membership::reset(&folder.open()?, &audience, output),
         Command::Users => membership::users(&folder.open()?, output),
         Command::Circle(command) => circle::run(&folder.open()?, command, output),
-        Command::Sql { sql, strict } => sql::run(&folder.open()?, sql, strict, output),
+        Command::Sql { sql, strict, wait } => sql::run(&folder.open()?, sql, strict, &wait, output),
+        Command::Watch(arguments) => watch::run(&folder.open()?, &arguments, output),
         Command::Migrate { file } => schema::migrate(&folder.open()?, &file, output),
         Command::Sync { follow: true, background, timeout } => {
             let mut options = folder.options();

@@ -28,7 +28,6 @@ enum Job {
     Run(String),
     Sync(Option<Duration>),
     SetOnline(bool),
-    Refresh,
     Close,
 }
 
@@ -45,8 +44,7 @@ impl Core {
     pub fn new(request: u32, folder: String, opening: String, callback: Callback) -> Self {
         let (jobs, queue) = mpsc::channel();
         let outlet = Outlet(Arc::new(callback));
-        let again = jobs.clone();
-        std::thread::spawn(move || match open(folder.into(), &opening, outlet.clone(), again) {
+        std::thread::spawn(move || match open(folder.into(), &opening, outlet.clone()) {
             Ok(native) => {
                 outlet.answer(request, || Ok(()));
                 let closing = serve(Arc::new(native), &queue, &outlet);
@@ -87,18 +85,8 @@ impl Core {
     }
 }
 
-fn open(
-    folder: PathBuf,
-    opening: &str,
-    outlet: Outlet,
-    again: mpsc::Sender<(u32, Job)>,
-) -> Result<Native, Failure> {
-    let tell = move |notice: Notice| {
-        if !matches!(notice, Notice::Rows { .. } | Notice::WatchFailed { .. }) {
-            let _ = again.send((NOTICE, Job::Refresh));
-        }
-        outlet.send(NOTICE, notice.to_json())
-    };
+fn open(folder: PathBuf, opening: &str, outlet: Outlet) -> Result<Native, Failure> {
+    let tell = move |notice: Notice| outlet.send(NOTICE, notice.to_json());
     Native::open(&folder, &serde_json::from_str(opening)?, Arc::new(tell))
 }
 
@@ -109,9 +97,8 @@ fn serve(native: Arc<Native>, queue: &mpsc::Receiver<(u32, Job)>, outlet: &Outle
         match job {
             Job::Run(command) => {
                 outlet.answer(request, || session.run(serde_json::from_str(&command)?));
-                session.refresh();
             }
-            Job::Refresh => session.refresh(),
+
             Job::Sync(timeout) => {
                 let (native, outlet) = (native.clone(), outlet.clone());
                 std::thread::spawn(move || outlet.answer(request, move || native.sync(timeout)));

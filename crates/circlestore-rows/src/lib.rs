@@ -22,12 +22,12 @@ mod state;
 mod value;
 mod verdict;
 
-pub use app::{Dependencies, Draft, Entropy, Refusal, ResultSet};
+pub use app::{Dependencies, Draft, Entropy, Refusal, ResultSet, TableSet};
 pub use checkpoint::{Chunks, Export, Import, ImportMode, Step};
 pub use error::{Error, Result};
 pub use fold::Write;
 pub use part::{BadPart, Change, Part, Purpose, Read, Terms};
 pub use rows::Rows;
-pub use state::edit::Undo;
+pub use state::{conflicts::NewConflicts, edit::Undo};
 pub use value::Value;
 pub use verdict::{Failure, Loss, Verdicts};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rusqlite::{Connection, config::DbConfig};
 
 use crate::{
-    Entropy, Result,
+    Entropy, NewConflicts, Result,
     app::Sandbox,
     fold::Replays,
     state::{
@@ -37,6 +37,7 @@ pub struct Rows {
     pub(crate) replays: Replays,
     pub(crate) lives: Lives,
     pub(crate) mirrors: Mirrors,
+    pub(crate) new_conflicts: Vec<NewConflicts>,
 }
 
 impl Rows {
@@ -58,6 +59,7 @@ impl Rows {
             replays: Replays::default(),
             lives: Lives::default(),
             mirrors: Mirrors::default(),
+            new_conflicts: Vec::new(),
         };
         rows.refresh_schema()?;
         Ok(rows)
@@ -119,6 +121,7 @@ impl Rows {
     }
 
     pub(crate) fn load_catalog(&mut self) -> Result<()> {
+        self.ignore_changes();
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
         Ok(())
     }
@@ -137,6 +140,7 @@ impl Rows {
         self.changes = Changes::default();
         self.replays = Replays::default();
         self.mirrors = Mirrors::default();
+        self.new_conflicts.clear();
         self.sandbox.stop_recording();
     }
 

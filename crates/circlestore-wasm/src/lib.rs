@@ -71,7 +71,6 @@ impl Core {
             None => self.session.run(serde_json::from_str(command)?),
         };
         let answer = Answer::from(run()).to_json();
-        self.session.refresh();
         self.pass_on_notices();
         self.was_busy_since(began);
         answer
@@ -116,7 +115,6 @@ impl Core {
         let Some(follower) = &mut self.follower else { return };
         let began = now();
         follower.received(began as u64, &messages.iter().map(Uint8Array::to_vec).collect::<Vec<_>>());
-        self.session.refresh();
         self.was_busy_since(began);
     }
 

@@ -1,6 +1,6 @@
 //! The handle that an app holds.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
 use circlestore_protocol::{DeviceId, Identity, StoreId, UserId, WriteId};
 use circlestore_rows::Entropy;
@@ -8,10 +8,10 @@ use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 
 use crate::{
-    Error, Event, Result, Subscription, Ticket,
+    Error, Event, ItemState, Result, Subscription, Ticket,
     database::{Database, Durability, Settings},
     entropy::Random,
-    event::Listeners,
+    live::{Listeners, Watches},
 };
 
 /// One device's copy of a store. Clones share it, and any thread may use them.
@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     pub identity: Identity,
     pub entropy: Arc<dyn Entropy>,
     pub listeners: Listeners,
+    pub watches: Watches,
     #[cfg(feature = "native")]
     pub folder: std::sync::OnceLock<crate::net::Folder>,
 }
@@ -44,6 +45,7 @@ impl Device {
             identity: Identity::from_seed(settings.seed),
             entropy,
             listeners: Listeners::default(),
+            watches: Watches::default(),
             #[cfg(feature = "native")]
             folder: std::sync::OnceLock::new(),
         };
@@ -78,7 +80,8 @@ impl Device {
         self.lock().write(Durability::Durable, |database| database.put_settings(&settings))
     }
 
-    /// Calls `listener` with each event of this process's syncing, on the thread that syncs. It may use the device.
+    /// Calls `listener` with each event of this process's commits and syncing, in order and never on two threads at
+    /// once. It may use the device, though not wait for it to sync.
     pub fn subscribe(&self, listener: impl Fn(&Event) + Send + Sync + 'static) -> Subscription {
         self.0.listeners.add(Arc::new(listener))
     }
@@ -98,20 +101,53 @@ impl Device {
     /// Puts something in the outbox, durably and under a new id, and wakes whoever is syncing.
     pub(crate) fn enqueue<T>(&self, work: impl FnOnce(&mut Database, WriteId) -> Result<T>) -> Result<T> {
         let id = WriteId(self.random().bytes());
-        let result = self.lock().write(Durability::Durable, |database| {
+        let mut locked = self.lock();
+        let result = locked.write(Durability::Durable, |database| {
             let result = work(database, id)?;
             database.leave_receipt(self.1.as_deref(), id).map(|()| result)
         })?;
-        self.announce_commit();
+        self.announce_item(locked, id);
         Ok(result)
     }
 
-    /// Follows each local commit, with no lock held.
-    pub(crate) fn announce_commit(&self) {
+    /// Makes a durable change that the outbox has no part in.
+    pub(crate) fn write<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
+        let mut locked = self.lock();
+        let result = locked.write(Durability::Durable, work)?;
+        self.announce(locked, []);
+        Ok(result)
+    }
+
+    /// Follows a local commit, which may have put the item `id` in the outbox.
+    pub(crate) fn announce_item(&self, locked: impl Deref<Target = Database>, id: WriteId) {
+        let is_queued = locked.outbox.items().back().is_some_and(|item| item.id == id);
+        self.0.listeners.queue(is_queued.then_some(Event::Outbox {
+            id,
+            state: ItemState::Pending,
+            error: None,
+        }));
+        drop(locked);
         #[cfg(feature = "native")]
         if let Some(folder) = self.0.folder.get() {
             folder.ring();
         }
+        self.tell_app();
+    }
+
+    /// Follows any other commit.
+    pub(crate) fn announce(
+        &self,
+        locked: impl Deref<Target = Database>,
+        events: impl IntoIterator<Item = Event>,
+    ) {
+        self.0.listeners.queue(events);
+        drop(locked);
+        self.tell_app();
+    }
+
+    fn tell_app(&self) {
+        self.0.listeners.deliver();
+        self.refresh_watches();
     }
 }
 

@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use circlestore_protocol::{
-    Audience, BadCode, CircleId, Denial, DeviceId, Epoch, Position, Rejection, codec::Undecodable, limits,
+    Audience, BadCode, CircleId, Denial, DeviceId, Epoch, Position, Rejection, WriteId, codec::Undecodable,
+    limits,
 };
 use circlestore_rows::schema::SchemaErrors;
+
+use crate::ItemState;
 
 /// A result with this crate's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -41,6 +44,10 @@ pub enum Error {
     AmbiguousName { name: String, ids: Vec<String> },
     #[error(transparent)]
     BadCode(#[from] BadCode),
+    #[error("the outbox has no item {0}; it was never this device's, or has been dismissed or pruned")]
+    UnknownItem(WriteId),
+    #[error("the time ran out while {id} was {}; it stays in the outbox, so sync and do not repeat it", state.name())]
+    WaitTimeout { id: WriteId, state: ItemState },
 
     #[error("{} holds no device; create a store there, or join one with a code", .0.display())]
     NoDevice(PathBuf),
@@ -132,6 +139,8 @@ impl Error {
             Self::UnknownCircle(_) => "UnknownCircle",
             Self::AmbiguousName { .. } => "AmbiguousName",
             Self::BadCode(_) => "BadCode",
+            Self::UnknownItem(_) => "UnknownItem",
+            Self::WaitTimeout { .. } => "WaitTimeout",
             Self::NoDevice(_) => "NoDevice",
             Self::DeviceExists => "DeviceExists",
             Self::NotJoined => "NotJoined",

@@ -1,17 +1,17 @@
 //! What a device tells its app. Events follow the commit that they describe, in order.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, Position, WriteId};
-use parking_lot::Mutex;
+use circlestore_rows::NewConflicts;
 
 use crate::{AudienceState, Error, ItemState};
 
-/// Something that syncing did.
+/// Something that a commit or syncing did, in this process.
 #[derive(Debug, Clone)]
 #[non_exhaustive]
 pub enum Event {
-    /// An item of this device's outbox moved on.
+    /// An item of this device's outbox was committed, as `pending`, or has moved on.
     Outbox {
         /// The item.
         id: WriteId,
@@ -31,6 +31,9 @@ pub enum Event {
         /// For each of its audiences that this device reads: `None` if it applied, or why it lost.
         verdicts: Vec<(Audience, Option<&'static str>)>,
     },
+    /// A write by any device lost, or set rows aside. Conflicts that come with a jump or a circle's load are not
+    /// told one by one: a live query of `circlestore_conflicts` sees those too.
+    Conflicts(NewConflicts),
     /// A circle began to load, or appeared.
     Circle {
         /// The circle.
@@ -86,30 +89,4 @@ pub enum Event {
     Connected,
     /// The connection failed or ended. A device that is following tries again by itself.
     Disconnected(Arc<Error>),
-}
-
-type Listener = dyn Fn(&Event) + Send + Sync;
-
-/// Keeps a listener alive. Dropping it ends the calls.
-#[must_use = "the listener is dropped with its subscription"]
-pub struct Subscription(#[allow(dead_code, reason = "held for its lifetime")] Arc<Listener>);
-
-#[derive(Default)]
-pub(crate) struct Listeners(Mutex<Vec<Weak<Listener>>>);
-
-impl Listeners {
-    pub fn add(&self, listener: Arc<Listener>) -> Subscription {
-        let mut listeners = self.0.lock();
-        listeners.retain(|listener| listener.strong_count() > 0);
-        listeners.push(Arc::downgrade(&listener));
-        Subscription(listener)
-    }
-
-    /// Must be called with no lock held, since a listener may use the device.
-    pub fn tell(&self, events: &[Event]) {
-        let listeners: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
-        for event in events {
-            listeners.iter().for_each(|listener| listener(event));
-        }
-    }
 }

@@ -30,6 +30,7 @@ mod enrolment;
 mod entropy;
 mod error;
 mod event;
+mod live;
 mod membership;
 #[cfg(feature = "native")]
 mod net;
@@ -43,14 +44,15 @@ mod transaction;
 pub use circlestore_protocol::{
     Audience, CircleId, Code, DeviceId, Epoch, Position, StoreId, UserId, WriteId,
 };
-pub use circlestore_rows::{Entropy, ResultSet, Value, schema};
+pub use circlestore_rows::{Entropy, NewConflicts, ResultSet, Value, schema};
 pub use device::Device;
 pub use enrolment::NewStore;
 pub use error::{Error, Result, Tampering};
-pub use event::{Event, Subscription};
+pub use event::Event;
+pub use live::{Subscription, Watch};
 pub use membership::Invitation;
 #[cfg(feature = "native")]
-pub use net::{Following, Options, SystemEntropy};
+pub use net::{Following, Milestone, Options, SystemEntropy};
 pub use open_transaction::OpenTransaction;
 pub use receipt::{Receipt, Ticket};
 pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};

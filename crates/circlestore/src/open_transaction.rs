@@ -1,5 +1,7 @@
 //! A transaction as a value, for a caller that cannot stay inside a closure: another language, or an event loop.
 
+use std::ops::Deref;
+
 use circlestore_protocol::WriteId;
 use circlestore_rows::{ResultSet, Value};
 use parking_lot::{ArcMutexGuard, RawMutex};
@@ -48,9 +50,16 @@ impl OpenTransaction {
             let write = database.queue_write(device.id(), id)?;
             database.leave_receipt(write.and(ticket), id).map(|()| write)
         })?;
-        drop(database);
-        device.announce_commit();
+        device.announce_item(database, id);
         Ok(write)
+    }
+}
+
+impl Deref for Locked {
+    type Target = Database;
+
+    fn deref(&self) -> &Database {
+        &self.0
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Epoch, Hash, Position, WriteId};
 
-use crate::{Device, Result, database::Durability};
+use crate::{Device, Result};
 
 /// Whether an audience's rows are in view.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -136,7 +136,7 @@ impl Device {
 
     /// Takes a finished item out of the outbox. Returns whether there was one.
     pub fn dismiss(&self, id: WriteId) -> Result<bool> {
-        self.lock().write(Durability::Durable, |database| {
+        self.write(|database| {
             Ok(database.run("DELETE FROM circlestore__finished WHERE id = ?", [id.to_string()])? > 0)
         })
     }

@@ -83,7 +83,7 @@ export type Connection = "offline" | "connecting" | "connected";
 
 /** Something that syncing did. Events follow the commit that they describe. */
 export type DeviceEvent =
-  /** An item of this device's outbox moved on. */
+  /** An item of this device's outbox was committed, as `pending`, or has moved on. */
   | { type: "outbox"; id: string; state: ItemState; error: ErrorName | null }
   /** A write by any device was decided. Each audience's verdict is null if it applied, or why it lost. */
   | {
@@ -93,6 +93,8 @@ export type DeviceEvent =
       position: number;
       verdicts: Record<string, ErrorName | null>;
     }
+  /** The write `id` lost, or set rows aside: `rows` more are in `circlestore_conflicts`. */
+  | { type: "conflicts"; audience: string; position: number; id: string; rows: number }
   /** A circle began to load, or appeared. */
   | { type: "circle"; id: string; state: AudienceState }
   /** This device was removed, and the audience's rows have left it. Nobody deleted them. */

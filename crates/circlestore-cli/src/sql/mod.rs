@@ -1,21 +1,23 @@
-//! `sql`: a script is one transaction, and the shell makes one of each statement. Neither uses the network.
+//! `sql`: a script is one transaction, and the shell makes one of each statement.
 
 mod script;
 mod shell;
+mod wait;
 
 use std::io::IsTerminal;
 
-use circlestore::{Committed, Device, ResultSet, WriteId};
+use circlestore::{Committed, Device, ItemState, ResultSet, WriteId};
 use serde_json::json;
 
 use self::script::{Script, Statement};
+pub use self::wait::Wait;
 use crate::{
     Failure, Output, Result,
     output::{counted, objects},
     table,
 };
 
-pub fn run(device: &Device, sql: Option<String>, strict: bool, output: Output) -> Result<()> {
+pub fn run(device: &Device, sql: Option<String>, strict: bool, wait: &Wait, output: Output) -> Result<()> {
     let sql = match sql {
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() && !output.json && !strict => {
@@ -26,14 +28,19 @@ pub fn run(device: &Device, sql: Option<String>, strict: bool, output: Output) -
     };
     let Committed { value: results, write } =
         execute(device, &Script::read(&sql).in_one_transaction()?, strict)?;
+    let state = write.map(|id| wait.for_write(device, id)).transpose()?;
     let mut tables = results.iter().filter(|result| !result.columns.is_empty());
     if output.json {
         let rows = tables.next_back().map_or(json!([]), objects);
-        return output.json(&json!({ "rows": rows, "write": write.map(|id| id.to_string()) }));
+        let mut reply = json!({ "rows": rows, "write": write.map(|id| id.to_string()) });
+        if let Some(state) = state.filter(|state| *state != ItemState::Pending) {
+            reply["state"] = state.name().into();
+        }
+        return output.json(&reply);
     }
     tables.clone().try_for_each(|rows| show_rows(rows, output))?;
-    match write {
-        Some(id) => show_write(id, results.iter().map(|result| result.changes).sum(), output),
+    match write.zip(state) {
+        Some((id, state)) => show_write(id, state, results.iter().map(|result| result.changes).sum(), output),
         None if tables.next().is_none() => output.text("No row changed."),
         None => Ok(()),
     }
@@ -67,8 +74,8 @@ fn show_rows(rows: &ResultSet, output: Output) -> Result<()> {
     if rows.rows.is_empty() { output.text("No rows.") } else { output.text(table::draw(rows)) }
 }
 
-fn show_write(id: WriteId, changes: u64, output: Output) -> Result<()> {
+fn show_write(id: WriteId, state: ItemState, changes: u64, output: Output) -> Result<()> {
     // SQLite counts no change that a trigger makes, and so none for a write through a view.
     let rows = if changes == 0 { "rows".into() } else { counted(changes as usize, "row") };
-    output.text(format_args!("Changed {rows} on this device: write {id} is pending."))
+    output.text(format_args!("Changed {rows} on this device: write {id} is {}.", state.name()))
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, io};
 
-use circlestore::{Committed, Device, Error, ResultSet, Transaction, Value};
+use circlestore::{Committed, Device, Error, ItemState, ResultSet, Transaction, Value};
 use rustyline::{Config, DefaultEditor, error::ReadlineError};
 
 use super::{
@@ -107,7 +107,7 @@ impl Shell<'_> {
         let Committed { value, write } = self.device.execute(sql, &[])?;
         self.show(&value)?;
         match write {
-            Some(id) => show_write(id, value.changes, self.output),
+            Some(id) => show_write(id, ItemState::Pending, value.changes, self.output),
             None if value.columns.is_empty() => self.output.text("No row changed."),
             None => Ok(()),
         }
@@ -128,7 +128,9 @@ impl Shell<'_> {
             return ended.and_then(|_| self.output.text("Rolled back."));
         }
         match committed? {
-            Committed { value: changes, write: Some(id) } => show_write(id, changes, self.output),
+            Committed { value: changes, write: Some(id) } => {
+                show_write(id, ItemState::Pending, changes, self.output)
+            }
             _ => self.output.text("No row changed."),
         }
     }

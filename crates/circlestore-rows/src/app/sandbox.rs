@@ -11,6 +11,7 @@ use super::{
     authorizer::{Caller, Refusal, authorize},
     capture::Recording,
     functions::{self, Entropy},
+    reads::TableSet,
 };
 
 /// SQLite calls back on the caller's thread, so the lock is never contended, and is never held across a call.
@@ -23,6 +24,8 @@ pub(super) struct State {
     /// Why the authorizer last said no. SQLite's own message is only "not authorized".
     pub(super) refusal: Option<Refusal>,
     pub(super) recording: Option<Recording>,
+    /// Kept only while there are live queries.
+    pub(super) changed: Option<TableSet>,
 }
 
 /// While this lives, statements are another caller's. It remembers whose they were before.
@@ -44,14 +47,18 @@ impl Sandbox {
         Ok(sandbox)
     }
 
-    /// Sets the hook by which a capture learns of changed rows, or takes it away.
+    /// Sets the hook by which a capture and live queries learn of changed rows, or takes it away.
     pub(crate) fn watch(&self, connection: &mut Connection, on: bool) -> rusqlite::Result<()> {
         let shared = self.clone();
         let hook = move |_: Action, _: &str, table: &str, case: &PreUpdateCase| {
-            if let State { caller: Caller::AppWrite, recording: Some(recording), .. } = &mut *shared.state() {
+            let mut state = shared.state();
+            state.changed.iter_mut().for_each(|changed| changed.insert(table));
+            if let State { caller: Caller::AppWrite, recording: Some(recording), .. } = &mut *state {
                 recording.note(table, case);
             }
         };
+        // Whatever happened while there was no hook went unnoted.
+        self.state().changed = None;
         connection.preupdate_hook(on.then_some(hook))
     }
 

@@ -37,6 +37,18 @@ impl Rows {
         self.each_statement(Caller::AppQuery, sql, |_, _| Ok(())).is_ok()
     }
 
+    /// Passes if this is one query, which compiles and takes these parameters. It is not run.
+    pub fn check_query(&self, sql: &str, params: &[Value]) -> Result<()> {
+        if self.catalog.installing {
+            return Err(Error::StoreReloading);
+        }
+        self.tables_read_by(sql)?;
+        self.each_statement(Caller::AppQuery, sql, |statement, _| match params.len() {
+            given if given == statement.parameter_count() => Ok(()),
+            given => Err(Error::WrongParameters { given }),
+        })
+    }
+
     /// Runs statements as part of the write that [`start_capture`](Self::start_capture) began.
     ///
     /// After an error the write can go on, as in SQLite, unless [`in_transaction`](Self::in_transaction) has
@@ -106,7 +118,7 @@ impl Rows {
     }
 
     /// Tells the app's mistakes from the database's failures.
-    fn blame(&self, error: Error) -> Error {
+    pub(super) fn blame(&self, error: Error) -> Error {
         let Error::Storage(error) = error else { return error };
         if let Some(refusal) = self.sandbox.state().refusal.take() {
             refusal.into()

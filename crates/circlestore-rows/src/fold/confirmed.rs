@@ -8,7 +8,7 @@ use crate::{
     key::Key,
     state::{
         changes::Changes,
-        conflicts::{self, Conflict, Origin},
+        conflicts::{self, Conflict, NewConflicts, Origin},
         digest::Digests,
         edit::Edit,
         ledger::{Gone, Ledger},
@@ -65,6 +65,7 @@ impl Rows {
             changes: &mut self.changes,
             mirrors: &mut self.mirrors,
             remains: None,
+            new_conflicts: &mut self.new_conflicts,
         }
     }
 }
@@ -78,6 +79,7 @@ pub(super) struct Confirmed<'a> {
     mirrors: &'a mut Mirrors,
     /// Read when the first circle needs them.
     remains: Option<Remains>,
+    new_conflicts: &'a mut Vec<NewConflicts>,
 }
 
 impl Confirmed<'_> {
@@ -160,6 +162,10 @@ impl Confirmed<'_> {
         }
         let Tables { connection, catalog, place } = self.fold.tables;
         let parents = self.deleted_parents(std::mem::take(&mut merged.wanted_parents))?;
+        if place == Place::Shown && !merged.conflicts.is_empty() {
+            let Origin { position, write, .. } = self.origin;
+            self.new_conflicts.push(NewConflicts { audience, position, write, rows: merged.conflicts.len() });
+        }
         let digest = self.digests.of(audience);
         merged.edits.iter().for_each(|edit| digest.follow(catalog, edit));
         conflicts::record(

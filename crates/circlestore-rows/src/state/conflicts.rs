@@ -12,7 +12,7 @@ use super::{
     tables::{Place, read_row},
 };
 use crate::{
-    Change, Loss, Part, Purpose, Read, Result, Value,
+    Change, Loss, Part, Purpose, Read, Result, Rows, Value,
     fold::reads::Number,
     part::value_read,
     schema::{Affinity, ColumnId, MergeRule, Schema, Table},
@@ -25,6 +25,26 @@ pub(crate) struct Origin {
     pub(crate) position: Position,
     pub(crate) write: WriteId,
     pub(crate) author: UserId,
+}
+
+/// The conflicts that one write has left in one audience.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NewConflicts {
+    /// Where they are.
+    pub audience: Audience,
+    /// The write's place in the log.
+    pub position: Position,
+    /// The write.
+    pub write: WriteId,
+    /// How many rows of `circlestore_conflicts` they are.
+    pub rows: usize,
+}
+
+impl Rows {
+    /// What the open transaction's folds have added to the conflicts that the app sees, since the last call.
+    pub fn take_new_conflicts(&mut self) -> Vec<NewConflicts> {
+        std::mem::take(&mut self.new_conflicts)
+    }
 }
 
 /// One change that had no effect, or one row that was removed from under its readers.

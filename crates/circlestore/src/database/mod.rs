@@ -179,6 +179,7 @@ impl Database {
         let version = self.select("PRAGMA data_version", [], |row| row.get(0))?.pop();
         if version != self.version {
             self.version = None;
+            self.rows.ignore_changes();
             self.progress = self.get("progress")?.unwrap_or_default();
             self.stored_progress = self.progress.clone();
             self.load_outbox()?;

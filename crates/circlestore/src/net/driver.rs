@@ -144,7 +144,7 @@ impl<'a> Driver<'a> {
             }
             self.out_of_touch = Some((since, error));
         } else {
-            self.device.0.listeners.tell(&[Event::Disconnected(error.into())]);
+            self.device.0.listeners.tell(Event::Disconnected(error.into()));
         }
         let pause = self.rotation.move_on();
         sleep(if self.once.is_some() { pause.min(Rotation::LONGEST_PAUSE_IN_A_SYNC) } else { pause }).await;

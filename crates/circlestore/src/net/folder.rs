@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::Notify;
 
@@ -32,6 +33,8 @@ pub(crate) struct Folder {
     ringer: Option<UnixDatagram>,
     rung: Notify,
     syncing_here: AtomicBool,
+    /// Whether a thread is looking out for other processes' commits.
+    pub(super) has_lookout: Mutex<bool>,
 }
 
 /// The right to sync a folder. The system takes it back if the process dies.
@@ -49,8 +52,14 @@ pub(super) struct Doorbell<'a> {
 impl Folder {
     pub(super) fn open(path: &Path, options: Options, create: bool) -> Result<(Self, Connection)> {
         let ringer = UnixDatagram::unbound().ok().filter(|socket| socket.set_nonblocking(true).is_ok());
-        let folder =
-            Self { path: path.into(), options, ringer, rung: Notify::new(), syncing_here: false.into() };
+        let folder = Self {
+            path: path.into(),
+            options,
+            ringer,
+            rung: Notify::new(),
+            syncing_here: false.into(),
+            has_lookout: false.into(),
+        };
         let file = path.join(DATABASE);
         if create {
             DirBuilder::new()

@@ -3,6 +3,7 @@
 mod driver;
 mod folder;
 mod link;
+mod lookout;
 mod options;
 mod proxy;
 
@@ -17,8 +18,11 @@ use circlestore_protocol::Code;
 use tokio::sync::Notify;
 
 pub(crate) use self::folder::Folder;
-pub use self::options::{Options, SystemEntropy};
 use self::{driver::Goal, link::Dialer};
+pub use self::{
+    lookout::Milestone,
+    options::{Options, SystemEntropy},
+};
 use crate::{Device, Error, NewStore, Result, Rotation};
 
 /// A device syncing in the background. Dropping it stops that, and waits for the transaction in hand.
@@ -105,7 +109,7 @@ impl Device {
         let goal = Goal::Follow(stop.clone());
         let thread = std::thread::spawn(move || {
             if let Err(error) = device.folder().and_then(|folder| driver::run(&device, folder, goal)) {
-                device.0.listeners.tell(&[crate::Event::Disconnected(error.into())]);
+                device.0.listeners.tell(crate::Event::Disconnected(error.into()));
             }
         });
         Following { stop, thread: Some(thread) }

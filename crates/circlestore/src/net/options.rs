@@ -19,6 +19,8 @@ pub struct Options {
     pub cadence: Duration,
     /// Whether to load checkpoints, and when to publish them.
     pub checkpoints: crate::CheckpointRules,
+    /// Promises that nothing else opens this folder meanwhile, which spares live queries a timer.
+    pub sole_process: bool,
 }
 
 impl Options {

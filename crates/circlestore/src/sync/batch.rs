@@ -108,6 +108,7 @@ impl<'a> Batch<'a> {
         }
         let progress = &self.database.progress;
         (self.knowledge.store_missing, self.knowledge.revoked) = (progress.missing, progress.revoked);
+        self.events.extend(self.database.rows.take_new_conflicts().into_iter().map(Event::Conflicts));
         Ok(self.events)
     }
 

@@ -235,13 +235,14 @@ impl Syncer {
         work: impl FnOnce(&mut Batch<'_>) -> Result<()>,
     ) -> Result<()> {
         self.ahead_of_disk = true;
-        let events = self.device.lock().write(durability, |database| {
+        let mut locked = self.device.lock();
+        let events = locked.write(durability, |database| {
             let mut batch = Batch::new(&self.device, database, &mut self.knowledge, &mut self.session);
             work(&mut batch)?;
             batch.finish()
         })?;
         self.ahead_of_disk = false;
-        self.device.0.listeners.tell(&events);
+        self.device.announce(locked, events);
         Ok(())
     }
 }

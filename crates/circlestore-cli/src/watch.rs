@@ -1,0 +1,62 @@
+//! `watch`: a query's rows, now and whenever they change, until a signal.
+
+use std::{
+    sync::mpsc,
+    time::{Duration, Instant},
+};
+
+use circlestore::{Device, ResultSet};
+use serde_json::json;
+
+use crate::{Output, Result, arguments::seconds, output::objects, signals, table};
+
+const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
+/// Beyond this many unprinted results, syncing waits for whoever reads them.
+const UNPRINTED: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// One SELECT
+    sql: String,
+    /// Use no network: show only what other processes do in this folder
+    #[arg(long)]
+    offline: bool,
+    /// Stop after this many results
+    #[arg(long, value_name = "N")]
+    count: Option<usize>,
+    /// Stop after this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    timeout: Option<Duration>,
+}
+
+pub fn run(device: &Device, arguments: &Arguments, output: Output) -> Result<()> {
+    let mut stop = signals::catch_stop()?;
+    let deadline = arguments.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    // Declared before the channel, so that the channel closes first and frees a thread that waits to send.
+    let _following;
+    let (sender, results) = mpsc::sync_channel(UNPRINTED);
+    let _watch = device.watch(&arguments.sql, &[], move |rows| {
+        let _ = sender.send(rows.cloned().map_err(|error| (error.name(), error.to_string())));
+    })?;
+    _following = (!arguments.offline).then(|| device.follow());
+
+    let mut left = arguments.count.unwrap_or(usize::MAX);
+    while left > 0 && stop.pending().next().is_none() && deadline.is_none_or(|at| Instant::now() < at) {
+        if let Ok(result) = results.recv_timeout(LOOK_FOR_STOP) {
+            show(result, output)?;
+            left -= 1;
+        }
+    }
+    Ok(())
+}
+
+/// Under `--json`, each result is one line.
+fn show(result: Result<ResultSet, (&str, String)>, output: Output) -> Result<()> {
+    match result {
+        Ok(rows) if rows.rows.is_empty() => output.reply(json!({ "rows": [] }), "No rows.\n"),
+        Ok(rows) => output.reply(json!({ "rows": objects(&rows) }), format_args!("{}\n", table::draw(&rows))),
+        Err((name, message)) => {
+            output.reply(json!({ "error": name, "message": message }), format_args!("{name}: {message}\n"))
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Which tables a query reads and which have changed, so that a live query runs only when its answer may differ.
+
+use std::collections::BTreeSet;
+
+use rusqlite::OptionalExtension;
+
+use super::authorizer::Caller;
+use crate::{Result, Rows};
+
+/// Some tables, by name.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum TableSet {
+    /// These.
+    Only(BTreeSet<String>),
+    /// Any of them, for all that is known.
+    All,
+}
+
+impl Default for TableSet {
+    fn default() -> Self {
+        Self::Only(BTreeSet::new())
+    }
+}
+
+impl TableSet {
+    /// Whether a query that reads these tables may answer differently after a change to those. A change to all of
+    /// them may be one to the schema, which reaches even a view that read no table.
+    pub fn is_affected_by(&self, changed: &Self) -> bool {
+        match (self, changed) {
+            (_, Self::All) => true,
+            (Self::All, Self::Only(changed)) => !changed.is_empty(),
+            (Self::Only(read), Self::Only(changed)) => !read.is_disjoint(changed),
+        }
+    }
+
+    pub(super) fn insert(&mut self, table: &str) {
+        if let Self::Only(tables) = self
+            && !tables.contains(table)
+        {
+            tables.insert(table.to_owned());
+        }
+    }
+}
+
+impl Rows {
+    /// The tables behind one query, through any views.
+    ///
+    /// They are taken from its compiled program, because SQLite's authorizer is not told of a table that is only
+    /// joined with `USING`. A virtual table may read anything.
+    pub fn tables_read_by(&self, sql: &str) -> Result<TableSet> {
+        let mut tables = TableSet::default();
+        let mut owner =
+            self.connection.prepare_cached("SELECT tbl_name FROM sqlite_schema WHERE rootpage = ?")?;
+        for (opcode, root) in self.program_of(sql)? {
+            match opcode.as_str() {
+                "VOpen" => return Ok(TableSet::All),
+                "OpenRead" | "ReopenIdx" => {
+                    let table: Option<String> = owner.query_row([root], |row| row.get(0)).optional()?;
+                    table.iter().for_each(|table| tables.insert(table));
+                }
+                _ => {}
+            }
+        }
+        Ok(tables)
+    }
+
+    /// The tables that have changed since the last call, or may have. Until the first call, and after
+    /// [`ignore_changes`](Self::ignore_changes), nothing is noted and the answer is all of them.
+    pub fn take_changed_tables(&self) -> TableSet {
+        self.sandbox.state().changed.replace(TableSet::default()).unwrap_or(TableSet::All)
+    }
+
+    /// Stops noting which tables change. It also stands for a change that the hook cannot see: another process's, or
+    /// one that visits no row.
+    pub fn ignore_changes(&self) {
+        self.sandbox.state().changed = None;
+    }
+
+    /// Each instruction's opcode and second operand.
+    fn program_of(&self, sql: &str) -> Result<Vec<(String, i64)>> {
+        let _entered = self.sandbox.enter(Caller::AppQuery);
+        let program = self.connection.prepare(&format!("EXPLAIN {sql}")).and_then(|mut explained| {
+            explained.raw_query().mapped(|row| Ok((row.get(1)?, row.get(3)?))).collect()
+        });
+        program.map_err(|error| self.blame(error.into()))
+    }
+}

@@ -1,0 +1,140 @@
+//! Live queries. After a commit, those that read a changed table run again, all on one snapshot, and those whose
+//! answer differs are told. A rebase takes rows off and puts them back inside one transaction, so none sees that.
+
+use std::sync::{Arc, Weak};
+
+use circlestore_rows::{ResultSet, Rows, TableSet, Value};
+use parking_lot::Mutex;
+
+use super::turn::Turn;
+use crate::{Device, Error, Result};
+
+type Callback = dyn Fn(Result<&ResultSet, &Error>) + Send + Sync;
+
+/// Keeps a live query running. Dropping it ends the calls, though one that has begun on another thread goes on.
+#[must_use = "the query stops when this is dropped"]
+pub struct Watch(#[allow(dead_code, reason = "held for its lifetime")] Arc<LiveQuery>);
+
+struct LiveQuery {
+    sql: String,
+    parameters: Vec<Value>,
+    callback: Box<Callback>,
+    latest: Mutex<Option<Run>>,
+}
+
+/// One run of a live query.
+struct Run {
+    answer: Arc<Result<ResultSet>>,
+    reads: TableSet,
+}
+
+#[derive(Default)]
+pub(crate) struct Watches {
+    queries: Mutex<Vec<Weak<LiveQuery>>>,
+    turn: Turn,
+}
+
+impl Device {
+    /// Calls `callback` with the rows of one query, now and whenever they have changed, until the result is dropped.
+    ///
+    /// It never sees part of a write. Changes in quick succession may come as one. It runs on a thread that has just
+    /// committed, never on two at once, and may use the device, though not wait for it to sync. If the query stops
+    /// working, as while the store loads, the callback gets the error once, and rows again when there are some.
+    ///
+    /// ```no_run
+    /// # let device = circlestore::Device::open("ada".as_ref(), Default::default())?;
+    /// let _watch = device.watch("SELECT body FROM note ORDER BY id", &[], |notes| println!("{notes:?}"))?;
+    /// # Ok::<(), circlestore::Error>(())
+    /// ```
+    pub fn watch(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        callback: impl Fn(Result<&ResultSet, &Error>) + Send + Sync + 'static,
+    ) -> Result<Watch> {
+        self.lock().read(|database| Ok(database.rows.check_query(sql, parameters)?))?;
+        let query = Arc::new(LiveQuery {
+            sql: sql.to_owned(),
+            parameters: parameters.to_vec(),
+            callback: Box::new(callback),
+            latest: Mutex::default(),
+        });
+        self.0.watches.queries.lock().push(Arc::downgrade(&query));
+        #[cfg(feature = "native")]
+        self.look_out_for_other_processes();
+        self.refresh_watches();
+        Ok(Watch(query))
+    }
+
+    /// Must be called with no lock held.
+    pub(crate) fn refresh_watches(&self) {
+        if self.0.watches.queries.lock().is_empty() {
+            return;
+        }
+        self.0.watches.turn.run(|| {
+            for (query, answer) in self.run_stale_queries() {
+                query.upgrade().iter().for_each(|query| (query.callback)(answer.as_ref().as_ref()));
+            }
+        });
+    }
+
+    fn run_stale_queries(&self) -> Vec<(Weak<LiveQuery>, Arc<Result<ResultSet>>)> {
+        let (queries, mut news) = (self.0.watches.alive(), Vec::new());
+        let mut database = self.lock();
+        let read = database.read(|database| {
+            let changed = database.rows.take_changed_tables();
+            for query in &queries {
+                news.extend(query.refresh(&database.rows, &changed).map(|it| (Arc::downgrade(query), it)));
+            }
+            Ok(())
+        });
+        if queries.is_empty() || read.is_err() {
+            database.rows.ignore_changes();
+        }
+        if let Err(error) = read {
+            let answer = Arc::new(Err(error));
+            let failed = queries.iter().filter(|query| query.keep(answer.clone(), TableSet::All));
+            news.extend(failed.map(|query| (Arc::downgrade(query), answer.clone())));
+        }
+        news
+    }
+}
+
+impl Watches {
+    #[cfg(feature = "native")]
+    pub fn is_empty(&self) -> bool {
+        self.queries.lock().is_empty()
+    }
+
+    fn alive(&self) -> Vec<Arc<LiveQuery>> {
+        let mut queries = self.queries.lock();
+        queries.retain(|query| query.strong_count() > 0);
+        queries.iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl LiveQuery {
+    /// Runs it again if it has to, and returns its answer if that is news.
+    fn refresh(&self, rows: &Rows, changed: &TableSet) -> Option<Arc<Result<ResultSet>>> {
+        let known = match &*self.latest.lock() {
+            Some(run) if !run.reads.is_affected_by(changed) => return None,
+            // The schema may have changed with everything else.
+            Some(run) if *changed != TableSet::All && run.answer.is_ok() => Some(run.reads.clone()),
+            _ => None,
+        };
+        let answer = Arc::new(rows.query(&self.sql, &self.parameters).map_err(Error::from));
+        let reads = known.or_else(|| rows.tables_read_by(&self.sql).ok());
+        let reads = reads.filter(|_| answer.is_ok()).unwrap_or(TableSet::All);
+        self.keep(answer.clone(), reads).then_some(answer)
+    }
+
+    /// Returns whether the answer differs from the one before.
+    fn keep(&self, answer: Arc<Result<ResultSet>>, reads: TableSet) -> bool {
+        let before = self.latest.lock().replace(Run { answer: answer.clone(), reads });
+        before.is_none_or(|before| match (&*before.answer, &*answer) {
+            (Ok(before), Ok(now)) => before != now,
+            (Err(before), Err(now)) => before.name() != now.name(),
+            _ => true,
+        })
+    }
+}

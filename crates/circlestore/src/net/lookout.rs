@@ -1,0 +1,88 @@
+//! Noticing what other processes commit. SQLite has no way to be told, so a thread asks it, while anyone cares.
+
+use std::{
+    sync::{Arc, Weak, mpsc},
+    time::{Duration, Instant},
+};
+
+use circlestore_protocol::WriteId;
+
+use crate::{Device, Error, Event, ItemState, OutboxItem, Result, device::Shared};
+
+/// How long another process's commit may go unnoticed. Looking reads one counter in shared memory.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// How far an outbox item must come for [`Device::wait_for`] to return.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Milestone {
+    /// It is durable on the relays, or has been rejected.
+    Saved,
+    /// It has applied, lost or been rejected.
+    Verdict,
+}
+
+impl Milestone {
+    fn is_reached_by(self, item: &OutboxItem) -> bool {
+        match item.state {
+            ItemState::Pending => false,
+            // A saved item has an error only if this device can never learn its verdict.
+            ItemState::Saved => self == Self::Saved || item.error.is_some(),
+            ItemState::Applied | ItemState::Lost | ItemState::Rejected => true,
+        }
+    }
+}
+
+impl Device {
+    /// Waits until an outbox item has come so far, and returns it: its state says whether all went well.
+    ///
+    /// Somebody must be syncing the folder meanwhile, in this process or in another.
+    pub fn wait_for(
+        &self,
+        id: WriteId,
+        milestone: Milestone,
+        timeout: Option<Duration>,
+    ) -> Result<OutboxItem> {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let (wake, woken) = mpsc::channel();
+        let _subscription = self.subscribe(move |event| {
+            if matches!(event, Event::Outbox { id: moved, .. } if *moved == id) {
+                let _ = wake.send(());
+            }
+        });
+        loop {
+            let item = self.outbox_item(id)?.ok_or(Error::UnknownItem(id))?;
+            if milestone.is_reached_by(&item) {
+                return Ok(item);
+            }
+            let left = deadline.map_or(LOOK_EVERY, |at| at.saturating_duration_since(Instant::now()));
+            if left.is_zero() {
+                return Err(Error::WaitTimeout { id, state: item.state });
+            }
+            let _ = woken.recv_timeout(left.min(LOOK_EVERY));
+        }
+    }
+
+    /// Keeps the live queries in step with other processes, from a thread that ends with the last of them.
+    pub(crate) fn look_out_for_other_processes(&self) {
+        let Some(folder) = self.0.folder.get().filter(|folder| !folder.options.sole_process) else { return };
+        if !std::mem::replace(&mut *folder.has_lookout.lock(), true) {
+            let shared = Arc::downgrade(&self.0);
+            std::thread::spawn(move || {
+                while look_once(&shared) {
+                    std::thread::sleep(LOOK_EVERY);
+                }
+            });
+        }
+    }
+}
+
+/// Returns whether to look again.
+fn look_once(shared: &Weak<Shared>) -> bool {
+    let Some(device) = shared.upgrade().map(|shared| Device(shared, None)) else { return false };
+    device.refresh_watches();
+    device.0.folder.get().is_some_and(|folder| {
+        let mut has_lookout = folder.has_lookout.lock();
+        *has_lookout = !device.0.watches.is_empty();
+        *has_lookout
+    })
+}
