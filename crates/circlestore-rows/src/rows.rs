@@ -46,6 +46,8 @@ impl Rows {
         // The fold checks references itself, once, at the end of a write.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        // Always, since a later purge must not find old versions of its rows in free pages.
+        connection.pragma_update(None, "secure_delete", true)?;
         connection.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let sandbox = Sandbox::install(&mut connection, entropy)?;
         state::create_tables(&connection)?;

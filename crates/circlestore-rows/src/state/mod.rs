@@ -14,6 +14,7 @@ mod purge;
 pub(crate) mod remains;
 mod resolved;
 mod reveal;
+mod scrub;
 mod statements;
 pub(crate) mod tables;
 mod twins;

@@ -5,6 +5,7 @@ mod directory;
 mod keys;
 mod outbox;
 mod overlay;
+mod traces;
 
 use std::sync::Arc;
 

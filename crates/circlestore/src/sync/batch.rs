@@ -40,6 +40,7 @@ pub(super) struct Unsaved {
     pub held: BTreeSet<CircleId>,
     pub numbers: BTreeMap<DeviceId, u64>,
     pub transfers: BTreeSet<Audience>,
+    pub purged: BTreeSet<Audience>,
     pub rosters: bool,
 }
 
@@ -105,6 +106,9 @@ impl<'a> Batch<'a> {
         }
         if self.writes_off {
             self.database.put_writes_back(self.identity.id())?;
+        }
+        for audience in &self.unsaved.purged {
+            self.database.note_purge(self.identity.id(), *audience)?;
         }
         let progress = &self.database.progress;
         (self.knowledge.store_missing, self.knowledge.revoked) = (progress.missing, progress.revoked);

@@ -312,6 +312,7 @@ impl Batch<'_> {
         self.knowledge.held.remove(&circle);
         self.knowledge.loading.remove(&circle);
         self.unsaved.held.insert(circle);
+        self.unsaved.purged.insert(circle.into());
         self.events.push(Event::AccessLost(circle.into()));
         Ok(())
     }
@@ -349,6 +350,7 @@ impl Batch<'_> {
         self.drop_unused_keys()?;
         self.drop_keys(Audience::Store)?;
         self.database.progress.revoked = true;
+        self.unsaved.purged.insert(Audience::Store);
         self.events.push(Event::AccessLost(Audience::Store));
         Ok(())
     }

@@ -30,7 +30,7 @@ pub use self::checkpoints::CheckpointRules;
 pub(crate) use self::checkpoints::Shelf;
 pub use self::rotation::Rotation;
 use self::{batch::Batch, greeting::Greeting, knowledge::Knowledge, outbound::Exposure, session::Session};
-use crate::{Device, Result, database::Durability};
+use crate::{Device, Event, Result, database::Durability};
 
 /// Where a [`Syncer`] stands, after the latest [`Syncer::poll`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,11 +78,14 @@ pub struct Syncer {
     ahead_of_disk: bool,
     /// An earlier connection ended with entries unanswered, and no later one has done better.
     left_unanswered: bool,
+    /// A purge may have left traces in the file.
+    has_traces: bool,
 }
 
 impl Syncer {
     /// Reads the device's rosters and keys.
     pub fn new(device: &Device) -> Result<Self> {
+        let has_traces = !device.wipe_traces();
         Ok(Self {
             knowledge: device.lock().read(|database| Knowledge::load(database, device.store()))?,
             device: device.clone(),
@@ -93,6 +96,7 @@ impl Syncer {
             rules: CheckpointRules::default(),
             ahead_of_disk: false,
             left_unanswered: false,
+            has_traces,
         })
     }
 
@@ -242,7 +246,9 @@ impl Syncer {
             batch.finish()
         })?;
         self.ahead_of_disk = false;
+        self.has_traces |= events.iter().any(|event| matches!(event, Event::AccessLost(_)));
         self.device.announce(locked, events);
+        self.has_traces = self.has_traces && !self.device.wipe_traces();
         Ok(())
     }
 }

@@ -1,0 +1,63 @@
+//! Leaving no trace of purged rows in the database's pages.
+//!
+//! `secure_delete` zeroes deleted cells and freed pages. It is not enough: when SQLite rebalances a b-tree, old copies
+//! of the cells that it moved stay in the unused middle of pages that live on. So the tables that held the rows are
+//! written again, onto clean pages.
+
+use circlestore_protocol::Audience;
+use rusqlite::config::DbConfig;
+
+use crate::{Result, Rows, schema::quote};
+
+/// This crate's tables that can hold a circle's values.
+const OWN: [&str; 4] =
+    ["circlestore_conflicts", "circlestore__aside_conflicts", "circlestore__changes", "circlestore__mirrors"];
+
+impl Rows {
+    /// The tables that may have held something of the audience, or of any that went with it.
+    pub fn tables_to_scrub(&self, audience: Audience) -> Vec<String> {
+        let tables = self.catalog.schema.tables.iter();
+        let tables = tables.filter(|table| table.audience.is_some() || audience == Audience::Store);
+        let tables = tables.flat_map(|table| [table.name.clone(), table.aside_name()]);
+        tables.chain(OWN.map(String::from)).collect()
+    }
+
+    /// Writes a table and its indexes again, with the same rows, if it still exists.
+    pub fn scrub(&mut self, table: &str) -> Result<()> {
+        let columns = self.stored_columns(table)?;
+        if columns.is_empty() {
+            return Ok(());
+        }
+        // The plus takes away the column's affinity, so that the copy converts no value.
+        let (table, values, columns) = (quote(table), columns.join(", +"), columns.join(", "));
+        // With a trigger, SQLite would delete row by row, and leave the root page as it is.
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        let rewritten = self.unobserved(&format!(
+            "CREATE TEMP TABLE circlestore__kept AS SELECT +{values} FROM {table};
+             DELETE FROM {table};
+             INSERT OR ABORT INTO {table} ({columns}) SELECT * FROM temp.circlestore__kept;
+             DROP TABLE temp.circlestore__kept"
+        ));
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+        rewritten
+    }
+
+    /// Quoted, and led by the rowid if it has one.
+    pub(crate) fn stored_columns(&self, table: &str) -> Result<Vec<String>> {
+        let mut select = self.connection.prepare_cached(
+            "SELECT '_rowid_' FROM pragma_table_list(?1) WHERE NOT wr
+             UNION ALL SELECT name FROM pragma_table_xinfo(?1) WHERE NOT hidden",
+        )?;
+        Ok(select
+            .query_map([table], |row| Ok(quote(row.get_ref(0)?.as_str()?)))?
+            .collect::<Result<_, _>>()?)
+    }
+
+    /// Runs statements that leave every row as it was.
+    fn unobserved(&mut self, statements: &str) -> Result<()> {
+        self.sandbox.watch(&mut self.connection, false)?;
+        let outcome = self.connection.execute_batch(statements);
+        self.sandbox.watch(&mut self.connection, true)?;
+        Ok(outcome?)
+    }
+}

@@ -1,0 +1,86 @@
+//! What a purge leaves behind, and wiping it out.
+//!
+//! The purge itself only hides rows, and is quick. In the same transaction it notes which tables are to be scrubbed.
+//! That follows one table to a transaction, and the WAL goes last, so a crash at any point only puts the rest off.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, CircleId, DeviceId, codec::encode};
+
+use super::{Database, Durability, parsed};
+use crate::{Device, Result};
+
+const OWED: &str = "tables to scrub";
+
+/// The library's tables that can hold a circle's values or keys, or the names of a store's users.
+const OWN: [&str; 9] =
+    ["__queue", "__finished", "__keys", "__held", "__transfers", "__chunks", "__gaps", "_circles", "_users"];
+
+impl Database {
+    /// Follows a purge, in its transaction.
+    pub fn note_purge(&mut self, device: DeviceId, audience: Audience) -> Result<()> {
+        self.forget_own_content(device, audience)?;
+        let mut tables: BTreeSet<String> = self.get(OWED)?.unwrap_or_default();
+        tables.extend(self.rows.tables_to_scrub(audience));
+        tables.extend(OWN.map(|name| format!("circlestore{name}")));
+        self.put(OWED, &tables)
+    }
+
+    /// Takes what they said of the audience out of the outbox's finished items. A rejected one keeps it until it is
+    /// dismissed, because it is in no log.
+    fn forget_own_content(&self, device: DeviceId, audience: Audience) -> Result<()> {
+        let created =
+            self.select("SELECT id FROM circlestore__finished WHERE kind = 'create'", [], |row| {
+                parsed(row, 0)
+            })?;
+        let creation = created.into_iter().find(|id| audience == CircleId::created_by(device, *id).into());
+        let sql = "UPDATE circlestore__finished SET content = iif(kind <> 'write', '{}',
+                     (SELECT json_group_array(json(value)) FROM json_each(content) WHERE value ->> 'audience' <> ?1))
+                   WHERE state <> 'rejected' AND (?1 = 'store' OR instr(content, ?1) OR id = ?2)";
+        self.run(sql, (audience.to_string(), creation.map(|id| id.to_string()))).map(drop)
+    }
+
+    /// Returns whether it is worth calling again at once.
+    fn scrub_some(&mut self) -> Result<bool> {
+        match self.get::<Vec<String>>(OWED)? {
+            None => Ok(false),
+            Some(tables) if tables.is_empty() => self.empty_wal().map(|()| false),
+            Some(_) => self.write(Durability::Recomputable, |database| {
+                let Some(mut tables) = database.get::<Vec<String>>(OWED)? else { return Ok(false) };
+                tables.pop().map_or(Ok(()), |table| database.rows.scrub(&table))?;
+                database.put(OWED, &tables).map(|()| true)
+            }),
+        }
+    }
+
+    /// A reader in another process can need the old pages. The WAL then stays owed.
+    fn empty_wal(&mut self) -> Result<()> {
+        let checkpoint = |mode: &str| -> Result<bool> {
+            let is_whole = |row: &rusqlite::Row<'_>| {
+                Ok(row.get::<_, i64>(0)? == 0 && row.get::<_, i64>(1)? == row.get::<_, i64>(2)?)
+            };
+            Ok(self.select(&format!("PRAGMA wal_checkpoint({mode})"), [], is_whole)? == [true])
+        };
+        // Only the second waits for readers, and it keeps writers out meanwhile.
+        if !(checkpoint("PASSIVE")? && checkpoint("TRUNCATE")?) {
+            return Ok(());
+        }
+        self.write(Durability::Recomputable, |database| {
+            let done = encode(&Vec::<String>::new());
+            database.run("DELETE FROM circlestore__meta WHERE name = ? AND value = ?", (OWED, done)).map(drop)
+        })
+    }
+}
+
+impl Device {
+    /// Does what purges have left owing, and returns whether that is all done. A failure, as of a full disk, must not
+    /// stop syncing, so it only leaves the rest for the next call.
+    pub(crate) fn wipe_traces(&self) -> bool {
+        loop {
+            let step = self.lock().scrub_some();
+            if !step.unwrap_or(false) {
+                return matches!(self.lock().get::<Vec<String>>(OWED), Ok(None));
+            }
+        }
+    }
+}
