@@ -21,14 +21,13 @@ impl Native {
     /// Opens or prepares the device in a folder. It starts offline.
     pub fn open(folder: &Path, opening: &Opening, tell: Tell) -> Result<Self, Failure> {
         let options = Options {
+            key: opening.key.map(Into::into),
             allow_plain: opening.allow_plain,
             root_certificates: opening.root_certificates.clone(),
             cadence: Duration::from_millis(opening.cadence_ms.into()),
             ..Options::default()
         };
-        if opening.key.is_some() {
-            return Err(Failure::bad_argument("this build cannot encrypt a folder"));
-        }
+
         let device = match &opening.enrolment {
             Enrolment::Open => Device::open(folder, options),
             Enrolment::Create(store) => Device::prepare_create(folder, store, options),

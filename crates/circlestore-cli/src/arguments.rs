@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use circlestore::{DeviceId, WriteId};
 use clap::{ArgGroup, Args, Parser, Subcommand};
 
-use crate::{backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, relay, sql, watch};
+use crate::{backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, rekey, relay, sql, watch};
 
 /// One SQL database on all of a group's devices, with rows that only a circle's members can read
 #[derive(Parser)]
@@ -134,6 +134,8 @@ pub enum Command {
         /// `store`, or a circle's id or name
         audience: String,
     },
+    /// Encrypt this folder, or change its key; --key-file gives the old one
+    Rekey(rekey::Arguments),
     /// List this device's relays, or replace them
     Relays {
         /// The new relays

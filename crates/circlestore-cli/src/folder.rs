@@ -2,12 +2,12 @@
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
-use circlestore::{Device, Error, Options};
+use circlestore::{Device, Error, FolderKey, Options};
 
-use crate::Result;
+use crate::{Failure, Result};
 
 const ALLOW_PLAIN: &str = "allow-plain";
 const AUTHORITY: &str = "ca.pem";
@@ -25,9 +25,24 @@ pub struct Folder {
     /// Also trust these PEM root certificates; init, join and relays remember them
     #[arg(long, value_name = "FILE", global = true, help_heading = "Options of every command")]
     ca: Option<PathBuf>,
+    /// The folder's key, which init and join encrypt it with: 32 random bytes, or 64 hexadecimal digits. The digits may instead be in CIRCLESTORE_KEY
+    #[arg(long, value_name = "FILE", env = "CIRCLESTORE_KEY_FILE", global = true)]
+    #[arg(help_heading = "Options of every command")]
+    key_file: Option<PathBuf>,
+    #[arg(skip)]
+    key: Option<FolderKey>,
 }
 
 impl Folder {
+    /// Reads the key once, since its file may be a pipe.
+    pub fn with_key(self) -> Result<Self> {
+        let key = match (&self.key_file, std::env::var_os("CIRCLESTORE_KEY")) {
+            (Some(file), _) => Some(read_key(file)?),
+            (None, digits) => digits.map(|digits| digits.to_string_lossy().parse()).transpose()?,
+        };
+        Ok(Self { key, ..self })
+    }
+
     pub fn open(&self) -> Result<Device> {
         Ok(Device::open(&self.path, self.options())?)
     }
@@ -36,6 +51,7 @@ impl Folder {
     pub fn options(&self) -> Options {
         let remembered = |name| Some(self.path.join(name)).filter(|file| file.exists());
         Options {
+            key: self.key.clone(),
             allow_plain: self.allow_plain || remembered(ALLOW_PLAIN).is_some(),
             root_certificates: self.ca.clone().or_else(|| remembered(AUTHORITY)),
             ..Options::default()
@@ -60,5 +76,15 @@ impl Folder {
         draft.write_all(content)?;
         draft.persist(self.path.join(name))?.sync_all()?;
         std::fs::File::open(&self.path)?.sync_all()
+    }
+}
+
+pub fn read_key(file: &Path) -> Result<FolderKey> {
+    let bytes = std::fs::read(file).map_err(|source| Failure::Unreadable { path: file.into(), source })?;
+    match <[u8; 32]>::try_from(bytes) {
+        // 32 digits are half a key, or a password.
+        Ok(raw) if !raw.is_ascii() => Ok(raw.into()),
+        Ok(_) => Err(Error::from(circlestore::KeyProblem::Malformed).into()),
+        Err(text) => Ok(String::from_utf8_lossy(&text).parse()?),
     }
 }

@@ -13,6 +13,7 @@ mod keeper;
 mod membership;
 mod output;
 mod progress;
+mod rekey;
 mod relay;
 mod schema;
 mod signals;
@@ -53,6 +54,7 @@ fn main() -> ExitCode {
 }
 
 fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<()> {
+    let folder = folder.with_key()?;
     match command {
         Command::Demo(arguments) => demo::run(&arguments, output),
         Command::Relay(arguments) => relay::run(*arguments, output),
@@ -69,6 +71,7 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Link { expiry } => membership::link(&folder.open()?, expiry.expires_in, output),
         Command::Revoke { users, devices } => membership::revoke(&folder.open()?, &users, &devices, output),
         Command::Reset { audience } => membership::reset(&folder.open()?, &audience, output),
+        Command::Rekey(arguments) => rekey::run(&folder, &arguments, output),
         Command::Users => membership::users(&folder.open()?, output),
         Command::Circle(command) => circle::run(&folder.open()?, command, output),
         Command::Sql { sql, strict, wait } => sql::run(&folder.open()?, sql, strict, &wait, output),

@@ -59,6 +59,10 @@ pub enum Error {
     NewerFormat(u32),
     #[error("the device's database is damaged ({0}); restore the folder from a backup, or link a new device")]
     Damaged(#[from] Undecodable),
+    #[error(transparent)]
+    WrongKey(#[from] KeyProblem),
+    #[error("{} is open elsewhere; stop everything that uses it, and try again", .0.display())]
+    FolderInUse(PathBuf),
     #[error("cannot use {}: {source}", path.display())]
     Io { path: PathBuf, source: std::io::Error },
 
@@ -106,6 +110,20 @@ pub enum Error {
     InFollower { name: &'static str, message: String },
 }
 
+/// Why a folder does not open with the key that was given. Nothing in it has changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum KeyProblem {
+    #[error("this folder is encrypted, unless its first page is damaged; give its key")]
+    Missing,
+    #[error("the key does not open this folder, unless its first page is damaged; give its own key")]
+    Wrong,
+    #[error("this folder is not encrypted; open it with no key, or encrypt it first by changing its key")]
+    NotEncrypted,
+    #[error("a folder's key is 32 random bytes, or 64 hexadecimal digits; a password will not do")]
+    Malformed,
+}
+
 /// What a relay was caught at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Tampering {
@@ -145,6 +163,8 @@ impl Error {
             Self::DeviceExists => "DeviceExists",
             Self::NotJoined => "NotJoined",
             Self::NewerFormat(_) => "NewerFormat",
+            Self::WrongKey(_) => "WrongKey",
+            Self::FolderInUse(_) => "Busy",
             Self::Damaged(_) => "DatabaseDamaged",
             Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => "DiskFull",
             Self::Io { .. } => "StorageFailed",

@@ -47,12 +47,12 @@ pub use circlestore_protocol::{
 pub use circlestore_rows::{Entropy, NewConflicts, ResultSet, Value, schema};
 pub use device::Device;
 pub use enrolment::NewStore;
-pub use error::{Error, Result, Tampering};
+pub use error::{Error, KeyProblem, Result, Tampering};
 pub use event::Event;
 pub use live::{Subscription, Watch};
 pub use membership::Invitation;
 #[cfg(feature = "native")]
-pub use net::{Following, Milestone, Options, SystemEntropy};
+pub use net::{FolderKey, Following, Milestone, Options, SystemEntropy};
 pub use open_transaction::OpenTransaction;
 pub use receipt::{Receipt, Ticket};
 pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};

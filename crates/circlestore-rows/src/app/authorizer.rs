@@ -58,7 +58,8 @@ const PRIVATE_PREFIXES: [&str; 5] =
 /// Private by name, but the views among the system tables read them.
 const BEHIND_SYSTEM_VIEWS: [&str; 3] =
     ["circlestore__queue", "circlestore__finished", "circlestore__members"];
-const UNSAFE_FUNCTIONS: [&str; 2] = ["load_extension", "fts3_tokenizer"];
+/// By prefix. The last two are those of the libraries that encrypt the database.
+const UNSAFE_FUNCTIONS: [&str; 4] = ["load_extension", "fts3_tokenizer", "sqlcipher_", "sqlite3mc_"];
 
 pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Refusal> {
     let refuse_if =
@@ -71,7 +72,7 @@ pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Re
             refuse_if(has_prefix(table, &PRIVATE_PREFIXES), &|| Refusal::PrivateTable(table.into()))
         }
         AuthAction::Function { function_name: name } => {
-            refuse_if(is_one_of(name, &UNSAFE_FUNCTIONS), &|| Refusal::Function(name.into()))
+            refuse_if(has_prefix(name, &UNSAFE_FUNCTIONS), &|| Refusal::Function(name.into()))
         }
         AuthAction::Pragma { pragma_name: name, .. } => {
             refuse_if(!is_one_of(name, &DESCRIBING_PRAGMAS), &|| Refusal::Pragma(name.into()))

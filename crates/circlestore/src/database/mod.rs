@@ -63,6 +63,8 @@ pub(crate) struct Database {
     pub rows: Rows,
     pub progress: Progress,
     pub outbox: Outbox,
+    /// SQLite never encrypts them, so only a database that is known to be plain may.
+    pub may_use_temporary_files: bool,
     stored_progress: Progress,
     /// SQLite's `data_version` when the copies above were read. Another process's commit changes it.
     version: Option<i64>,
@@ -90,6 +92,7 @@ impl Database {
                 rows: Rows::open(connection, entropy)?,
                 progress: Progress::default(),
                 outbox: Outbox::default(),
+                may_use_temporary_files: false,
                 stored_progress: Progress::default(),
                 version: None,
                 durability: None,
@@ -124,11 +127,11 @@ impl Database {
     /// and sorts new indexes on disk, where they take no memory.
     pub fn set_loading(&mut self, is_loading: bool) -> Result<()> {
         if self.is_loading != is_loading {
-            self.rows.connection().execute_batch(if is_loading {
-                "PRAGMA wal_autocheckpoint = 16000; PRAGMA temp_store = FILE"
-            } else {
-                "PRAGMA wal_autocheckpoint = 1000; PRAGMA temp_store = MEMORY"
-            })?;
+            let pages = if is_loading { 16_000 } else { 1000 };
+            let place = if is_loading && self.may_use_temporary_files { "FILE" } else { "MEMORY" };
+            self.rows.connection().execute_batch(&format!(
+                "PRAGMA wal_autocheckpoint = {pages}; PRAGMA temp_store = {place}"
+            ))?;
             self.is_loading = is_loading;
         }
         Ok(())

@@ -3,6 +3,7 @@
 
 use std::{
     fs::{DirBuilder, File, OpenOptions, TryLockError},
+    io,
     os::unix::{
         fs::{DirBuilderExt, OpenOptionsExt},
         net::UnixDatagram,
@@ -16,26 +17,32 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::Notify;
 
-use super::Options;
+use super::{Options, encryption::unlock};
 use crate::{Error, Result};
 
-const DATABASE: &str = "circlestore.db";
+pub(super) const DATABASE: &str = "circlestore.db";
 const LOCK: &str = "sync.lock";
 const DOORBELL: &str = "sync.doorbell";
 
 /// SQLite's own handler sleeps for up to 100 ms, and would seldom find the gap between two of a catch-up's transactions.
 const BUSY_PAUSE: Duration = Duration::from_micros(500);
 const BUSY_TRIES: i32 = 120_000;
+const LEAVING_TRIES: u32 = 2_000;
 
 pub(crate) struct Folder {
     path: PathBuf,
     pub(super) options: Options,
+    pub(super) is_encrypted: bool,
+    _tenancy: Tenancy,
     ringer: Option<UnixDatagram>,
     rung: Notify,
     syncing_here: AtomicBool,
     /// Whether a thread is looking out for other processes' commits.
     pub(super) has_lookout: Mutex<bool>,
 }
+
+/// A lock on the folder itself. All who have it open share it, and a change of key needs it alone.
+pub(super) struct Tenancy(File);
 
 /// The right to sync a folder. The system takes it back if the process dies.
 pub(super) struct SyncLock<'a> {
@@ -51,40 +58,30 @@ pub(super) struct Doorbell<'a> {
 
 impl Folder {
     pub(super) fn open(path: &Path, options: Options, create: bool) -> Result<(Self, Connection)> {
-        let ringer = UnixDatagram::unbound().ok().filter(|socket| socket.set_nonblocking(true).is_ok());
+        let (file, failed) = (path.join(DATABASE), |source| Error::Io { path: path.into(), source });
+        if create {
+            DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
+        } else if !file.exists() {
+            return Err(Error::NoDevice(path.into()));
+        }
+        let tenancy = Tenancy::shared(path).map_err(failed)?;
+        if !file.exists() {
+            create_private(&file).and_then(|_| tenancy.sync()).map_err(failed)?;
+        }
+        let connection = unlock(&file, options.key.as_ref())?;
+        connection.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 67108864",
+        )?;
         let folder = Self {
             path: path.into(),
-            options,
-            ringer,
+            is_encrypted: options.key.is_some(),
+            options: Options { key: None, ..options },
+            _tenancy: tenancy,
+            ringer: UnixDatagram::unbound().ok().filter(|socket| socket.set_nonblocking(true).is_ok()),
             rung: Notify::new(),
             syncing_here: false.into(),
             has_lookout: false.into(),
         };
-        let file = path.join(DATABASE);
-        if create {
-            DirBuilder::new()
-                .recursive(true)
-                .mode(0o700)
-                .create(path)
-                .map_err(|source| folder.failed(source))?;
-            if !file.exists() {
-                folder.open_private(DATABASE)?;
-                File::open(path)
-                    .and_then(|folder| folder.sync_all())
-                    .map_err(|source| folder.failed(source))?;
-            }
-        } else if !file.exists() {
-            return Err(Error::NoDevice(path.into()));
-        }
-        let mut connection = Connection::open(file)?;
-        connection.busy_handler(Some(|tries| {
-            std::thread::sleep(BUSY_PAUSE);
-            tries < BUSY_TRIES
-        }))?;
-        connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA temp_store = MEMORY;
-             PRAGMA journal_size_limit = 67108864",
-        )?;
         Ok((folder, connection))
     }
 
@@ -99,7 +96,7 @@ impl Folder {
     }
 
     pub(super) fn try_lock(&self) -> Result<Option<SyncLock<'_>>> {
-        let file = self.open_private(LOCK)?;
+        let file = create_private(&self.path.join(LOCK)).map_err(|source| self.failed(source))?;
         match file.try_lock() {
             Ok(()) => {
                 self.syncing_here.store(true, Ordering::Release);
@@ -120,11 +117,47 @@ impl Folder {
     pub(super) fn failed(&self, source: std::io::Error) -> Error {
         Error::Io { path: self.path.clone(), source }
     }
+}
 
-    fn open_private(&self, name: &str) -> Result<File> {
-        let opened = OpenOptions::new().create(true).append(true).mode(0o600).open(self.path.join(name));
-        opened.map_err(|source| self.failed(source))
+impl Tenancy {
+    /// Waits for a change of key to end.
+    fn shared(path: &Path) -> io::Result<Self> {
+        let folder = File::open(path)?;
+        folder.lock_shared().map(|()| Self(folder))
     }
+
+    /// Gives the threads of a device that has just been dropped a moment to end.
+    pub fn sole(path: &Path) -> Result<Self> {
+        let failed = |source| Error::Io { path: path.into(), source };
+        let folder = File::open(path).map_err(failed)?;
+        for _ in 0..LEAVING_TRIES {
+            match folder.try_lock() {
+                Ok(()) => return Ok(Self(folder)),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(BUSY_PAUSE),
+                Err(TryLockError::Error(source)) => return Err(failed(source)),
+            }
+        }
+        Err(Error::FolderInUse(path.into()))
+    }
+
+    /// Makes the names in the folder durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
+pub(super) fn connect(file: &Path) -> rusqlite::Result<Connection> {
+    let mut connection = Connection::open(file)?;
+    connection.busy_handler(Some(|tries| {
+        std::thread::sleep(BUSY_PAUSE);
+        tries < BUSY_TRIES
+    }))?;
+    Ok(connection)
+}
+
+/// Opens a file that only this user can read, creating it if need be.
+pub(super) fn create_private(file: &Path) -> io::Result<File> {
+    OpenOptions::new().create(true).append(true).mode(0o600).open(file)
 }
 
 impl Doorbell<'_> {

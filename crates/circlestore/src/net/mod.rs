@@ -1,6 +1,7 @@
 //! A device on a real machine: its folder, and the thread and sockets that drive its [`crate::Syncer`].
 
 mod driver;
+mod encryption;
 mod folder;
 mod link;
 mod lookout;
@@ -20,6 +21,7 @@ use tokio::sync::Notify;
 pub(crate) use self::folder::Folder;
 use self::{driver::Goal, link::Dialer};
 pub use self::{
+    encryption::FolderKey,
     lookout::Milestone,
     options::{Options, SystemEntropy},
 };
@@ -125,6 +127,7 @@ impl Device {
     }
 
     fn at_home(self, folder: Folder) -> Self {
+        self.lock().may_use_temporary_files = !folder.is_encrypted;
         self.0.folder.get_or_init(|| folder);
         self
     }

@@ -7,9 +7,11 @@ use std::{
 
 use circlestore_rows::Entropy;
 
-/// How a device connects.
+/// How a device opens its folder, and how it connects.
 #[derive(Debug, Clone, Default)]
 pub struct Options {
+    /// Encrypts a new folder, and opens one that was made with it. [`crate::Device::change_key`] is for the rest.
+    pub key: Option<super::FolderKey>,
     /// Allows `ws://` to another machine. Rows stay sealed, but anyone on the path sees what a relay sees, and can
     /// act as a dishonest one.
     pub allow_plain: bool,
