@@ -3,6 +3,7 @@
 #[path = "../rig/mod.rs"]
 mod rig;
 
+mod at_rest;
 mod bad_input;
 mod chinook;
 mod connecting;
@@ -12,6 +13,7 @@ mod following;
 mod guides;
 mod interface;
 mod kills;
+mod live;
 mod membership;
 mod shell;
 mod sql;

@@ -14,7 +14,10 @@ use super::eventually;
 /// The binary under test, with these arguments.
 pub fn circlestore(words: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_circlestore"));
-    command.args(words).stdin(Stdio::null()).env("NO_COLOR", "1").env_remove("CIRCLESTORE_TOKEN");
+    command.args(words).stdin(Stdio::null()).env("NO_COLOR", "1");
+    for name in ["CIRCLESTORE_TOKEN", "CIRCLESTORE_KEY", "CIRCLESTORE_KEY_FILE"] {
+        command.env_remove(name);
+    }
     command
 }
 
