@@ -12,6 +12,7 @@ mod tables;
 
 /// One module for each target, with its `run` and its `seeds`.
 pub mod targets {
+    pub mod checkpoint;
     pub mod code;
     pub mod fold;
     pub mod migration;
@@ -39,4 +40,5 @@ macro_rules! listed {
 }
 
 /// Every target.
-pub const TARGETS: &[Target] = listed![code, fold, migration, records, rosters, schema, to_device, to_relay];
+pub const TARGETS: &[Target] =
+    listed![checkpoint, code, fold, migration, records, rosters, schema, to_device, to_relay];
