@@ -31,7 +31,13 @@ added to the stored sum at commit, so a second process on the same folder can ne
 ## Two things that must not change a digest
 
 - **When a column was added.** A device that joins late folds old rows into the newest tables. A row's element leaves
-  out any column that holds the default which older rows got, so `ADD COLUMN` changes no digest and needs no scan.
+  out any column that holds the default which older rows got, so `ADD COLUMN` changes no sum and needs no scan.
 - **The version of a library.** Conflicts are hashed with their JSON, and the first version let `serde_json` spell
   the reals, which nothing promises to keep. The fold now spells them itself, and `tests/fold/golden.rs` pins the
   bytes of a part, the text of conflicts and a digest.
+
+## What it covers
+
+At first only rows and conflicts. A checkpoint also carries which parts lost, and for the store the schema's history
+and the ledger. A lie in any of those changes later verdicts, so the digest now covers them all. Adding a column
+therefore changes the store's digest, though still no row's element and no circle's digest.

@@ -1,4 +1,4 @@
-//! A database set up as the device library sets it up, and checkpoints as files.
+//! A database set up as the device library sets it up for a load, and checkpoints as files.
 
 use std::{
     fs,
@@ -45,7 +45,9 @@ pub struct Device {
 
 impl Device {
     pub fn open(path: &Path) -> Result<Self> {
-        let rows = Rows::open(connect(path)?, Arc::new(Clockless))?;
+        let connection = connect(path)?;
+        connection.pragma_update(None, "wal_autocheckpoint", 16_000)?;
+        let rows = Rows::open(connection, Arc::new(Clockless))?;
         Ok(Self { rows, position: Position::START, longest: Duration::ZERO })
     }
 
