@@ -55,6 +55,15 @@ need_relay_program() {
   ln -sf "$(cd "${CARGO_TARGET_DIR:-$root/target}" && pwd)/release/circlestore" "$tools/bin/circlestore"
 }
 
+# The fleet, and the program that breaks a cluster under it.
+need_trial_programs() {
+  need_go
+  need_rust_build
+  (cd "$root/deploy" && CGO_ENABLED=0 go build -buildvcs=false -o "$tools/bin/" ./cmd/circlestore-trial)
+  cargo build --release --manifest-path "$root/Cargo.toml" -p circlestore-cli -p circlestore-lab
+  ln -sf "$(cd "${CARGO_TARGET_DIR:-$root/target}" && pwd)"/release/circlestore{,-lab} "$tools/bin/"
+}
+
 # Patroni comes from PyPI: Debian's is a major version behind the one that the fault tests run.
 need_postgres() {
   local wanted=$root/deploy/patroni-requirements.txt staging

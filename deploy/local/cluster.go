@@ -34,6 +34,8 @@ type Cluster struct {
 	Root  string
 	// Program is the circlestore-node that runs each node.
 	Program string
+	// Adjust, if set, may change the command line that starts a node.
+	Adjust func(topology.Node, []string) []string
 }
 
 // Open reads a cluster's folder.
@@ -46,7 +48,7 @@ func Open(root, program string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cluster{identity, gate.NewClient(identity), root, program}, nil
+	return &Cluster{Identity: identity, Gates: gate.NewClient(identity), Root: root, Program: program}, nil
 }
 
 // Exists tells whether Create has finished in a folder.
@@ -141,7 +143,11 @@ func (c *Cluster) launch(node topology.Node) error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(c.Program, "run", filepath.Join(c.Root, "config", node.Name), c.DataDir(node))
+	line := []string{c.Program, "run", filepath.Join(c.Root, "config", node.Name), c.DataDir(node)}
+	if c.Adjust != nil {
+		line = c.Adjust(node, line)
+	}
+	command := exec.Command(line[0], line[1:]...)
 	command.Dir, command.Stdout, command.Stderr = "/", log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {

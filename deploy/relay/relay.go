@@ -23,7 +23,7 @@ func Exec(identity *topology.Identity, self topology.Node, data string, flags []
 		return err
 	}
 	if len(flags) == 0 {
-		flags = deviceFlags(identity, self)
+		flags = DeviceFlags(identity, self)
 	}
 	program := cmp.Or(os.Getenv("CIRCLESTORE"), filepath.Join(process.Prefix(), "bin", "circlestore"))
 	// The URL holds a password, and any user of the machine can read a command line.
@@ -39,7 +39,8 @@ func Exec(identity *topology.Identity, self topology.Node, data string, flags []
 	}, flags...), append(os.Environ(), "CIRCLESTORE_POSTGRES="+archive))
 }
 
-func deviceFlags(identity *topology.Identity, self topology.Node) []string {
+// DeviceFlags say how devices reach a relay, unless its operator does.
+func DeviceFlags(identity *topology.Identity, self topology.Node) []string {
 	if self.IsLoopback() {
 		return []string{"--allow-create", "anyone"}
 	}

@@ -51,6 +51,9 @@ pub struct Arguments {
     /// Where to keep the databases; it should be on a real disk
     #[arg(long, value_name = "DIR", default_value = ".")]
     scratch: PathBuf,
+    /// Prints the time and waits for a line of input before the load, and again before reading the log back
+    #[arg(long)]
+    paced: bool,
 
     /// Uses these relays, and starts none
     #[arg(long, value_name = "URL,...", value_delimiter = ',', help_heading = "Relays")]

@@ -85,6 +85,7 @@ impl<'a> Run<'a> {
         let plan = schedule::plan(&world.settings, &world.population);
         let crew = self.connect(site, &plan, &directory, &installed)?;
 
+        self.await_cue()?;
         let began = self.shards.share(self.servers.map(|_| world.clock.now() + LEAD_IN))?;
         let ended = began + micros(world.settings.load.seconds);
         let glimpses = self.load(&crew, &plan, &directory, &installed, began, ended)?;
@@ -106,6 +107,7 @@ impl<'a> Run<'a> {
             .for_each(|it| history.absorb(it));
         history.devices.sort_by_key(|device| device.number);
         if let Some(founder) = &mut founder {
+            self.await_cue()?;
             self.say("reading the log back");
             history.log = self.runtime.block_on(founder.read_on())?;
         }
@@ -116,6 +118,15 @@ impl<'a> Run<'a> {
         if self.servers.is_some() {
             eprintln!("[{:6.1} s] {stage}", self.world.clock.now() as f64 / 1e6);
         }
+    }
+
+    /// Lets whoever breaks the relays keep step with the run.
+    fn await_cue(&self) -> Result<()> {
+        if self.arguments.paced {
+            println!("{}", self.world.clock.now());
+            std::io::stdin().read_line(&mut String::new())?;
+        }
+        Ok(())
     }
 
     /// Returns the codes for the full devices and for the keeper, too.

@@ -1,0 +1,106 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"circlestore/deploy/local"
+	"circlestore/deploy/topology"
+)
+
+// newMachines makes three machines on this host. Each has a network namespace where the host allows that, and a
+// volume if the scenario needs one.
+func newMachines(t *testing.T, root string, needs Needs) (machines []*Machine) {
+	if needs&Clock != 0 {
+		t.Skip("machines on one host share its time of day")
+	}
+	places, namespaces, err := newNetwork(t)
+	if err != nil && needs&Network != 0 {
+		t.Skipf("cutting a network needs root: %v", err)
+	} else if err != nil {
+		places, namespaces = claimLoopback(t), [3]string{}
+	}
+	config := filepath.Join(root, "config")
+	must(t, topology.Issue(config, topology.New(places)))
+	for i, namespace := range namespaces {
+		machine, err := OpenMachine(i+1, filepath.Join(root, fmt.Sprint("machine-", i+1)), config, nodeProgram)
+		must(t, err)
+		machine.namespace = namespace
+		if needs&(SmallDisk|Volume) != 0 {
+			if machine.volume, err = newVolume(filepath.Join(machine.Root, "data")); err != nil {
+				t.Skipf("mounting a disk needs root: %v", err)
+			}
+			t.Cleanup(func() { must(t, machine.volume.unmount()) })
+		}
+		machines = append(machines, machine)
+	}
+	return machines
+}
+
+// newNetwork joins three namespaces and this process by a bridge, in the addresses that are set aside for tests.
+func newNetwork(t *testing.T) (places [3]topology.Machine, namespaces [3]string, err error) {
+	bridge, subnet, err := claimBridge()
+	if err != nil {
+		return places, namespaces, err
+	}
+	t.Cleanup(func() { _ = run("ip", "link", "delete", bridge) })
+	err = errors.Join(run("ip", "address", "add", subnet+"254/24", "dev", bridge), run("ip", "link", "set", bridge, "up"))
+	for i := range places {
+		name, host := fmt.Sprint(bridge, "-", i+1), fmt.Sprint(subnet, i+1)
+		places[i], namespaces[i] = topology.Machine{Host: host, FirstPort: 7400}, "/run/netns/"+name
+		t.Cleanup(func() { _, _ = run("ip", "link", "delete", name), run("ip", "netns", "delete", name) })
+		err = errors.Join(err,
+			run("ip", "netns", "add", name),
+			run("ip", "link", "add", name, "master", bridge, "up", "type", "veth", "peer", "eth0", "netns", name),
+			run("ip", "-n", name, "address", "add", host+"/24", "dev", "eth0"),
+			run("ip", "-n", name, "link", "set", "eth0", "up"),
+			run("ip", "-n", name, "link", "set", "lo", "up"))
+	}
+	return places, namespaces, err
+}
+
+// A bridge's name holds its subnet, so that making it claims both.
+func claimBridge() (bridge, subnet string, err error) {
+	for _, number := range rand.Perm(256)[:16] {
+		bridge, subnet = fmt.Sprint("trial", number), fmt.Sprintf("198.18.%d.", number)
+		if err = run("ip", "link", "add", bridge, "type", "bridge"); err == nil {
+			break
+		}
+	}
+	return bridge, subnet, err
+}
+
+// claimed keeps trials apart, since a cluster's ports look free until its nodes have started.
+var claimed sync.Map
+
+func claimLoopback(t *testing.T) [3]topology.Machine {
+	for {
+		places, err := local.FreeMachines()
+		must(t, err)
+		if _, taken := claimed.LoadOrStore(places, true); !taken {
+			return places
+		}
+	}
+}
+
+// newRoot is a folder that the user postgres can reach. A trial that fails leaves its logs and history there.
+func newRoot(t *testing.T) string {
+	root, err := os.MkdirTemp("", "circlestore-trial-")
+	must(t, errors.Join(err, os.Chmod(root, 0o755)))
+	t.Cleanup(func() {
+		doomed := []string{root}
+		if t.Failed() {
+			t.Logf("the logs and the history are in %s", root)
+			doomed, _ = filepath.Glob(filepath.Join(root, "machine-*", "data*"))
+		}
+		for _, path := range doomed {
+			must(t, os.RemoveAll(path))
+		}
+	})
+	return root
+}

@@ -1,0 +1,65 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// patience only ends a trial that hangs. Nothing here is a test of speed.
+const patience = 8 * time.Minute
+
+// `./run test faults` builds the three programs.
+var nodeProgram, _ = filepath.Abs("../../.tools/bin/circlestore-node")
+
+func TestMain(m *testing.M) {
+	// A default that -parallel overrides. A trial keeps about two cores busy, and takes 500 MB of disk.
+	_ = flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()/3, 1), 10)))
+	m.Run()
+}
+
+func TestEveryPromiseIsKept(t *testing.T) {
+	for _, scenario := range Scenarios() {
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			try(t, scenario)
+		})
+	}
+}
+
+func try(t *testing.T, scenario Scenario) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	root := newRoot(t)
+	machines := newMachines(t, root, scenario.Needs)
+	trial := New(scenario, machines[0].Identity, machines...)
+	t.Cleanup(func() { must(t, trial.Dismantle()) })
+	must(t, trial.Found(ctx))
+	program := filepath.Join(filepath.Dir(nodeProgram), "circlestore-lab")
+	fleet, err := trial.StartFleet(ctx, Lab{program, "../../workloads/faults.toml", root})
+	must(t, err)
+
+	must(t, trial.AssignRoles(ctx))
+	must(t, fleet.Cue())
+	must(t, trial.Perform(ctx, time.Now()))
+	must(t, fleet.AwaitPause())
+	must(t, trial.AwaitHealth(ctx))
+	must(t, trial.Forget(ctx))
+
+	result, err := trial.Judge(fleet)
+	figures, _ := json.Marshal(result)
+	t.Logf("%s", figures)
+	must(t, err)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
