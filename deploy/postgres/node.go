@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -36,6 +37,10 @@ func New(identity *topology.Identity, self topology.Node, disk *gate.Disk) *Node
 func (n *Node) Run(ctx context.Context, _ bool, caughtUp func()) error {
 	config, err := n.writePatroniConfig()
 	if err != nil {
+		return err
+	}
+	etcd := n.identity.Addresses("https://", topology.Etcd, topology.EtcdHTTP)
+	if err := awaitEtcdVersion(ctx, &http.Transport{TLSClientConfig: n.identity.TLS()}, etcd); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
