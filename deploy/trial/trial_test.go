@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -16,6 +18,9 @@ const patience = 8 * time.Minute
 
 // `./run test faults` builds the three programs.
 var nodeProgram, _ = filepath.Abs("../../.tools/bin/circlestore-node")
+
+// interrupted ends at Ctrl-C. Each trial then fails and cleans up, since its nodes would outlive this process.
+var interrupted, _ = signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 
 func TestMain(m *testing.M) {
 	// A default that -parallel overrides. A trial keeps about two cores busy, and takes 500 MB of disk.
@@ -33,7 +38,8 @@ func TestEveryPromiseIsKept(t *testing.T) {
 }
 
 func try(t *testing.T, scenario Scenario) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	must(t, interrupted.Err())
+	ctx, cancel := context.WithTimeout(interrupted, patience)
 	defer cancel()
 	root := newRoot(t)
 	machines := newMachines(t, root, scenario.Needs)
