@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -71,14 +72,19 @@ func walkKeys(file string) error {
 		return err
 	}
 	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
-		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
-			return bucket.ForEach(func(_, value []byte) error {
-				if string(name) != "key" {
-					return nil
-				}
-				return proto.Unmarshal(value, &mvccpb.KeyValue{})
-			})
-		})
+	return db.View(func(tx *bbolt.Tx) error { return tx.ForEach(walkBucket) })
+}
+
+// etcd panics, where nothing can recover, on opening a file whose keys are out of order or out of the tree's reach.
+func walkBucket(name []byte, bucket *bbolt.Bucket) error {
+	var previous []byte
+	return bucket.ForEach(func(key, value []byte) error {
+		if bytes.Compare(previous, key) >= 0 || bucket.Get(key) == nil {
+			return fmt.Errorf("the key %x is out of place in %s", key, name)
+		}
+		if previous = key; string(name) != "key" {
+			return nil
+		}
+		return proto.Unmarshal(value, &mvccpb.KeyValue{})
 	})
 }
