@@ -111,7 +111,12 @@ fn cast(world: &mut World) -> Checked<Option<Cast>> {
     world.rng.shuffle(&mut phones);
     let [victim, witness, ..] = phones[..] else { return Ok(None) };
     let (mut shared, theirs) = (ready_audiences(world, victim)?, ready_audiences(world, witness)?);
-    shared.retain(|audience| theirs.contains(audience));
+    let is_read_only = |phone: usize, audience| {
+        world.checker.members.is_read_only(world.phones[phone].device().id(), audience)
+    };
+    shared.retain(|&audience| {
+        theirs.contains(&audience) && !is_read_only(victim, audience) && !is_read_only(witness, audience)
+    });
     Ok(world.rng.choice(shared).map(|audience| Cast { victim, witness, audience }))
 }
 

@@ -7,8 +7,9 @@ use fastrand::Rng;
 use crate::actions::{ACTIONS, Action};
 
 const CARE: &str = include_str!("../schemas/care.sql");
-const SCHEMAS: [&str; 4] =
-    [CARE, CARE, include_str!("../schemas/tasks.sql"), include_str!("../schemas/rota.sql")];
+const STOCK: &str = include_str!("../schemas/stock.sql");
+const SCHEMAS: [&str; 6] =
+    [CARE, CARE, STOCK, STOCK, include_str!("../schemas/tasks.sql"), include_str!("../schemas/rota.sql")];
 
 /// Delete actions in [`CARE`] that, made RESTRICT, would let a hidden row veto an outsider's delete.
 const VETOES: [&str; 2] = ["REFERENCES visit ON DELETE CASCADE", "REFERENCES note ON DELETE CASCADE"];

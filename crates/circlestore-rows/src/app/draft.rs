@@ -136,17 +136,28 @@ fn not_an_audience(table: &Table, row: &Row) -> Error {
 
 impl Rows {
     /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
+    /// Resolving a write's conflicts is listed as a delete from `circlestore_conflicts`.
     pub fn describe(&self, draft: &Draft) -> String {
-        let changes = draft.parts.iter().flat_map(|(audience, part)| {
-            part.changes_and_reads().map(move |(change, read)| {
-                let table = self.catalog.schema.table(change.table());
-                let (kind, content) = (change.kind(), conflicts::content(table, LATEST, change, read));
-                let table = json!(table.map(|table| &table.name));
-                format!(
+        let mut listed = Vec::new();
+        for (audience, part) in &draft.parts {
+            let mut list = |table: Option<&str>, kind: &str, content: String| {
+                let table = json!(table);
+                listed.push(format!(
                     r#"{{"audience":"{audience}","table":{table},"change":"{kind}","content":{content}}}"#
-                )
-            })
-        });
-        format!("[{}]", changes.collect::<Vec<_>>().join(","))
+                ));
+            };
+            for (change, read) in part.changes_and_reads() {
+                let table = self.catalog.schema.table(change.table());
+                list(
+                    table.map(|table| &*table.name),
+                    change.kind(),
+                    conflicts::content(table, LATEST, change, read),
+                );
+            }
+            for position in part.terms.purpose.resolved() {
+                list(Some("circlestore_conflicts"), "delete", json!({ "position": position.0 }).to_string());
+            }
+        }
+        format!("[{}]", listed.join(","))
     }
 }

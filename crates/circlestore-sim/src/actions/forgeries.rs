@@ -19,10 +19,11 @@ use crate::{
 /// Makes an entry that must not stand at the head of the log, for a reader of this audience.
 type Forger = fn(&mut World, DeviceId, Audience) -> Option<Entry>;
 
-const FORGERS: [(&str, Forger); 7] = [
+const FORGERS: [(&str, Forger); 8] = [
     ("replayed entry", replayed),
     ("altered write", altered),
     ("outsider's write", by_an_outsider),
+    ("read-only member's write", by_a_read_only_member),
     ("write in a closed epoch", in_a_closed_epoch),
     ("write past its guard", past_its_guard),
     ("removal without the right", removal_without_the_right),
@@ -105,6 +106,10 @@ fn altered(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> 
 
 fn by_an_outsider(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
     write_by(world, |world, id| !world.checker.members.reads(id, audience), audience, |_| Some(()))
+}
+
+fn by_a_read_only_member(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {
+    write_by(world, |world, id| world.checker.members.is_read_only(id, audience), audience, |_| Some(()))
 }
 
 fn in_a_closed_epoch(world: &mut World, _: DeviceId, audience: Audience) -> Option<Entry> {

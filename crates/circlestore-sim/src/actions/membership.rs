@@ -134,6 +134,18 @@ pub fn add_to(world: &mut World, circle: CircleId, users: &[UserId]) -> Checked 
     queue(world, phone, &what, may, |device| device.add_members(circle, users, manager))
 }
 
+pub fn make_read_only(world: &mut World) -> Checked {
+    let (Some(circle), users) = (any_circle(world), any_users(world)) else { return Ok(()) };
+    let Some((phone, may)) = actor(world, |members, device| members.manages(device, circle)) else {
+        return Ok(());
+    };
+    let own = world.checker.members.devices.get(&world.phones[phone].device().id());
+    let may = may && own.is_some_and(|user| !users.contains(user));
+    queue(world, phone, &format!("make {users:?} read-only in {circle}"), may, |device| {
+        device.add_read_only(circle, &users)
+    })
+}
+
 pub fn remove(world: &mut World) -> Checked {
     let (Some(circle), users) = (any_circle(world), any_users(world)) else { return Ok(()) };
     let Some((phone, may)) = actor(world, |members, device| members.may_remove(device, circle, &users))

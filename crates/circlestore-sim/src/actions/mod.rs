@@ -4,6 +4,7 @@ pub mod faults;
 mod forgeries;
 pub mod liar;
 pub mod membership;
+mod repairs;
 mod statements;
 pub mod writes;
 
@@ -39,12 +40,15 @@ pub const ACTIONS: &[Action] = &[
     action("run of writes", 8, OFTEN, writes::run_of_writes),
     action("crowd a guard", 2, SELDOM, writes::crowd_a_guard),
     action("forbidden write", 3, OFTEN, writes::forbidden_write),
+    action("resolve", 10, OFTEN, repairs::resolve),
+    action("move", 6, OFTEN, repairs::move_row),
     action("migrate", 2, SOMETIMES, writes::migrate),
     action("invite", 2, SOMETIMES, membership::invite),
     action("link", 3, OFTEN, membership::link),
     action("join", 8, ALWAYS, membership::join),
     action("create circle", 1, SOMETIMES, membership::create_circle),
     action("add", 10, ALWAYS, membership::add),
+    action("make read-only", 3, SOMETIMES, membership::make_read_only),
     action("remove", 6, OFTEN, membership::remove),
     action("leave", 2, SOMETIMES, membership::leave),
     action("revoke user", 1, SOMETIMES, membership::revoke_user),

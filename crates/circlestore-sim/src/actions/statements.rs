@@ -71,6 +71,9 @@ impl Writer<'_> {
         };
         let free: Vec<_> = table.plain_columns().filter(is_free).collect();
         match (self.rng.u8(..3), self.rng.choice(free), self.rng.choice(&table.references)) {
+            (_, Some(column), _) if column.name == "total" => {
+                values.push((column.name.clone(), format!("coalesce(total, 0) + {}", self.rng.i8(-3..3))));
+            }
             (0, Some(column), _) => values.push((column.name.clone(), self.value(column))),
             (1, _, Some(reference)) => values.extend(self.link(reference, audience)),
             _ => {}

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The rules that a write may break on its own device.
-const RULES: [&str; 5] =
+pub const RULES: [&str; 5] =
     ["DuplicateKey", "UniqueTaken", "ParentMissing", "RowStillReferenced", "CheckFailed"];
 
 /// One of the changes in an outbox item's `content`.
@@ -97,8 +97,12 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
         audiences.iter().flat_map(|audience| vec![*audience; pick(&mut rng, &[1, 1, 2, 3])]).collect();
     let (marker, diary) = (format!("w{}.", world.writes), world.diary.clone());
     let mut writer = Writer { rng: &mut rng, catalog: &catalog, rows, marker, keys: world.mix.keys };
+    let is_strict = world.rng.u8(..8) == 0;
     let result = world.use_app(phone, |device| {
         device.transaction(|transaction| {
+            if is_strict {
+                transaction.strict()?;
+            }
             let mut touched = Vec::new();
             for audience in statements {
                 let sql = writer.statement(audience);
@@ -117,7 +121,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
             world.diary.note(|| format!("d{phone} is refused: {error}"));
             world.diary.count(format!("commit refused: {}", error.name()));
             ensure!(
-                RULES.contains(&error.name()),
+                RULES.contains(&error.name()) || may_be_refused(world, phone, audiences, error.name())?,
                 Outcome,
                 "d{phone} refuses a write with {}: {error}",
                 error.name()
@@ -126,6 +130,17 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
         _ => {}
     }
     world.go_on(phone, Ok(()))
+}
+
+/// Whether the device lists its user as read-only in one of the audiences, or as no admin where that matters.
+pub fn may_be_refused(world: &World, phone: usize, audiences: &[Audience], error: &str) -> Checked<bool> {
+    let device = world.phones[phone].device();
+    let sql = "SELECT audience, role FROM circlestore_members WHERE user = ?";
+    let roles = select::<2>(device, sql, &[device.user()?.to_string().into()])?;
+    let has = |audience: Audience, role: &str| roles.contains(&[audience.to_string(), role.to_owned()]);
+    let is_read_only = audiences.iter().any(|audience| has(*audience, "read-only"));
+    let needs_an_admin = world.mix.schema.contains("admin_") && !has(Audience::Store, "admin");
+    Ok(error == "NotPermitted" && (is_read_only || needs_an_admin))
 }
 
 /// `touched` holds, for each row that a statement returned, its origin in place of its values.
@@ -143,11 +158,19 @@ pub fn committed(world: &mut World, phone: usize, id: WriteId, touched: &[Row]) 
 
     let updated: Vec<_> =
         touched.iter().filter(|row| own.iter().any(|change| change.is("update", row))).collect();
-    let inserts = |change: &Described| {
-        updated.iter().any(|row| change.is("insert", row) && change.content["origin"] == *row.values)
+    let confirmed =
+        world.checker.expecting().ok().map(|it| it.at(device.status().map_or(0, |it| it.position.0)));
+    let inserter = |row: &&Row| {
+        let inserts =
+            |change: &Described| change.is("insert", row) && change.content["origin"] == *row.values;
+        let mut inserters = undecided.iter().filter(|(_, changes)| changes.iter().any(inserts));
+        // Restores and moves keep a row's origin, which then no longer says who inserted the row that the app saw.
+        let has_origin =
+            |it: &Row| it.key() == row.key() && it.values.contains(&format!("\"{}\"", row.values));
+        let is_confirmed = confirmed.is_some_and(|state| state.rows.iter().any(has_origin));
+        inserters.next().filter(|_| inserters.next().is_none() && !is_confirmed).map(|(id, _)| *id)
     };
-    let builds_on =
-        undecided.iter().filter(|(_, changes)| changes.iter().any(inserts)).map(|(id, _)| *id).collect();
+    let builds_on = updated.iter().filter_map(inserter).collect();
     let changes = own.iter().filter_map(|change| change.audience.parse().ok()).collect();
     world.checker.app_made(phone, device, id, Made::Write { changes, builds_on })
 }

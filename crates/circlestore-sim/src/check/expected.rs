@@ -9,7 +9,7 @@ use std::{
 };
 
 use circlestore::{Audience, DeviceId, Value, WriteId};
-use circlestore_rows::{Change, Part};
+use circlestore_rows::{Change, Part, Purpose};
 
 use super::oracle::{Effect, Oracle};
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
 pub struct Opened {
     pub author: DeviceId,
     pub id: WriteId,
+    pub by_admin: bool,
     pub withdrawn: bool,
     /// `None` is a part that does not open or parse, or whose epoch was given up.
     pub parts: BTreeMap<Audience, Option<Part>>,
@@ -59,6 +60,10 @@ pub struct Expected {
     /// The state after each position that changed it.
     states: BTreeMap<u64, State>,
     pub owed: BTreeMap<(u64, Audience), Vec<Owed>>,
+    /// Where rows went that may or may not have been set aside.
+    pub(super) may_keep: BTreeSet<(u64, Audience)>,
+    /// The position of the write that took each place's conflicts away.
+    pub(super) resolved: BTreeMap<(u64, Audience), u64>,
     pub orphans: usize,
 }
 
@@ -66,7 +71,16 @@ impl Expected {
     pub fn new(schema: &str) -> Checked<Self> {
         let (outsider, insider) = (Oracle::new(schema)?, Oracle::new(schema)?);
         let states = [(0, State { catalog: outsider.catalog.clone(), rows: Rc::default() })].into();
-        Ok(Self { outsider, insider, states, lost: BTreeSet::new(), owed: BTreeMap::new(), orphans: 0 })
+        Ok(Self {
+            outsider,
+            insider,
+            states,
+            lost: BTreeSet::new(),
+            owed: BTreeMap::new(),
+            may_keep: BTreeSet::new(),
+            resolved: BTreeMap::new(),
+            orphans: 0,
+        })
     }
 
     pub fn at(&self, position: u64) -> &State {
@@ -93,6 +107,7 @@ impl Expected {
             }
             self.states.insert(position, State { catalog: self.outsider.catalog.clone(), rows: rows.into() });
         }
+        self.follow_resolutions(position, write, &verdicts);
         self.owe_losses(position, write, &verdicts);
         self.owe_casualties(position, write, &verdicts, effect);
         Ok(verdicts)
@@ -102,6 +117,7 @@ impl Expected {
         let spans = write.parts.len() > 1;
         let mut winners = Vec::new();
         if let Some(store) = self.admitted(write, Audience::Store)
+            && (write.by_admin || !self.outsider.needs_an_admin(store.1)?)
             && self.outsider.apply(&[store], false)?.is_some()
         {
             winners.push(store);
@@ -131,12 +147,16 @@ impl Expected {
         let lost = |id: &WriteId| {
             [Audience::Store, audience].iter().any(|it| self.lost.contains(&(write.author, *id, *it)))
         };
-        (!write.withdrawn && !part.after.iter().any(lost)).then_some((audience, part))
+        (!write.withdrawn && !part.after.iter().any(lost) && !self.comes_too_late(audience, part))
+            .then_some((audience, part))
     }
 
     fn owe_losses(&mut self, position: u64, write: &Opened, verdicts: &Verdicts) {
         for (&audience, part) in write.parts.iter().filter(|(audience, _)| !verdicts[audience]) {
             self.lost.insert((write.author, write.id, audience));
+            if part.as_ref().is_some_and(|part| part.terms.purpose != Purpose::Edit) {
+                continue;
+            }
             let mut texts: Vec<_> = part.iter().flat_map(|part| &part.changes).map(texts_of).collect();
             texts.resize(texts.len().max(1), Vec::new());
             texts.into_iter().for_each(|texts| self.owe(position, audience, Kept::Lost, texts));
@@ -157,6 +177,7 @@ impl Expected {
         let (before, after) = (self.at(position - 1).rows.clone(), self.at(position).rows.clone());
         let left: BTreeSet<_> = after.iter().map(Row::key).collect();
         for row in before.iter().chain(&effect.inserted).filter(|row| !left.contains(&row.key())) {
+            self.may_keep.insert((position, row.audience));
             if row.audience != Audience::Store && !deletes(row.audience) {
                 let is_untouched = changes(row.audience).next().is_none();
                 let texts =

@@ -184,6 +184,11 @@ impl Checker {
         if self.index_of(entry.author).is_some_and(|author| self.watched[author].is_honest) {
             let is_whole = verdicts.values().min() == verdicts.values().max();
             ensure!(is_whole, Order, "the write at {position} applies in part: {verdicts:?}");
+            let shows_rows = |part: &Part| {
+                part.terms.purpose == circlestore_rows::Purpose::Move && !part.changes.is_empty()
+            };
+            let leaks = opened.withdrawn && opened.parts.values().flatten().any(shows_rows);
+            ensure!(!leaks, Secrecy, "the withdrawn move at {position} shows its rows to the new audience");
             self.check_content(&opened, &verdicts)?;
         }
         Ok(())
@@ -211,6 +216,7 @@ impl Checker {
         Opened {
             author: entry.author,
             id: entry.stamp.id,
+            by_admin,
             withdrawn: write.kind == Kind::Withdrawn,
             parts,
             migration,

@@ -32,6 +32,8 @@ pub struct Members {
     pub stays: BTreeMap<(DeviceId, Audience), Vec<Range<u64>>>,
     /// The position of the latest removal, revocation or change to read-only.
     pub last_departure: u64,
+    /// When each device last became read-only in an audience.
+    demotions: BTreeMap<(DeviceId, Audience), u64>,
     codes: BTreeMap<DeviceId, Code>,
 }
 
@@ -57,6 +59,10 @@ impl Members {
             Change::Remove { .. } | Change::Revoke { .. } | Change::Add { role: Role::ReadOnly, .. }
         ) {
             self.last_departure = position;
+        }
+        if let Change::Add { users, role: Role::ReadOnly, .. } = &roster.change {
+            let devices = self.devices.iter().filter(|(_, user)| users.contains(user));
+            self.demotions.extend(devices.map(|(device, _)| ((*device, roster.audience), position)));
         }
         let users: BTreeSet<_> = self.devices.values().collect();
         ensure!(
@@ -193,6 +199,10 @@ impl Members {
     pub fn is_read_only(&self, device: DeviceId, audience: Audience) -> bool {
         let member = audience.circle().zip(self.devices.get(&device).copied());
         self.reads(device, audience) && member.is_some_and(|member| self.read_only.contains(&member))
+    }
+
+    pub fn demoted_since(&self, device: DeviceId, audience: Audience, position: u64) -> bool {
+        self.demotions.get(&(device, audience)).is_some_and(|&at| at > position)
     }
 
     pub fn manages(&self, device: DeviceId, circle: CircleId) -> bool {

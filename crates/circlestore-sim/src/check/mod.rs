@@ -9,6 +9,8 @@ pub mod members;
 mod oracle;
 mod outbox;
 mod readers;
+mod resolutions;
+mod rules;
 mod secrecy;
 mod wire;
 
@@ -67,6 +69,8 @@ pub struct Checker {
     void: BTreeSet<(Audience, Epoch)>,
     pub last_reset: u64,
     agreed: readers::Agreed,
+    /// Each device that has set out to resolve the conflicts at a position.
+    pub resolving: BTreeSet<(usize, u64)>,
 }
 
 impl Checker {

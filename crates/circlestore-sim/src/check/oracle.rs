@@ -48,7 +48,7 @@ struct Edit<'a> {
 }
 
 pub struct Oracle {
-    connection: Connection,
+    pub(super) connection: Connection,
     pub catalog: Rc<Catalog>,
 }
 
@@ -116,8 +116,12 @@ impl Oracle {
     }
 
     fn merge(&self, parts: &[(Audience, &Part)], orphan_rule: bool) -> Result<Effect, Stop> {
+        let mut settled = Vec::new();
+        for &(audience, part) in parts {
+            settled.push((audience, self.settle_reads(audience, part, orphan_rule)?.ok_or(Stop::Lost)?));
+        }
         let changes =
-            parts.iter().flat_map(|(audience, part)| part.changes.iter().map(|change| (*audience, change)));
+            settled.iter().flat_map(|(audience, part)| part.changes.iter().map(|change| (*audience, change)));
         let edits: Option<Vec<_>> = changes.map(|(audience, change)| self.read(audience, change)).collect();
         let edits = edits.filter(|edits| touch_each_row_once(edits)).ok_or(Stop::Lost)?;
         let (deletes, others): (Vec<_>, Vec<_>) =
@@ -133,8 +137,15 @@ impl Oracle {
                 None => effect.missed.push((edit.audience, edit.change.clone())),
             }
         }
-        for edit in deletes {
-            self.run(&format!("DELETE FROM {} {}", edit.table.name, edit.filter()), [edit.id])?;
+        for &(audience, part) in parts {
+            let bystanders = || part.terms.strict.then(|| self.bystanders(audience, part)).transpose();
+            let before = bystanders()?;
+            for edit in deletes.iter().filter(|edit| edit.audience == audience) {
+                self.run(&format!("DELETE FROM {} {}", edit.table.name, edit.filter()), [edit.id])?;
+            }
+            if bystanders()? != before {
+                return Err(Stop::Lost);
+            }
         }
         effect.orphans = self.settle_missing_parents(orphan_rule)?;
         postponed.into_iter().try_for_each(|(edit, rest)| self.update(edit, &rest))?;
@@ -234,7 +245,7 @@ fn touch_each_row_once(edits: &[Edit<'_>]) -> bool {
     edits.iter().enumerate().all(|(index, edit)| !edits[..index].iter().any(|earlier| same(earlier, edit)))
 }
 
-fn stored(value: &Value) -> Stored {
+pub(super) fn stored(value: &Value) -> Stored {
     match value.clone() {
         Value::Null => Stored::Null,
         Value::Integer(integer) => Stored::Integer(integer),

@@ -23,6 +23,8 @@ pub enum Made {
         /// The same device's writes that inserted rows which it updates.
         builds_on: Vec<WriteId>,
     },
+    /// A restore, a dismissal or a move.
+    Repair { audiences: Vec<Audience> },
     Change {
         /// Whether it was within its author's rights, at the head of the log.
         is_entitled: bool,
@@ -45,7 +47,7 @@ pub struct Item {
 
 impl Item {
     pub fn is_write(&self) -> bool {
-        matches!(self.made, Made::Write { .. })
+        matches!(self.made, Made::Write { .. } | Made::Repair { .. })
     }
 }
 
@@ -187,8 +189,10 @@ impl Checker {
         let Some(item) = self.watched[phone].items.get_mut(&id) else { return Ok(()) };
         let lost = |audience: &Audience| members.lost_since(device, *audience, item.made_at);
         let has_cause = match &item.made {
-            Made::Write { changes, .. } => {
-                error == "AccessLost" && changes.iter().chain([&Audience::Store]).any(lost)
+            Made::Write { changes, .. } | Made::Repair { audiences: changes } => {
+                let demoted = |audience: &Audience| members.demoted_since(device, *audience, item.made_at);
+                (error == "AccessLost" && changes.iter().chain([&Audience::Store]).any(lost))
+                    || (error == "NotPermitted" && changes.iter().any(demoted))
             }
             Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
             Made::Unanswered => true,

@@ -58,7 +58,9 @@ impl Checker {
                 "look at all rows"
             });
             self.check_rows(phone, device, &sight, shows_own_writes)?;
-            self.check_conflicts(phone, device, &sight)?;
+            let absent =
+                self.check_resolutions((phone, device), (sight.position, &sight.ready), shows_own_writes)?;
+            self.check_conflicts(phone, device, &sight, &absent)?;
             self.check_digests(phone, &status, &sight)?;
         }
         self.watched[phone].sight = sight;
@@ -137,7 +139,13 @@ impl Checker {
     }
 
     /// Reads the conflicts that are new since the last look, or all of them if an audience has come or gone.
-    fn check_conflicts(&mut self, phone: usize, device: &Device, sight: &Sight) -> Checked {
+    fn check_conflicts(
+        &mut self,
+        phone: usize,
+        device: &Device,
+        sight: &Sight,
+        absent: &BTreeSet<(u64, Audience)>,
+    ) -> Checked {
         let before = &self.watched[phone].sight;
         let after = if before.ready == sight.ready && before.position <= sight.position {
             before.position
@@ -156,7 +164,12 @@ impl Checker {
         };
         let early = held.keys().find(|place| !is_due(place));
         ensure!(early.is_none(), Secrecy, "d{phone} shows conflicts that it cannot have: {early:?}");
-        for place in self.expecting()?.owed.keys().filter(|place| place.0 > after && is_due(place)) {
+        for place in self
+            .expecting()?
+            .owed
+            .keys()
+            .filter(|place| place.0 > after && is_due(place) && !absent.contains(place))
+        {
             held.entry(*place).or_default();
         }
         for (place, conflicts) in held {
@@ -208,7 +221,9 @@ impl Checker {
             .filter(|(circle, _)| self.members.is_admin(id) || due.contains(&Audience::Circle(**circle)));
         let members = circles.flat_map(|(circle, members)| {
             members.iter().map(move |(user, manages)| {
-                [circle.to_string(), user.to_string(), if *manages { "manager" } else { "member" }.to_owned()]
+                let lesser =
+                    if self.members.read_only.contains(&(*circle, *user)) { "read-only" } else { "member" };
+                [circle.to_string(), user.to_string(), if *manages { "manager" } else { lesser }.to_owned()]
             })
         });
         let members: BTreeSet<_> = members.collect();

@@ -14,6 +14,7 @@ const CIRCLE: &str = "circlestore-protocol/src/roster/circle.rs";
 const COMPOSE: &str = "circlestore-protocol/src/compose.rs";
 const EPOCHS: &str = "circlestore-protocol/src/roster/epochs.rs";
 const OUTBOUND: &str = "circlestore/src/sync/outbound.rs";
+const READS: &str = "circlestore-rows/src/fold/reads.rs";
 const REFERENCES: &str = "circlestore-rows/src/fold/references.rs";
 
 /// Five rules of the fold and five of the keys, without which the design itself fails, then mistakes in building it.
@@ -93,5 +94,22 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "heads-not-checked", breaks: Detection, edits: &[
         edit("circlestore-protocol/src/chain.rs", "self.check_seen(part.seen)?;", ""),
+    ]},
+
+    Mutant { name: "first-is-later", breaks: Agreement, edits: &[
+        edit(READS, "table.columns[id].merge == MergeRule::First", "table.columns[id].generated"),
+    ]},
+    Mutant { name: "sums-overwrite", breaks: Agreement, edits: &[
+        edit(READS, "column.merge != MergeRule::Sum", "true"),
+    ]},
+    Mutant { name: "merge-rules-need-no-guard", breaks: Order, edits: &[
+        edit("circlestore-rows/src/app/guard.rs", "|| part.terms.strict", ""),
+        edit("circlestore-rows/src/app/guard.rs", "|| column.merge != MergeRule::Later", ""),
+    ]},
+    Mutant { name: "restores-apply-twice", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/mod.rs", "!self.tables.has_conflicts_at(audience, position)?", "false"),
+    ]},
+    Mutant { name: "delete-actions-need-no-admin", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/mod.rs", "self.permit(merged.edits.iter().map(|edit| edit.table))?;", ""),
     ]},
 ];

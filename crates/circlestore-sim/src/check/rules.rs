@@ -1,0 +1,118 @@
+//! Merge rules, strict writes and tables for admins, which SQLite knows nothing of.
+//!
+//! The oracle tells them by their names, so that it does not lean on the reading of a schema's comments: a column
+//! `first_…` is `first`, a column `total` is `sum`, and a table `admin_…` is for admins.
+
+use circlestore::{Audience, Value};
+use circlestore_rows::{Change, Part};
+use rusqlite::{OptionalExtension, types::Value as Stored};
+
+use super::oracle::{Oracle, stored};
+use crate::catalog::{Column, Row, Table};
+
+impl Oracle {
+    /// The part with each amount turned into a plain value. Nothing, if it loses to what has changed.
+    pub(super) fn settle_reads(
+        &self,
+        audience: Audience,
+        part: &Part,
+        spans: bool,
+    ) -> rusqlite::Result<Option<Part>> {
+        let (mut settled, is_guarded) = (part.clone(), spans && audience != Audience::Store);
+        for (index, change) in settled.changes.iter_mut().enumerate() {
+            let table = self.catalog.tables.get(usize::from(change.table().0));
+            let (table, id, values) = match (table, change) {
+                (Some(table), Change::Update { key, values, .. }) => (table, key.first(), &mut values[..]),
+                (Some(table), Change::Delete { key, .. }) => (table, key.first(), &mut [][..]),
+                _ => continue,
+            };
+            for (number, column) in table.columns.iter().enumerate() {
+                let written = values.iter_mut().find(|(it, _)| *it == number).map(|(_, value)| value);
+                let is_plain = !column.generated && !["audience", "id"].contains(&&*column.name);
+                let insists = is_plain
+                    && (part.terms.strict || (written.is_some() && column.name.starts_with("first_")));
+                let amount = written.filter(|_| column.name == "total");
+                if !insists && amount.is_none() {
+                    continue;
+                }
+                let read = part.terms.reads.get(index).into_iter().flatten().find(|(it, _)| *it == number);
+                let read =
+                    read.map_or_else(|| self.default_of(table, column), |(_, value)| Ok(stored(value)))?;
+                let now = self.cell(table, audience, id, column)?;
+                let is_nulled = |now| {
+                    let nulling = table.references.iter().filter(|it| it.on_delete == "SET NULL");
+                    now == Stored::Null && nulling.clone().any(|it| it.column == column.name)
+                };
+                if insists
+                    && now.as_ref() != Some(&read)
+                    && !(is_guarded && now.clone().is_none_or(is_nulled))
+                {
+                    return Ok(None);
+                }
+                if let (Some(written), Some(now)) = (amount, now.filter(|now| *now != read)) {
+                    *written = Value::Integer(whole(&now) + whole(&stored(written)) - whole(&read));
+                }
+            }
+        }
+        Ok(Some(settled))
+    }
+
+    /// How many rows of the audience the part does not delete by name. A strict part's deletes must leave them all.
+    pub(super) fn bystanders(&self, audience: Audience, part: &Part) -> rusqlite::Result<usize> {
+        let named = part.changes.iter().filter_map(|change| match change {
+            Change::Delete { table, key } => {
+                Some((self.catalog.tables.get(usize::from(table.0))?, key.first()))
+            }
+            _ => None,
+        });
+        let mut count = self.rows()?.iter().filter(|row| row.audience == audience).count();
+        for (table, id) in named {
+            count -= usize::from(self.cell(table, audience, id, &table.columns[0])?.is_some());
+        }
+        Ok(count)
+    }
+
+    /// Whether the store's part names a table for admins, or its delete actions reach one.
+    pub(super) fn needs_an_admin(&self, part: &Part) -> rusqlite::Result<bool> {
+        let is_for_admins = |name: &str| name.starts_with("admin_");
+        if !self.catalog.tables.iter().any(|table| is_for_admins(&table.name)) {
+            return Ok(false);
+        }
+        let theirs = || -> rusqlite::Result<Vec<Row>> {
+            Ok(self.rows()?.into_iter().filter(|row| is_for_admins(&row.table)).collect())
+        };
+        let before = theirs()?;
+        self.connection.execute_batch("SAVEPOINT trial")?;
+        self.apply(&[(Audience::Store, part)], false)?;
+        let after = theirs()?;
+        self.connection.execute_batch("ROLLBACK TO trial; RELEASE trial")?;
+        let mut named =
+            part.changes.iter().filter_map(|change| self.catalog.tables.get(usize::from(change.table().0)));
+        Ok(before != after || named.any(|table| is_for_admins(&table.name)))
+    }
+
+    fn cell(
+        &self,
+        table: &Table,
+        audience: Audience,
+        id: Option<&Value>,
+        column: &Column,
+    ) -> rusqlite::Result<Option<Stored>> {
+        let sql =
+            format!("SELECT {} FROM {} WHERE {} = ? AND id = ?", column.name, table.name, table.audience());
+        self.connection
+            .prepare_cached(&sql)?
+            .query_one((audience.to_string(), id), |row| row.get(0))
+            .optional()
+    }
+
+    /// Outside keys, only the columns that migrations add have one, and it is a number.
+    fn default_of(&self, table: &Table, column: &Column) -> rusqlite::Result<Stored> {
+        let sql = "SELECT CAST(dflt_value AS INTEGER) FROM pragma_table_info(?) WHERE name = ?";
+        self.connection.prepare_cached(sql)?.query_one((&table.name, &column.name), |row| row.get(0))
+    }
+}
+
+fn whole(value: &Stored) -> i64 {
+    if let Stored::Integer(integer) = value { *integer } else { 0 }
+}
