@@ -2,17 +2,21 @@
 //!
 //! The overhead is every byte of TCP payload, WebSocket framing and heartbeats included, less the bytes of the row's
 //! change as it is encoded before sealing. There is no TLS. Writes go one at a time, so none shares a block.
+//! Neither device publishes a checkpoint meanwhile: one upload in so short a time would decide the figure.
 
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use circlestore::Event;
+use circlestore::{Device, Event, Options};
 use circlestore_protocol::codec::encode;
 
 use super::{Figures, Rig, Sizes, rig::PATIENCE};
 use crate::{data::Class, link::Proxy};
 
 pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
+    let mut unpublishing = Options::default();
+    unpublishing.checkpoints.first_weight = u64::MAX;
+    reopen(rig, &unpublishing)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let meter = || runtime.block_on(Proxy::start(&rig.relay.url, None));
     let (writers, readers) = (meter()?, meter()?);
@@ -34,8 +38,15 @@ pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()>
         worst = worst.max(up).max(down);
     }
     figures.add("overhead_bytes", worst);
+    reopen(rig, &Options::default())?;
     rig.writer.set_relays(std::slice::from_ref(&rig.relay.url))?;
     Ok(rig.reader.set_relays(std::slice::from_ref(&rig.relay.url))?)
+}
+
+fn reopen(rig: &mut Rig, options: &Options) -> Result<()> {
+    rig.writer = Device::open(&rig.path("writer"), options.clone())?;
+    rig.reader = Device::open(&rig.path("reader"), options.clone())?;
+    Ok(())
 }
 
 /// Returns how many writes changed something, and the bytes of their changes.
