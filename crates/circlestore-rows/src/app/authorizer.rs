@@ -9,6 +9,8 @@ pub(crate) enum Caller {
     Library,
     AppQuery,
     AppWrite,
+    /// A query while the store is being installed, when only the system tables are whole.
+    EarlyQuery,
 }
 
 /// Why an app's statement is not allowed.
@@ -68,6 +70,11 @@ pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Re
         _ if caller == Caller::Library => Ok(()),
         AuthAction::Select | AuthAction::Recursive => Ok(()),
         AuthAction::Read { table_name: table, .. } if is_one_of(table, &BEHIND_SYSTEM_VIEWS) => Ok(()),
+        AuthAction::Read { table_name: table, .. }
+            if caller == Caller::EarlyQuery && !is_whole_early(table) =>
+        {
+            Err(Refusal::Statement)
+        }
         AuthAction::Read { table_name: table, .. } => {
             refuse_if(has_prefix(table, &PRIVATE_PREFIXES), &|| Refusal::PrivateTable(table.into()))
         }
@@ -83,15 +90,19 @@ pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Re
             refuse_if(has_prefix(table, &["circlestore_", "sqlite_"]), &|| {
                 Refusal::SystemTable(table.into())
             })?;
-            refuse_if(caller == Caller::AppQuery, &|| Refusal::WriteInQuery)
+            refuse_if(caller != Caller::AppWrite, &|| Refusal::WriteInQuery)
         }
         AuthAction::Savepoint { savepoint_name: name, .. } => {
             refuse_if(has_prefix(name, &["circlestore"]), &|| Refusal::Transaction)?;
-            refuse_if(caller == Caller::AppQuery, &|| Refusal::WriteInQuery)
+            refuse_if(caller != Caller::AppWrite, &|| Refusal::WriteInQuery)
         }
         AuthAction::Transaction { .. } => Err(Refusal::Transaction),
         _ => Err(Refusal::Statement),
     }
+}
+
+fn is_whole_early(table: &str) -> bool {
+    has_prefix(table, &["circlestore_", "json_"]) && !is_one_of(table, &["circlestore_conflicts"])
 }
 
 fn has_prefix(name: &str, prefixes: &[&str]) -> bool {

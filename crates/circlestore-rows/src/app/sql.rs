@@ -61,9 +61,20 @@ impl Rows {
     }
 
     fn run_app_sql(&self, caller: Caller, sql: &str, params: &[Value]) -> Result<ResultSet> {
-        if self.catalog.installing {
-            return Err(Error::StoreReloading);
+        if !self.catalog.installing {
+            return self.run_statements(caller, sql, params);
         }
+        // An app still shows its outbox, and who its user is, while the rows are on their way.
+        let may_run =
+            caller == Caller::AppQuery && self.each_statement(Caller::EarlyQuery, sql, |_, _| Ok(())).is_ok();
+        if may_run {
+            self.run_statements(Caller::EarlyQuery, sql, params)
+        } else {
+            Err(Error::StoreReloading)
+        }
+    }
+
+    fn run_statements(&self, caller: Caller, sql: &str, params: &[Value]) -> Result<ResultSet> {
         let wrong_parameters = || Error::WrongParameters { given: params.len() };
         let (mut result, mut unused) = (ResultSet::default(), params);
         self.each_statement(caller, sql, |statement, alone| {
@@ -98,14 +109,14 @@ impl Rows {
         let _entered = self.sandbox.enter(caller);
         let mut visit = |statement: &mut Statement<'_>, alone| {
             // VACUUM is the one statement that never asks the authorizer.
-            if caller == Caller::AppQuery && !statement.readonly() {
+            if caller != Caller::AppWrite && !statement.readonly() {
                 return Err(Refusal::WriteInQuery.into());
             }
             visit(statement, alone)
         };
         // The authorizer runs only when a statement is compiled, so one that was compiled for another caller
         // must not be found in the cache.
-        let marked = [if caller == Caller::AppQuery { "/*query*/" } else { "/*write*/" }, sql].concat();
+        let marked = format!("/*{caller:?}*/{sql}");
         let result = match self.connection.prepare_cached(&marked) {
             Ok(mut only) => visit(&mut only, true),
             Err(_) => {

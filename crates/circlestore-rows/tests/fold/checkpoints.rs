@@ -26,6 +26,10 @@ fn a_store_is_closed_to_the_app_until_its_installation_is_complete() {
         device.commit();
         assert!(device.rows.schema().is_none());
         assert_eq!(device.rows.query("SELECT * FROM patient", &[]).unwrap_err().name(), "StoreReloading");
+        assert_eq!(
+            device.rows.query("SELECT * FROM circlestore_conflicts", &[]).unwrap_err().name(),
+            "StoreReloading"
+        );
         import = postcard::from_bytes(&postcard::to_stdvec(&import).unwrap()).unwrap();
         steps += 1;
     }
