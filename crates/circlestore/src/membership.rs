@@ -96,6 +96,9 @@ impl Device {
 
     /// Gives up the audience's epochs whose keys this device lacks, and opens a new one. Every reader then counts
     /// what they sealed as lost. It is the last resort after `BadKey`, for a manager or, in the store, an admin.
+    ///
+    /// It spares an epoch that began before what the relay has trimmed, since the only checkpoint that stands in for
+    /// those writes would go with it. Only a member who holds that key can help.
     pub fn reset(&self, audience: Audience) -> Result<WriteId> {
         self.enqueue(|database, id| {
             let void = database.missing_epochs(self.store(), audience)?;

@@ -22,8 +22,8 @@ pub struct EpochRecord {
     pub commitment: Hash,
     /// An earlier key, sealed with this one.
     pub back: Option<(Epoch, Sealed)>,
-    /// Whether a reset gave it up.
-    pub void: bool,
+    /// Where a reset first gave it up.
+    pub voided_at: Option<Position>,
 }
 
 /// All the epochs of one audience.
@@ -34,6 +34,11 @@ pub struct Epochs {
 }
 
 impl Epochs {
+    /// Whether a later reset has changed what the audience's state at a position was.
+    pub fn was_rewritten(&self, position: Position) -> bool {
+        self.records.iter().any(|record| record.span.from < position && record.voided_at > Some(position))
+    }
+
     /// One epoch.
     pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
         self.records.get(epoch.0 as usize)
@@ -72,7 +77,7 @@ impl Epochs {
             }
             Change::Open(opening) => {
                 for epoch in &opening.void {
-                    self.records[epoch.0 as usize].void = true;
+                    self.records[epoch.0 as usize].voided_at.get_or_insert(position);
                     self.asks.retain(|(asked, _)| asked != epoch);
                 }
                 self.open(opening.commitment, opening.back.clone(), position);
@@ -91,7 +96,7 @@ impl Epochs {
 
     fn open(&mut self, commitment: Hash, back: Option<(Epoch, Sealed)>, position: Position) {
         self.close(position);
-        self.records.push(EpochRecord { span: Span::starting(position), commitment, back, void: false });
+        self.records.push(EpochRecord { span: Span::starting(position), commitment, back, voided_at: None });
     }
 }
 

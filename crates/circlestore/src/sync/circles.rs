@@ -100,7 +100,7 @@ impl Batch<'_> {
         let can_decide = self.knowledge.can_decide(part.audience, part.epoch);
         if let Some(held) = self.knowledge.held.get_mut(&circle).filter(|_| can_decide) {
             held.chain.extend(entry, position);
-            held.shelf.schedule.weigh(part);
+            held.shelf.schedule.weigh(entry, part);
             self.unsaved.held.insert(circle);
         }
         Ok(can_decide.then_some(body))

@@ -145,11 +145,10 @@ impl Syncer {
             Role::Device => {
                 let progress = self.device.lock().read(|database| Ok(database.progress.clone()))?;
                 let terms = self.knowledge.terms(Audience::Store, &progress.chain, Position::START);
+                // A device that would sooner replay is offered checkpoints once it cannot, and may have to refuse some.
+                let terms = Some(terms).filter(|terms| self.rules.load || !terms.refused.is_empty());
                 self.session.hello(progress.data.position);
-                hello(
-                    &self.device.0.identity,
-                    (progress.roster, progress.data, Some(terms).filter(|_| self.rules.load)),
-                )
+                hello(&self.device.0.identity, (progress.roster, progress.data, terms))
             }
             Role::Code(invited) => hello(&invited.code, Default::default()),
             Role::Enrol(message, _) => (**message).clone(),

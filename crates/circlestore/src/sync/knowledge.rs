@@ -101,6 +101,7 @@ impl Knowledge {
     /// Whether a circle is loading that can go on.
     pub fn is_loading(&self) -> bool {
         self.store_missing.is_none()
+            && !self.is_stuck(Audience::Store)
             && self.loads().any(|(circle, _, load)| load.missing.is_none() && !self.is_stuck(circle.into()))
     }
 
@@ -121,7 +122,15 @@ impl Knowledge {
     }
 
     pub fn is_void(&self, audience: Audience, epoch: Epoch) -> bool {
-        self.rosters.epochs(audience).and_then(|epochs| epochs.get(epoch)).is_some_and(|record| record.void)
+        self.rosters
+            .epochs(audience)
+            .and_then(|epochs| epochs.get(epoch))
+            .is_some_and(|it| it.voided_at.is_some())
+    }
+
+    /// Whether a reset has come since a manifest, and made its checkpoint wrong through no fault of its publisher.
+    pub fn is_voided(&self, audience: Audience, manifest: Position) -> bool {
+        self.rosters.epochs(audience).is_some_and(|epochs| epochs.was_rewritten(manifest))
     }
 }
 

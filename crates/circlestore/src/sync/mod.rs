@@ -197,10 +197,11 @@ impl Syncer {
         } else if !session.has_reached_head() || session.pipeline.is_busy() || knowledge.is_loading() {
             Standing::Working
         } else if session.passing_over {
-            if knowledge.is_stuck(Audience::Store) {
-                Standing::BadCheckpoint(Audience::Store)
-            } else {
-                Standing::Working
+            match knowledge.store_missing {
+                _ if knowledge.transfers.contains_key(&Audience::Store) => Standing::Working,
+                Some(epoch) => Standing::BadKey(Audience::Store, epoch),
+                None if knowledge.is_stuck(Audience::Store) => Standing::BadCheckpoint(Audience::Store),
+                None => Standing::Working,
             }
         } else if let Some(epoch) = knowledge.store_missing {
             Standing::BadKey(Audience::Store, epoch)

@@ -1,6 +1,6 @@
 //! Which items of the outbox may go out now, and in what form. This is where spanning writes are made all or nothing.
 
-use circlestore_protocol::{Audience, DeviceId, Head, Intent, Plain, Rejection, Rosters, WriteId};
+use circlestore_protocol::{Audience, DeviceId, Epoch, Head, Intent, Plain, Rejection, Rosters, WriteId};
 use circlestore_rows::{Draft, Loss, Part};
 
 use super::{body::Body, knowledge::Knowledge, pipeline::Pipeline};
@@ -50,16 +50,33 @@ impl Planner<'_> {
     /// A write that waits for the store's key must not hold up the reset that alone can end the wait.
     fn waiting_reset(&self) -> Option<(WriteId, Plan)> {
         self.database.outbox.items().iter().find_map(|item| match &item.task {
-            Task::Change(reset @ Intent::Open { audience: Audience::Store, .. }) if item.saved.is_none() => {
-                Some((item.id, Plan::Change(reset.clone())))
+            Task::Change(Intent::Open { audience: Audience::Store, void }) if item.saved.is_none() => {
+                Some((item.id, self.plan_reset(Audience::Store, void)))
             }
             _ => None,
         })
     }
 
+    /// Giving up an epoch spoils every checkpoint made since it began, and what was trimmed has no other copy. So a
+    /// reset leaves alone the epochs that this device has got past without their keys, and those that it could not
+    /// replay around.
+    fn plan_reset(&self, audience: Audience, lacking: &[Epoch]) -> Plan {
+        let held = audience.circle().and_then(|circle| self.knowledge.held.get(&circle));
+        let trimmed = held.map_or(self.database.progress.shelf.trimmed, |held| held.shelf.trimmed);
+        let epochs = self.knowledge.rosters.epochs(audience);
+        let awaited = self.knowledge.missing_keys().find(|(of, _)| *of == audience).map(|(_, epoch)| epoch);
+        let first = awaited.or_else(|| epochs?.newest());
+        let is_untrimmed =
+            |epoch| epochs.and_then(|it| it.get(epoch)).is_some_and(|it| it.span.from > trimmed);
+        let void =
+            lacking.iter().copied().filter(|epoch| Some(*epoch) >= first && is_untrimmed(*epoch)).collect();
+        Plan::Change(Intent::Open { audience, void })
+    }
+
     /// `first` says that all of the device's earlier writes are decided.
     fn plan_item(&self, item: &Item, first: bool) -> Option<Plan> {
         let (draft, doomed) = match &item.task {
+            Task::Change(Intent::Open { audience, void }) => return Some(self.plan_reset(*audience, void)),
             Task::Change(intent) => return Some(Plan::Change(intent.clone())),
             Task::Migrate(ddl) => {
                 let parts = vec![self.plain(Audience::Store, Body::of_migration(ddl))];

@@ -107,9 +107,11 @@ impl Batch<'_> {
         self.resume(audience)
     }
 
-    /// A reset. A device that had one of the keys may have folded what the others now count as lost, so it replays.
+    /// A reset. A device that had one of the keys, or a checkpoint from one that did, may hold what the others now count
+    /// as lost, so it replays.
     fn give_up_epochs(&mut self, audience: Audience, void: &[Epoch]) -> Result<()> {
-        if void.iter().any(|epoch| self.knowledge.keyring.get(audience, *epoch).is_some()) {
+        let had_key = void.iter().any(|epoch| self.knowledge.keyring.get(audience, *epoch).is_some());
+        if had_key || !void.is_empty() && self.rests_on_a_voided_checkpoint(audience) {
             match audience {
                 Audience::Store => self.replay_store()?,
                 Audience::Circle(circle) => self.reload(circle, None)?,

@@ -185,7 +185,7 @@ impl Batch<'_> {
                 Audience::Store => {
                     let body = self.knowledge.open(position, entry, part, &self.database.progress.chain)?;
                     self.database.progress.chain.extend(entry, position);
-                    self.database.progress.shelf.schedule.weigh(part);
+                    self.database.progress.shelf.schedule.weigh(entry, part);
                     Some(body)
                 }
                 Audience::Circle(circle) => self.open_if_ready(circle, position, entry, part)?,

@@ -89,10 +89,7 @@ impl Batch<'_> {
             Step::Needs(run, index) => {
                 self.session.downloads.needed.insert(audience, runs[run].chunks[index].hash);
             }
-            Step::Done => {
-                self.session.downloads.needed.remove(&audience);
-                return self.arrive(audience);
-            }
+            Step::Done => return self.arrive(audience),
         }
         Ok(())
     }

@@ -127,7 +127,7 @@ impl Batch<'_> {
                 reached => self.bring_along(circle, reached, target.position)?,
             }
         }
-        self.database.progress.data = target;
+        (self.database.progress.data, self.database.progress.missing) = (target, None);
         self.events.push(Event::Jumped { from, to: target.position });
         self.learn_own_verdicts(target.position)?;
         self.report_progress(Audience::Store, target.position);

@@ -1,7 +1,7 @@
 //! Taking up a relay's offer of checkpoints, and giving it up for another route when one turns out bad.
 
 use circlestore_protocol::{
-    Audience, Chain, Chunk, Hash, Offer, Position, Terms, codec::encode, limits, message::Mark,
+    Audience, Chain, Chunk, Epoch, Hash, Offer, Position, Terms, codec::encode, limits, message::Mark,
 };
 use circlestore_rows::{Import, ImportMode};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,12 @@ pub(in crate::sync) struct Setback {
     pub is_stuck: bool,
 }
 
+/// Why a manifest does not open.
+enum Unopened {
+    NeedsKey(Epoch),
+    Garbage(Position),
+}
+
 impl Transfer {
     pub(super) fn manifests(&self) -> Vec<Position> {
         let mut manifests: Vec<_> = self.runs.iter().map(|run| run.manifest).collect();
@@ -82,6 +88,7 @@ impl Batch<'_> {
         if self.knowledge.transfers.contains_key(&audience) {
             return Ok(());
         }
+        self.shelf(audience).into_iter().for_each(|(shelf, _)| shelf.trimmed = offer.trimmed);
         let is_stuck = cover.is_empty() && (offer.trimmed > start || audience == Audience::Store);
         let setback = self.knowledge.setbacks.entry(audience).or_default();
         setback.is_stuck = is_stuck;
@@ -101,17 +108,30 @@ impl Batch<'_> {
                     .for_each(|circle| self.edit_load(circle, |load| load.is_surveyed = true));
                 Ok(())
             }
-            Err(manifest) => self.give_up_transfer(audience, &[manifest], false),
+            Err(Unopened::Garbage(manifest)) => self.give_up_transfer(audience, &[manifest], true),
+            Err(Unopened::NeedsKey(epoch)) => {
+                self.await_key(audience, epoch);
+                Ok(())
+            }
         }
     }
 
-    /// The transfer that a cover makes, or the position of a manifest in it that this device cannot open.
+    /// A replay would meet the manifest too, so no route does without its key.
+    fn await_key(&mut self, audience: Audience, epoch: Epoch) {
+        self.session.chores.review();
+        match audience {
+            Audience::Store => self.database.progress.missing = Some(epoch),
+            Audience::Circle(circle) => self.edit_load(circle, |load| load.missing = Some(epoch)),
+        }
+    }
+
+    /// The transfer that a cover makes, unless this device cannot open a manifest in it.
     fn check_cover(
         &self,
         offer: &Offer,
         cover: &[Verified],
         start: Position,
-    ) -> Result<Result<Option<Transfer>, Position>> {
+    ) -> Result<Result<Option<Transfer>, Unopened>> {
         let (audience, mut reached) = (offer.audience, start);
         let (mut runs, mut last, mut starts_with_base) = (Vec::new(), None::<Contents>, false);
         for (position, entry) in cover {
@@ -126,7 +146,12 @@ impl Batch<'_> {
                 .check_part(entry, part, *position)
                 .map_err(|it| Tampering::Entry(*position, it))?;
             let Some(mut contents) = self.knowledge.unseal(entry, part).contents().cloned() else {
-                return Ok(Err(*position));
+                let has_key = self.knowledge.can_decide(audience, part.epoch);
+                return Ok(Err(if has_key {
+                    Unopened::Garbage(*position)
+                } else {
+                    Unopened::NeedsKey(part.epoch)
+                }));
             };
             runs.extend(manifest.runs.iter().map(|run| Run {
                 manifest: *position,
@@ -199,6 +224,7 @@ impl Batch<'_> {
 
     pub fn take_transfer(&mut self, audience: Audience) -> Result<Option<Transfer>> {
         let Some(transfer) = self.knowledge.transfers.remove(&audience) else { return Ok(None) };
+        self.session.downloads.needed.remove(&audience);
         self.database.run("DELETE FROM circlestore__chunks WHERE audience = ?", [audience.to_string()])?;
         if audience == Audience::Store {
             self.database.clear(&["_gaps"])?;

@@ -1,4 +1,4 @@
-//! CheckpointRules a checkpoint: export in slices while the log goes on, pin, close at the pin, and log the manifest.
+//! Publishing a checkpoint: export in slices while the log goes on, pin, close at the pin, and log the manifest.
 //!
 //! None of it is on disk. A publication that is cut short is simply made again, by this device or another.
 
@@ -142,7 +142,8 @@ impl Syncer {
             matches!(it.stage, Stage::Starting | Stage::Exporting(_)) && it.uploading.len() < UPLOADS
         };
         if self.session.publisher.publication.as_ref().is_some_and(exports) {
-            self.transact(|batch| batch.export_slice())?;
+            let records = self.rules.slice_records;
+            self.transact(|batch| batch.export_slice(records))?;
             self.session.wake_by(now_ms + 1);
         }
         Ok(())
@@ -226,8 +227,9 @@ impl Syncer {
     /// The next pin, manifest or dispute to send, once the outbox has had its turn.
     pub(in crate::sync) fn next_notice(&mut self) -> Option<(Audience, Kind, Vec<u8>)> {
         let (attempt, publisher) = (self.session.pipeline.attempt, &mut self.session.publisher);
-        let owed =
-            self.knowledge.disputes.iter().copied().filter(|_| self.session.delivered >= self.session.head);
+        // One at a time, and the newest first: a relay refuses a second dispute of a manifest, and all that is behind it.
+        let may_dispute = self.session.delivered >= self.session.head && self.session.pipeline.is_empty();
+        let owed = self.knowledge.disputes.iter().rev().copied().filter(|_| may_dispute);
         let unsent =
             |key: &_| publisher.disputes.get(key).is_none_or(|it| it.is_due(attempt) && it.tries < TRIES);
         if let Some((audience, manifest)) = owed.into_iter().find(unsent) {
@@ -264,7 +266,7 @@ impl Syncer {
 }
 
 impl Batch<'_> {
-    fn export_slice(&mut self) -> Result<()> {
+    fn export_slice(&mut self, records: usize) -> Result<()> {
         self.take_writes_off()?;
         let (rows, now) = (&mut self.database.rows, self.database.progress.data.position);
         let Some(publication) = &mut self.session.publisher.publication else { return Ok(()) };
@@ -276,7 +278,7 @@ impl Batch<'_> {
                 if audience == Audience::Store && from.is_none() {
                     publication.ledger_after = publication.ledger_after.max(rows.ledger_start()?).min(now);
                 }
-                Export::new(audience, from, now, publication.ledger_after)
+                Export::new(audience, from, now, publication.ledger_after).with_slices_of(records)
             }
         };
         let slice = match rows.export_slice(&mut export) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Chain, DeviceId, Hash, Manifest, Part, Position, codec::digest};
+use circlestore_protocol::{Chain, DeviceId, Entry, Hash, Manifest, Part, Position, Write, codec::digest};
 use serde::{Deserialize, Serialize};
 
 /// Each level of tiers spans this many of the level below.
@@ -27,6 +27,8 @@ pub struct CheckpointRules {
     pub stale_after: u64,
     /// Members who see a checkpoint fall due spread their starts over this long, so that one does the work.
     pub spread_ms: u64,
+    /// The most records in a chunk, and so in one of the transactions in which a checkpoint is exported.
+    pub slice_records: usize,
 }
 
 impl Default for CheckpointRules {
@@ -38,6 +40,7 @@ impl Default for CheckpointRules {
             tier_weight: 1000,
             stale_after: 1_000_000,
             spread_ms: 10_000,
+            slice_records: 8192,
         }
     }
 }
@@ -95,6 +98,8 @@ pub(crate) struct Shelf {
     pub disputes: Vec<Position>,
     /// The latest dispute for which it has started again. It meets that one a second time, and must then pass it.
     pub heeded: Position,
+    /// How far a relay last said that it had trimmed the audience's writes.
+    pub trimmed: Position,
 }
 
 impl Shelf {
@@ -107,13 +112,21 @@ impl Shelf {
 
     /// What is left when the audience is loaded again from nothing.
     pub fn emptied(&self) -> Self {
-        Self { disputes: self.disputes.clone(), heeded: self.heeded, ..Self::default() }
+        Self {
+            disputes: self.disputes.clone(),
+            heeded: self.heeded,
+            trimmed: self.trimmed,
+            ..Self::default()
+        }
     }
 }
 
 impl Schedule {
-    pub fn weigh(&mut self, part: &Part) {
-        self.weight = self.weight.saturating_add(1 + part.sealed.bytes.len() as u64 / BYTES_A_WEIGHT);
+    /// Pins and manifests weigh nothing, or each checkpoint of a small audience would make the next one due.
+    pub fn weigh(&mut self, entry: &Entry, part: &Part) {
+        if entry.write().is_some_and(Write::has_changes) {
+            self.weight = self.weight.saturating_add(1 + part.sealed.bytes.len() as u64 / BYTES_A_WEIGHT);
+        }
     }
 
     pub fn note(&mut self, manifest: &Manifest, contents: &Contents) {

@@ -2,7 +2,10 @@
 
 use circlestore_protocol::{Audience, Chain, DeviceId, Kind, Manifest, Position, VerifiedEntry, Write};
 
-use super::shelf::{Contents, Shelf};
+use super::{
+    Transfer,
+    shelf::{Contents, Shelf},
+};
 use crate::{
     Error, Event, Result,
     sync::{batch::Batch, body::Body, knowledge::Knowledge},
@@ -17,6 +20,13 @@ impl Batch<'_> {
         };
         self.unsaved.held.insert(circle);
         self.knowledge.held.get_mut(&circle).map(|held| (&mut held.shelf, &mut held.chain))
+    }
+
+    /// Whether the audience was loaded, or is being loaded, from a checkpoint that a reset has made wrong.
+    pub fn rests_on_a_voided_checkpoint(&mut self, audience: Audience) -> bool {
+        let mut sources = self.shelf(audience).map(|(shelf, _)| shelf.sources.clone()).unwrap_or_default();
+        sources.extend(self.knowledge.transfers.get(&audience).into_iter().flat_map(Transfer::manifests));
+        sources.into_iter().any(|manifest| self.knowledge.is_voided(audience, manifest))
     }
 
     /// Brings the list of disputes that this device owes into step with the shelves that have changed.
@@ -73,7 +83,8 @@ impl Batch<'_> {
             let (through, is_base, bytes) = (manifest.through, manifest.from.is_none(), manifest.bytes());
             self.events.push(Event::Published { audience, through, is_base, bytes });
         }
-        let Some((shelf, _)) = self.shelf(audience) else { return Ok(()) };
+        let is_voided = self.knowledge.is_voided(audience, position);
+        let Some((shelf, _)) = self.shelf(audience).filter(|_| !is_voided) else { return Ok(()) };
         let own =
             shelf.pins.remove(&author).filter(|(pin, _)| *pin == manifest.through).map(|(_, claim)| claim);
         let agrees = |contents: &&Contents| {
