@@ -3,7 +3,7 @@
 //!
 //! A deceived device holds wrong rows until then, so this is a run's last act, after the checker has finished.
 
-use circlestore::{Audience, Standing};
+use circlestore::{Audience, CheckpointRules, Standing};
 use circlestore_protocol::{
     Position,
     message::{Mark, Placed, ToDevice, ToRelay},
@@ -72,6 +72,7 @@ const PLOTS: [(&str, Plot); 4] =
     [("drop", drop_a_write), ("reorder", reorder), ("roll back", roll_back), ("fork", fork)];
 
 pub fn deceive(world: &mut World) -> Checked {
+    stop_publishing(world)?;
     let Some(cast) = cast(world)? else { return Ok(()) };
     let (Cast { victim, audience, .. }, (name, plot)) = (cast, pick(&mut world.rng, &PLOTS));
     world.diary.note(|| format!("the relay sets out to {name} in {audience}, for d{victim}"));
@@ -103,6 +104,15 @@ pub fn deceive(world: &mut World) -> Checked {
         "the relay's {name} hides an audience on d{victim}"
     );
     Ok(())
+}
+
+/// A victim that jumped over the lie would not be deceived at all.
+fn stop_publishing(world: &mut World) -> Checked {
+    for phone in world.present() {
+        world.phones[phone].rules = CheckpointRules { first_weight: u64::MAX, ..CheckpointRules::default() };
+        world.hang_up(phone);
+    }
+    world.settle()
 }
 
 fn cast(world: &mut World) -> Checked<Option<Cast>> {
@@ -216,6 +226,7 @@ fn write(world: &mut World, phone: usize, audience: Audience) -> Checked {
 
 /// The entry so many places before the log's last.
 fn placed(world: &World, back: usize) -> Placed {
-    let record = &world.relays.engine.filings(world.store)[world.log_length() - 1 - back].record;
+    let log = world.relays.engine.filings(world.store);
+    let record = &log[log.len() - 1 - back].record;
     Placed { position: record.position(), entry: record.entry.clone() }
 }

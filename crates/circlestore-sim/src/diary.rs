@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, fmt::Display, rc::Rc};
 
 use circlestore_protocol::{
-    Body, Entry,
+    Body, Chunk, Entry, Manifest,
     message::{Placed, ToDevice, ToRelay},
 };
 
@@ -30,6 +30,10 @@ impl Diary {
 
     pub fn set_time(&self, now: u64) {
         self.0.borrow_mut().now = now;
+    }
+
+    pub fn now(&self) -> u64 {
+        self.0.borrow().now
     }
 
     pub fn count(&self, kind: impl Into<String>) {
@@ -86,11 +90,18 @@ pub fn describe_entry(entry: &Entry) -> String {
                 format!("{} epoch {}{guard}", part.audience, part.epoch.0)
             });
             let kind = format!("{:?}", write.kind);
-            format!("{kind:.40} [{}]", parts.collect::<Vec<_>>().join(", "))
+            let kind = write.manifest().map_or(kind, describe_manifest);
+            format!("{kind} [{}]", parts.collect::<Vec<_>>().join(", "))
         }
         Body::Roster(roster) => format!("{} {:.100}", roster.audience, format!("{:?}", roster.change)),
     };
     format!("{} #{} {}: {body}", entry.author, entry.stamp.number, entry.stamp.id)
+}
+
+fn describe_manifest(manifest @ Manifest { from, through, level, ledger_after, .. }: &Manifest) -> String {
+    let shape = from
+        .map_or(format!("base, ledger after {ledger_after},"), |from| format!("tier {level} from {from}"));
+    format!("Manifest of a {shape} through {through}, {} chunks", manifest.chunks().count())
 }
 
 pub fn describe_request(message: &ToRelay) -> String {
@@ -106,6 +117,7 @@ pub fn describe_request(message: &ToRelay) -> String {
         ToRelay::Enrol { submission, .. } | ToRelay::Submit { submission, .. } => {
             describe_entry(&submission.entry)
         }
+        ToRelay::PutChunk(bytes) => format!("PutChunk {:?}", Chunk::of(bytes).hash),
         _ => format!("{message:?}"),
     }
 }
@@ -129,6 +141,12 @@ pub fn describe_reply(message: &ToDevice) -> String {
         }
         ToDevice::History(page) => {
             format!("History {} {}..{} {:?}", page.circle, page.after, page.through, at(&page.entries))
+        }
+        ToDevice::Offer(offer) => {
+            format!("Offer for {}: {:?}, trimmed to {}", offer.audience, at(&offer.cover), offer.trimmed)
+        }
+        ToDevice::Chunk { hash, bytes } => {
+            format!("Chunk {hash:?}, bytes: {:?}", bytes.as_ref().map(|it| it.len()))
         }
         ToDevice::Saved(receipt) => format!("Saved {} at {}", receipt.stamp.id, receipt.position),
         _ => format!("{message:?}"),

@@ -1,18 +1,31 @@
 //! The faults stop, and then everything must come right by itself.
 
+use std::time::Duration;
+
 use circlestore::{Audience, Epoch, Standing};
 
 use crate::{
-    actions::membership::{queue, reset_from},
+    actions::{
+        membership::{queue, reset_from},
+        writes::ready_audiences,
+    },
     violation::{Checked, ensure, violation},
     world::World,
 };
 
 /// How long the devices have to drain their outboxes and load their circles.
-const PATIENCE_MS: u64 = 60_000;
+pub const PATIENCE_MS: u64 = 60_000;
 /// How long members have to answer an ask for a key.
 const KEY_PATIENCE_MS: u64 = 5_000;
 const STEP_MS: u64 = 100;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Healed {
+    Fully,
+    /// The log was trimmed on the strength of a checkpoint that is false, with no publisher left to replace it, or
+    /// whose key a liar has kept from all who are left.
+    BeyondRepair,
+}
 
 impl World {
     pub fn stop_faults(&mut self) {
@@ -22,6 +35,9 @@ impl World {
         }
         self.unstall();
         self.relays.drops_next_append = false;
+        self.relays.garbles_after = None;
+        // A pin that left as something else is never answered, so its publisher starts afresh.
+        self.misleader.take().into_iter().for_each(|misleader| self.hang_up(misleader.phone));
         self.relays.cut_off_until = self.relays.cut_off_until.map(|_| 0);
     }
 
@@ -52,9 +68,10 @@ impl World {
     }
 
     /// The liar mends its ways, or is revoked and never heard of again, with whatever keys only it had.
-    pub fn heal(&mut self) -> Checked {
+    pub fn heal(&mut self) -> Checked<Healed> {
         self.diary.note(|| "the faults stop".into());
         self.stop_faults();
+        self.give_uploads_time();
         if let Some(liar) = &mut self.liar {
             liar.is_lying = false;
             let phone = liar.phone;
@@ -63,9 +80,10 @@ impl World {
             }
         }
         self.settle()?;
+        self.restore_chunks()?;
         for _ in 0..16 {
             if self.lacking().is_empty() {
-                return Ok(());
+                return self.replace_false_checkpoints();
             }
             self.let_pass(KEY_PATIENCE_MS)?;
             self.settle()?;
@@ -74,7 +92,83 @@ impl World {
                 self.settle()?;
             }
         }
-        Err(violation!(Liveness, "resets do not cure {:?}", self.lacking()))
+        let is_past_cure = |&(_, audience, epoch): &(usize, Audience, Epoch)| {
+            self.checker.rested_on_epoch(audience, epoch, self.checker.head())
+        };
+        ensure!(
+            self.lacking().first().is_some_and(is_past_cure),
+            Liveness,
+            "resets do not cure {:?}",
+            self.lacking()
+        );
+        Ok(Healed::BeyondRepair)
+    }
+
+    /// A grace that is shorter than an upload is a fault too: no publication could ever end.
+    fn give_uploads_time(&mut self) {
+        let (grace, now) = (Duration::from_millis(PATIENCE_MS), self.now());
+        if self.mix.checkpoints.is_some() && self.relays.limits.upload_grace < grace {
+            self.relays.limits.upload_grace = grace;
+            for relay in 0..self.mix.relays {
+                self.sever(relay);
+                self.relays.restart(relay, &mut self.rng, now);
+            }
+        }
+    }
+
+    /// While chunks are rotten, every device must find another route if there is one.
+    fn restore_chunks(&mut self) -> Checked {
+        if self.relays.rotten.is_empty() {
+            return Ok(());
+        }
+        self.await_routes(|world, phone, audience| {
+            world.checker.may_be_stuck(phone, audience) || !world.lacking().is_empty()
+        })?;
+        self.diary.note(|| "the rotten chunks are restored".into());
+        self.relays.rotten.clear();
+        let sent = &self.checker.shelves.chunks;
+        self.relays.engine.damage_chunks(self.store, |upload, _| sent.get(&upload.chunk.hash).cloned());
+        Ok(())
+    }
+
+    /// A false checkpoint that the log was trimmed for is replaced, if any device that may publish still has the rows.
+    pub fn replace_false_checkpoints(&mut self) -> Checked<Healed> {
+        self.await_routes(|world, phone, audience| {
+            let is_orphaned = world.checker.may_be_stuck(phone, audience) && !world.has_a_publisher(audience);
+            is_orphaned || world.checker.has_lost_its_floor(audience)
+        })?;
+        let is_stuck = |phone: &usize| matches!(self.phones[*phone].standing(), Standing::BadCheckpoint(_));
+        Ok(if self.present().iter().any(is_stuck) { Healed::BeyondRepair } else { Healed::Fully })
+    }
+
+    fn has_a_publisher(&self, audience: Audience) -> bool {
+        self.present().into_iter().any(|index| {
+            let phone = &self.phones[index];
+            let keeps = phone.rules.keeper && self.checker.members.is_admin(phone.device().id());
+            let has_rows =
+                phone.is_usable() && ready_audiences(self, index).is_ok_and(|it| it.contains(&audience));
+            has_rows
+                && phone.standing() != Standing::BadCheckpoint(Audience::Store)
+                && (keeps || audience != Audience::Store)
+        })
+    }
+
+    /// Waits until no device is without a route to an audience, but those that are excused.
+    pub fn await_routes(&mut self, is_excused: impl Fn(&Self, usize, Audience) -> bool) -> Checked {
+        let deadline = self.now() + PATIENCE_MS;
+        let stuck = |world: &Self, phone: usize| match world.phones[phone].standing() {
+            Standing::BadCheckpoint(audience) if !is_excused(world, phone, audience) => {
+                Some((phone, audience))
+            }
+            _ => None,
+        };
+        self.settle()?;
+        while let Some((phone, audience)) = self.present().into_iter().find_map(|phone| stuck(self, phone)) {
+            ensure!(self.now() < deadline, Liveness, "d{phone} finds no route to {audience}");
+            self.let_pass(10 * STEP_MS)?;
+            self.settle()?;
+        }
+        Ok(())
     }
 
     fn banish(&mut self, liar: usize) -> Checked {
@@ -126,11 +220,15 @@ impl World {
     }
 
     fn is_at_rest(&mut self, phone: usize) -> bool {
-        let is_done = matches!(self.phones[phone].standing(), Standing::Current | Standing::BadKey(..));
+        let is_done = matches!(
+            self.phones[phone].standing(),
+            Standing::Current | Standing::BadKey(..) | Standing::BadCheckpoint(_)
+        );
         (is_done && self.connection_of(phone).is_some()) || self.phones[phone].offline_until > self.now()
     }
 
-    pub fn log_length(&self) -> usize {
-        self.relays.engine.filings(self.store).len()
+    /// Trimmed entries count too.
+    pub fn log_length(&self) -> u64 {
+        self.relays.engine.filings(self.store).last().map_or(0, |last| last.record.position().0)
     }
 }

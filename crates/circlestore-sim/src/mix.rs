@@ -1,10 +1,16 @@
 //! What kind of run a seed gets. Each leaves out many actions and piles on a few, since some bugs need one thing to
 //! happen often and another not at all.
 
+use std::time::Duration;
+
+use circlestore::CheckpointRules;
 use circlestore_relay::Limits;
 use fastrand::Rng;
 
-use crate::actions::{ACTIONS, Action};
+use crate::{
+    actions::{ACTIONS, Action},
+    healing::PATIENCE_MS,
+};
 
 const CARE: &str = include_str!("../schemas/care.sql");
 const STOCK: &str = include_str!("../schemas/stock.sql");
@@ -33,6 +39,12 @@ pub struct Mix {
     /// The longest that an append takes to become durable.
     pub commit: u64,
     pub limits: Limits,
+    /// Rules by which a few writes are enough for a checkpoint. With the usual ones, a run is too short for any.
+    pub checkpoints: Option<CheckpointRules>,
+    /// With one, it is the founder. With two, so is every other admin's device, until it is revoked.
+    pub keepers: usize,
+    /// Out of six: how many devices load no checkpoint unless they must.
+    pub replayers: u8,
     weights: Vec<u32>,
 }
 
@@ -55,6 +67,9 @@ impl Mix {
             relays: pick(rng, &[1, 1, 2]),
             commit: pick(rng, &[1, 4, 20]),
             limits: limits(rng),
+            checkpoints: (rng.u8(..5) > 0).then(|| tiny_checkpoints(rng)),
+            keepers: pick(rng, &[0, 1, 1, 1, 2]),
+            replayers: 1,
         }
     }
 
@@ -71,8 +86,16 @@ impl Mix {
             relays: 1,
             commit: 1,
             limits,
+            checkpoints: None,
             ..drawn
         }
+    }
+
+    /// The rules of the device with this number.
+    pub fn rules_for(&self, phone: usize, rng: &mut Rng) -> CheckpointRules {
+        let keeper = self.keepers > usize::from(phone > 0);
+        let own = |rules| CheckpointRules { keeper, load: rng.u8(..6) >= self.replayers, ..rules };
+        self.checkpoints.map(own).unwrap_or_default()
     }
 
     pub fn next_action(&self, rng: &mut Rng) -> &'static Action {
@@ -84,7 +107,7 @@ impl Mix {
     pub fn describe(&self) -> String {
         let weights = ACTIONS.iter().zip(&self.weights).filter(|(_, weight)| **weight > 0);
         let weights: Vec<_> = weights.map(|(action, weight)| format!("{} {weight}", action.name)).collect();
-        format!("{}\n{}\n{:?}", self.schema, weights.join(", "), self.limits)
+        format!("{}\n{}\n{:?}\n{:?}", self.schema, weights.join(", "), self.limits, self.checkpoints)
     }
 }
 
@@ -95,7 +118,23 @@ fn limits(rng: &mut Rng) -> Limits {
         page_bytes: pick(rng, &[1, 1_000, 1 << 18]),
         tail_bytes: pick(rng, &[1_000, 1 << 20]),
         snapshot_bytes: pick(rng, &[2_000, 1 << 20]),
+        retention: Duration::from_millis(pick(rng, &[200, 200, 1_500, 1_000_000])),
+        upload_grace: Duration::from_millis(pick(rng, &[300, 3_000, PATIENCE_MS])),
+        chunk_cache_bytes: pick(rng, &[0, 1 << 20]),
+        write_cost_bytes: pick(rng, &[1 << 20, 1 << 20, 1 << 20, 2_000]),
+        least_saving_bytes: 0,
         ..Limits::default()
+    }
+}
+
+fn tiny_checkpoints(rng: &mut Rng) -> CheckpointRules {
+    CheckpointRules {
+        first_weight: pick(rng, &[2, 6, 12]),
+        tier_weight: pick(rng, &[1, 3, 3, 8]),
+        stale_after: pick(rng, &[60, 1_000_000]),
+        spread_ms: pick(rng, &[20, 200]),
+        slice_records: pick(rng, &[2, 8, 8_192]),
+        ..CheckpointRules::default()
     }
 }
 

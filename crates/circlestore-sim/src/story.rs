@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use circlestore::{Device, Invitation, NewStore};
+use circlestore::{Device, Invitation, NewStore, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     actions::{faults, membership},
     deceit::deceive,
     diary::{Counts, Diary},
+    healing::Healed,
     mix::pick,
     violation::{Checked, violation},
     world::World,
@@ -61,9 +62,12 @@ fn play(world: &mut World) -> Checked {
         let pause = world.rng.u64(..=longest);
         world.let_pass(pause)?;
     }
-    world.heal()?;
-    conclude(world)?;
-    deceive(world)
+    if world.heal()? == Healed::Fully && conclude(world).and_then(|()| join_alone(world))? == Healed::Fully {
+        return deceive(world);
+    }
+    world.diary.count("run that ends beyond repair");
+    world.present().into_iter().try_for_each(|phone| world.look_at(phone))?;
+    world.checker.check_secrets()
 }
 
 pub(crate) fn found(world: &mut World) -> Checked {
@@ -112,6 +116,36 @@ fn bring_up(world: &mut World) -> Checked {
         pick(&mut world.rng, &faults)(world)?;
     }
     world.settle()
+}
+
+/// A user links a new device, which gets all of their audiences while every other device is offline.
+fn join_alone(world: &mut World) -> Checked<Healed> {
+    // A key that a liar withheld comes only from a member who is online.
+    let Some(phone) = world.any_usable_phone().filter(|_| !world.checker.has_a_liar()) else {
+        return Ok(Healed::Fully);
+    };
+    world.codes.clear();
+    membership::link_from(world, phone, Invitation::WEEK)?;
+    world.settle()?;
+    for other in world.present() {
+        world.phones[other].offline_until = u64::MAX;
+        world.hang_up(other);
+    }
+    std::mem::take(&mut world.codes).iter().try_for_each(|code| membership::join_with(world, code))?;
+    world.await_routes(|world, phone, audience| world.checker.may_be_stuck(phone, audience))?;
+    let joiner = world.phones.len() - 1;
+    if matches!(world.phones[joiner].standing(), Standing::BadCheckpoint(_)) {
+        world.diary.count("join that waits for a false checkpoint to be replaced");
+        world.stop_faults();
+        if world.replace_false_checkpoints()? == Healed::BeyondRepair {
+            return Ok(Healed::BeyondRepair);
+        }
+    } else {
+        world.diary.count("join with no other member online");
+    }
+    world.checker.check_healed(joiner, world.phones[joiner].device())?;
+    world.stop_faults();
+    Ok(Healed::Fully)
 }
 
 pub(crate) fn conclude(world: &mut World) -> Checked {

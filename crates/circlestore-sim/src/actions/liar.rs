@@ -79,6 +79,9 @@ impl World {
             Body::Write(_) => {}
         }
         *entry = Entry::sign(self.store, &liar.identity, entry.stamp, entry.body.clone());
+        if entry.write().is_some_and(|write| write.manifest().is_some()) && !lies.is_empty() {
+            self.checker.told_a_lie(entry.stamp.id);
+        }
         for lie in lies {
             self.diary.note(|| format!("d{phone} lies: {lie}"));
             self.diary.count(format!("member: {lie}"));

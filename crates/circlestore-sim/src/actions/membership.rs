@@ -86,6 +86,10 @@ pub fn invite_from(world: &mut World, phone: usize, admin: bool, valid_for: Dura
 pub fn link(world: &mut World) -> Checked {
     let Some(phone) = world.any_usable_phone() else { return Ok(()) };
     let valid_for = validity(world);
+    link_from(world, phone, valid_for)
+}
+
+pub fn link_from(world: &mut World, phone: usize, valid_for: Duration) -> Checked {
     make_code(world, phone, |device| device.link(valid_for))
 }
 

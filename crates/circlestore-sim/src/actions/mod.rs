@@ -1,14 +1,16 @@
 //! What people and accidents do to the world. Each action picks its own victims, and does nothing if none fits.
 
+mod checkpoints;
 pub mod faults;
 mod forgeries;
 pub mod liar;
 pub mod membership;
+mod misleader;
 mod repairs;
 mod statements;
 pub mod writes;
 
-pub use self::liar::Liar;
+pub use self::{liar::Liar, misleader::Misleader};
 use crate::{violation::Checked, world::World};
 
 pub struct Action {
@@ -66,4 +68,10 @@ pub const ACTIONS: &[Action] = &[
     action("fail engine", 2, SOMETIMES, faults::fail_engine),
     action("turn a member", 8, SELDOM, liar::turn_a_member),
     action("forge", 4, SOMETIMES, forgeries::forge),
+    action("fall behind", 2, OFTEN, checkpoints::fall_behind),
+    action("strike a load", 3, SOMETIMES, checkpoints::strike_a_load),
+    action("strike a publication", 3, SOMETIMES, checkpoints::strike_a_publication),
+    action("rot chunks", 2, SELDOM, checkpoints::rot_chunks),
+    action("garble a chunk", 3, SELDOM, checkpoints::garble_a_chunk),
+    action("turn a publisher", 8, SELDOM, misleader::turn_a_publisher),
 ];

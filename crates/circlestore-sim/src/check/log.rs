@@ -1,6 +1,6 @@
 //! Following the durable log, with every key that any device made.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use circlestore_protocol::{
     Audience, AudienceKey, Change, DeviceId, Entry, Epoch, Hash, Kind, Purpose, RosterChange, Write,
@@ -20,17 +20,25 @@ use crate::{
 /// The first byte of a part's body.
 pub const CHANGES: u8 = 0;
 pub const MIGRATION: u8 = 1;
+/// Where these are in the body of a manifest's part.
+pub const CHUNK_KEY: Range<usize> = 1..33;
+pub const DIGEST: Range<usize> = 33..65;
 
 impl Checker {
     /// Reads what is new in the log. Returns the devices that lost an audience in it.
     pub fn follow(&mut self, log: &[Arc<Filing>]) -> Checked<Vec<usize>> {
         let mut losers = Vec::new();
         if self.is_watching {
-            let known = self.log.last().map(|filing| filing.record.link);
-            let kept = log.get(self.log.len().wrapping_sub(1)).map(|filing| filing.record.link);
-            ensure!(known == kept, Saved, "the durable log has lost or changed position {}", self.head());
-            for filing in &log[self.log.len()..] {
+            self.check_kept(log)?;
+            for filing in &log[log.partition_point(|filing| filing.record.position().0 <= self.head())..] {
+                let position = self.head() + 1;
+                ensure!(
+                    filing.record.position().0 == position,
+                    Saved,
+                    "the durable log lacks position {position}"
+                );
                 self.log.push(filing.clone());
+                self.note_logged();
                 losers.extend(self.follow_entry(self.head(), &filing.record.entry)?);
             }
         }
@@ -135,6 +143,7 @@ impl Checker {
             return Ok(());
         }
         self.diary.count("reset");
+        self.count_in_mid_load("reset", audience);
         self.void.extend(epochs.iter().map(|epoch| (audience, *epoch)));
         self.last_reset = position;
         self.agreed = Default::default();
@@ -163,7 +172,7 @@ impl Checker {
             ensure!(may_write, Outcome, "the write at {position} is by a read-only member of {audience}");
         }
         if !write.has_changes() {
-            return Ok(());
+            return self.follow_notice(position, entry, write);
         }
         let opened = self.open(entry, write);
         let expected =
@@ -180,6 +189,7 @@ impl Checker {
             (opened.migration.is_some(), "migration"),
         ];
         kinds.iter().filter(|(holds, _)| *holds).for_each(|(_, kind)| self.diary.count(*kind));
+        opened.migration.iter().for_each(|_| self.count_in_mid_load("migration", Audience::Store));
         self.verdicts.extend(verdicts.values().map(|applied| (position, *applied)));
         if self.index_of(entry.author).is_some_and(|author| self.watched[author].is_honest) {
             let is_whole = verdicts.values().min() == verdicts.values().max();

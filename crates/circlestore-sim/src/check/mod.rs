@@ -3,6 +3,7 @@
 //! From the system it takes only the formats and the ciphers. Who is a member comes from `members`, and what the rows
 //! must be from plain SQLite, in `oracle` and `expected`.
 
+mod checkpoints;
 mod expected;
 pub mod log;
 pub mod members;
@@ -12,11 +13,13 @@ mod readers;
 mod resolutions;
 mod rules;
 mod secrecy;
+mod trimming;
 mod wire;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use circlestore::{Audience, Code, Device, DeviceId, Epoch, UserId, WriteId};
@@ -49,6 +52,7 @@ struct Watched {
     held: Vec<secrecy::Held>,
     items: BTreeMap<WriteId, outbox::Item>,
     sight: readers::Sight,
+    routes: checkpoints::Routes,
 }
 
 #[derive(Default)]
@@ -71,17 +75,28 @@ pub struct Checker {
     agreed: readers::Agreed,
     /// Each device that has set out to resolve the conflicts at a position.
     pub resolving: BTreeSet<(usize, u64)>,
+    pub shelves: checkpoints::Shelves,
+    trimmed: trimming::Trimmed,
+    /// A device that a test has misled on purpose, and whose rows it judges by itself.
+    misled: Option<usize>,
 }
 
 impl Checker {
-    pub fn new(diary: Diary) -> Self {
-        Self { diary, is_watching: true, ..Self::default() }
+    pub fn new(diary: Diary, retention: Duration) -> Self {
+        let mut checker = Self { diary, is_watching: true, ..Self::default() };
+        checker.trimmed.retention_ms = retention.as_millis() as u64;
+        checker
     }
 
     pub fn add_device(&mut self, id: DeviceId, dice: Arc<Dice>) {
         self.diary.name(id, format!("d{}", self.watched.len()));
-        let (user, codes, held, items, sight) = Default::default();
-        self.watched.push(Watched { id, user, dice, is_honest: true, codes, held, items, sight });
+        let (user, codes, held, items, sight, routes) = Default::default();
+        self.watched.push(Watched { id, user, dice, is_honest: true, codes, held, items, sight, routes });
+    }
+
+    #[cfg(test)]
+    pub fn turn_a_blind_eye(&mut self, misled: Option<usize>) {
+        self.misled = misled;
     }
 
     pub fn knows_code(&mut self, phone: usize, code: &Code) {
@@ -133,7 +148,7 @@ impl Checker {
         (1..).zip(self.log.iter().map(|filing| &filing.record.entry))
     }
 
-    fn has_a_liar(&self) -> bool {
+    pub fn has_a_liar(&self) -> bool {
         self.watched.iter().any(|watched| !watched.is_honest)
     }
 

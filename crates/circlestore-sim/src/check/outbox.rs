@@ -97,8 +97,9 @@ impl Checker {
                 self.diary.count("purge");
                 let was_removed = self.members.lost_since(self.watched[phone].id, *audience, 0);
                 ensure!(was_removed, Secrecy, "d{phone} purges {audience}, and was never removed from it");
+                self.follow_load(phone, event)?;
             }
-            _ => {}
+            _ => self.follow_load(phone, event)?,
         }
         Ok(())
     }

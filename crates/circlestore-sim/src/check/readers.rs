@@ -43,7 +43,7 @@ impl Sight {
 
 impl Checker {
     pub fn look_at(&mut self, phone: usize, device: &Device) -> Checked {
-        if !self.is_watching {
+        if !self.is_watching || self.misled == Some(phone) {
             return Ok(());
         }
         let status = device.status()?;
@@ -69,14 +69,21 @@ impl Checker {
 
     fn check_audiences(&self, phone: usize, status: &Status, sight: &Sight) -> Checked {
         let (id, before, position) = (self.watched[phone].id, &self.watched[phone].sight, sight.position);
-        // Only a bad key or a reset takes rows out of view that the device may still read.
-        let hidden = before.ready.difference(&sight.ready).filter(|_| !self.has_a_liar());
+        // Only a bad key, a reset or a reload from a checkpoint takes rows out of view that the device may still read.
+        let must_reload = |audience: Audience| {
+            let reason = self.reason_to_reload(phone, audience, before.position, position);
+            reason.inspect(|reason| self.diary.count(format!("reload: {reason}"))).is_some()
+        };
+        let hidden =
+            before.ready.difference(&sight.ready).filter(|it| !self.has_a_liar() && !must_reload(**it));
         for &audience in before.listed.difference(&sight.listed).chain(hidden) {
             let lost = |audience| self.members.lost_since(id, audience, before.position);
             let was_removed = lost(audience) || lost(Audience::Store);
             ensure!(was_removed, Secrecy, "d{phone} hides {audience} with no removal in the log");
         }
-        let goes_back = position < before.position && self.last_reset == 0;
+        let goes_back = position < before.position
+            && self.last_reset == 0
+            && !self.source_was_disputed(phone, Audience::Store, before.position);
         ensure!(
             !goes_back,
             Secrecy,

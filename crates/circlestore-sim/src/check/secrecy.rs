@@ -3,10 +3,12 @@
 
 use std::ops::Range;
 
-use circlestore_protocol::{Audience, AudienceKey, Change, Entry, Identity, Invitee, Purpose, Sealed};
+use circlestore_protocol::{
+    Audience, AudienceKey, Change, Chunk, Entry, Identity, Invitee, Purpose, Sealed, codec::decode,
+};
 
-use super::{Checker, members::STILL};
-use crate::violation::{Checked, ensure};
+use super::{Checker, log::CHUNK_KEY, members::STILL};
+use crate::violation::{Checked, ensure, violation};
 
 /// A key, and the position from which a device had it.
 pub type Held = (u64, AudienceKey);
@@ -20,8 +22,11 @@ impl Checker {
         let held = self.keys_within_reach(phone);
         for (audience, absence) in absences {
             let keys = self.with_back_chains(held.iter().filter(|(since, _)| *since < absence.end));
+            let keys = self.with_chunk_keys(keys);
             for (position, entry) in self.entries().filter(|(position, _)| absence.contains(position)) {
-                for (purpose, sealed) in sealed_for(audience, entry) {
+                let chunks = self.chunks_of(audience, position)?;
+                let chunks = chunks.iter().map(|chunk| (Purpose::Chunk, chunk));
+                for (purpose, sealed) in sealed_for(audience, entry).into_iter().chain(chunks) {
                     self.diary.count("sealed bytes tried with an outsider's keys");
                     let opens = keys.iter().any(|key| key.open(purpose, sealed).is_some());
                     ensure!(
@@ -70,6 +75,29 @@ impl Checker {
             held.extend(wraps.filter_map(|filed| Some((filed.position.0, filed.wrap.open(&identity)?))));
         }
         held
+    }
+
+    /// Adds the key of each checkpoint whose manifest these open.
+    fn with_chunk_keys(&self, mut keys: Vec<AudienceKey>) -> Vec<AudienceKey> {
+        let manifests = self.shelves.manifests.iter().flat_map(|(position, shelved)| {
+            sealed_for(shelved.audience, &self.log[*position as usize - 1].record.entry)
+        });
+        let bodies =
+            manifests.filter_map(|(purpose, sealed)| keys.iter().find_map(|key| key.open(purpose, sealed)));
+        let found: Vec<_> = bodies.filter_map(|body| AudienceKey::from_slice(body.get(CHUNK_KEY)?)).collect();
+        keys.extend(found);
+        keys
+    }
+
+    /// The chunks that the entry at a position names, if it is one of the audience's manifests.
+    fn chunks_of(&self, audience: Audience, position: u64) -> Checked<Vec<Sealed>> {
+        let shelved = self.shelves.manifests.get(&position).filter(|it| it.audience == audience);
+        let sealed = |chunk: &Chunk| {
+            self.diary.count("chunk tried with an outsider's keys");
+            let sealed = self.shelves.chunks.get(&chunk.hash).and_then(|bytes| decode(bytes).ok());
+            sealed.ok_or_else(|| violation!(Secrecy, "a chunk of the checkpoint at {position} is not sealed"))
+        };
+        shelved.into_iter().flat_map(|it| it.manifest.chunks()).map(sealed).collect()
     }
 
     fn with_back_chains<'a>(&self, held: impl Iterator<Item = &'a Held>) -> Vec<AudienceKey> {

@@ -1,6 +1,9 @@
 //! A calm world, in which a test stages one accident. The checker watches as it does in any run.
 
-use circlestore::{Audience, CircleId, Code, Device, Invitation, UserId, WriteId};
+use std::time::Duration;
+
+use circlestore::{Audience, CheckpointRules, CircleId, Code, Device, Invitation, UserId, WriteId};
+use circlestore_relay::Limits;
 use fastrand::Rng;
 
 use crate::{
@@ -9,6 +12,7 @@ use crate::{
         writes::committed,
     },
     diary::Diary,
+    healing::Healed,
     mix::Mix,
     story::{conclude, found},
     violation::Checked,
@@ -19,14 +23,47 @@ pub const FOUNDER: usize = 0;
 
 /// Runs `act` in a store of so many users, who are all in one circle. Then heals, and makes the last checks.
 pub fn stage(users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
+    play(Mix::calm(), users, act);
+}
+
+/// Retentions.
+pub const SOON: Duration = Duration::from_millis(200);
+pub const NEVER: Duration = Duration::from_secs(1_000);
+
+/// As [`stage`], with the founder as keeper, and a checkpoint of tiny chunks after every few writes.
+pub fn stage_with_checkpoints(
+    users: usize,
+    retention: Duration,
+    act: impl FnOnce(&mut World, CircleId) -> Checked,
+) {
+    let rules = CheckpointRules {
+        first_weight: 3,
+        tier_weight: 3,
+        spread_ms: 20,
+        slice_records: 2,
+        ..CheckpointRules::default()
+    };
+    let mut mix = Mix::calm();
+    (mix.checkpoints, mix.keepers, mix.replayers) = (Some(rules), 1, 0);
+    mix.limits = Limits {
+        retention,
+        write_cost_bytes: 1 << 20,
+        least_saving_bytes: 0,
+        chunk_cache_bytes: 0,
+        ..mix.limits
+    };
+    play(mix, users, act);
+}
+
+fn play(mix: Mix, users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
     let (mut rng, diary) = (Rng::with_seed(1), Diary::new(true));
-    let mut world = World::with_mix(rng.fork(), Mix::calm(), diary.clone());
+    let mut world = World::with_mix(rng.fork(), mix, diary.clone());
     let play = || {
         found(&mut world)?;
         (1..users).try_for_each(|_| world.hire().map(drop))?;
         let circle = world.team(FOUNDER)?;
         act(&mut world, circle)?;
-        world.heal()?;
+        assert_eq!(world.heal()?, Healed::Fully);
         conclude(&mut world)
     };
     if let Err(violation) = play() {

@@ -51,6 +51,7 @@ impl World {
     fn dial(&mut self, index: usize) -> Checked {
         let phone = &mut self.phones[index];
         phone.app.syncer.set_cadence(phone.cadence_ms);
+        phone.app.syncer.set_checkpoint_rules(phone.rules);
         phone.app.syncer.connected()?;
         self.open_connection(index);
         Ok(())
@@ -132,6 +133,11 @@ impl World {
 
     pub fn crash(&mut self, phone: usize, failure: Failure) -> Checked {
         self.diary.note(|| format!("d{phone} crashes: {failure:?}"));
+        let routes = self.checker.routes(phone);
+        for (task, was_busy) in [("load", !routes.loading.is_empty()), ("publication", routes.is_publishing)]
+        {
+            was_busy.then(|| self.diary.count(format!("in mid-{task}: {failure:?}")));
+        }
         let mut image = self.phones[phone].disk.halt();
         if failure == Failure::PowerLoss {
             image.lose_power(&mut self.rng);

@@ -21,7 +21,7 @@ use self::{
     relays::Relays,
 };
 use crate::{
-    actions::Liar,
+    actions::{Liar, Misleader},
     check::Checker,
     deceit::Deceit,
     diary::Diary,
@@ -31,6 +31,8 @@ use crate::{
 
 /// The relays' timers are their own, so the clock never jumps further than this.
 const LONGEST_JUMP_MS: u64 = 50;
+/// Relays trim no more often than this, and the checker looks as often at what they have left.
+const AUDIT_MS: u64 = 100;
 
 pub struct World {
     pub rng: Rng,
@@ -43,6 +45,7 @@ pub struct World {
     /// The codes that nobody has tried yet.
     pub codes: Vec<Code>,
     pub liar: Option<Liar>,
+    pub misleader: Option<Misleader>,
     pub deceit: Deceit,
     /// How many writes have been tried. Each puts its number in its rows.
     pub writes: u32,
@@ -59,8 +62,8 @@ impl World {
 
     pub fn with_mix(mut rng: Rng, mix: Mix, diary: Diary) -> Self {
         let relays = Relays::new(Memory::default(), mix.relays, &mix.limits, &mut rng, 0);
-        let checker = Checker::new(diary.clone());
-        let (store, phones, codes, liar, deceit, writes, connections, clock) = Default::default();
+        let checker = Checker::new(diary.clone(), mix.limits.retention);
+        let (store, phones, codes, liar, misleader, deceit, writes, connections, clock) = Default::default();
         Self {
             rng,
             mix,
@@ -71,6 +74,7 @@ impl World {
             relays,
             codes,
             liar,
+            misleader,
             deceit,
             writes,
             connections,
@@ -98,7 +102,7 @@ impl World {
         let latency = self.mix.latency * pick(&mut self.rng, &[1, 1, 1, 5]);
         let cadence_ms = pick(&mut self.rng, &[0, 0, 0, 300]);
         let (backup, dial_at, offline_until, has_ended, errors) = Default::default();
-        let app = App::start(device)?;
+        let (app, rules) = (App::start(device)?, self.mix.rules_for(self.phones.len(), &mut self.rng));
         self.phones.push(Phone {
             app,
             disk,
@@ -106,6 +110,7 @@ impl World {
             backup,
             latency,
             cadence_ms,
+            rules,
             dial_at,
             offline_until,
             has_ended,
@@ -128,10 +133,15 @@ impl World {
         let end = self.now() + ms;
         while self.now() < end {
             let next = self.next_event().clamp(self.now() + 1, end);
+            let is_audit_due = next / AUDIT_MS > self.now() / AUDIT_MS;
             self.relays.advance(next - self.now());
             self.clock.set(next);
             self.diary.set_time(next);
             self.do_what_is_due()?;
+            if is_audit_due {
+                self.follow_log()?;
+                self.checker.check_covered(&self.relays.chunks(self.store))?;
+            }
         }
         Ok(())
     }

@@ -101,7 +101,9 @@ impl World {
     }
 
     pub(super) fn send(&mut self, phone: usize, mut message: ToRelay) {
+        self.let_misleader_edit(phone, &mut message);
         self.let_liar_edit(phone, &mut message);
+        self.checker.device_said(phone, &message);
         self.diary.note(|| format!("d{phone} sends {}", describe_request(&message)));
         let at = self.arrival(phone);
         if let Some(connection) = self.connection_of(phone) {
@@ -148,6 +150,8 @@ impl World {
                 let mut message =
                     decode(&bytes).map_err(|error| violation!(Soundness, "from a relay: {error}"))?;
                 self.checker.relay_said(phone, &message)?;
+                self.relays.garble(&mut message);
+                self.checker.follow_route(phone, &message)?;
                 self.deceit.edit_reply(phone, &mut message);
                 self.push_down(index, Some(message));
             }

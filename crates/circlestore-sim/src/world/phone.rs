@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use circlestore::{Device, Event, Standing, Subscription, Syncer};
+use circlestore::{CheckpointRules, Device, Event, Standing, Subscription, Syncer};
 use circlestore_protocol::{Audience, AudienceKey, Epoch};
 use parking_lot::Mutex;
 
@@ -36,6 +36,7 @@ pub struct Phone {
     pub backup: Option<Image>,
     pub latency: u64,
     pub cadence_ms: u32,
+    pub rules: CheckpointRules,
     /// It makes no connection before this.
     pub dial_at: u64,
     pub offline_until: u64,

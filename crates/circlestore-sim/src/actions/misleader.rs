@@ -1,0 +1,132 @@
+//! A device that lies about checkpoints and nothing else: it falsifies its own, and disputes true ones.
+//!
+//! It may be a keeper, and so an admin's: a keeper with a bad disk does the same in good faith.
+
+use circlestore_protocol::{
+    Audience, Body, Entry, Head, Identity, Kind, Part, Position, Purpose, Slot, Submission, Write,
+    message::ToRelay,
+};
+use rand::{SeedableRng, rngs::StdRng};
+
+use self::Falsehood::Flipped;
+use crate::{
+    check::log::{CHUNK_KEY, DIGEST},
+    mix::pick,
+    violation::Checked,
+    world::World,
+};
+
+pub struct Misleader {
+    pub phone: usize,
+    /// Out of four: how often it falsifies a manifest, and how often a pin leaves it as a dispute.
+    manifests: u8,
+    disputes: u8,
+    falsehoods: &'static [Falsehood],
+}
+
+#[derive(Clone, Copy)]
+enum Falsehood {
+    /// This byte of the sealed half is changed.
+    Flipped(usize, &'static str),
+    /// The chunks and the digest are those of the audience's first base. A loader holds wrong rows until a witness
+    /// disputes it, so only a staged run has this.
+    #[cfg(test)]
+    Stale,
+}
+
+/// Only a loader can see through this one.
+const FALSE_KEY: Falsehood = Flipped(CHUNK_KEY.start, "false chunk key");
+const FALSEHOODS: &[Falsehood] =
+    &[Flipped(0, "garbage manifest"), FALSE_KEY, Flipped(DIGEST.start, "false digest")];
+
+#[cfg(test)]
+impl Misleader {
+    pub fn of_chunk_keys(phone: usize) -> Self {
+        Self { phone, manifests: 4, disputes: 0, falsehoods: &[FALSE_KEY] }
+    }
+
+    pub fn of_stale_bases(phone: usize) -> Self {
+        Self { phone, manifests: 4, disputes: 0, falsehoods: &[Falsehood::Stale] }
+    }
+}
+
+pub fn turn_a_publisher(world: &mut World) -> Checked {
+    let fits = |world: &World, it: usize| world.misleader.is_none() && world.phones[it].is_usable();
+    let Some(phone) = world.any_phone(fits).filter(|_| world.mix.checkpoints.is_some()) else {
+        return Ok(());
+    };
+    let (manifests, disputes) = pick(&mut world.rng, &[(2, 0), (1, 1), (0, 2)]);
+    world.diary.note(|| format!("d{phone} sets out to lie about checkpoints"));
+    world.misleader = Some(Misleader { phone, manifests, disputes, falsehoods: FALSEHOODS });
+    Ok(())
+}
+
+impl World {
+    pub fn let_misleader_edit(&mut self, phone: usize, message: &mut ToRelay) {
+        let Some(&Misleader { manifests, disputes, .. }) =
+            self.misleader.as_ref().filter(|it| it.phone == phone)
+        else {
+            return;
+        };
+        let ToRelay::Submit { submission: Submission { entry, .. }, .. } = message else { return };
+        let purpose = Purpose::Part(entry.author, entry.stamp.id);
+        let Body::Write(write) = &mut entry.body else { return };
+        let lie = match write.kind {
+            Kind::Manifest(_) if self.rng.u8(..4) < manifests => self.falsify(write, purpose),
+            Kind::Pin if self.rng.u8(..4) < disputes => self.slander(write, purpose),
+            _ => None,
+        };
+        let Some(lie) = lie else { return };
+        self.checker.told_a_lie(entry.stamp.id);
+        self.diary.note(|| format!("d{phone} lies: {lie}"));
+        self.diary.count(format!("member: {lie}"));
+        let identity = Identity::from_seed(self.phones[phone].dice.secrets()[0]);
+        *entry = Entry::sign(self.store, &identity, entry.stamp, entry.body.clone());
+    }
+
+    fn falsify(&mut self, write: &mut Write, purpose: Purpose) -> Option<&'static str> {
+        let Slot::Shown(part) = write.slots.first_mut()? else { return None };
+        let key = self.checker.keys.get(&(part.audience, part.epoch))?;
+        let mut contents = key.open(purpose, &part.sealed)?;
+        let lie = match pick(&mut self.rng, self.misleader.as_ref()?.falsehoods) {
+            Flipped(byte, lie) => {
+                contents[byte] ^= 0x80;
+                lie
+            }
+            #[cfg(test)]
+            Falsehood::Stale => {
+                let (position, first) =
+                    self.checker.shelves.manifests.iter().find(|(_, it)| it.audience == part.audience)?;
+                let (entry, Kind::Manifest(manifest)) =
+                    (&self.checker.log[*position as usize - 1].record.entry, &mut write.kind)
+                else {
+                    return None;
+                };
+                let old = key.open(
+                    Purpose::Part(entry.author, entry.stamp.id),
+                    &entry.write()?.part(part.audience)?.sealed,
+                )?;
+                contents[..DIGEST.end].copy_from_slice(&old[..DIGEST.end]);
+                manifest.runs.clone_from(&first.manifest.runs);
+                "stale checkpoint"
+            }
+        };
+        part.sealed = key.seal(purpose, &contents, &mut StdRng::seed_from_u64(self.rng.u64(..)));
+        Some(lie)
+    }
+
+    /// Turns a pin into a dispute of a recent checkpoint, of the pin's audience or of the store.
+    fn slander(&mut self, write: &mut Write, purpose: Purpose) -> Option<&'static str> {
+        let own = write.parts().next()?.audience;
+        let audience = pick(&mut self.rng, &[own, own, Audience::Store]);
+        let manifests = self.checker.shelves.manifests.iter().rev();
+        let recent: Vec<_> = manifests.filter(|(_, it)| it.audience == audience).take(3).collect();
+        let (&manifest, _) = self.rng.choice(recent)?;
+        let (&(_, epoch), key) = self.checker.keys.iter().rfind(|((of, _), _)| *of == audience)?;
+        let sealed = key.seal(purpose, &[], &mut StdRng::seed_from_u64(self.rng.u64(..)));
+        let slots = vec![Slot::Shown(Part { audience, epoch, guard: None, seen: Head::default(), sealed })];
+        *write =
+            Write { kind: Kind::Dispute(Position(manifest)), in_store: audience == Audience::Store, slots };
+        Some("false dispute")
+    }
+}

@@ -1,0 +1,313 @@
+//! Checkpoints: which are in the log, which are false, and which each device was offered.
+//!
+//! The rows that a device reaches through one are judged like any others, in `readers`. What is judged here is blame:
+//! nobody disputes, or reports trouble with, a checkpoint that is true and was delivered whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use circlestore::{Audience, AudienceState, DeviceId, Epoch, Error, Event};
+use circlestore_protocol::{
+    Change, Chunk, Entry, Hash, Kind, Manifest, Offer, RosterChange, Write, WriteId,
+    message::{ToDevice, ToRelay},
+};
+
+use super::Checker;
+use crate::violation::{Checked, ensure, violation};
+
+/// A manifest in the log.
+pub struct Shelved {
+    pub audience: Audience,
+    pub manifest: Manifest,
+    /// Its publisher altered it.
+    pub is_false: bool,
+    pub disputed_at: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Shelves {
+    pub manifests: BTreeMap<u64, Shelved>,
+    /// Every chunk that was ever sent to a relay.
+    pub chunks: BTreeMap<Hash, Bytes>,
+    /// The manifests and disputes that were altered on their way out.
+    lies: BTreeSet<WriteId>,
+}
+
+/// One device's dealings with checkpoints.
+#[derive(Default)]
+pub struct Routes {
+    /// The positions of the manifests that it was ever offered.
+    offered: BTreeSet<u64>,
+    latest_cover: BTreeMap<Audience, Vec<u64>>,
+    /// The audiences of which a chunk did not reach it, or not whole.
+    let_down: BTreeSet<Audience>,
+    /// The circles of which a relay said that it had trimmed what was asked for.
+    told_trimmed: BTreeSet<Audience>,
+    /// The audiences of which it has some chunks, and not yet the rows.
+    pub loading: BTreeSet<Audience>,
+    /// It has uploaded a chunk that no manifest names yet.
+    pub is_publishing: bool,
+}
+
+impl Checker {
+    pub fn routes(&self, phone: usize) -> &Routes {
+        &self.watched[phone].routes
+    }
+
+    pub fn told_a_lie(&mut self, id: WriteId) {
+        self.shelves.lies.insert(id);
+    }
+
+    pub fn device_said(&mut self, phone: usize, message: &ToRelay) {
+        match message {
+            ToRelay::Hello(_) => self.watched[phone].routes.is_publishing = false,
+            ToRelay::PutChunk(bytes) => {
+                self.watched[phone].routes.is_publishing = true;
+                self.shelves.chunks.insert(Chunk::of(bytes).hash, bytes.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes in a message as its device will get it.
+    pub fn follow_route(&mut self, phone: usize, message: &ToDevice) -> Checked {
+        match message {
+            _ if !self.is_watching => {}
+            ToDevice::Offer(offer) => self.follow_offer(phone, offer)?,
+            ToDevice::Trimmed(circle) => {
+                self.watched[phone].routes.told_trimmed.extend([Audience::from(*circle)])
+            }
+            ToDevice::Chunk { hash, bytes } => self.follow_chunk(phone, *hash, bytes.as_deref())?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn follow_offer(&mut self, phone: usize, Offer { audience, cover, .. }: &Offer) -> Checked {
+        let cover: Vec<_> = cover.iter().map(|placed| placed.position.0).collect();
+        cover.iter().try_for_each(|manifest| self.check_may_have(phone, *manifest))?;
+        let routes = &mut self.watched[phone].routes;
+        routes.offered.extend(&cover);
+        routes.latest_cover.insert(*audience, cover);
+        Ok(())
+    }
+
+    fn follow_chunk(&mut self, phone: usize, hash: Hash, bytes: Option<&[u8]>) -> Checked {
+        let names = |(_, it): &(&u64, &Shelved)| it.manifest.chunks().any(|chunk| chunk.hash == hash);
+        let (&position, shelved) = (self.shelves.manifests.iter().rfind(names))
+            .ok_or_else(|| violation!(Soundness, "d{phone} asks for a chunk that no manifest names"))?;
+        if bytes.is_none_or(|bytes| Chunk::of(bytes).hash != hash) {
+            self.diary.count(if bytes.is_some() { "chunk: altered on its way" } else { "chunk: missing" });
+            self.watched[phone].routes.let_down.insert(shelved.audience);
+        }
+        bytes.map_or(Ok(()), |_| self.check_may_have(phone, position))
+    }
+
+    /// A manifest and its chunks go only to a device that has been a reader at some time since.
+    fn check_may_have(&self, phone: usize, manifest: u64) -> Checked {
+        let shelved = self.shelves.manifests.get(&manifest);
+        let audience =
+            shelved.ok_or_else(|| violation!(Saved, "{manifest} is offered, and no manifest"))?.audience;
+        let stays = self.members.stays_of(self.watched[phone].id, audience);
+        let has_read = stays.iter().any(|stay| stay.end > manifest);
+        ensure!(
+            has_read,
+            Secrecy,
+            "d{phone} is given the checkpoint at {manifest}, and is out of {audience}"
+        );
+        Ok(())
+    }
+
+    /// Takes in a pin, a manifest or a dispute.
+    pub(super) fn follow_notice(&mut self, position: u64, entry: &Entry, write: &Write) -> Checked {
+        let Some(part) = write.parts().next() else { return Ok(()) };
+        let (audience, is_false) = (part.audience, self.shelves.lies.contains(&entry.stamp.id));
+        match &write.kind {
+            Kind::Manifest(manifest) => {
+                self.count_manifest(audience, manifest, is_false);
+                let shelved =
+                    Shelved { audience, manifest: (**manifest).clone(), is_false, disputed_at: None };
+                self.shelves.manifests.insert(position, shelved);
+                self.index_of(entry.author)
+                    .into_iter()
+                    .for_each(|it| self.watched[it].routes.is_publishing = false);
+            }
+            Kind::Dispute(manifest) => self.follow_dispute(position, entry.author, manifest.0, is_false)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn count_manifest(&self, audience: Audience, manifest: &Manifest, is_false: bool) {
+        let kinds = [
+            (manifest.from.is_none(), format!("published: a base of {}", kind_of(audience))),
+            (manifest.from.is_some(), format!("published: a tier of {}", kind_of(audience))),
+            (manifest.level > 0, "published: a tier of a higher level".into()),
+            (manifest.runs.first().is_some_and(|run| run.len() > 1), "published: several chunks".into()),
+            (manifest.runs.get(1).is_some_and(|run| !run.is_empty()), "published: a closing run".into()),
+            (manifest.from.is_none() && manifest.ledger_after.0 > 0, "published: a pruned ledger".into()),
+            (is_false, "published: a false checkpoint".into()),
+        ];
+        kinds.into_iter().filter(|(holds, _)| *holds).for_each(|(_, kind)| self.diary.count(kind));
+    }
+
+    fn follow_dispute(&mut self, position: u64, author: DeviceId, manifest: u64, is_a_lie: bool) -> Checked {
+        let shelved = (self.shelves.manifests.get_mut(&manifest))
+            .ok_or_else(|| violation!(Soundness, "the dispute at {position} is of no manifest"))?;
+        shelved.disputed_at.get_or_insert(position);
+        self.diary.count(if shelved.is_false { "dispute: just" } else { "dispute: unjust" });
+        ensure!(
+            shelved.is_false || is_a_lie,
+            Detection,
+            "{author} disputes the true checkpoint at {manifest}"
+        );
+        Ok(())
+    }
+
+    /// Takes in what a device tells its app about checkpoints.
+    pub(super) fn follow_load(&mut self, phone: usize, event: &Event) -> Checked {
+        match *event {
+            Event::Loading { audience, .. } => self.watched[phone].routes.loading.extend([audience]),
+            Event::Jumped { from, to } => self.count_jump(phone, from.0, to.0),
+            Event::Circle { id, state: AudienceState::Ready } => self.count_route(phone, id.into(), "load"),
+            Event::AccessLost(audience) => {
+                let loading = &mut self.watched[phone].routes.loading;
+                if loading.remove(&audience) {
+                    self.diary.count(format!("in mid-load: loss of {}", kind_of(audience)));
+                }
+            }
+            Event::Trouble(ref error) => self.check_trouble(phone, error)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn count_jump(&mut self, phone: usize, from: u64, to: u64) {
+        self.diary.note(|| format!("d{phone} jumps from {from} to {to}"));
+        self.count_route(phone, Audience::Store, if from == 0 { "load" } else { "jump" });
+        let items = self.watched[phone].items.iter().filter(|(_, item)| item.is_write());
+        for position in items.filter_map(|(id, _)| self.position_of(phone, *id)) {
+            if from < position && position <= to {
+                let has_applied = self.verdicts.contains(&(position, true));
+                self.diary.count(format!(
+                    "jump over an own write that {}",
+                    if has_applied { "applied" } else { "lost" }
+                ));
+            }
+        }
+        if from > 0 && self.trimmed.latest(Audience::Store) > from {
+            self.diary.count("return from beyond the retention");
+        }
+    }
+
+    fn count_route(&mut self, phone: usize, audience: Audience, verb: &str) {
+        let routes = &mut self.watched[phone].routes;
+        let cover = routes.latest_cover.remove(&audience).filter(|_| routes.loading.remove(&audience));
+        let cover = cover.unwrap_or_default();
+        let has_base =
+            cover.first().is_some_and(|first| self.shelves.manifests[first].manifest.from.is_none());
+        let means = match (has_base, cover.len()) {
+            (_, 0) => "replay",
+            (true, 1) => "a base",
+            (true, _) => "a base and tiers",
+            (false, _) => "tiers",
+        };
+        self.diary.count(format!("route: {verb} of {} by {means}", kind_of(audience)));
+    }
+
+    fn check_trouble(&mut self, phone: usize, error: &Error) -> Checked {
+        self.diary.note(|| format!("d{phone} reports {}: {error}", error.name()));
+        self.diary.count(format!("trouble: {}", error.name()));
+        let has_cause = match *error {
+            Error::BadCheckpoint(audience) => {
+                self.watched[phone].routes.loading.remove(&audience);
+                let is_spoiled =
+                    |it: &Shelved| it.audience == audience && (it.is_false || it.disputed_at.is_some());
+                self.routes(phone).let_down.contains(&audience) || self.offered_to(phone).any(is_spoiled)
+            }
+            Error::Diverged { audience, position, .. } => (self.shelves.manifests.values())
+                .any(|it| (it.audience, it.manifest.through) == (audience, position) && it.is_false),
+            _ => false,
+        };
+        ensure!(has_cause, Detection, "d{phone} reports {} with no cause: {error}", error.name());
+        Ok(())
+    }
+
+    fn offered_to(&self, phone: usize) -> impl Iterator<Item = &Shelved> {
+        self.routes(phone).offered.iter().map(|position| &self.shelves.manifests[position])
+    }
+
+    /// Whether the log has a dispute, after `position`, of a checkpoint of the audience that the device was offered.
+    pub(super) fn source_was_disputed(&self, phone: usize, audience: Audience, position: u64) -> bool {
+        self.offered_to(phone).any(|it| it.audience == audience && it.disputed_at > Some(position))
+    }
+
+    /// Why an audience that was ready at `before` may have left the view by `now`, to come back from a checkpoint.
+    pub(super) fn reason_to_reload(
+        &self,
+        phone: usize,
+        audience: Audience,
+        before: u64,
+        now: u64,
+    ) -> Option<&'static str> {
+        if [audience, Audience::Store].iter().any(|it| self.source_was_disputed(phone, *it, before)) {
+            return Some("its source was disputed");
+        }
+        audience.circle()?;
+        let covers_gap = |(position, it): (&u64, &Shelved)| {
+            it.audience == audience && it.manifest.through.0 > before && self.is_old(*position)
+        };
+        if self.routes(phone).told_trimmed.contains(&audience)
+            && self.shelves.manifests.iter().any(covers_gap)
+        {
+            return Some("its gap was trimmed");
+        }
+        let lacks_ledger = |Shelved { audience, manifest, .. }: &Shelved| {
+            let was_loaded =
+                *audience == Audience::Store && manifest.from.is_none() && manifest.through.0 <= now;
+            was_loaded && manifest.ledger_after.0 > before
+        };
+        self.offered_to(phone).any(lacks_ledger).then_some("the store's base lacks its ledger")
+    }
+
+    /// Whether a device can be without a route: a checkpoint failed it, and the log before that is past the retention.
+    pub fn may_be_stuck(&self, phone: usize, audience: Audience) -> bool {
+        let was_let_down = self.routes(phone).let_down.contains(&audience);
+        let mut manifests = self.shelves.manifests.iter().filter(|(_, it)| it.audience == audience);
+        manifests.any(|(position, it)| self.is_old(*position) && (it.is_false || was_let_down))
+    }
+
+    /// Whether, by position `at`, a relay may have trimmed the log on the strength of a checkpoint made since this epoch began.
+    pub fn rested_on_epoch(&self, audience: Audience, epoch: Epoch, at: u64) -> bool {
+        let opens = |entry: &Entry| {
+            let change =
+                entry.roster().filter(|roster| roster.audience == audience).map(|roster| &roster.change);
+            matches!(change, Some(Change::Open(opening)) if opening.epoch == epoch)
+        };
+        let began = self.entries().find(|(_, entry)| opens(entry)).map_or(0, |(position, _)| position);
+        let mut since = self.shelves.manifests.range(began..=at);
+        since.any(|(position, it)| it.audience == audience && self.was_old(*position, at))
+    }
+
+    /// Whether a reset has given up such an epoch.
+    pub fn has_lost_its_floor(&self, audience: Audience) -> bool {
+        let mut resets = self.entries().filter_map(|(position, entry)| match entry.roster()? {
+            RosterChange { audience: of, change: Change::Open(opening), .. } if *of == audience => {
+                Some((position, *opening.void.iter().min()?))
+            }
+            _ => None,
+        });
+        resets.any(|(position, epoch)| self.rested_on_epoch(audience, epoch, position))
+    }
+
+    pub(super) fn count_in_mid_load(&self, what: &str, audience: Audience) {
+        let is_hit = |loading: &Audience| audience == Audience::Store || *loading == audience;
+        if self.watched.iter().any(|watched| watched.routes.loading.iter().any(is_hit)) {
+            self.diary.count(format!("in mid-load: {what}"));
+        }
+    }
+}
+
+fn kind_of(audience: Audience) -> &'static str {
+    if audience == Audience::Store { "the store" } else { "a circle" }
+}

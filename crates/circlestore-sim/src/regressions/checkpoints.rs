@@ -1,0 +1,230 @@
+//! The bugs that were found with checkpoints, and a lie too slow for an ordinary run.
+
+use circlestore::{
+    Audience::{self, Store},
+    CheckpointRules, CircleId, Invitation, Standing,
+};
+
+use super::{
+    LIAR, NURSE,
+    scene::{FOUNDER, NEVER, SOON, stage_with_checkpoints},
+};
+use crate::{
+    Promise,
+    actions::{
+        Misleader, liar,
+        membership::{join_with, link_from},
+    },
+    violation::Checked,
+    world::World,
+};
+
+const GUEST: usize = 3;
+
+impl World {
+    /// The founder writes until the audience has a checkpoint of several chunks, and has had time to be trimmed.
+    fn fill(&mut self, audience: Audience) -> Checked {
+        (0..6).try_for_each(|_| self.insert(FOUNDER, &[audience]))?;
+        self.settle()?;
+        self.let_pass(1_000)
+    }
+
+    /// A new device of the same user sets out to join.
+    fn link_to(&mut self, phone: usize) -> Checked<usize> {
+        link_from(self, phone, Invitation::WEEK)?;
+        self.settle()?;
+        let code = self.codes.remove(0);
+        join_with(self, &code).map(|()| self.phones.len() - 1)
+    }
+
+    fn rot_all_chunks(&mut self) {
+        self.relays.rotten = self.relays.chunks(self.store);
+        self.relays.engine.damage_chunks(self.store, |_, bytes| Some(bytes.slice(1..)));
+    }
+
+    fn set_rules(&mut self, phone: usize, edit: impl FnOnce(&mut CheckpointRules)) {
+        edit(&mut self.phones[phone].rules);
+        self.hang_up(phone);
+    }
+
+    fn has_counted(&self, kind: &str) -> bool {
+        self.diary.counts().contains_key(kind)
+    }
+
+    /// A user joins the circle and is removed, so that its next writer opens an epoch.
+    fn close_epoch(&mut self, circle: CircleId, guest: usize) -> Checked {
+        let user = self.user(guest);
+        self.change(FOUNDER, |device| device.add_members(circle, &[user], false))?;
+        self.change(FOUNDER, |device| device.remove_members(circle, &[user]))?;
+        self.let_pass(500)
+    }
+
+    /// The liar, who gives nobody a good wrap, writes enough for a checkpoint.
+    fn let_the_liar_publish(&mut self, circle: CircleId) -> Checked {
+        liar::turn(self, LIAR, 0, 4);
+        (0..8).try_for_each(|_| self.insert(LIAR, &[circle.into()]))?;
+        self.let_pass(1_000)
+    }
+
+    /// It is back, and honest, when the faults stop.
+    fn send_the_liar_away(&mut self) {
+        self.take_offline(LIAR);
+        self.liar = None;
+    }
+}
+
+#[test]
+fn a_checkpoint_does_not_make_the_next_one_due() {
+    stage_with_checkpoints(1, NEVER, |world, _| {
+        world.set_rules(FOUNDER, |rules| {
+            *rules = CheckpointRules { keeper: true, ..CheckpointRules::default() }
+        });
+        world.insert(FOUNDER, &[Store])?;
+        world.let_pass(5_000)?;
+        assert_eq!(world.checker.shelves.manifests.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_outbox_can_be_read_while_the_store_is_installed() {
+    stage_with_checkpoints(1, NEVER, |world, _| {
+        world.fill(Store)?;
+        let new = world.link_to(FOUNDER)?;
+        let patients = |world: &World| world.phones[new].device().query("SELECT * FROM patient", &[]);
+        world.until(|world| patients(world).is_err_and(|error| error.name() == "StoreReloading"))?;
+        world.look_at(new)
+    });
+}
+
+#[test]
+fn a_load_does_not_wait_for_a_chunk_of_a_checkpoint_that_it_gave_up() {
+    for whole_chunks in 0..4 {
+        stage_with_checkpoints(1, NEVER, |world, circle| {
+            (0..3).try_for_each(|_| world.fill(circle.into()))?;
+            world.relays.garbles_after = Some(whole_chunks);
+            world.link_to(FOUNDER)?;
+            world.settle()?;
+            assert!(world.has_counted("trouble: BadCheckpoint"));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_device_that_prefers_replay_says_which_checkpoints_it_has_refused() {
+    stage_with_checkpoints(1, SOON, |world, _| {
+        world.fill(Store)?;
+        world.rot_all_chunks();
+        let new = world.link_to(FOUNDER)?;
+        world.phones[new].rules.load = false;
+        world.until(|world| world.phones[new].standing() == Standing::BadCheckpoint(Store))
+    });
+}
+
+#[test]
+fn a_store_with_no_route_says_so_although_a_circle_is_waiting_to_load() {
+    stage_with_checkpoints(2, SOON, |world, _| {
+        world.take_offline(NURSE);
+        let (circle, nurse) = (world.phones[FOUNDER].device().create_circle("Ward")?, world.user(NURSE));
+        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], false))?;
+        world.fill(Store)?;
+        world.rot_all_chunks();
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| world.phones[NURSE].standing() == Standing::BadCheckpoint(Store))
+    });
+}
+
+#[test]
+fn a_dispute_that_came_second_does_not_hold_up_the_next() {
+    stage_with_checkpoints(1, SOON, |world, _| {
+        world.misleader = Some(Misleader::of_chunk_keys(FOUNDER));
+        world.fill(Store)?;
+        world.link_to(FOUNDER)?;
+        world.until(|world| world.diary.counts().get("dispute: just") >= Some(&3))
+    });
+}
+
+#[test]
+fn a_manifest_whose_key_is_missing_is_a_bad_key_and_no_bad_checkpoint() {
+    stage_with_checkpoints(4, NEVER, |world, circle| {
+        world.close_epoch(circle, GUEST)?;
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        let new = world.link_to(NURSE)?;
+        world.settle()?;
+        assert!(matches!(world.phones[new].standing(), Standing::BadKey(..)));
+        assert!(!world.has_counted("trouble: BadCheckpoint"));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
+    stage_with_checkpoints(4, NEVER, |world, circle| {
+        world.close_epoch(circle, GUEST)?;
+        world.let_the_liar_publish(circle)?;
+        // The founder opens an epoch that all can read, and a checkpoint in it holds the writes of the one before.
+        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
+        let guest = world.user(GUEST);
+        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
+        world.take_offline(GUEST);
+        world.let_pass(500)?;
+        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
+        world.send_the_liar_away();
+        world.phones[GUEST].offline_until = 0;
+        world.settle()?;
+        assert!(world.has_counted("route: load of a circle by a base"));
+        world.change(FOUNDER, |device| device.reset(circle.into()))?;
+        world.settle()?;
+        assert!(world.has_counted("reset"));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reset_spares_the_checkpoint_that_the_log_was_trimmed_for() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.close_epoch(circle, GUEST)?;
+        [FOUNDER, NURSE].into_iter().for_each(|phone| world.take_offline(phone));
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        world.phones[FOUNDER].offline_until = 0;
+        world.fill(Store)?;
+        let new = world.link_to(FOUNDER)?;
+        world.settle()?;
+        world.change(new, |device| device.reset(circle.into()))?;
+        world.settle()
+    });
+}
+
+/// The publisher passes an old base off as a new one. Rows, digest and chunks agree, so only a witness can tell.
+#[test]
+fn a_stale_checkpoint_misleads_a_loader_only_until_a_witness_is_back() {
+    for in_store in [true, false] {
+        stage_with_checkpoints(2, NEVER, |world, circle| {
+            let audience = if in_store { Store } else { circle.into() };
+            world.take_offline(NURSE);
+            world.phones[NURSE].rules.load = false;
+            world.set_rules(FOUNDER, |rules| rules.tier_weight = u64::MAX);
+            world.fill(audience)?;
+            link_from(world, FOUNDER, Invitation::WEEK)?;
+            world.misleader = Some(Misleader::of_stale_bases(FOUNDER));
+            (0..12).try_for_each(|_| world.insert(FOUNDER, &[audience]))?;
+            world.until(|world| world.checker.shelves.manifests.values().any(|it| it.is_false))?;
+            world.take_offline(FOUNDER);
+            let (code, victim) = (world.codes.remove(0), world.phones.len());
+            join_with(world, &code)?;
+            world.checker.turn_a_blind_eye(Some(victim));
+            world.settle()?;
+            world.checker.turn_a_blind_eye(None);
+            assert_eq!(world.look_at(victim).unwrap_err().promise, Promise::Agreement);
+            world.checker.turn_a_blind_eye(Some(victim));
+            world.phones[NURSE].offline_until = 0;
+            world.let_pass(2_000)?;
+            assert!(world.has_counted("trouble: BadCheckpoint"));
+            world.checker.turn_a_blind_eye(None);
+            world.look_at(victim)
+        });
+    }
+}
