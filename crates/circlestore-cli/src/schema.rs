@@ -9,7 +9,8 @@ use crate::{Failure, Output, Result, output::counted};
 
 pub fn check(file: &Path, output: Output) -> Result<()> {
     let schema = Schema::check(&read(file)?).map_err(Error::from)?;
-    let tables: Vec<_> = schema.tables.iter().map(|table| &table.name).collect();
+    let tables: Vec<_> =
+        schema.tables.iter().filter(|table| table.past.dropped.is_none()).map(|table| &table.name).collect();
     let text = format_args!("{} keeps every rule: {}.", file.display(), counted(tables.len(), "table"));
     output.reply(json!({ "tables": tables, "errors": [] }), text)
 }

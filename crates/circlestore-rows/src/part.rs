@@ -183,7 +183,7 @@ impl Change {
 pub(crate) const LATEST: Position = Position(i64::MAX as u64);
 
 impl Table {
-    /// The columns that an insert at `position` carries.
+    /// The columns that an insert at `position` carries. Dropped ones keep their places.
     pub(crate) fn sent_columns(&self, position: Position) -> impl Iterator<Item = ColumnId> {
         (0..self.columns.len()).filter(move |&id| {
             let column = &self.columns[id];
@@ -193,7 +193,7 @@ impl Table {
 
     /// The columns outside the primary key that a row stores at `position`.
     pub(crate) fn changeable_columns(&self, position: Position) -> impl Iterator<Item = ColumnId> {
-        self.sent_columns(position).filter(|&id| !self.is_key(id))
+        self.sent_columns(position).filter(move |&id| !self.is_key(id) && self.keeps(id, position))
     }
 
     /// The columns by which an update or a delete names its row.

@@ -51,6 +51,7 @@ export type SyncErrorName =
   | "RelayRolledBack"
   | "BadKey"
   | "BadCheckpoint"
+  | "UpdateNeeded"
   | "Diverged"
   | "SyncTimeout"
   | "UnknownStore"

@@ -61,3 +61,8 @@ fn the_guide_to_moving_rows_is_true() {
 fn the_guide_to_merge_rules_is_true() {
     follow(include_str!("../../../../docs/merge-rules.md"));
 }
+
+#[test]
+fn the_guide_to_migrations_is_true() {
+    follow(include_str!("../../../../docs/migrations.md"));
+}

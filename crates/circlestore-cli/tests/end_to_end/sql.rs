@@ -131,7 +131,10 @@ fn a_migration_reaches_a_device_that_wrote_under_the_old_schema() {
     let breaking =
         "CREATE TABLE secret (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT PRIMARY KEY)";
     assert_eq!(ada.error(&["migrate", &site.file("breaking.sql", breaking)]), "KeySpansAudiences");
-    assert_eq!(ada.error(&["migrate", &site.file("dropping.sql", "DROP TABLE item")]), "UnsupportedSchema");
+    assert_eq!(
+        ada.error(&["migrate", &site.file("dropping.sql", "ALTER TABLE item DROP COLUMN id")]),
+        "UnsupportedSchema"
+    );
 
     let ddl = "ALTER TABLE item ADD COLUMN colour TEXT NOT NULL DEFAULT 'red';
                CREATE TABLE tag (id TEXT PRIMARY KEY, item TEXT REFERENCES item ON DELETE CASCADE);";

@@ -2,6 +2,8 @@
 
 use rusqlite::hooks::AuthAction;
 
+use crate::schema::DROPPED_PREFIX;
+
 /// Whose statement the connection is compiling or running.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Caller {
@@ -103,6 +105,12 @@ pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Re
 
 fn is_whole_early(table: &str) -> bool {
     has_prefix(table, &["circlestore_", "json_"]) && !is_one_of(table, &["circlestore_conflicts"])
+}
+
+/// Whether the app is about to read a dropped column, as `SELECT *` does. It gets NULL.
+pub(super) fn reads_dropped_column(caller: Caller, action: AuthAction<'_>) -> bool {
+    caller != Caller::Library
+        && matches!(action, AuthAction::Read { column_name, .. } if column_name.starts_with(DROPPED_PREFIX))
 }
 
 fn has_prefix(name: &str, prefixes: &[&str]) -> bool {

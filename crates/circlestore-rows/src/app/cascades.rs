@@ -20,7 +20,10 @@ pub(super) fn children(
     audience: Audience,
 ) -> Result<Vec<(ReferenceId, Row)>> {
     let mut found = Vec::new();
-    for &id in table.referenced_by.iter().filter(|id| tables.catalog.schema[id.child].can_hold(audience)) {
+    let applies = |id: &&ReferenceId| {
+        tables.catalog.schema[id.child].can_hold(audience) && tables.catalog.reference(**id).dropped.is_none()
+    };
+    for &id in table.referenced_by.iter().filter(applies) {
         let columns = &tables.catalog.reference(id).parent_columns;
         let values: Vec<Value> = columns.iter().map(|key| row[key.column].clone()).collect();
         found.extend(tables.children(id, &values, audience)?.into_iter().map(|child| (id, child)));

@@ -74,7 +74,7 @@ pub(super) fn bury(tables: Tables<'_>, edits: &mut Vec<Edit>, mut dead: Vec<(Tab
             let (id, Some(values)) = (ReferenceId { child: edit.table, index }, reference.values(row)) else {
                 continue;
             };
-            if !tables.has_parent(id, &values)? {
+            if reference.dropped.is_none() && !tables.has_parent(id, &values)? {
                 children.entry(Key::referenced(reference, &values)).or_default().push((at, id));
             }
         }

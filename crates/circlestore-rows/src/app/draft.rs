@@ -32,10 +32,12 @@ impl Draft {
     /// `tables` are as they were before the edits.
     pub(super) fn new(
         tables: Tables<'_>,
-        edits: Vec<Edit>,
+        mut edits: Vec<Edit>,
         minted: &BTreeSet<[u8; 16]>,
         strict: bool,
     ) -> Result<Self> {
+        edits.iter_mut().for_each(|edit| leave_dropped_columns(&tables.catalog.schema[edit.table], edit));
+        edits.retain(|edit| edit.old != edit.new);
         let edits = if strict { cascades::spell_out(tables, edits)? } else { edits };
         let mut draft = Self::default();
         let mut born = BTreeSet::new();
@@ -71,6 +73,14 @@ impl Draft {
         }
         part.changes.extend(change(table, edit));
         Ok(())
+    }
+}
+
+/// SQLite gives a dropped column its default in a new or replaced row, and a moved row brings its old value along.
+/// Neither is sent.
+fn leave_dropped_columns(table: &Table, Edit { old, new, .. }: &mut Edit) {
+    for (id, value) in new.iter_mut().flatten().enumerate().filter(|(id, _)| !table.keeps(*id, LATEST)) {
+        *value = old.as_ref().map_or(Value::Null, |old| old[id].clone());
     }
 }
 

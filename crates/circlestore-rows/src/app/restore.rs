@@ -32,6 +32,8 @@ struct Kept {
     table: Option<String>,
     change: Option<String>,
     is_set_aside: bool,
+    /// Whether the change applied, but for its dropped columns.
+    has_applied: bool,
     content: String,
     parents: Option<String>,
 }
@@ -59,15 +61,18 @@ impl Rows {
     pub fn draft_restoration(&self, write: WriteId, audience: Option<Audience>) -> Result<Draft> {
         let (kept, tables) = (self.kept(write, audience)?, self.tables(Place::Shown));
         let mut restoration = Restoration { tables, edits: BTreeMap::new() };
-        // A lost change may be to a row that the same write set aside.
-        for conflict in
-            kept.iter().filter(|it| it.is_set_aside).chain(kept.iter().filter(|it| !it.is_set_aside))
-        {
-            restoration.redo(conflict)?;
+        let mut redone: Vec<_> =
+            kept.iter().filter(|it| !it.has_applied && !restoration.has_lost_its_table(it)).collect();
+        if redone.is_empty() {
+            return Err(Error::CannotRestore("their tables or columns have been dropped"));
         }
-        for parents in kept.iter().filter_map(|conflict| conflict.parents.as_deref()) {
-            let parents: Vec<Parent> = serde_json::from_str(parents).map_err(|_| UNREADABLE)?;
-            parents.iter().try_for_each(|parent| restoration.bring_back(parent))?;
+        // A lost change may be to a row that the same write set aside.
+        redone.sort_by_key(|conflict| !conflict.is_set_aside);
+        redone.into_iter().try_for_each(|conflict| restoration.redo(conflict))?;
+        for Kept { position, parents, .. } in &kept {
+            let parents: Vec<Parent> =
+                serde_json::from_str(parents.as_deref().unwrap_or("[]")).map_err(|_| UNREADABLE)?;
+            parents.iter().try_for_each(|parent| restoration.bring_back(parent, *position))?;
         }
         let draft = Draft::new(tables, restoration.finish()?, &BTreeSet::new(), false)?;
         Ok(resolving(draft, &kept, Purpose::Restore))
@@ -75,8 +80,8 @@ impl Rows {
 
     fn kept(&self, write: WriteId, audience: Option<Audience>) -> Result<Vec<Kept>> {
         let mut select = self.connection.prepare_cached(
-            "SELECT audience, position, table_name, change, error = 'ParentDeleted', content, parents \
-             FROM circlestore_conflicts WHERE write = ?1 AND audience = coalesce(?2, audience)",
+            "SELECT audience, position, table_name, change, error = 'ParentDeleted', content, parents, \
+             error = 'ColumnDropped' FROM circlestore_conflicts WHERE write = ?1 AND audience = coalesce(?2, audience)",
         )?;
         let read = |row: &rusqlite::Row<'_>| {
             Ok(Kept {
@@ -90,6 +95,7 @@ impl Rows {
                 is_set_aside: row.get(4)?,
                 content: row.get(5)?,
                 parents: row.get(6)?,
+                has_applied: row.get(7)?,
             })
         };
         let params = (write.to_string(), audience.map(|audience| audience.to_string()));
@@ -109,13 +115,24 @@ fn resolving(mut draft: Draft, kept: &[Kept], purpose: fn(Vec<Position>) -> Purp
 }
 
 impl<'a> Restoration<'a> {
+    fn has_lost_its_table(&self, conflict: &Kept) -> bool {
+        let table = self.table_of(conflict.table.as_deref(), conflict.position);
+        table.is_ok_and(|table| table.past.dropped.is_some())
+    }
+
+    /// A conflict has the names that held at its position.
+    fn table_of(&self, name: Option<&str>, position: Position) -> Result<&'a Table> {
+        name.and_then(|name| self.tables.catalog.schema.table_named_at(name, position)).ok_or(UNREADABLE)
+    }
+
     fn redo(&mut self, conflict: &Kept) -> Result<()> {
         let content = serde_json::from_str(&conflict.content).map_err(|_| UNREADABLE)?;
-        let (table, row) = self.row_of(conflict.table.as_deref(), conflict.audience, &content)?;
+        let table = self.table_of(conflict.table.as_deref(), conflict.position)?;
+        let row = self.row_of(table, conflict.audience, &content, conflict.position)?;
         let edit = self.edit_of(table, &row)?;
         match (conflict.change.as_deref(), conflict.is_set_aside, &mut edit.new) {
             (Some("delete"), false, new) => *new = None,
-            (Some("update"), false, Some(current)) => assign(table, current, &content)?,
+            (Some("update"), false, Some(current)) => assign(table, current, &content, conflict.position)?,
             (Some("update"), false, None) => {
                 return Err(Error::CannotRestore("a row that it updates is gone"));
             }
@@ -129,23 +146,28 @@ impl<'a> Restoration<'a> {
     }
 
     /// Another circle may have brought the parent back already, and it may have been edited since.
-    fn bring_back(&mut self, parent: &Parent) -> Result<()> {
-        let (table, row) = self.row_of(Some(&parent.table), Audience::Store, &parent.content)?;
-        self.edit_of(table, &row)?.new.get_or_insert(row);
+    fn bring_back(&mut self, parent: &Parent, position: Position) -> Result<()> {
+        let table = self.table_of(Some(&parent.table), position)?;
+        if table.past.dropped.is_none() {
+            let row = self.row_of(table, Audience::Store, &parent.content, position)?;
+            self.edit_of(table, &row)?.new.get_or_insert(row);
+        }
         Ok(())
     }
 
     fn row_of(
         &self,
-        table: Option<&str>,
+        table: &Table,
         audience: Audience,
         content: &Map<String, Json>,
-    ) -> Result<(&'a Table, Row)> {
-        let table = table.and_then(|name| self.tables.catalog.schema.table_named(name));
-        let table = table.filter(|table| table.can_hold(audience)).ok_or(UNREADABLE)?;
+        position: Position,
+    ) -> Result<Row> {
+        if !table.can_hold(audience) {
+            return Err(UNREADABLE);
+        }
         let mut row = self.tables.catalog.blank_row(table, audience);
-        assign(table, &mut row, content)?;
-        Ok((table, row))
+        assign(table, &mut row, content, position)?;
+        Ok(row)
     }
 
     fn edit_of(&mut self, table: &Table, like: &Row) -> Result<&mut Edit> {
@@ -181,10 +203,11 @@ impl<'a> Restoration<'a> {
 }
 
 /// Content may come from a dishonest writer, and must not be able to choose its audience.
-fn assign(table: &Table, row: &mut Row, content: &Map<String, Json>) -> Result<()> {
+fn assign(table: &Table, row: &mut Row, content: &Map<String, Json>, position: Position) -> Result<()> {
     for (name, json) in content {
-        let id =
-            table.column_named(name).filter(|&id| table.sent_columns(crate::part::LATEST).any(|it| it == id));
+        let id = table
+            .column_named_at(name, position)
+            .filter(|&id| table.sent_columns(crate::part::LATEST).any(|it| it == id));
         let id = id.ok_or(UNREADABLE)?;
         row[id] = match json.get("add") {
             None => Value::from_json(json).ok_or(UNREADABLE)?,

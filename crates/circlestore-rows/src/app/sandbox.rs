@@ -8,7 +8,7 @@ use rusqlite::{
 };
 
 use super::{
-    authorizer::{Caller, Refusal, authorize},
+    authorizer::{Caller, Refusal, authorize, reads_dropped_column},
     capture::Recording,
     functions::{self, Entropy},
     reads::TableSet,
@@ -78,8 +78,13 @@ impl Sandbox {
 
     fn authorize(&self, context: &AuthContext<'_>) -> Authorization {
         let mut state = self.state();
-        let Err(refusal) = authorize(state.caller, context.action) else { return Authorization::Allow };
-        state.refusal = Some(refusal);
-        Authorization::Deny
+        match authorize(state.caller, context.action) {
+            Ok(()) if reads_dropped_column(state.caller, context.action) => Authorization::Ignore,
+            Ok(()) => Authorization::Allow,
+            Err(refusal) => {
+                state.refusal = Some(refusal);
+                Authorization::Deny
+            }
+        }
     }
 }

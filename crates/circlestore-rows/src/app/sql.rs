@@ -3,7 +3,7 @@
 use rusqlite::{Batch, Statement, fallible_iterator::FallibleIterator, params_from_iter};
 
 use super::authorizer::{Caller, Refusal};
-use crate::{Error, Result, Rows, Value, state::tables::read_row};
+use crate::{Error, Result, Rows, Value, schema::DROPPED_PREFIX, state::tables::read_row};
 
 /// What some SQL returned.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -14,6 +14,16 @@ pub struct ResultSet {
     pub rows: Vec<Vec<Value>>,
     /// How many rows all the statements inserted, updated or deleted, not counting their triggers' work.
     pub changes: u64,
+}
+
+impl ResultSet {
+    /// SQLite counts them among `*`.
+    fn omit_dropped_columns(&mut self) {
+        while let Some(index) = self.columns.iter().rposition(|name| name.starts_with(DROPPED_PREFIX)) {
+            self.columns.remove(index);
+            self.rows.iter_mut().for_each(|row| drop(row.remove(index)));
+        }
+    }
 }
 
 impl Rows {
@@ -88,6 +98,7 @@ impl Rows {
             if statement.column_count() > 0 {
                 result.columns = statement.column_names().map(str::to_owned).collect();
                 result.rows = rows;
+                result.omit_dropped_columns();
             }
             result.changes += changes;
             Ok(())

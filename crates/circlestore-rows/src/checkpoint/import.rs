@@ -174,6 +174,9 @@ impl Rows {
         if let Some(dropped) = import.dropped.as_mut().filter(|dropped| !dropped.is_empty()) {
             return self.rebuild_index(dropped).map(|()| Step::More).map_err(super::load::blame);
         }
+        if audience == Audience::Store {
+            self.enforce_uniques().map_err(super::load::blame)?;
+        }
         self.forget_changes(audience, through)?;
         if mode == ImportMode::Install {
             self.set_installing(false)?;

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Error, Failure, Loss, Result, Rows, Value,
     part::LATEST,
-    schema::{Schema, Table, TableId},
+    schema::{Schema, Table, TableId, edition},
     state::{
         conflicts,
         edit::Edit,
@@ -205,12 +205,16 @@ fn lift(tables: Tables<'_>, Edit { table, old, new }: Edit) -> Result<()> {
 
 /// Checks the definitions as if they had come in the log. Those that the device has must be the same.
 fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
+    edition::require_known(definitions)?;
     let history = rows.catalog.schema.history();
     let accepted = match history.last() {
         Some((latest, _)) if position <= *latest => {
             history.iter().any(|it| it.0 == position && it.1 == definitions)
         }
-        Some(_) => rows.migrate(position, definitions)?.is_ok(),
+        Some(_) => match rows.catalog.schema.migrate(definitions, position) {
+            Ok((schema, statements)) => rows.migrate_ahead_of_rows(&schema, &statements).map(|()| true)?,
+            Err(_) => false,
+        },
         None => match Schema::check(definitions) {
             Ok(schema) => rows.change_schema(&schema, schema.install_sql()).map(|()| true)?,
             Err(_) => false,

@@ -87,7 +87,10 @@ impl<'a> Merge<'a> {
     }
 
     pub(super) fn apply(&mut self, change: &Change, read: &Read) -> Result<()> {
-        let (table, row) = self.fold.check_shape(self.audience, change)?;
+        let (table, mut row) = self.fold.check_shape(self.audience, change)?;
+        if !self.note_dropped(table, change, read) {
+            return Ok(());
+        }
         let key = Key::primary(table, &row);
         if self.rows.contains_key(&key) {
             return Err(malformed(table, "is the second for its row"));
@@ -101,13 +104,14 @@ impl<'a> Merge<'a> {
                 );
             }
             (Change::Insert { .. }, None) => {
+                self.fold.clear_dropped(table, &mut row);
                 self.count(table, &row, 1);
                 self.note_links(table, &key, &row, |_| true)?;
                 Some(row)
             }
             (Change::Update { values, .. }, Some(old)) => {
                 let mut row = old.clone();
-                for (id, value) in values {
+                for (id, value) in values.iter().filter(|(id, _)| table.keeps(*id, self.fold.position)) {
                     row[*id] = self.merged_value(table, *id, read, &old[*id], value)?;
                 }
                 self.note_links(table, &key, &row, |column| values.iter().any(|(id, _)| *id == column))?;
@@ -150,7 +154,7 @@ impl<'a> Merge<'a> {
     /// The merged rows that have this link.
     pub(super) fn children(&mut self, link: &Link, values: &[Value]) -> Result<BTreeSet<Key>> {
         let (table, reference) = (&self.catalog.schema[link.0.child], self.catalog.reference(link.0));
-        if !table.can_hold(self.audience) {
+        if !table.can_hold(self.audience) || !reference.holds_at(self.fold.position) {
             return Ok(BTreeSet::new());
         }
         let mut keys: BTreeSet<Key> =
@@ -208,7 +212,8 @@ impl<'a> Merge<'a> {
         written: impl Fn(ColumnId) -> bool,
     ) -> Result<()> {
         for (index, reference) in table.references.iter().enumerate() {
-            let written = reference.columns.iter().any(|&column| written(column));
+            let written = reference.holds_at(self.fold.position)
+                && reference.columns.iter().any(|&column| written(column));
             let Some(values) = written.then(|| reference.values(row)).flatten() else { continue };
             let parent_audience = reference.parent_audience(row, self.audience);
             let parent_audience =

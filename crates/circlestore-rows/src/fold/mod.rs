@@ -6,13 +6,14 @@
 //! 2. `shape` checks that each change is one that an honest writer could have made.
 //! 3. `merge` lays the changes over the stored rows, in memory, by the merge rules of `reads`.
 //! 4. `references` derives delete actions and checks references on the merged rows.
-//! 5. The result is written, and SQLite checks CHECK, NOT NULL and UNIQUE.
+//! 5. The result is written, and SQLite checks CHECK and UNIQUE.
 //!
 //! `confirmed`, `tentative` and `aside` differ only in where the rows are and what is recorded.
 
 mod agenda;
 mod aside;
 mod confirmed;
+mod dropped;
 mod merge;
 pub(crate) mod reads;
 mod references;
@@ -120,6 +121,7 @@ impl<'a> Fold<'a> {
         part.changes_and_reads().try_for_each(|(change, read)| merge.apply(change, read))?;
         merge.settle_references(store_deaths)?;
         let merged = merge.finish();
+        merged.edits.iter().try_for_each(|edit| self.check_not_null(edit))?;
         // Delete actions may have reached further tables.
         self.permit(merged.edits.iter().map(|edit| edit.table))?;
         Ok(merged)

@@ -29,7 +29,9 @@ impl Merge<'_> {
             Change::Update { values, .. } => values
                 .iter()
                 .map(|(id, _)| *id)
-                .filter(|&id| table.columns[id].merge == MergeRule::First)
+                .filter(|&id| {
+                    table.columns[id].merge == MergeRule::First && table.keeps(id, self.fold.position)
+                })
                 .collect(),
             Change::Delete { .. } => Vec::new(),
         };

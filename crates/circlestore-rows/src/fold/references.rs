@@ -74,7 +74,7 @@ impl Merge<'_> {
                     self.note_deaths(table, &row, &mut deaths)?;
                     if removed == Removed::SetAside {
                         self.conflicts.push(Conflict::parent_deleted(table, self.fold.position, &row));
-                        self.wanted_parents.extend(table.parent_keys(&row));
+                        self.wanted_parents.extend(table.parent_keys(&row, self.fold.position));
                     }
                 }
             }

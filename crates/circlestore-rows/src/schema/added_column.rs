@@ -10,6 +10,7 @@ use super::{
     expression::{Facts, bare},
     problem::Problem,
     quote,
+    renames::check_column_name,
     scratch::{Refusal, Scratch},
     source::Statement,
     table::{Places, TableReader},
@@ -17,19 +18,19 @@ use super::{
 use crate::Value;
 
 impl TableReader<'_> {
-    /// `rest` is what follows the table's name.
-    pub fn add_column(&mut self, definition: &ColumnDefinition, rest: Statement) -> Result<(), Refusal> {
+    /// `rest` is what follows the table's name. Returns the definition as devices run it.
+    pub fn add_column(&mut self, definition: &ColumnDefinition, rest: Statement) -> Result<String, Refusal> {
         let text = rest.after(usize::from(rest.is(1, TK_COLUMNKW)));
         let column = self.draft.table.columns.len();
         let declared = self.scratch.columns(&self.draft.table.name)?.pop().ok_or(Problem::Unreadable)?;
+        check_column_name(&declared.name)?;
         self.push_column(declared, definition);
         self.read_column_constraints(column, definition, &mut Places::new(text));
         let sql = text.unqualified_text();
         if let Some(demand) = self.unmet_demand(column, definition, &sql) {
             self.refuse(text.at(), Some(column), Problem::BadAddedColumn(demand));
         }
-        self.draft.added.push(sql);
-        Ok(())
+        Ok(sql)
     }
 
     fn unmet_demand(
@@ -82,7 +83,7 @@ fn is_literal(expr: &Expr) -> bool {
 ///
 /// SQLite computes the two by different routes. One device may hold a row in the first way while another,
 /// which replays its circle later, holds it in the second.
-fn filled_values(name: &str, definition: &str, strict: bool) -> Result<[Value; 2], Refusal> {
+pub(super) fn filled_values(name: &str, definition: &str, strict: bool) -> Result<[Value; 2], Refusal> {
     let scratch = Scratch::new();
     let key = quote(&format!("{name} key"));
     let options = if strict { ", STRICT" } else { "" };

@@ -1,6 +1,6 @@
 //! The rules that SQLite has no words for. They are comments, so that a schema stays valid SQLite.
 
-use sqlite3_parser::lexer::sql::TokenType::{TK_ALTER, TK_CREATE, TK_TABLE};
+use sqlite3_parser::lexer::sql::TokenType::{TK_ADD, TK_CREATE, TK_TABLE};
 
 use super::{
     Affinity, ColumnId, MergeRule, draft::DraftTable, head::Head, problem::Problem, report::Report,
@@ -49,7 +49,9 @@ impl Annotation {
 
 /// Refuses the annotations of a statement that defines no column.
 pub(super) fn check_place(statement: Statement, head: Option<&Head>, report: &mut Report) {
-    if !head.is_some_and(|head| head.object == TK_TABLE && matches!(head.verb, TK_CREATE | TK_ALTER)) {
+    if !head.is_some_and(|head| {
+        head.object == TK_TABLE && (head.verb == TK_CREATE || statement.is(head.name_index + 1, TK_ADD))
+    }) {
         statement.annotations().for_each(|(at, _)| report.add(at, Problem::MisplacedRule));
     }
 }

@@ -13,24 +13,60 @@ pub(super) struct Draft {
     pub tables: Vec<DraftTable>,
     pub views: Vec<View>,
     pub triggers: Vec<Trigger>,
+    /// All that has been done to tables and indexes, in order. Devices do the same.
+    pub storage: Vec<Storage>,
 }
 
 impl Draft {
     pub fn position_of(&self, table: &str) -> Option<usize> {
         self.tables.iter().position(|draft| draft.table.name.eq_ignore_ascii_case(table))
     }
+
+    /// Call it while the table still has its old name.
+    pub fn alter(&mut self, at: usize, table: usize, alteration: Alteration) {
+        self.storage.push(Storage { at, table, name: self.tables[table].table.name.clone(), alteration });
+    }
+}
+
+pub(super) struct Storage {
+    pub at: usize,
+    /// Its index in [`Draft::tables`].
+    pub table: usize,
+    /// The table's name at the time.
+    pub name: String,
+    pub alteration: Alteration,
+}
+
+pub(super) enum Alteration {
+    Create,
+    Rename(String),
+    /// The column's definition.
+    AddColumn(String),
+    RenameColumn {
+        from: String,
+        to: String,
+    },
+    /// Takes NOT NULL off this column.
+    AllowNull(String),
+    /// `definition` is what follows the table's name in CREATE INDEX.
+    CreateIndex {
+        name: String,
+        unique: bool,
+        definition: String,
+    },
+    DropIndex(String),
 }
 
 pub(super) struct DraftTable {
     pub at: usize,
     /// Its model, whose audience, uniques and references are filled in as the rules are checked.
     pub table: Table,
-    /// Its column definitions and constraints, as devices run them.
+    /// Its column definitions and constraints, as devices create them.
     pub items: Vec<String>,
     /// The parenthesised columns of each UNIQUE constraint, which `items` leave out.
     pub unique_constraints: Vec<String>,
-    /// The definitions of the columns that ALTER TABLE added.
-    pub added: Vec<String>,
+    /// How many of `items` are columns. ALTER TABLE added the table's others.
+    pub created_columns: usize,
     /// Its primary key, UNIQUE constraints and indexes.
     pub indexes: Vec<Index>,
     pub rules: Vec<Rule>,
@@ -40,6 +76,11 @@ pub(super) struct DraftTable {
 }
 
 impl DraftTable {
+    /// Whether its rows can be a circle's.
+    pub fn is_in_circles(&self) -> bool {
+        !self.audience_keys.is_empty()
+    }
+
     /// The columns, and every column from which one of them is generated.
     pub fn with_inputs(&self, columns: impl IntoIterator<Item = ColumnId>) -> BTreeSet<ColumnId> {
         let mut found = BTreeSet::new();
@@ -95,11 +136,8 @@ impl Index {
 pub(super) enum IndexOrigin {
     PrimaryKey,
     UniqueConstraint,
-    /// `definition` is what follows the table's name in CREATE INDEX.
-    Statement {
-        name: String,
-        definition: String,
-    },
+    /// With its name.
+    Statement(String),
 }
 
 pub(super) struct ForeignKey {

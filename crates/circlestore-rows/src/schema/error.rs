@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::{problem::Problem, report::Report};
+
 /// The kinds of broken rule.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum SchemaRule {
@@ -21,6 +23,8 @@ pub enum SchemaRule {
     MissingPrimaryKey,
     /// The text is not SQL, or asks for something that cannot hold across devices.
     UnsupportedSchema,
+    /// A migration's unique index finds duplicates among the store's rows.
+    UniqueTaken,
 }
 
 /// Where in a schema file a rule is broken.
@@ -67,6 +71,7 @@ impl SchemaError {
             SchemaRule::NonDeterministicRule => "NonDeterministicRule",
             SchemaRule::MissingPrimaryKey => "MissingPrimaryKey",
             SchemaRule::UnsupportedSchema => "UnsupportedSchema",
+            SchemaRule::UniqueTaken => "UniqueTaken",
         }
     }
 }
@@ -89,6 +94,13 @@ impl fmt::Display for SchemaError {
 pub struct SchemaErrors(pub Vec<SchemaError>);
 
 impl SchemaErrors {
+    /// `message` is SQLite's, and names the index or its columns.
+    pub(crate) fn duplicates(ddl: &str, message: String) -> Self {
+        let mut report = Report::default();
+        report.add(0, Problem::Duplicates(message));
+        report.into_errors(ddl)
+    }
+
     /// The name of the first error.
     pub fn name(&self) -> &'static str {
         self.0.first().map_or("UnsupportedSchema", SchemaError::name)

@@ -38,7 +38,7 @@ impl Head {
         limits::screen(statement)?;
         let rest = statement.after(self.name_index);
         match (self.verb, self.object) {
-            _ if is_reserved(&self.name) => return Err(Problem::ReservedName.into()),
+            _ if is_reserved(&self.name) => return Err(Problem::Reserved(self.name.clone()).into()),
             (TK_CREATE, TK_TABLE) => screen_table(rest)?,
             (TK_ALTER, _) => screen_alteration(rest)?,
             (TK_CREATE, TK_INDEX) => {}
@@ -65,8 +65,10 @@ fn screen_table(rest: Statement) -> Result<(), Problem> {
 }
 
 fn screen_alteration(rest: Statement) -> Result<(), Problem> {
-    if !rest.is(0, TK_ADD) || matches!(rest.kind(1), TK_CONSTRAINT | TK_CHECK) {
-        Err(Problem::NotAdditive)
+    if !matches!(rest.kind(0), TK_ADD | TK_RENAME | TK_DROP)
+        || matches!(rest.kind(1), TK_CONSTRAINT | TK_CHECK)
+    {
+        Err(Problem::AltersConstraint)
     } else if rest.outermost(TK_AS).next().is_some() {
         Err(Problem::AddsGeneratedColumn)
     } else {
@@ -74,7 +76,7 @@ fn screen_alteration(rest: Statement) -> Result<(), Problem> {
     }
 }
 
-fn is_reserved(name: &str) -> bool {
+pub(super) fn is_reserved(name: &str) -> bool {
     // A table called `pragma_…` would hide the function through which columns are looked up.
     let name = name.to_ascii_lowercase();
     ["circlestore_", "sqlite_", "pragma_"].iter().any(|prefix| name.starts_with(prefix))

@@ -46,7 +46,9 @@ impl TableReader<'_> {
     ) {
         let index =
             self.read_index(at, origin, unique, terms.iter().map(|term| &term.expr).collect(), filter);
-        if index.is_rule() && self.draft.table.since < self.position {
+        // Every reader has the store's rows, and so finds the same duplicates among them.
+        let could_fail_unseen = index.fallible || unique && self.draft.is_in_circles();
+        if could_fail_unseen && self.draft.table.since < self.position {
             self.refuse(at, None, Problem::IndexCouldFail);
         }
         self.draft.indexes.push(index);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Collation, KeyColumn, Table,
-    draft::{Draft, DraftTable, Index, IndexOrigin},
+    draft::{Alteration, Draft, DraftTable, Index, Storage},
     quote,
 };
 
@@ -23,11 +23,12 @@ pub(super) struct Step {
     pub aside: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum StepKind {
-    /// Creates a table or adds a column, and is never undone.
+    /// Does to a table or an index what the app's statement did. A migration only appends these.
     Storage,
-    Index(String),
+    /// Creates an index that the fold needs.
+    Lookup(String),
     View(String),
     Trigger(String),
     Statistics,
@@ -37,7 +38,7 @@ impl StepKind {
     pub fn undo(&self) -> Option<String> {
         match self {
             Self::Storage | Self::Statistics => None,
-            Self::Index(name) => Some(format!("DROP INDEX {}", quote(name))),
+            Self::Lookup(name) => Some(format!("DROP INDEX {}", quote(name))),
             Self::View(name) => Some(format!("DROP VIEW {}", quote(name))),
             Self::Trigger(name) => Some(format!("DROP TRIGGER {}", quote(name))),
         }
@@ -52,11 +53,12 @@ impl StepKind {
 
 pub(super) fn steps(draft: &Draft) -> Vec<Step> {
     let mut steps = Vec::new();
+    for storage in &draft.storage {
+        let table = &draft.tables[storage.table];
+        steps.extend(Target::both(table, &storage.name).flat_map(|target| target.alter(storage)));
+    }
     for table in &draft.tables {
-        steps.extend(table_steps(table, false));
-        if table.table.audience.is_some() {
-            steps.extend(table_steps(table, true));
-        }
+        steps.extend(Target::both(table, &table.table.name).flat_map(|target| target.lookups()));
     }
     let views = draft.views.iter().map(|view| (view.at, &view.sql, StepKind::View(view.name.clone())));
     let triggers = draft.triggers.iter().map(|it| (it.at, &it.sql, StepKind::Trigger(it.name.clone())));
@@ -93,38 +95,74 @@ fn statistics(draft: &Draft) -> impl Iterator<Item = String> {
     statements.filter(move |_| wanted)
 }
 
-fn table_steps(draft: &DraftTable, aside: bool) -> Vec<Step> {
-    let table = &draft.table;
-    let name = quote(&if aside { table.aside_name() } else { table.name.clone() });
-    let step = |at, sql, kind| Step { at, sql, kind, aside };
-    let options = if table.strict { "WITHOUT ROWID, STRICT" } else { "WITHOUT ROWID" };
-    let create = format!("CREATE TABLE {name} (\n  {}\n) {options}", draft.items.join(",\n  "));
-    let added = draft.added.iter().map(|column| format!("ALTER TABLE {name} ADD COLUMN {column}"));
-    let mut steps: Vec<_> =
-        [create].into_iter().chain(added).map(|sql| step(draft.at, sql, StepKind::Storage)).collect();
+/// A table or its twin.
+struct Target<'a> {
+    draft: &'a DraftTable,
+    /// Quoted.
+    name: String,
+    aside: bool,
+}
 
-    let mut add_index = |at, index_name: String, unique: bool, definition: &str| {
-        let index_name = if aside { format!("{}_{index_name}", table.aside_name()) } else { index_name };
-        let unique = if unique { "UNIQUE " } else { "" };
-        let sql = format!("CREATE {unique}INDEX {} ON {name} {definition}", quote(&index_name));
-        steps.push(step(at, sql, StepKind::Index(index_name)));
-    };
-    for (number, columns) in draft.unique_constraints.iter().enumerate() {
-        add_index(draft.at, format!("circlestore_unique_{}_{number}", table.id.0), true, columns);
+impl<'a> Target<'a> {
+    fn both(draft: &'a DraftTable, name: &str) -> impl Iterator<Item = Self> + use<'a> {
+        let twin =
+            draft.table.audience.map(|_| Self { draft, name: quote(&draft.table.aside_name()), aside: true });
+        [Self { draft, name: quote(name), aside: false }].into_iter().chain(twin)
     }
-    for index in &draft.indexes {
-        if let IndexOrigin::Statement { name, definition } = &index.origin {
-            add_index(index.at, name.clone(), index.unique, definition);
-        }
+
+    fn alter(&self, &Storage { at, ref alteration, .. }: &Storage) -> Vec<Step> {
+        let altered = |how: String| vec![format!("ALTER TABLE {} {how}", self.name)];
+        let statements = match alteration {
+            Alteration::Create => self.create(),
+            Alteration::Rename(_) if self.aside => vec![],
+            Alteration::Rename(to) => altered(format!("RENAME TO {}", quote(to))),
+            Alteration::AddColumn(definition) => altered(format!("ADD COLUMN {definition}")),
+            Alteration::RenameColumn { from, to } => {
+                altered(format!("RENAME COLUMN {} TO {}", quote(from), quote(to)))
+            }
+            Alteration::AllowNull(column) => altered(format!("ALTER COLUMN {} DROP NOT NULL", quote(column))),
+            Alteration::CreateIndex { name, unique, definition } => {
+                vec![self.create_index(name, *unique, definition)]
+            }
+            Alteration::DropIndex(name) => vec![format!("DROP INDEX {}", quote(&self.index_name(name)))],
+        };
+        statements
+            .into_iter()
+            .map(|sql| Step { at, sql, kind: StepKind::Storage, aside: self.aside })
+            .collect()
     }
-    for lookup in unserved_lookups(table, &draft.indexes) {
+
+    fn create(&self) -> Vec<String> {
+        let DraftTable { table, items, unique_constraints, .. } = self.draft;
+        let options = if table.strict { "WITHOUT ROWID, STRICT" } else { "WITHOUT ROWID" };
+        let create = format!("CREATE TABLE {} (\n  {}\n) {options}", self.name, items.join(",\n  "));
+        let uniques = unique_constraints.iter().enumerate().map(|(number, columns)| {
+            self.create_index(&format!("circlestore_unique_{}_{number}", table.id.0), true, columns)
+        });
+        [create].into_iter().chain(uniques).collect()
+    }
+
+    fn lookups(&self) -> Vec<Step> {
+        let DraftTable { at, table, indexes, .. } = self.draft;
         let term = |key: &KeyColumn| {
             format!("{} COLLATE {}", quote(&table.columns[key.column].name), key.collation.sql())
         };
-        let terms: Vec<_> = lookup.iter().map(term).collect();
-        add_index(draft.at, lookup_name(table, &lookup), false, &format!("({})", terms.join(", ")));
+        let step = |lookup: Vec<KeyColumn>| {
+            let (name, terms): (_, Vec<_>) = (lookup_name(table, &lookup), lookup.iter().map(term).collect());
+            let sql = self.create_index(&name, false, &format!("({})", terms.join(", ")));
+            Step { at: *at, sql, kind: StepKind::Lookup(self.index_name(&name)), aside: self.aside }
+        };
+        unserved_lookups(table, indexes).into_iter().map(step).collect()
     }
-    steps
+
+    fn create_index(&self, name: &str, unique: bool, definition: &str) -> String {
+        let unique = if unique { "UNIQUE " } else { "" };
+        format!("CREATE {unique}INDEX {} ON {} {definition}", quote(&self.index_name(name)), self.name)
+    }
+
+    fn index_name(&self, name: &str) -> String {
+        if self.aside { format!("{}_{name}", self.draft.table.aside_name()) } else { name.to_owned() }
+    }
 }
 
 /// The searches of delete actions (by reference) and of purges (by audience) that would scan the table.

@@ -43,7 +43,7 @@ impl Usage {
         self.reread_tokens += if statement.is(0, TK_ALTER) { self.tokens } else { 0 };
         at_most(DEFINITIONS, self.definitions, "statements, unique keys and references")?;
         at_most(BYTES, self.bytes, "bytes of definitions")?;
-        at_most(REREAD_TOKENS, self.reread_tokens, "for added columns times the tokens of the schema")
+        at_most(REREAD_TOKENS, self.reread_tokens, "for ALTER TABLEs times the tokens of the schema")
     }
 }
 

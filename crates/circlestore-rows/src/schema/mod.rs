@@ -26,6 +26,8 @@ mod actions;
 mod added_column;
 mod annotation;
 mod draft;
+mod drops;
+pub(crate) mod edition;
 mod error;
 mod expansion;
 mod expression;
@@ -36,10 +38,12 @@ mod keys;
 mod limits;
 mod model;
 mod nulling;
+mod past;
 mod problem;
 mod reader;
 mod references;
 mod rehearsal;
+mod renames;
 mod report;
 mod scratch;
 mod source;
@@ -50,9 +54,11 @@ mod unique_constraints;
 use std::collections::BTreeSet;
 
 use circlestore_protocol::Position;
+use draft::IndexOrigin;
 pub use error::*;
 use install::StepKind;
 pub use model::*;
+pub use past::{DROPPED_PREFIX, Past};
 use reader::Reader;
 use serde::{Deserialize, Serialize};
 use source::Source;
@@ -60,11 +66,13 @@ use source::Source;
 /// A schema that keeps every rule. A device stores it serialised, and does not check it again.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
-    /// The app's tables, each at the index of its id.
+    /// The app's tables, each at the index of its id. Dropped ones stay.
     pub tables: Vec<Table>,
     install: Vec<String>,
     /// What each statement of `install` makes.
     installs: Vec<StepKind>,
+    /// The names of the indexes that CREATE UNIQUE INDEX made.
+    unique_indexes: Vec<String>,
     /// The definitions of the schema file and of each migration. The next migration is read on top of them.
     history: Vec<(Position, String)>,
 }
@@ -82,14 +90,15 @@ impl Schema {
     }
 
     /// The schema after the migration at `position`, and the statements that take a device there. They
-    /// succeed whatever rows it holds.
+    /// succeed whatever rows it holds, unless a new unique index finds duplicates among the store's.
     ///
     /// To check a migration that is not yet in the log, pass any position.
     pub fn migrate(&self, ddl: &str, position: Position) -> Result<(Self, Vec<String>), SchemaErrors> {
         let latest = self.history.last().map_or(Position::START, |(position, _)| *position);
         let next = self.extended(ddl, position.max(latest.next()))?;
-        let drops = self.steps_not_in(&next).rev().filter_map(|(_, kind)| kind.undo());
-        let statements = drops.chain(next.steps_not_in(self).map(|(sql, _)| sql.clone())).collect();
+        let drops = self.steps_not_in(&next).into_iter().rev().filter_map(|(_, kind)| kind.undo());
+        let statements =
+            drops.chain(next.steps_not_in(self).into_iter().map(|(sql, _)| sql.clone())).collect();
         Ok((next, statements))
     }
 
@@ -122,7 +131,13 @@ impl Schema {
             definitions.iter().flat_map(|statement| [statement.annotated_text(), ";".to_owned()]).collect(),
         ));
         let (install, installs) = steps.into_iter().map(|step| (step.sql, step.kind)).unzip();
+        let uniques = draft.tables.iter().flat_map(|table| &table.indexes).filter(|index| index.unique);
+        let unique_indexes = uniques.filter_map(|index| match &index.origin {
+            IndexOrigin::Statement(name) => Some(name.clone()),
+            _ => None,
+        });
         Ok(Self {
+            unique_indexes: unique_indexes.collect(),
             tables: draft.tables.into_iter().map(|draft| draft.table).collect(),
             install,
             installs,
@@ -130,13 +145,16 @@ impl Schema {
         })
     }
 
-    fn steps_not_in<'a>(
-        &'a self,
-        other: &'a Self,
-    ) -> impl DoubleEndedIterator<Item = (&'a String, &'a StepKind)> {
-        let shared: BTreeSet<_> = other.install.iter().collect();
-        let steps = self.install.iter().zip(&self.installs);
-        steps.filter(move |(sql, kind)| kind.is_always_rebuilt() || !shared.contains(sql))
+    /// Both start with the storage steps that they share. A lookup is the same under any names of its columns.
+    fn steps_not_in(&self, other: &Self) -> Vec<(&String, &StepKind)> {
+        let done = other.installs.iter().take_while(|kind| **kind == StepKind::Storage).count();
+        let shared: BTreeSet<_> = other.installs.iter().filter(|kind| !kind.is_always_rebuilt()).collect();
+        let is_new = |index: usize, kind: &StepKind| match kind {
+            StepKind::Storage => index >= done,
+            _ => !shared.contains(kind),
+        };
+        let steps = self.install.iter().zip(&self.installs).enumerate();
+        steps.filter(|(index, (_, kind))| is_new(*index, kind)).map(|(_, step)| step).collect()
     }
 
     /// The statements that create this schema, aside twins included, in an empty database.
@@ -147,6 +165,10 @@ impl Schema {
     /// The definitions of the schema file and of each migration, with their positions.
     pub(crate) fn history(&self) -> &[(Position, String)] {
         &self.history
+    }
+
+    pub(crate) fn unique_indexes(&self) -> &[String] {
+        &self.unique_indexes
     }
 
     /// The table with this id, which may come from a peer.

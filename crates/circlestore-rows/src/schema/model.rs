@@ -3,6 +3,8 @@
 use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
 
+use super::Past;
+
 /// A table's number on the wire: its index in [`Schema::tables`](super::Schema::tables). Never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u16);
@@ -15,11 +17,13 @@ pub type ColumnId = usize;
 pub struct Table {
     /// Its number on the wire.
     pub id: TableId,
-    /// Its name, unquoted.
+    /// SQLite's name for it, unquoted. Until it is dropped, that is the app's too.
     pub name: String,
     /// The migration that created it, or [`Position::START`].
     pub since: Position,
-    /// Every column in declared order, generated ones included.
+    /// Its renames and its drop.
+    pub past: Past,
+    /// Every column in declared order, generated and dropped ones included.
     pub columns: Vec<Column>,
     /// Never empty, and never holds a NULL.
     pub primary_key: Vec<KeyColumn>,
@@ -63,10 +67,12 @@ impl Table {
 /// One column of a table.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
-    /// Its name, unquoted.
+    /// SQLite's name for it, unquoted. Until it is dropped, that is the app's too.
     pub name: String,
     /// The migration that added it, or its table's.
     pub since: Position,
+    /// Its renames and its drop.
+    pub past: Past,
     /// How SQLite converts what is stored in it.
     pub affinity: Affinity,
     /// How its text compares, unless a key says otherwise.
@@ -188,6 +194,8 @@ pub struct Reference {
     pub on_delete: OnDelete,
     /// Where the parent of a row is.
     pub kind: ReferenceKind,
+    /// The migration that dropped its table or its column.
+    pub dropped: Option<Position>,
 }
 
 /// What a parent's delete does to its children.

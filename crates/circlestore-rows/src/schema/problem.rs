@@ -37,7 +37,7 @@ pub(super) enum Problem {
     TooLarge(String),
     NotADefinition,
     NotShared,
-    ReservedName,
+    Reserved(String),
     TableFromQuery,
     /// The words of the comment.
     UnknownRule(String),
@@ -59,7 +59,15 @@ pub(super) enum Problem {
     SetDefault,
     NullsImmutable,
 
-    NotAdditive,
+    AltersConstraint,
+    /// `obstacle` says why.
+    UndroppableColumn {
+        column: String,
+        obstacle: &'static str,
+    },
+    ReferencesDropped(String),
+    /// SQLite's message.
+    Duplicates(String),
     AddsGeneratedColumn,
     /// What the added column must be.
     BadAddedColumn(&'static str),
@@ -178,9 +186,9 @@ impl Problem {
                 "what they hold is not made of row changes that every reader applies",
                 "use an ordinary table, view or trigger",
             ),
-            Self::ReservedName => unsupported(
-                &format!("the name `{subject}` is reserved"),
-                "names that start with `circlestore_`, `sqlite_` or `pragma_` belong to the system",
+            Self::Reserved(name) => unsupported(
+                &format!("the name `{name}` is reserved"),
+                "names that start with `circlestore_`, `sqlite_` or `pragma_` belong to the system, as do `true` and `false`",
                 "choose another name",
             ),
             Self::TableFromQuery => explanation(
@@ -260,10 +268,26 @@ impl Problem {
                 "use CASCADE or RESTRICT",
             ),
 
-            Self::NotAdditive => unsupported(
-                "tables and columns can be added, but not dropped, renamed or altered",
-                "writes made offline under the older schema must still apply",
-                "add a new table or column, and stop using the old one",
+            Self::AltersConstraint => unsupported(
+                "the CHECK, NOT NULL and key constraints of a table cannot be changed",
+                UNSEEN_ROWS,
+                "add a new column or table with the constraints that you want, and drop the old one",
+            ),
+            Self::UndroppableColumn { column, obstacle } => unsupported(
+                &format!("the column `{column}` cannot be dropped: {obstacle}"),
+                "a dropped column stays on devices with its rules, for those who replay older writes",
+                "stop using the column, or move the rows to a new table and drop this one",
+            ),
+            Self::ReferencesDropped(parent) => unsupported(
+                &format!("`{subject}` references `{parent}`"),
+                "every reader of a row must be able to look up its parent",
+                "drop the referencing column or table in the same migration",
+            ),
+            Self::Duplicates(message) => explanation(
+                UniqueTaken,
+                &format!("the store's rows break a new index: {message}"),
+                "an index is checked against the rows at its migration's place in the log",
+                "change or delete the duplicates, and migrate again",
             ),
             Self::AddsGeneratedColumn => unsupported(
                 &format!("a generated column cannot be added to `{subject}`"),
@@ -278,11 +302,11 @@ impl Problem {
             Self::IndexCouldFail => unsupported(
                 &format!("this index could fail on rows that `{subject}` already has"),
                 UNSEEN_ROWS,
-                "index plain columns without UNIQUE, or create the index together with a new table",
+                "index plain columns, use UNIQUE only in a table of the store's, or create the index with a new table",
             ),
             Self::DropsRule => unsupported(
-                &format!("this index of `{subject}` can make a write lose, so it cannot be dropped"),
-                "a device that replays older writes must reach the verdicts that they had",
+                &format!("`{subject}` can make a circle's write lose, so it cannot be dropped"),
+                "a device that joins a circle and replays its older writes must reach the verdicts that they had",
                 "keep the index",
             ),
             Self::ReferencesMutable { parent } => unsupported(

@@ -14,7 +14,7 @@ use sqlite3_parser::{
 
 use super::{
     annotation,
-    draft::{Draft, IndexOrigin, View},
+    draft::{Alteration, Draft, IndexOrigin, View},
     expression::is_deterministic,
     head::Head,
     limits::{self, Usage},
@@ -29,7 +29,7 @@ use super::{
 pub(super) struct Reader {
     pub draft: Draft,
     pub report: Report,
-    scratch: Scratch,
+    pub scratch: Scratch,
     usage: Usage,
 }
 
@@ -73,7 +73,8 @@ impl Reader {
 
     /// Points whatever has been read at `at`, since the next text does not contain it.
     pub fn forget_places(&mut self, at: usize) {
-        let Draft { tables, views, triggers } = &mut self.draft;
+        let Draft { tables, views, triggers, storage } = &mut self.draft;
+        storage.iter_mut().for_each(|storage| storage.at = at);
         for table in tables {
             table.at = at;
             table.indexes.iter_mut().for_each(|index| index.at = at);
@@ -90,6 +91,9 @@ impl Reader {
         position: Position,
     ) -> Result<(), Refusal> {
         head.screen(statement)?;
+        if head.verb == TK_ALTER && !statement.is(head.name_index + 1, TK_ADD) {
+            return self.read_alteration(statement, head, position);
+        }
         if matches!(head.object, TK_TABLE | TK_INDEX) {
             self.allow_any_function(statement);
         }
@@ -97,7 +101,7 @@ impl Reader {
             return Ok(());
         }
         match (head.verb, head.object) {
-            (TK_DROP, _) => self.drop_object(statement, head)?,
+            (TK_DROP, _) => self.drop_object(statement.at(), head, position)?,
             (_, TK_VIEW) => {
                 let sql = statement.text().to_owned();
                 self.draft.views.push(View { at: statement.at(), name: head.name.clone(), sql });
@@ -148,28 +152,32 @@ impl Reader {
         let (draft, report) = (&mut self.draft.tables[table], &mut self.report);
         let mut reader = TableReader { draft, report, scratch: &self.scratch, position };
         let rest = statement.after(head.name_index);
-        match parsed {
-            Stmt::CreateTable { body, .. } => reader.create(body, rest).map(|()| {
+        let alteration = match parsed {
+            Stmt::CreateTable { body, .. } => {
+                reader.create(body, rest)?;
                 let mut definitions = rest.parenthesised().items();
                 definitions.truncate(reader.draft.table.columns.len());
                 reader.annotate(statement, &definitions);
-            }),
+                Alteration::Create
+            }
             Stmt::AlterTable(_, AlterTableBody::AddColumn(column)) => {
-                reader.add_column(column, rest).map(|()| reader.annotate(statement, &[rest]))
+                let definition = reader.add_column(column, rest)?;
+                reader.annotate(statement, &[rest]);
+                Alteration::AddColumn(definition)
             }
             Stmt::CreateIndex { unique, columns, where_clause, .. } => {
-                let origin = IndexOrigin::Statement {
-                    name: head.name.clone(),
-                    definition: rest.after(1).unqualified_text(),
-                };
+                let (name, definition) = (head.name.clone(), rest.after(1).unqualified_text());
+                let origin = IndexOrigin::Statement(name.clone());
                 reader.add_index(statement.at(), origin, *unique, columns, where_clause.as_ref());
-                Ok(())
+                Alteration::CreateIndex { name, unique: *unique, definition }
             }
-            _ => Err(Problem::NotAdditive.into()),
-        }
+            _ => return Err(Problem::NotADefinition.into()),
+        };
+        self.draft.alter(statement.at(), table, alteration);
+        Ok(())
     }
 
-    fn drop_object(&mut self, statement: Statement, head: &Head) -> Result<(), Problem> {
+    fn drop_object(&mut self, at: usize, head: &Head, position: Position) -> Result<(), Problem> {
         let is_dropped = |name: &str| name.eq_ignore_ascii_case(&head.name);
         match head.object {
             TK_VIEW => {
@@ -177,19 +185,10 @@ impl Reader {
                 self.draft.triggers.retain(|trigger| !is_dropped(&trigger.target));
             }
             TK_TRIGGER => self.draft.triggers.retain(|trigger| !is_dropped(&trigger.name)),
-            TK_INDEX => {
-                for draft in &mut self.draft.tables {
-                    let mut dropped = draft.indexes.extract_if(.., |index| {
-                        matches!(&index.origin, IndexOrigin::Statement { name, .. } if is_dropped(name))
-                    });
-                    if dropped.any(|index| index.is_rule()) {
-                        self.report.add_in(statement.at(), &draft.table, None, Problem::DropsRule);
-                    }
-                }
-            }
+            TK_INDEX => self.draft.drop_index(at, &head.name)?,
             _ => {
-                self.draft.tables.retain(|draft| !is_dropped(&draft.table.name));
-                return Err(Problem::NotAdditive);
+                let table = self.draft.position_of(&head.name).ok_or(Problem::NotADefinition)?;
+                self.draft.drop_table(at, table, position);
             }
         }
         Ok(())

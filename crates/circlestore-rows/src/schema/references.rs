@@ -21,12 +21,14 @@ pub(super) struct Link {
     pub reference: Reference,
 }
 
-/// Resolves every foreign key, and records it in both its tables. `before` is the schema being migrated.
+/// Resolves every foreign key, records it in both its tables, and returns those that still hold. `before` is the
+/// schema being migrated.
 pub(super) fn resolve(draft: &mut Draft, before: &Schema, report: &mut Report) -> Vec<Link> {
     let mut links = Vec::new();
     for (child, declared) in draft.tables.iter().enumerate() {
-        for key in &declared.foreign_keys {
-            match link(draft, child, key, before) {
+        let older = before.table(declared.table.id).map_or(&[][..], |table| &table.references);
+        for (index, key) in declared.foreign_keys.iter().enumerate() {
+            match link(draft, child, key, before).and_then(|link| keep_key(draft, link, older.get(index))) {
                 Ok(link) => links.push(link),
                 // The parent has its own error, which says more.
                 Err(Problem::NoSuchParentKey(parent)) if lacks_primary_key(draft, &parent) => {}
@@ -46,7 +48,17 @@ pub(super) fn resolve(draft: &mut Draft, before: &Schema, report: &mut Report) -
             parent.columns[key.column].immutable = true;
         }
     }
+    // Those that have been dropped were checked against every link that held at the same time.
+    links.retain(|link| link.reference.dropped.is_none());
     links
+}
+
+/// The ledger knows a referenced value by the key's columns in their order, so another key cannot stand in.
+fn keep_key(draft: &Draft, link: Link, older: Option<&Reference>) -> Result<Link, Problem> {
+    match older.is_none_or(|older| older.parent_columns == link.reference.parent_columns) {
+        true => Ok(link),
+        false => Err(Problem::NoSuchParentKey(draft.tables[link.parent].table.name.clone())),
+    }
 }
 
 fn lacks_primary_key(draft: &Draft, table: &str) -> bool {
@@ -63,6 +75,11 @@ fn link(draft: &Draft, child_index: usize, key: &ForeignKey, before: &Schema) ->
     let parent_index =
         draft.position_of(&key.parent).ok_or_else(|| Problem::UnknownParent(key.parent.clone()))?;
     let (child, parent) = (&draft.tables[child_index].table, &draft.tables[parent_index].table);
+    let columns_dropped = key.columns.iter().map(|&id| child.columns[id].past.dropped);
+    let dropped = columns_dropped.chain([child.past.dropped]).flatten().min();
+    if let Some(position) = parent.past.dropped.filter(|position| dropped.is_none_or(|own| own > *position)) {
+        return Err(Problem::ReferencesDropped(parent.name_at(position).into()));
+    }
     let no_such_key = || Problem::NoSuchParentKey(parent.name.clone());
     let named: Vec<ColumnId> = match &key.parent_columns {
         Some(names) => names
@@ -95,7 +112,7 @@ fn link(draft: &Draft, child_index: usize, key: &ForeignKey, before: &Schema) ->
         RefAct::SetNull => OnDelete::SetNull,
         RefAct::Restrict | RefAct::NoAction | RefAct::SetDefault => OnDelete::Restrict,
     };
-    let reference = Reference { columns, parent: parent.id, parent_columns, on_delete, kind };
+    let reference = Reference { columns, parent: parent.id, parent_columns, on_delete, kind, dropped };
     Ok(Link { at: key.at, child: child_index, parent: parent_index, action: key.on_delete, reference })
 }
 

@@ -5,12 +5,15 @@
 
 use std::collections::BTreeSet;
 
+use circlestore_protocol::Position;
 use rusqlite::functions::FunctionFlags;
 use sqlite3_parser::lexer::sql::{TokenType, TokenType::*};
 
 use super::{
+    Table,
     draft::Draft,
     install::{Step, StepKind},
+    problem::Problem,
     quote,
     report::Report,
     scratch::{Refusal, Scratch},
@@ -49,6 +52,7 @@ pub(super) fn rehearse(draft: &Draft, steps: &[Step], report: &mut Report) {
     }
     for table in &draft.tables {
         attempt(table.at, compile(&scratch, &table.table.name, TK_INSERT));
+        attempt(table.at, check_dropped_columns(&scratch, &table.table));
     }
     for step in behaviour.iter().filter(|step| step.kind != StepKind::Statistics) {
         attempt(step.at, scratch.run(&step.sql));
@@ -67,12 +71,34 @@ pub(super) fn rehearse(draft: &Draft, steps: &[Step], report: &mut Report) {
     }
 }
 
+/// SQLite takes only one NOT NULL off a column that has two.
+fn check_dropped_columns(scratch: &Scratch, table: &Table) -> Result<(), Refusal> {
+    for (column, installed) in table.columns.iter().zip(scratch.columns(&table.name)?) {
+        if let Some(position) = column.past.dropped.filter(|_| installed.not_null) {
+            let column = column.name_at(Position(position.0.saturating_sub(1))).into();
+            return Err(Problem::UndroppableColumn { column, obstacle: "it is NOT NULL twice" }.into());
+        }
+    }
+    Ok(())
+}
+
 /// As views, so that a trigger that writes to one does not compile.
 fn create_system_tables(scratch: &Scratch) -> Result<(), Refusal> {
     SYSTEM_TABLES.iter().try_for_each(|(name, columns)| {
         let nulls = vec!["NULL"; columns.split(',').count()].join(", ");
         scratch.run(&format!("CREATE VIEW {name} ({columns}) AS SELECT {nulls}"))
     })
+}
+
+/// Lets SQLite resolve views and triggers, but does not let a definition name a system table as its own.
+pub(super) fn with_system_tables(
+    scratch: &Scratch,
+    work: impl FnOnce() -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    create_system_tables(scratch)?;
+    let outcome = work();
+    SYSTEM_TABLES.iter().try_for_each(|(name, _)| scratch.run(&format!("DROP VIEW {name}")))?;
+    outcome
 }
 
 fn compile(scratch: &Scratch, target: &str, verb: TokenType) -> Result<(), Refusal> {

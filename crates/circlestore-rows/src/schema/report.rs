@@ -55,10 +55,13 @@ impl Report {
         self.findings.is_empty()
     }
 
-    pub fn conclude(mut self, sql: &str) -> Result<(), SchemaErrors> {
+    pub fn conclude(self, sql: &str) -> Result<(), SchemaErrors> {
+        if self.is_clean() { Ok(()) } else { Err(self.into_errors(sql)) }
+    }
+
+    pub fn into_errors(mut self, sql: &str) -> SchemaErrors {
         self.findings.sort_by_key(|finding| finding.at);
-        let errors: Vec<_> = self.findings.into_iter().map(|finding| finding.into_error(sql)).collect();
-        if errors.is_empty() { Ok(()) } else { Err(SchemaErrors(errors)) }
+        SchemaErrors(self.findings.into_iter().map(|finding| finding.into_error(sql)).collect())
     }
 }
 

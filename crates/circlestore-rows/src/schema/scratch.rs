@@ -72,6 +72,12 @@ impl Scratch {
         Ok(version()? != before)
     }
 
+    /// The statement that creates a view or a trigger, with the names that things have now.
+    pub fn definition(&self, kind: &str, name: &str) -> Result<String, Refusal> {
+        let sql = "SELECT sql FROM sqlite_schema WHERE type = ? AND name = ?";
+        Ok(self.0.query_one(sql, [kind, name], |row| row.get(0))?)
+    }
+
     /// Makes SQLite accept calls of a function.
     pub fn declare_function(&self, name: &str, arguments: i32, flags: FunctionFlags) {
         // It refuses only a name that no function can have, and then refuses the call too.

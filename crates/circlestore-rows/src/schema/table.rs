@@ -12,7 +12,7 @@ use sqlite3_parser::{
 };
 
 use super::{
-    Affinity, Collation, Column, ColumnId, MergeRule, Table, TableId,
+    Affinity, Collation, Column, ColumnId, DROPPED_PREFIX, MergeRule, Past, Table, TableId,
     draft::{DraftTable, ForeignKey, IndexOrigin, Rule},
     expression::Facts,
     keys::is_audience_table,
@@ -39,6 +39,7 @@ impl TableReader<'_> {
             id: TableId(u16::try_from(id).expect("the limit on definitions keeps ids small")),
             name: name.to_owned(),
             since,
+            past: Past::default(),
             columns: vec![],
             primary_key: vec![],
             audience: None,
@@ -53,7 +54,7 @@ impl TableReader<'_> {
             table,
             items: vec![],
             unique_constraints: vec![],
-            added: vec![],
+            created_columns: 0,
             indexes: vec![],
             rules: vec![],
             foreign_keys: vec![],
@@ -83,6 +84,7 @@ impl TableReader<'_> {
         for (declared, definition) in declared.into_iter().zip(columns) {
             self.push_column(declared, definition);
         }
+        self.draft.created_columns = columns.len();
         let mut places = Places::new(text);
         for (column, definition) in columns.iter().enumerate() {
             self.read_column_constraints(column, definition, &mut places);
@@ -113,9 +115,13 @@ impl TableReader<'_> {
             ColumnConstraint::Collate { collation_name } => Some(collation_named(collation_name.0)),
             _ => None,
         });
+        if declared.name.to_ascii_lowercase().starts_with(DROPPED_PREFIX) {
+            self.refuse(self.draft.at, None, Problem::Reserved(declared.name.clone()));
+        }
         self.draft.table.columns.push(Column {
             name: declared.name,
             since: self.position,
+            past: Past::default(),
             affinity: affinity_of(&declared.type_name, self.draft.table.strict),
             collation: collation.unwrap_or_default(),
             not_null: declared.not_null,

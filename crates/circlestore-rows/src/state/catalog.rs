@@ -1,6 +1,6 @@
 //! The installed schema, and what the fold derives from it once.
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::Audience;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{statements::Statements, tables::Place};
@@ -8,8 +8,8 @@ use crate::{
     Error, Result, Rows, Value,
     key::Key,
     schema::{
-        Affinity, Column, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema, SchemaErrors, Table,
-        TableId, quote,
+        Affinity, Column, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema, Table, TableId, edition,
+        quote,
     },
     value::{Row, pack},
 };
@@ -168,18 +168,10 @@ impl Rows {
 
     /// Creates the store's first schema, inside a transaction. Any earlier one goes, with all its rows.
     pub fn install(&mut self, ddl: &str) -> Result<()> {
+        edition::require_known(ddl)?;
         let schema = Schema::check(ddl)?;
         self.uninstall()?;
         self.change_schema(&schema, schema.install_sql())
-    }
-
-    /// Applies the migration at `position`, with tentative writes undone. The inner error is a verdict:
-    /// every reader refuses the same migrations, and a refused one changes nothing.
-    pub fn migrate(&mut self, position: Position, ddl: &str) -> Result<Result<(), SchemaErrors>> {
-        match self.catalog.schema.migrate(ddl, position) {
-            Ok((schema, statements)) => self.change_schema(&schema, &statements).map(Ok),
-            Err(errors) => Ok(Err(errors)),
-        }
     }
 
     /// Closes the tables to the app, or opens them.

@@ -1,7 +1,7 @@
 //! Nothing is dropped silently: what loses or is set aside is kept, with its content.
 //!
 //! Conflicts are state, covered by the digest. So their text depends only on the log up to their position,
-//! and never on columns or tables that a reader's newer schema has.
+//! and never on the columns, tables or names that a reader's newer schema has.
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, params_from_iter};
@@ -77,10 +77,16 @@ impl Conflict {
     /// A circle's row that went with a parent in the store.
     pub(crate) fn parent_deleted(table: &Table, position: Position, row: &Row) -> Self {
         let content = row_content(table, position, row);
-        Self { error: "ParentDeleted", table: Some(table.name.clone()), change: Some("delete"), content }
+        Self {
+            error: "ParentDeleted",
+            table: Some(table.name_at(position).into()),
+            change: Some("delete"),
+            content,
+        }
     }
 
-    fn of_change(
+    /// A change that had no effect, for this reason.
+    pub(crate) fn of_change(
         schema: &Schema,
         position: Position,
         change: &Change,
@@ -89,13 +95,19 @@ impl Conflict {
     ) -> Self {
         let table = schema.table(change.table()).filter(|table| table.since <= position);
         let content = content(table, position, change, read);
-        Self { error, table: table.map(|table| table.name.clone()), change: Some(change.kind()), content }
+        Self {
+            error,
+            table: table.map(|table| table.name_at(position).into()),
+            change: Some(change.kind()),
+            content,
+        }
     }
 }
 
 /// A whole row as a JSON object of columns.
 pub(crate) fn row_content(table: &Table, position: Position, row: &Row) -> String {
-    json_text(table.sent_columns(position).map(|id| (&table.columns[id].name, json(&row[id]))))
+    let columns = table.sent_columns(position).filter(|&id| table.keeps(id, position));
+    json_text(columns.map(|id| (table.columns[id].name_at(position), json(&row[id]))))
 }
 
 /// A change as a JSON object of columns. Values that fit no column are named by their place: `#0`, `#1`, ...
@@ -108,14 +120,20 @@ pub(crate) fn content(table: Option<&Table>, position: Position, change: &Change
         Change::Delete { key, .. } => (sent_key.collect(), key, &[]),
     };
     let column = |id: ColumnId| table?.columns.get(id).filter(|column| column.since <= position);
-    let listed = listed.iter().enumerate().map(|(index, value)| (columns.get(index).copied(), json(value)));
+    let is_dropped = |id| column(id).is_some_and(|column| column.past.is_dropped_at(position));
+    let listed = listed.iter().enumerate().map(|(index, value)| (columns.get(index).copied(), value));
+    let listed = listed.filter(|(id, value)| !(value.is_null() && id.is_some_and(is_dropped)));
+    let listed = listed.map(|(id, value)| (id, json(value)));
     let updated = updated.iter().map(|(id, value)| {
         let sums = column(*id).filter(|column| column.merge == MergeRule::Sum);
         let amount = sums.and_then(|_| amount(*id, read, value));
         (Some(*id), amount.map_or_else(|| json(value), |amount| format!(r#"{{"add":{}}}"#, json(&amount))))
     });
     json_text(listed.chain(updated).enumerate().map(|(index, (id, value))| {
-        (id.and_then(column).map_or_else(|| format!("#{index}"), |column| column.name.clone()), value)
+        (
+            id.and_then(column).map_or_else(|| format!("#{index}"), |column| column.name_at(position).into()),
+            value,
+        )
     }))
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod indexes;
 pub(crate) mod ledger;
 pub(crate) mod lives;
 pub(crate) mod lost;
+mod migration;
 pub(crate) mod mirror;
 mod purge;
 pub(crate) mod remains;

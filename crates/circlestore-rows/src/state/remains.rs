@@ -50,16 +50,20 @@ impl Remains {
         while let Some(key) = wanted.pop() {
             if let Some(&index) = self.by_key.get(&key).filter(|&&index| found.insert(index)) {
                 let (table, row) = &self.rows[index];
-                wanted.extend(tables.catalog.schema[*table].parent_keys(row));
+                wanted.extend(tables.catalog.schema[*table].parent_keys(row, position));
             }
         }
         let rows = || found.iter().map(|&index| &self.rows[index]);
-        let bytes: usize = rows().flat_map(|(_, row)| row).map(|value| value.size().max(1)).sum();
+        // A late reader's rows have the columns that were added since.
+        let values = rows().flat_map(|(table, row)| {
+            tables.catalog.schema[*table].sent_columns(position).filter_map(|id| row.get(id))
+        });
+        let bytes: usize = values.map(|value| value.size().max(1)).sum();
         let describe = |(table, row): &(TableId, Row)| {
             let table = &tables.catalog.schema[*table];
             format!(
                 r#"{{"table":{},"content":{}}}"#,
-                Json::from(&*table.name),
+                Json::from(table.name_at(position)),
                 row_content(table, position, row)
             )
         };
@@ -69,10 +73,11 @@ impl Remains {
 }
 
 impl Table {
-    /// What the row references.
-    pub(crate) fn parent_keys(&self, row: &Row) -> impl Iterator<Item = Key> {
+    /// What the row references at `position`.
+    pub(crate) fn parent_keys(&self, row: &Row, position: Position) -> impl Iterator<Item = Key> {
         self.references
             .iter()
+            .filter(move |reference| reference.holds_at(position))
             .filter_map(|reference| Some(Key::referenced(reference, &reference.values(row)?)))
     }
 }

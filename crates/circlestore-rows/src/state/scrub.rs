@@ -7,23 +7,34 @@
 use circlestore_protocol::Audience;
 use rusqlite::config::DbConfig;
 
-use crate::{Result, Rows, schema::quote};
+use crate::{
+    Result, Rows,
+    schema::{Table, quote},
+};
 
 /// This crate's tables that can hold a circle's values.
 const OWN: [&str; 4] =
     ["circlestore_conflicts", "circlestore__aside_conflicts", "circlestore__changes", "circlestore__mirrors"];
+
+/// A migration may rename the table before it is scrubbed.
+fn lasting_name(table: &Table) -> String {
+    format!("circlestore__table_{}", table.id.0)
+}
 
 impl Rows {
     /// The tables that may have held something of the audience, or of any that went with it.
     pub fn tables_to_scrub(&self, audience: Audience) -> Vec<String> {
         let tables = self.catalog.schema.tables.iter();
         let tables = tables.filter(|table| table.audience.is_some() || audience == Audience::Store);
-        let tables = tables.flat_map(|table| [table.name.clone(), table.aside_name()]);
+        let tables = tables.flat_map(|table| [lasting_name(table), table.aside_name()]);
         tables.chain(OWN.map(String::from)).collect()
     }
 
     /// Writes a table and its indexes again, with the same rows, if it still exists.
     pub fn scrub(&mut self, table: &str) -> Result<()> {
+        let catalog = self.catalog.clone();
+        let table =
+            catalog.schema.tables.iter().find(|it| lasting_name(it) == table).map_or(table, |it| &it.name);
         let columns = self.stored_columns(table)?;
         if columns.is_empty() {
             return Ok(());

@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, Position, UserId, WriteId};
-use circlestore_rows::{Draft, Entropy, Loss, Part, Result, Rows, Undo, Value, Verdicts, Write};
+use circlestore_rows::{
+    Draft, Entropy, Loss, Part, Result, Rows, Undo, Value, Verdicts, Write, schema::SchemaErrors,
+};
 use rusqlite::Connection;
 
 pub const LARKSPUR: &str = include_str!("../../../../examples/larkspur/schema.sql");
@@ -137,8 +139,12 @@ impl Device {
     }
 
     pub fn migrate(&mut self, ddl: &str) {
+        self.try_migrate(ddl).unwrap_or_else(|errors| panic!("{errors}"));
+    }
+
+    pub fn try_migrate(&mut self, ddl: &str) -> Result<(), SchemaErrors> {
         self.position = self.position.next();
-        self.rows.migrate(self.position, ddl).unwrap().unwrap();
+        self.rows.migrate(self.position, ddl).unwrap()
     }
 
     /// The result's rows, each as its values separated by `|`.

@@ -5,6 +5,7 @@ mod checkpoints;
 mod cover;
 mod device;
 mod dishonest;
+mod drops;
 mod false_checkpoints;
 mod golden;
 mod histories;

@@ -15,11 +15,14 @@ const LENGTH: u64 = 400;
 
 enum Logged {
     Write(Entry, Verdicts),
-    Migration(String),
+    /// With whether it applied.
+    Migration(String, bool),
 }
 
 /// A log, and the checkpoints that its witness published while the log went on.
 struct History {
+    /// Whether its migrations also rename, drop, and add unique indexes.
+    reshaping: bool,
     log: Vec<Logged>,
     witness: Device,
     /// For each audience: tiers that follow each other from the start, and bases.
@@ -28,9 +31,10 @@ struct History {
 }
 
 impl History {
-    fn new(rng: &mut Rng) -> Self {
+    fn new(rng: &mut Rng, reshaping: bool) -> Self {
         let witness = Device::new(&schema(TABLES.len()), &[A, B]);
-        let mut history = Self { log: vec![], witness, tiers: Default::default(), bases: Default::default() };
+        let mut history =
+            Self { reshaping, log: vec![], witness, tiers: Default::default(), bases: Default::default() };
         AUDIENCES.iter().for_each(|&audience| history.witness.rows.track(audience, Position::START).unwrap());
         let (mut entries, mut publishing) = (Vec::new(), [const { None }; 6]);
         while history.witness.position.0 < LENGTH {
@@ -46,7 +50,10 @@ impl History {
     }
 
     fn append(&mut self, rng: &mut Rng, entries: &mut Vec<Entry>) {
-        if rng.u8(..100) > 0 {
+        if self.reshaping && rng.u8(..12) == 0 {
+            return self.reshape(rng);
+        }
+        if self.reshaping || rng.u8(..100) > 0 {
             let entry = random_entry(rng, entries);
             self.log.push(Logged::Write(entry.clone(), self.witness.fold(&entry)));
             return entries.push(entry);
@@ -57,10 +64,32 @@ impl History {
              CREATE TABLE t{name} (id TEXT PRIMARY KEY)"
         );
         self.witness.migrate(&ddl);
-        self.log.push(Logged::Migration(ddl));
+        self.log.push(Logged::Migration(ddl, true));
         let entry =
             self.witness.make(&format!("INSERT INTO t{name} VALUES ('new'); UPDATE {table} SET c{name} = n"));
         self.log.push(Logged::Write(entry.clone(), self.witness.fold(&entry)));
+    }
+
+    /// Many of these are refused, by the rules or for duplicates.
+    fn reshape(&mut self, rng: &mut Rng) {
+        let table = &self.witness.rows.schema().unwrap().tables[rng.usize(..TABLES.len())];
+        let (name, column) = (&table.name, &table.columns[rng.usize(..table.columns.len())].name);
+        let (store_table, n) = (&self.witness.rows.schema().unwrap().tables[rng.usize(..3)], rng.u8(..4));
+        let ddl = match rng.u8(..12) {
+            0 => format!("DROP TABLE {name}"),
+            1 | 2 => format!("ALTER TABLE {name} RENAME TO t{n}"),
+            3 | 4 => format!("ALTER TABLE {name} RENAME {column} TO c{n}"),
+            5 | 6 => format!("ALTER TABLE {name} DROP {}", table.columns[rng.usize(3..5)].name),
+            7 => format!("ALTER TABLE {name} ADD c{n} INTEGER NOT NULL DEFAULT 7"),
+            8 => format!("DROP INDEX i{n}"),
+            _ => format!(
+                "CREATE UNIQUE INDEX i{n} ON {} ({})",
+                store_table.name,
+                store_table.columns[rng.usize(2..5)].name
+            ),
+        };
+        let applied = self.witness.try_migrate(&ddl).is_ok();
+        self.log.push(Logged::Migration(ddl, applied));
     }
 
     fn publish_some(&mut self, rng: &mut Rng, index: usize, is_base: bool, slot: &mut Option<Publishing>) {
@@ -96,7 +125,9 @@ impl History {
         for logged in self.log.iter().take(until.0 as usize).skip(device.position.0 as usize) {
             match logged {
                 Logged::Write(entry, _) => drop(device.fold(entry)),
-                Logged::Migration(ddl) => device.migrate(ddl),
+                Logged::Migration(ddl, applied) => {
+                    assert_eq!(device.try_migrate(ddl).is_ok(), *applied, "{ddl}")
+                }
             }
         }
     }
@@ -174,10 +205,19 @@ impl History {
 /// `HISTORIES=2000` runs more.
 #[test]
 fn live_base_tiers_jump_and_rejoin_all_reach_the_same_state() {
-    for seed in 0..std::env::var("HISTORIES").map_or(20, |count| count.parse().unwrap()) {
+    take_every_route(20, false);
+}
+
+#[test]
+fn every_route_reaches_the_same_state_through_renames_drops_and_new_unique_indexes() {
+    take_every_route(3, true);
+}
+
+fn take_every_route(histories: u64, reshaping: bool) {
+    for seed in 0..std::env::var("HISTORIES").map_or(histories, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         let mut rng = Rng::with_seed(seed);
-        let history = History::new(&mut rng);
+        let history = History::new(&mut rng, reshaping);
         for _ in 0..6 {
             let mut device = Device::new(&schema(TABLES.len()), &[A, B]);
             if let Some(cover) = history.base_and_tiers(&mut rng, 0).filter(|_| rng.bool()) {

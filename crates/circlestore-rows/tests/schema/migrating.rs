@@ -1,11 +1,11 @@
-//! Migrations add to a schema, and succeed whatever rows a device holds.
+//! Migrations change a schema, and succeed whatever rows a device holds.
 
 use circlestore_protocol::Position;
 use circlestore_rows::schema::TableId;
 
 use crate::{Database, LARKSPUR, accepted, names};
 
-const STEPS: [&str; 4] = [
+const STEPS: [&str; 6] = [
     "ALTER TABLE note ADD COLUMN urgent INTEGER NOT NULL DEFAULT 0 CHECK (urgent IN (0, 1));
      ALTER TABLE task ADD visit TEXT REFERENCES visit ON DELETE SET NULL;
      CREATE INDEX by_patient ON visit (patient, starts_at);
@@ -20,6 +20,11 @@ const STEPS: [&str; 4] = [
      CREATE TRIGGER cancel INSTEAD OF DELETE ON schedule BEGIN DELETE FROM visit WHERE id = old.id; END;
      CREATE TABLE IF NOT EXISTS photo (ignored);",
     "DROP INDEX by_patient; DROP TRIGGER cancel; CREATE INDEX by_name ON patient (lower(name)) WHERE district > ''",
+    "ALTER TABLE note RENAME TO swapped; ALTER TABLE visit RENAME TO note; ALTER TABLE note RENAME id TO number;
+     ALTER TABLE swapped RENAME COLUMN circle TO team; ALTER TABLE swapped RENAME TO visit;
+     ALTER TABLE visit RENAME TO remark; ALTER TABLE note RENAME TO visit; ALTER TABLE remark RENAME TO note",
+    "DROP TABLE photo; CREATE TABLE photo (id TEXT PRIMARY KEY); ALTER TABLE note DROP body; ALTER TABLE task DROP visit;
+     CREATE UNIQUE INDEX one_name ON patient (name); DROP INDEX one_name",
 ];
 
 #[test]
@@ -55,8 +60,14 @@ fn ids_are_stable_and_new_things_know_their_position() {
 #[test]
 fn what_depends_on_rows_or_changes_old_verdicts_is_refused() {
     let schema = accepted(&format!(
-        "{LARKSPUR} CREATE UNIQUE INDEX one_name ON patient (name);
-         CREATE TABLE typed (id INT PRIMARY KEY, j TEXT) STRICT; CREATE INDEX parsed ON typed (json(j));
+        "{LARKSPUR} CREATE UNIQUE INDEX one_body ON note (circle, body); CREATE INDEX parsed ON note (json(body));
+         CREATE TABLE typed (id INT PRIMARY KEY, j TEXT) STRICT;
+         CREATE TABLE odd (c TEXT REFERENCES circlestore_circles, id TEXT, a CHECK (a < b), b, d CHECK (d NOTNULL),
+           e DEFAULT 0 CHECK (e > 0), f NOT NULL NOT NULL, g AS (1), p TEXT REFERENCES patient ON DELETE CASCADE,
+           PRIMARY KEY (c, id));
+         CREATE TABLE pair (id TEXT PRIMARY KEY, a TEXT, b TEXT);
+         CREATE UNIQUE INDEX ab ON pair (a, b); CREATE UNIQUE INDEX ba ON pair (b, a);
+         CREATE TABLE half (a TEXT PRIMARY KEY, b TEXT, FOREIGN KEY (a, b) REFERENCES pair (a, b));
          CREATE TRIGGER r AFTER DELETE ON supply BEGIN INSERT INTO typed VALUES (1, NULL); END;"
     ));
     let columns = [
@@ -75,14 +86,29 @@ fn what_depends_on_rows_or_changes_old_verdicts_is_refused() {
     let statements = [
         "ALTER TABLE typed ADD x INT DEFAULT 'text'",
         "ALTER TABLE typed ADD breaks_the_trigger INT",
-        "ALTER TABLE patient RENAME TO client",
-        "ALTER TABLE patient DROP COLUMN district",
+        "ALTER TABLE patient RENAME TO circlestore_client",
+        "ALTER TABLE patient RENAME TO visit",
+        "ALTER TABLE patient RENAME name TO [true]",
+        "ALTER TABLE patient RENAME name TO circlestore__dropped_0",
+        "ALTER TABLE patient RENAME name TO x /* merge: first */",
+        "ALTER TABLE patient ADD [false]",
+        "ALTER TABLE patient DROP COLUMN mrn",
+        "ALTER TABLE odd DROP a",
+        "ALTER TABLE odd DROP b",
+        "ALTER TABLE odd DROP c",
+        "ALTER TABLE odd DROP d",
+        "ALTER TABLE odd DROP e",
+        "ALTER TABLE odd DROP f",
+        "ALTER TABLE odd DROP g",
+        "ALTER TABLE odd DROP p",
         "ALTER TABLE patient ALTER district SET NOT NULL",
         "ALTER TABLE patient ADD CHECK (name > '')",
-        "DROP TABLE vital",
-        "DROP INDEX one_name",
+        "DROP TABLE pair",
+        "DROP TABLE typed",
+        "DROP INDEX ab",
+        "DROP INDEX one_body",
         "DROP INDEX parsed",
-        "CREATE UNIQUE INDEX i ON patient (district)",
+        "CREATE UNIQUE INDEX i ON note (circle, visit)",
         "CREATE INDEX i ON patient (json(district))",
         "DELETE FROM patient",
     ];

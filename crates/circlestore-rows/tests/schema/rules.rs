@@ -277,7 +277,7 @@ fn what_cannot_hold_is_refused_and_not_ignored() {
         "CREATE VIRTUAL TABLE t USING fts5(x)",
         "ATTACH ':memory:' AS other",
         "PRAGMA writable_schema = ON",
-        "DROP TABLE patient",
+        "ALTER TABLE patient ADD CHECK (id > 0)",
         "CREATE VIEW v AS SELECT rowid FROM patient",
         "CREATE VIEW v AS SELECT * FROM circlestore_aside_1",
         "CREATE TRIGGER r AFTER UPDATE OF name ON patient BEGIN DELETE FROM nowhere; END",

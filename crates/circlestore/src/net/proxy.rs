@@ -13,12 +13,13 @@ const REPORT: &str = "sync report";
 const POLL: Duration = Duration::from_millis(2);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 11] = [
+const FAILURES: [&str; 12] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
     "BadKey",
     "BadCheckpoint",
+    "UpdateNeeded",
     "UnknownStore",
     "MayNotCreate",
     "InviteEnded",

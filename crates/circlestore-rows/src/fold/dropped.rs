@@ -1,0 +1,57 @@
+//! Changes that were made before a migration dropped their table or column, and reach the log after it.
+//!
+//! They make no part lose: outsiders could not learn that a spanning write's circle part had. The rest of the write
+//! applies, and what had no effect is kept as a conflict.
+
+use super::{Fold, merge::Merge};
+use crate::{
+    Change, Loss, Read, Result, Value,
+    schema::{ColumnId, Table},
+    state::{conflicts::Conflict, edit::Edit},
+    value::Row,
+};
+
+impl Merge<'_> {
+    /// Records a change to a dropped table, or to a dropped column. False if nothing is left of it.
+    pub(super) fn note_dropped(&mut self, table: &Table, change: &Change, read: &Read) -> bool {
+        let position = self.fold.position;
+        let is_dropped = |id: ColumnId| !table.keeps(id, position);
+        let table_is_dropped = table.past.is_dropped_at(position);
+        let error = match change {
+            _ if table_is_dropped => Some("TableDropped"),
+            Change::Insert { values, .. } => {
+                let mut values = table.sent_columns(position).zip(values);
+                values.any(|(id, value)| is_dropped(id) && !value.is_null()).then_some("ColumnDropped")
+            }
+            Change::Update { values, .. } => {
+                values.iter().any(|(id, _)| is_dropped(*id)).then_some("ColumnDropped")
+            }
+            Change::Delete { .. } => None,
+        };
+        let conflict = |error| Conflict::of_change(&self.catalog.schema, position, change, read, error);
+        self.conflicts.extend(error.map(conflict));
+        !table_is_dropped
+    }
+}
+
+impl Fold<'_> {
+    pub(super) fn clear_dropped(&self, table: &Table, row: &mut Row) {
+        (0..row.len()).filter(|&id| !table.keeps(id, self.position)).for_each(|id| row[id] = Value::Null);
+    }
+
+    /// SQLite no longer checks a column that has been dropped since. So NOT NULL is checked here for every column,
+    /// and a part that breaks two rules loses by the same name before the drop and in a replay after it.
+    pub(super) fn check_not_null(&self, edit: &Edit) -> Result<()> {
+        let table = &self.tables.catalog.schema[edit.table];
+        for (id, (value, column)) in edit.new.iter().flatten().zip(&table.columns).enumerate() {
+            let is_nulled = value.is_null() && edit.old.as_ref().is_none_or(|old| !old[id].is_null());
+            if is_nulled && column.not_null && !column.generated && table.keeps(id, self.position) {
+                let (table, column) = (table.name_at(self.position), column.name_at(self.position));
+                return Err(
+                    Loss::CheckFailed.because(format!("NOT NULL constraint failed: {table}.{column}"))
+                );
+            }
+        }
+        Ok(())
+    }
+}

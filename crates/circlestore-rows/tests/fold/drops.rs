@@ -1,0 +1,186 @@
+//! Renames, drops and unique indexes, as the app, an offline writer and a late reader meet them.
+
+use circlestore_protocol::{Audience, Position};
+use circlestore_rows::{Change, ImportMode, Loss, Part, Value, schema::TableId};
+
+use crate::{
+    device::{A, Device, Entry},
+    late_circles::fold_aside,
+};
+
+const SCHEMA: &str = "
+    CREATE TABLE client (id TEXT PRIMARY KEY, name TEXT, phone TEXT NOT NULL /* merge: first */);
+    CREATE TABLE invoice (id TEXT PRIMARY KEY, client TEXT REFERENCES client);
+    CREATE TABLE note (
+      circle TEXT REFERENCES circlestore_circles, id TEXT, slug TEXT,
+      mood   TEXT NOT NULL DEFAULT 'calm' CHECK (mood > ''),
+      client TEXT REFERENCES client ON DELETE CASCADE,
+      PRIMARY KEY (circle, id), UNIQUE (circle, slug)
+    );
+    CREATE VIEW names AS SELECT name FROM client WHERE id NOT IN (SELECT invoice.id FROM circlestore_conflicts, invoice);
+    CREATE TRIGGER named BEFORE INSERT ON client WHEN new.name = '' BEGIN SELECT RAISE(ABORT, 'no name'); END";
+
+fn agency() -> (Device, Entry) {
+    let mut device = Device::new(SCHEMA, &[A]);
+    let first = device.write(
+        "INSERT INTO client VALUES ('c', 'Ada', '1'); INSERT INTO note VALUES ($A, 'n', 's', 'sad', 'c')",
+    );
+    (device, first)
+}
+
+#[test]
+fn older_writes_apply_under_new_names_and_views_and_triggers_follow() {
+    let (mut device, _) = agency();
+    let offline = device.make("INSERT INTO client VALUES ('d', 'Bo', '2'); UPDATE note SET client = 'd'");
+    device.migrate("ALTER TABLE client RENAME TO person; ALTER TABLE person RENAME name TO called; ALTER TABLE note RENAME client TO about");
+    assert_eq!(device.loss(&offline), None);
+    assert_eq!(device.read("SELECT called FROM note JOIN person ON person.id = about"), ["Bo"]);
+    assert_eq!(device.read("SELECT * FROM names"), ["Ada", "Bo"]);
+    assert_eq!(device.refusal("INSERT INTO person VALUES ('e', '', '3')"), "CheckFailed");
+    assert_eq!(device.refusal("DELETE FROM client"), "InvalidSql");
+    device.write("DELETE FROM person");
+    assert_eq!(device.conflicts(), [r#"ParentDeleted|note|{"id":"n","slug":"s","mood":"sad","about":"d"}"#]);
+}
+
+#[test]
+fn the_app_neither_sees_nor_fills_a_dropped_column_and_can_use_its_name_again() {
+    let (mut device, _) = agency();
+    device
+        .migrate("ALTER TABLE client DROP phone; ALTER TABLE note DROP mood; ALTER TABLE note ADD mood INT");
+    device.write(
+        "INSERT INTO client (id) VALUES ('d'); INSERT INTO note (circle, id, mood) VALUES ($A, 'o', 5)",
+    );
+    assert_eq!(device.read("SELECT * FROM client"), ["c|Ada", "d|null"]);
+    assert_eq!(device.read("SELECT mood FROM (SELECT * FROM note)"), ["null", "5"]);
+    assert_eq!(device.read("SELECT count(circlestore__dropped_0_2) FROM client"), ["0"]);
+    assert_eq!(device.refusal("UPDATE client SET phone = '2'"), "InvalidSql");
+    let replaced = "REPLACE INTO note (circle, id, slug, client) VALUES ($A, 'n', 's', 'c')";
+    assert!(device.draft(replaced).unwrap().parts.is_empty());
+    let strict = device.make_strict("UPDATE client SET name = 'Bo' WHERE id = 'c'");
+    assert_eq!((device.loss(&strict), device.conflicts()), (None, vec![]));
+}
+
+#[test]
+fn a_spanning_write_applies_across_a_drop_and_what_had_no_effect_is_kept() {
+    let (mut device, _) = agency();
+    let inserts = device.make(
+        "UPDATE client SET name = 'Bo', phone = '3'; INSERT INTO invoice VALUES ('i', 'c');
+         INSERT INTO note VALUES ($A, 'o', NULL, 'glad', 'c')",
+    );
+    device.write("UPDATE client SET phone = '2'");
+    device.migrate(
+        "ALTER TABLE client DROP phone; ALTER TABLE note DROP mood; DROP VIEW names; DROP TABLE invoice",
+    );
+    assert_eq!(device.loss(&inserts), None);
+    assert_eq!(device.read("SELECT name, note.id FROM client, note"), ["Bo|n", "Bo|o"]);
+    assert_eq!(
+        device.conflicts(),
+        [
+            r#"ColumnDropped|note|{"id":"o","slug":null,"mood (dropped)":"glad","client":"c"}"#,
+            r#"ColumnDropped|client|{"id":"c","name":"Bo","phone (dropped)":"3"}"#,
+            r#"TableDropped|invoice (dropped)|{"id":"i","client":"c"}"#,
+        ]
+    );
+}
+
+#[test]
+fn a_dropped_reference_neither_holds_back_a_delete_nor_follows_one() {
+    for ddl in ["DROP VIEW names; DROP TABLE invoice", "ALTER TABLE invoice DROP client"] {
+        let (mut device, _) = agency();
+        device.write("INSERT INTO invoice VALUES ('i', 'c')");
+        assert_eq!(device.refusal("DELETE FROM client"), "RowStillReferenced");
+        device.migrate(&format!("{ddl}; DROP TABLE note"));
+        assert_eq!(
+            device.rows.query("SELECT * FROM circlestore__dropped_2", &[]).unwrap_err().name(),
+            "SqlNotAllowed"
+        );
+        let strict = device.make_strict("DELETE FROM client");
+        assert_eq!((device.loss(&strict), device.conflicts()), (None, vec![]));
+    }
+}
+
+#[test]
+fn a_late_reader_judges_by_the_rules_and_names_of_the_time() {
+    let (mut member, first) = agency();
+    let note = |id: &str, slug: &str, mood: Value| Change::Insert {
+        table: TableId(2),
+        values: vec![id.into(), slug.into(), mood, Value::Null],
+    };
+    let mut log = vec![first];
+    for changes in
+        [vec![note("o", "s", "calm".into()), note("p", "t", Value::Null)], vec![note("o", "t", "".into())]]
+    {
+        log.push(Entry::new([(A.into(), Part { changes, ..Part::default() })]));
+        assert_eq!(member.loss(log.last().unwrap()), Some(Loss::CheckFailed));
+    }
+    let checkpoint = member.publish(A, None);
+    log.push(member.write("DELETE FROM client"));
+
+    let ddl =
+        "ALTER TABLE note RENAME slug TO label; ALTER TABLE note DROP mood; ALTER TABLE note RENAME TO memo;
+               DROP TABLE memo; CREATE TABLE note (id TEXT PRIMARY KEY)";
+    member.migrate(ddl);
+    for from in [0, checkpoint.through.0] {
+        let mut joiner = Device::new(SCHEMA, &[]);
+        log.iter().for_each(|entry| drop(joiner.fold(entry)));
+        joiner.migrate(ddl);
+        if from > 0 {
+            joiner.load(&checkpoint, ImportMode::Aside).unwrap();
+        }
+        (1..)
+            .zip(&log)
+            .skip(from as usize)
+            .for_each(|(position, entry)| fold_aside(&mut joiner, position, entry));
+        joiner.rows.swap_in(A, joiner.position).unwrap();
+        joiner.assert_agrees(&member, A);
+    }
+}
+
+#[test]
+fn a_unique_index_that_finds_duplicates_changes_nothing_and_a_jump_passes_over_them() {
+    let ddl = "ALTER TABLE client ADD email TEXT; CREATE UNIQUE INDEX one_name ON client (lower(name))";
+    let [(mut member, _), (mut away, _)] = [agency(), agency()];
+    let duplicate = member.write("INSERT INTO client VALUES ('d', 'ADA', '2')");
+    away.fold(&duplicate);
+    let (left_at, definitions) = (away.position, member.read("SELECT sql FROM sqlite_schema"));
+    member.rows.track(Audience::Store, left_at).unwrap();
+    assert_eq!(member.try_migrate(ddl).unwrap_err().name(), "UniqueTaken");
+    assert_eq!(member.read("SELECT sql FROM sqlite_schema"), definitions);
+
+    member.write("UPDATE client SET name = 'Bo' WHERE id = 'd'");
+    let offline = member.make("INSERT INTO client VALUES ('e', 'bo', '3')");
+    member.migrate(ddl);
+    member.migrate("ALTER TABLE client RENAME name TO called");
+    away.load(&member.publish(Audience::Store, Some(left_at)), ImportMode::Jump(left_at)).unwrap();
+    for device in [&mut member, &mut away] {
+        assert_eq!(device.loss(&offline), Some(Loss::UniqueTaken));
+        device.migrate("DROP INDEX one_name");
+        assert_eq!(device.loss(&offline), None);
+    }
+    away.assert_agrees(&member, Audience::Store);
+}
+
+#[test]
+fn a_conflict_is_restored_under_the_names_of_today_and_without_what_has_been_dropped() {
+    let (mut device, _) = agency();
+    let (offline, delete) =
+        (device.make("INSERT INTO client VALUES ('d', 'Bo', '2')"), device.write("DELETE FROM client"));
+    device.migrate(
+        "ALTER TABLE client DROP phone; ALTER TABLE client RENAME TO person; CREATE TABLE client (id TEXT PRIMARY KEY);
+         ALTER TABLE note DROP mood; ALTER TABLE note RENAME slug TO mood",
+    );
+    let restoration = Entry::new(device.rows.draft_restoration(delete.id, None).unwrap().parts);
+    assert_eq!((device.loss(&restoration), device.conflicts()), (None, vec![]));
+    assert_eq!(device.read("SELECT name, mood FROM person, note"), ["Ada|s"]);
+    device.fold(&offline);
+    assert_eq!(device.rows.draft_restoration(offline.id, None).unwrap_err().name(), "CannotRestore");
+}
+
+#[test]
+fn definitions_of_a_newer_edition_get_no_verdict() {
+    let (mut device, _) = agency();
+    let newer = "PRAGMA circlestore_edition = 2; ALTER TABLE note ADD CHECK (slug > '')";
+    assert_eq!(device.rows.migrate(Position(9), newer).unwrap_err().name(), "UpdateNeeded");
+    assert_eq!(device.rows.install(newer).unwrap_err().name(), "UpdateNeeded");
+    assert_eq!(device.read("SELECT name FROM client"), ["Ada"]);
+}
