@@ -2,13 +2,13 @@
 
 use std::{
     path::Path,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
-use circlestore::{Device, Following, Options};
+use circlestore::{Audience, Device, Following, Options};
 
-use crate::{Connection, Enrolment, Failure, Opening, Session, Tell};
+use crate::{Connection, Enrolment, Failure, Notice, Opening, Session, Tell};
 
 /// What a binding with threads and a file system needs beside a [`Session`]. Any thread may use it.
 pub struct Native {
@@ -35,7 +35,7 @@ impl Native {
                 Device::prepare_join(folder, &Enrolment::code(code, relays.as_deref())?, options)
             }
         };
-        Ok(Self { device: device?, following: Mutex::default(), tell })
+        Ok(Self { device: device?, following: Mutex::default(), tell: ending_on_revocation(tell) })
     }
 
     /// A session for the calling thread. Each passes on the device's events, so make one.
@@ -65,4 +65,16 @@ impl Native {
     fn following(&self) -> MutexGuard<'_, Option<Following>> {
         self.following.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// A revoked device stops following, and the library has no event for that but the loss of the store.
+fn ending_on_revocation(tell: Tell) -> Tell {
+    Arc::new(move |notice| {
+        let is_revoked =
+            matches!(&notice, Notice::AccessLost { audience } if audience.parse() == Ok(Audience::Store));
+        tell(notice);
+        if is_revoked {
+            tell(Connection::Offline.into());
+        }
+    })
 }
