@@ -34,8 +34,9 @@ wasm_cargo() (
   need_packages clang-19 llvm-19
   export CC_wasm32_unknown_unknown=${CC_wasm32_unknown_unknown:-clang-19}
   export AR_wasm32_unknown_unknown=${AR_wasm32_unknown_unknown:-llvm-ar-19}
-  # SQLite's extensions that no schema may use.
-  export SQLITE_WASM_RS_FLAGS="-USQLITE_ENABLE_FTS5 -USQLITE_ENABLE_RTREE -USQLITE_ENABLE_SESSION"
+  # No schema may use these extensions, and a temporary file would not be encrypted.
+  export SQLITE_WASM_RS_FLAGS="-USQLITE_ENABLE_RTREE -USQLITE_ENABLE_SESSION
+    -USQLITE_TEMP_STORE -DSQLITE_TEMP_STORE=3"
   if [[ -d $(rustc --print target-libdir --target wasm32-unknown-unknown) ]]; then
     exec cargo "$@" --target wasm32-unknown-unknown
   fi

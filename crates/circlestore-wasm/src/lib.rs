@@ -147,7 +147,11 @@ impl Core {
         let key = opening.key.ok_or_else(|| Failure::bad_argument("a browser's device needs a key"))?;
         let (connection, entropy) = (storage::connect(directory, &key).await?, Arc::new(BrowserEntropy));
         let device = match &opening.enrolment {
-            Enrolment::Open => Device::open_in(connection, entropy),
+            // The database is empty after a `create` or a `join` that was refused at once.
+            Enrolment::Open => Device::open_in(connection, entropy).map_err(|error| match error {
+                Error::NotJoined => Error::NoDevice(directory.into()),
+                other => other,
+            }),
             Enrolment::Create(store) => Device::create_in(connection, entropy, store),
             Enrolment::Join { code, relays } => {
                 Device::join_in(connection, entropy, &Enrolment::code(code, relays.as_deref())?)

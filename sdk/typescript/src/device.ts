@@ -8,6 +8,8 @@ import { decodeRows, encodeValue, type JsonRows } from "./values.js";
 
 /** No event comes when another process does the syncing, so whoever waits for an item also looks this often. */
 const LOOK_AGAIN_MS = 1000;
+/** A timer set for longer fires at once. */
+const LONGEST_TIMEOUT_MS = 2 ** 31 - 1;
 
 export interface Identity {
   id: string;
@@ -222,7 +224,9 @@ export class Device {
    * With no timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
    */
   async sync(options: { timeoutMs?: number } = {}): Promise<void> {
-    const started = await this.#inTurn(async () => ({ done: this.#host.sync(options.timeoutMs) }));
+    const timeoutMs =
+      options.timeoutMs && Math.min(Math.max(Math.ceil(options.timeoutMs), 0), LONGEST_TIMEOUT_MS);
+    const started = await this.#inTurn(async () => ({ done: this.#host.sync(timeoutMs) }));
     return started.done;
   }
 

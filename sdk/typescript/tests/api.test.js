@@ -79,7 +79,7 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
             await nameOf(ada.revoke({ users: ["Nobody"] })),
             await nameOf(ada.leaveCircle("Nowhere")),
             await nameOf(sdk.join(at("unjoined"), "cs1_nonsense")),
-            await nameOf(sdk.open(at("absent"))),
+            await nameOf(sdk.open(at("unjoined"))),
             await nameOf(sdk.create(names.ada, store)),
             await nameOf(sdk.create(at("plain"), { ...store, relays: ["ws://relay.invalid"] })),
             await nameOf(sdk.join(at("second"), used.code)),
@@ -195,15 +195,92 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
       }));
 
     test("a linked device is the same user, until it is revoked", () =>
-      returns([true, true], async ({ sdk, at, bo, devices }) => {
+      returns([true, true], async ({ sdk, at, bo, devices, next }) => {
         const link = await bo.link();
         await bo.saved(link.id);
         const tablet = await sdk.join(at("tablet"), link.code);
         devices.push(tablet);
         await bo.sync();
-        await bo.verdict(await bo.revoke({ devices: [tablet.id] }));
-        await tablet.sync();
+        const stopped = next(tablet, (event) => event.type === "connection" && event.state === "offline");
+        await bo.revoke({ devices: [tablet.id] });
+        await stopped;
         return [tablet.user === bo.user, (await tablet.status()).revoked];
+      }));
+
+    test("a strict write loses to a change that it had not seen, and every device is told", () =>
+      returns(["ChangedSinceRead", true, [{ qty: 50 }]], async ({ ada, bo, next }) => {
+        await bo.setOnline(false);
+        const take = (transaction) => transaction.execute("UPDATE supply SET qty = qty - 1");
+        const { write } = await bo.transaction(take, { strict: true });
+        await ada.verdict((await ada.execute("UPDATE supply SET qty = 50")).write);
+        const conflict = next(ada, (event) => event.type === "conflicts");
+        await bo.setOnline(true);
+        const { error } = await bo.verdict(write);
+        return [error, (await conflict).id === write, await bo.query("SELECT qty FROM supply")];
+      }));
+
+    test("a device made with the app's key opens with that key and no other", () =>
+      returns(
+        ["WrongKey", "WrongKey", "WrongKey", "BadArgument", [{ qty: 100 }]],
+        async ({ sdk, at, devices, nameOf }, store) => {
+          const [name, key, other] = [at("keyed"), new Uint8Array(32).fill(1), new Uint8Array(32).fill(2)];
+          const device = await sdk.create(name, store, { key });
+          const story = [await nameOf(sdk.open(name, { key: other }))];
+          await device.close();
+          for (const key of [other, undefined, other.slice(1)])
+            story.push(await nameOf(sdk.open(name, { key })));
+          devices.push(await sdk.open(name, { key }));
+          return [...story, await devices.at(-1).query("SELECT qty FROM supply")];
+        },
+        newStore(relay),
+      ));
+
+    test("one device's lost write is restored by another, and a dismissed one is gone for both", () =>
+      returns(
+        [["UniqueTaken", "UniqueTaken"], [], [{ nurse: "Ada" }, { nurse: "Bo" }]],
+        async ({ ada, bo }) => {
+          const claim = (device, shift, nurse) =>
+            device.execute("INSERT INTO claim (shift, nurse) VALUES (?, ?)", [shift, nurse]);
+          await bo.setOnline(false);
+          for (const shift of ["Monday", "Tuesday"])
+            await Promise.all([claim(ada, shift, "Ada"), claim(bo, shift, "Bo")]);
+          await ada.sync();
+          await bo.setOnline(true);
+          await bo.sync();
+          await ada.sync();
+          const conflicts = await ada.conflicts();
+          await ada.execute("DELETE FROM claim WHERE shift = 'Monday'");
+          await ada.restoreConflicts(conflicts[0].write);
+          await ada.verdict(await ada.dismissConflicts(conflicts[1].write));
+          await bo.sync();
+          return [
+            conflicts.map(({ error }) => error),
+            await bo.conflicts(),
+            await bo.query("SELECT nurse FROM claim ORDER BY nurse"),
+          ];
+        },
+      ));
+
+    test("a row that is moved into a circle reaches that circle's members", () =>
+      returns([[], [{ id: "n" }]], async ({ ada, bo }) => {
+        const [from] = await Promise.all([
+          ada.createCircle("Private"),
+          ada.createCircle("Team"),
+          ada.addMembers("Team", ["Bo"]),
+        ]);
+        await ada.verdict((await ada.execute("INSERT INTO note VALUES (?, 'n', 'Ada', NULL)", [from])).write);
+        const notes = () => bo.sync().then(() => bo.query("SELECT id FROM note"));
+        const before = await notes();
+        await ada.verdict(await ada.moveRow("note", ["n"], { from, to: "Team" }));
+        return [before, await notes()];
+      }));
+
+    test("a read-only member cannot write to the circle", () =>
+      returns("NotPermitted", async ({ ada, bo, nameOf }) => {
+        const circle = await ada.createCircle("Team");
+        await ada.verdict(await ada.addReadOnly(circle, ["Bo"]));
+        await bo.sync();
+        return nameOf(bo.execute("INSERT INTO note (circle, author) VALUES (?, 'Bo')", [circle]));
       }));
 
     test("a migration reaches every device", () =>

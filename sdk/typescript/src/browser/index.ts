@@ -12,14 +12,33 @@ import { openHost } from "./tab.js";
 export * from "../api.js";
 export const { create, join, open } = waysOn(openHost);
 
+/** How long a tab that is closing or reloading may take to let go of its lock and its files. */
+const CLOSING_MS = 5000;
+
 /** Deletes a device that no tab has open, with its keys and any pending writes. It does not revoke it. */
 export async function erase(name: string): Promise<void> {
-  await navigator.locks.request(ownerLock(name), { ifAvailable: true }, async (lock) => {
-    if (!lock) throw new CirclestoreError("Busy", `the device ${name} is open; close it in every tab first`);
-    const root = await navigator.storage.getDirectory();
-    await root.removeEntry(directoryOf(name), { recursive: true }).catch((error: DOMException) => {
-      if (error.name !== "NotFoundError") throw new CirclestoreError("Busy", `${error.message}; try again`);
+  const signal = AbortSignal.timeout(CLOSING_MS);
+  try {
+    await navigator.locks.request(ownerLock(name), { signal }, async () => {
+      await removeDirectory(directoryOf(name), signal);
+      await forgetKey(name);
     });
-    await forgetKey(name);
-  });
+  } catch (error) {
+    if (!signal.aborted)
+      throw new CirclestoreError("StorageFailed", `cannot erase ${name} (${error}); try again`);
+    throw new CirclestoreError("Busy", `the device ${name} is open; close it in every tab first`);
+  }
+}
+
+async function removeDirectory(directory: string, signal: AbortSignal): Promise<void> {
+  const root = await navigator.storage.getDirectory();
+  for (;;) {
+    try {
+      return await root.removeEntry(directory, { recursive: true });
+    } catch (error) {
+      if ((error as DOMException).name === "NotFoundError") return;
+      if ((error as DOMException).name !== "NoModificationAllowedError" || signal.aborted) throw error;
+      await new Promise((resolve) => setTimeout(resolve, 20));
+    }
+  }
 }
