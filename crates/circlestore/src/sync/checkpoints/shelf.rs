@@ -181,7 +181,7 @@ impl Schedule {
             Some(level) => {
                 Some(Due { from: Some(self.levels[level].through.max(tracked)), level: level as u8 })
             }
-            None => base.filter(|_| since(last_base) >= rows.max(first_weight)),
+            None => base.filter(|_| since(last_base) >= rows.max(rules.first_weight)),
         }
     }
 }
