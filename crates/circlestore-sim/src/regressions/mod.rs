@@ -206,3 +206,25 @@ fn a_rejection_survives_a_power_cut() {
         world.settle()
     });
 }
+
+#[test]
+fn a_circle_that_has_appeared_is_still_there_after_a_power_cut() {
+    stage(2, |world, _| {
+        let circle = world.team(FOUNDER)?;
+        world.cut_power(NURSE)?;
+        world.insert(NURSE, &[circle.into()])
+    });
+}
+
+#[test]
+fn a_code_that_expires_while_its_join_is_being_saved_is_not_reported_as_dead() {
+    stage(1, |world, _| {
+        let code = world.code()?;
+        join_with(world, &code)?;
+        world.until(|world| world.relays.engine.has_held_append())?;
+        world.relays.commit_at = Some(world.now() + 900);
+        world.relays.running.iter_mut().for_each(|relay| relay.set_unix_ms(u64::MAX / 2));
+        world.hang_up(1);
+        world.let_pass(3_000)
+    });
+}

@@ -16,6 +16,9 @@ use super::{
 };
 use crate::{Error, Result, Tampering, database::Durability, enrolment::Enrolment};
 
+/// The latest join that this device may have sent is kept under this name.
+const SENT_JOIN: &str = "sent join";
+
 #[derive(Default)]
 pub(super) struct Greeting {
     role: Role,
@@ -115,8 +118,13 @@ impl Syncer {
             }
             (Farewell::UnknownStore | Farewell::UnknownDevice, _) => return Err(Error::UnknownStore),
             (Farewell::InviteEnded, _) if !is_device => {
+                // An earlier join may be on its way into the log. The sequencer answers a repeat only after that one.
                 self.greeting.code_has_ended = true;
-                self.reconnect_as(Role::Device);
+                let sent = self.device.lock().get::<Submission>(SENT_JOIN)?;
+                match sent {
+                    Some(join) => self.enrol(None, join, None),
+                    None => self.reconnect_as(Role::Device),
+                }
             }
             (Farewell::InviteEnded, _) => return Err(Rejection::InviteEnded.into()),
             // Only the signed revocation counts. A relay's word hides no row.
@@ -163,7 +171,7 @@ impl Syncer {
             invited.code.sign(Change::join_proof(self.device.store(), &self.device.0.identity.keys()));
         let join = Intent::Join { invite: invited.code.id(), proof };
         let submission = self.first_entry(&invited.rosters, &invited.keyring, &join)?;
-        self.inherit(&invited.keyring)?;
+        self.inherit(&invited.keyring, &submission)?;
         invited.head = head;
         self.enrol(None, submission, Some(invited));
         Ok(())
@@ -186,8 +194,9 @@ impl Syncer {
 
     /// The join hands on only the newest keys, and the relay then deletes the code's wraps. If a dishonest member has
     /// broken the back chain, nobody may be left to give the older ones again.
-    fn inherit(&mut self, keyring: &Keyring) -> Result<()> {
+    fn inherit(&mut self, keyring: &Keyring, join: &Submission) -> Result<()> {
         self.device.lock().write(Durability::Durable, |database| {
+            database.put(SENT_JOIN, join)?;
             keyring.iter().try_for_each(|(audience, epoch, key)| database.keep_key(audience, epoch, key))
         })?;
         for (audience, epoch, key) in keyring.iter() {

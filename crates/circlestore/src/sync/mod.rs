@@ -247,6 +247,12 @@ impl Syncer {
             batch.finish()
         })?;
         self.ahead_of_disk = false;
+        // An app that has been shown a circle must not find its writes to it refused after a power cut.
+        if events.iter().any(|event| matches!(event, Event::Circle { .. })) {
+            locked.write(Durability::Durable, |database| {
+                database.put("circles shown at", &self.device.random().bytes::<8>())
+            })?;
+        }
         self.has_traces |= events.iter().any(|event| matches!(event, Event::AccessLost(_)));
         self.device.announce(locked, events);
         self.has_traces = self.has_traces && !self.device.wipe_traces();
