@@ -1,6 +1,6 @@
 //! The app's SQL: reading, and turning a transaction into a write.
 
-use circlestore_protocol::{Audience, DeviceId, WriteId, limits};
+use circlestore_protocol::{Audience, CircleId, DeviceId, WriteId, limits};
 use circlestore_rows::{Draft, ResultSet, Rows, Value};
 
 use crate::{
@@ -103,7 +103,14 @@ impl Database {
 
     /// Puts what the app's statements have changed in the outbox, if they have changed anything.
     pub(crate) fn queue_write(&mut self, device: DeviceId, id: WriteId) -> Result<Option<WriteId>> {
-        let draft = self.rows.finish_capture()?;
+        // In a circle that is out of view every parent is missing, and that is not what the app needs to hear.
+        let circles = self.rows.captured_circles();
+        let draft = match self.rows.finish_capture() {
+            Err(error @ circlestore_rows::Error::Rule(_)) => {
+                return self.check_circles(circles).and(Err(error.into()));
+            }
+            draft => draft?,
+        };
         if draft.parts.is_empty() {
             return Ok(None);
         }
@@ -116,11 +123,11 @@ impl Database {
         self.push_write(device, id, draft)
     }
 
-    fn check_audiences(&self, draft: &Draft) -> Result<()> {
+    fn check_circles(&self, circles: impl IntoIterator<Item = CircleId>) -> Result<()> {
         if self.progress.revoked {
             return Err(Error::NotAMember(Audience::Store));
         }
-        for circle in draft.parts.keys().filter_map(|audience| audience.circle()) {
+        for circle in circles {
             match self.circle_state(circle)? {
                 Some(AudienceState::Ready) if self.is_read_only(circle)? => {
                     return Err(Error::ReadOnly(circle));
@@ -130,6 +137,11 @@ impl Database {
                 None => return Err(Error::NotAMember(circle.into())),
             }
         }
+        Ok(())
+    }
+
+    fn check_audiences(&self, draft: &Draft) -> Result<()> {
+        self.check_circles(draft.parts.keys().filter_map(|audience| audience.circle()))?;
         match (draft.parts.len(), draft.parts.values().map(|part| part.encode().len()).sum()) {
             (parts, _) if parts > limits::PARTS => Err(Error::TooManyAudiences(parts)),
             (_, bytes) if bytes > limits::WRITE_BYTES => Err(Error::WriteTooLarge(bytes)),

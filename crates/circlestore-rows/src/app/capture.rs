@@ -116,6 +116,13 @@ impl Rows {
         Ok(())
     }
 
+    /// The circles in which the open capture has touched a row, even one that was then rolled back.
+    pub fn captured_circles(&self) -> std::collections::BTreeSet<circlestore_protocol::CircleId> {
+        let state = self.sandbox.state();
+        let touched = state.recording.iter().flat_map(|recording| recording.touched.values());
+        touched.filter_map(|it| self.catalog.schema[it.table].audience_of(&it.key)?.circle()).collect()
+    }
+
     /// Ends the write and returns its net changes. Whatever the outcome, the tables are left as they were
     /// before the capture: [`apply_tentative`](Self::apply_tentative) puts the changes in.
     pub fn finish_capture(&mut self) -> Result<Draft> {

@@ -112,3 +112,15 @@ fn a_device_revoked_in_the_middle_of_a_jump_still_learns_its_verdicts() {
     assert!(ben.status().unwrap().revoked);
     assert_eq!(ben.outbox_item(write).unwrap().unwrap().state, ItemState::Applied);
 }
+
+#[test]
+fn a_write_into_a_lost_circle_is_refused_for_that_and_not_for_its_hidden_parent() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    agency.admit(0..1);
+    let team = agency.team(&[&ben]);
+    agency.ada.remove_members(team, &[ben.user().unwrap()]).unwrap();
+    [&agency.ada, &ben].into_iter().for_each(sync);
+    let dose = "INSERT INTO dose (circle, medication, due_at) VALUES (?, 'warfarin', '18:00')";
+    assert_eq!(ben.execute(dose, &[team.to_string().into()]).unwrap_err().name(), "NotAMember");
+}
