@@ -32,6 +32,8 @@ pub enum Command {
     Restore(Box<backup::Restore>),
     /// Move every store of an embedded relay to a cluster, and retire its folder
     Move(Box<backup::Move>),
+    /// Show the latest entries in a relay's folder: all that the relay can tell of them
+    Inspect(crate::inspect::Arguments),
     /// Work with a schema file
     #[command(subcommand)]
     Schema(SchemaCommand),

@@ -9,6 +9,7 @@ mod enrolment;
 mod failure;
 mod folder;
 mod follow;
+mod inspect;
 mod keeper;
 mod membership;
 mod output;
@@ -61,6 +62,7 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Backup(arguments) => backup::backup(*arguments, output),
         Command::Restore(arguments) => backup::restore(*arguments, output),
         Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
+        Command::Inspect(arguments) => inspect::run(&arguments, output),
         Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),
         Command::Init(arguments) => enrolment::init(&folder, arguments, output),
         Command::Join(arguments) => enrolment::join(&folder, arguments, output),

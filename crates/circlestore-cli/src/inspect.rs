@@ -1,0 +1,104 @@
+//! `inspect`: the end of a relay's log, as the relay sees it.
+
+use std::path::PathBuf;
+
+use circlestore::{Position, ResultSet, StoreId, Value};
+use circlestore_protocol::{Body, Change, Kind};
+use circlestore_relay::{
+    engine::{Embedded, Engine, EngineError, Stretch, TransferError},
+    record::{Record, Stream},
+};
+use data_encoding::HEXLOWER;
+
+use crate::{Failure, Output, Result};
+
+const COLUMNS: [&str; 7] = ["position", "device", "kind", "audience", "epoch", "bytes", "sealed"];
+const SEALED_SHOWN: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The relay's folder; the relay may be running, since a copy is read
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The store
+    store: StoreId,
+    /// How many entries
+    #[arg(long, value_name = "N", default_value_t = 40)]
+    last: u64,
+}
+
+pub fn run(Arguments { data, store, last }: &Arguments, output: Output) -> Result<()> {
+    let scratch = tempfile::tempdir().map_err(Failure::system("make a temporary folder"))?;
+    let runtime = tokio::runtime::Runtime::new().map_err(Failure::system("start threads"))?;
+    let records = runtime.block_on(async {
+        let engine = Embedded::open_copy(data, scratch.path())?;
+        Ok::<_, Failure>(latest(&engine, *store, *last).await.map_err(TransferError::Source)?)
+    })?;
+    let (columns, rows) = (COLUMNS.map(String::from).into(), records.iter().flat_map(rows).collect());
+    output.list("entries", &ResultSet { columns, rows, changes: 0 })
+}
+
+async fn latest(engine: &dyn Engine, store: StoreId, count: u64) -> Result<Vec<Record>, EngineError> {
+    let through = engine.head(store).await?.position;
+    let stretch = Stretch { stream: Stream::Log, after: Position(through.0.saturating_sub(count)), through };
+    Ok(engine.read(store, &[stretch], usize::MAX).await?.items)
+}
+
+/// One row for each part of a write, or one for a roster change.
+fn rows(record: &Record) -> Vec<Vec<Value>> {
+    let row = |kind: &str, rest: [Value; 4]| {
+        let first =
+            [record.position().0.cast_signed().into(), record.entry.author.to_string().into(), kind.into()];
+        first.into_iter().chain(rest).collect()
+    };
+    match &record.entry.body {
+        Body::Roster(roster) => {
+            vec![row(
+                change_name(&roster.change),
+                [roster.audience.to_string().into(), Value::Null, Value::Null, Value::Null],
+            )]
+        }
+        Body::Write(write) => {
+            let parts = write.parts().map(|part| {
+                let (epoch, sealed) = (i64::from(part.epoch.0), &part.sealed.bytes);
+                let shown = HEXLOWER.encode(&sealed[..sealed.len().min(SEALED_SHOWN)]);
+                row(
+                    kind_name(&write.kind),
+                    [
+                        part.audience.to_string().into(),
+                        epoch.into(),
+                        (sealed.len() as i64).into(),
+                        shown.into(),
+                    ],
+                )
+            });
+            parts.collect()
+        }
+    }
+}
+
+fn kind_name(kind: &Kind) -> &'static str {
+    match kind {
+        Kind::Changes => "write",
+        Kind::Withdrawn => "withdrawn write",
+        Kind::Pin => "pin",
+        Kind::Manifest(_) => "manifest",
+        Kind::Dispute(_) => "dispute",
+    }
+}
+
+fn change_name(change: &Change) -> &'static str {
+    match change {
+        Change::Found { .. } => "found",
+        Change::Invite { .. } => "invite",
+        Change::Join { .. } => "join",
+        Change::Revoke { .. } => "revoke",
+        Change::Create { .. } => "create",
+        Change::Add { .. } => "add",
+        Change::Remove { .. } => "remove",
+        Change::Open(_) => "open epoch",
+        Change::AskKey(_) => "ask for key",
+        Change::Rewrap(..) => "wrap again",
+        Change::Keeper { .. } => "keeper",
+    }
+}
