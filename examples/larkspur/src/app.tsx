@@ -1,0 +1,125 @@
+/** The frame around the screens: who is signed in, the offline switch, notices and the tabs. */
+
+import type { Device } from "circlestore";
+import { useConnection, useQuery } from "circlestore/react";
+import { CalendarDays, Inbox, Package, Users } from "lucide-react";
+import { useEffect, useState } from "react";
+
+import { Activity } from "./activity";
+import { Avatar, Progress, shareOf } from "./parts";
+import { Schedule } from "./schedule";
+import { type Session, SessionContext } from "./session";
+import { Supplies } from "./supplies";
+import { Teams } from "./teams";
+import { explain, reason } from "./words";
+
+const SCREENS = [
+  { name: "Today", Icon: CalendarDays, Screen: Schedule },
+  { name: "Supplies", Icon: Package, Screen: Supplies },
+  { name: "Teams", Icon: Users, Screen: Teams },
+  { name: "Inbox", Icon: Inbox, Screen: Activity },
+];
+const NOTICE_MS = 7000;
+const COUNTS = `SELECT (SELECT count(*) FROM circlestore_outbox WHERE state = 'pending') AS pending,
+                       (SELECT count(DISTINCT write) FROM circlestore_conflicts) AS conflicts`;
+
+export function App({ device, setOnline }: { device: Device; setOnline(online: boolean): Promise<void> }) {
+  const [tab, setTab] = useState({ screen: SCREENS[0], visits: 0 });
+  const [notice, setNotice] = useState<string>();
+  const [shares, setShares] = useState<Record<string, number>>({});
+  const connection = useConnection(device);
+  const user = useQuery<Session["me"]>(device, "SELECT name, admin FROM circlestore_users WHERE id = ?", [
+    device.user,
+  ]);
+  const [counts] = useQuery<{ pending: number; conflicts: number }>(device, COUNTS).rows;
+  const loading = useQuery<{ id: string; name: string | null }>(
+    device,
+    "SELECT id, name FROM circlestore_circles WHERE state = 'reloading'",
+  ).rows;
+
+  useEffect(
+    () =>
+      device.subscribe((event) => {
+        const load = shareOf(event);
+        if (load && load.audience !== "store")
+          setShares((shares) => ({ ...shares, [load.audience]: load.share }));
+        if (event.type === "outbox" && event.error) setNotice(`Not applied. ${reason(event.error)}`);
+        if (event.type === "accessLost")
+          setNotice(
+            "You have left a care team. Its records are gone from this phone, and safe with the team.",
+          );
+      }),
+    [device],
+  );
+  useEffect(() => {
+    const timer = setTimeout(() => setNotice(undefined), NOTICE_MS);
+    return () => clearTimeout(timer);
+  }, [notice]);
+
+  const [me] = user.rows;
+  if (!me)
+    return (
+      <main className="welcome">
+        {!user.loading && (
+          <p role="alert">{user.error ? explain(user.error) : "The office has signed this phone out."}</p>
+        )}
+      </main>
+    );
+
+  const attempt = (action: Promise<unknown>) =>
+    action.then(
+      () => true,
+      (error) => (setNotice(explain(error)), false),
+    );
+  const standing = counts?.pending
+    ? `${counts.pending} on this phone`
+    : { connected: "All saved", connecting: "Connecting…", offline: "Working offline" }[connection];
+  return (
+    <SessionContext value={{ device, me, attempt }}>
+      <header>
+        <Avatar name={me.name} />
+        <div className="grow">
+          <strong>{me.name}</strong>
+          <small className={`standing ${counts?.pending ? "pending" : connection}`}>{standing}</small>
+        </div>
+        <label className="switch">
+          Offline
+          <input
+            type="checkbox"
+            role="switch"
+            checked={connection === "offline"}
+            onChange={(event) => attempt(setOnline(!event.target.checked))}
+          />
+        </label>
+      </header>
+      <main>
+        {loading.map(({ id, name }) => (
+          <Progress
+            key={id}
+            label={`Loading the records of ${name ?? "a care team"}`}
+            share={shares[id] ?? 0}
+          />
+        ))}
+        <tab.screen.Screen key={tab.visits} />
+      </main>
+      {notice && (
+        <p className="notice" role="alert" onClick={() => setNotice(undefined)}>
+          {notice}
+        </p>
+      )}
+      <nav>
+        {SCREENS.map((screen) => (
+          <button
+            key={screen.name}
+            aria-current={screen === tab.screen}
+            onClick={() => setTab({ screen, visits: tab.visits + 1 })}
+          >
+            <screen.Icon size={21} />
+            {screen.name}
+            {screen.name === "Inbox" && !!counts?.conflicts && <b>{counts.conflicts}</b>}
+          </button>
+        ))}
+      </nav>
+    </SessionContext>
+  );
+}

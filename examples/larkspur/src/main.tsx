@@ -1,0 +1,75 @@
+/** Opens this browser's device, or enrols one from the code in the link. `?device=` keeps several apart. */
+
+import { CirclestoreError, type Device, type DeviceEvent, join, open } from "circlestore";
+import { type FormEvent, useEffect, useState } from "react";
+import { createRoot } from "react-dom/client";
+
+import { App } from "./app";
+import { Progress, shareOf } from "./parts";
+import { explain } from "./words";
+
+const NAME = new URLSearchParams(location.search).get("device") ?? "larkspur";
+/** The offline switch outlasts a reload. */
+const SWITCHED_OFF = `${NAME} is offline`;
+
+function Start() {
+  const [device, setDevice] = useState<Device | null>();
+  const [share, setShare] = useState<number>();
+  const [problem, setProblem] = useState<string>();
+
+  async function enrol(code: string) {
+    setProblem(undefined);
+    setShare(0);
+    const onEvent = (event: DeviceEvent) => setShare((share) => shareOf(event)?.share ?? share);
+    await join(NAME, code, { onEvent }).then(setDevice, (error) => setProblem(explain(error)));
+    setShare(undefined);
+  }
+
+  useEffect(() => {
+    // A code is a secret, so it travels in the part of a link that no server sees, and leaves the address bar at once.
+    const code = new URLSearchParams(location.hash.slice(1)).get("join");
+    history.replaceState(null, "", location.pathname + location.search);
+    open(NAME, { online: !localStorage.getItem(SWITCHED_OFF) }).then(setDevice, (error) => {
+      setDevice(null);
+      const isNew = error instanceof CirclestoreError && ["NoDevice", "NotJoined"].includes(error.name);
+      if (!isNew) setProblem(explain(error));
+      else if (code) void enrol(code);
+    });
+  }, []);
+
+  function submit(event: FormEvent<HTMLFormElement>) {
+    event.preventDefault();
+    const text = String(new FormData(event.currentTarget).get("code"));
+    void enrol(text.split("#join=").at(-1)!.trim());
+  }
+
+  if (device) {
+    // For the browser's console: `await larkspur.query("SELECT * FROM note")` shows what this phone really has.
+    Object.assign(globalThis, { larkspur: device });
+    const setOnline = (online: boolean) => {
+      localStorage.setItem(SWITCHED_OFF, online ? "" : "yes");
+      return device.setOnline(online);
+    };
+    return <App device={device} setOnline={setOnline} />;
+  }
+  return (
+    <main className="welcome">
+      <img src="icon.svg" alt="" width="72" />
+      <h1>Larkspur</h1>
+      {device === undefined ? null : share !== undefined ? (
+        <Progress label="Setting up this phone" share={share} />
+      ) : (
+        <form onSubmit={submit}>
+          <p>Scan the office's QR code with your camera, or paste the link that they sent you.</p>
+          <input name="code" aria-label="Link or code" placeholder="Link or code" required />
+          <button className="primary">Join</button>
+        </form>
+      )}
+      {problem && <p role="alert">{problem}</p>}
+    </main>
+  );
+}
+
+createRoot(document.getElementById("app")!).render(<Start />);
+void navigator.serviceWorker?.register("offline.js");
+void navigator.storage?.persist?.();

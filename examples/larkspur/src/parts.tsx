@@ -1,0 +1,57 @@
+/** The small pieces that several screens share. */
+
+import type { DeviceEvent } from "circlestore";
+import type { FormEvent, ReactNode } from "react";
+
+export function Avatar({ name }: { name: string }) {
+  const hue = [...name].reduce((sum, letter) => sum * 31 + letter.charCodeAt(0), 7) % 360;
+  const initials = name.split(" ").map((word) => word[0]);
+  return (
+    <span className="avatar" style={{ background: `hsl(${hue} 60% 92%)`, color: `hsl(${hue} 45% 30%)` }}>
+      {initials.slice(0, 2).join("")}
+    </span>
+  );
+}
+
+export function Empty({ icon, children }: { icon: ReactNode; children: ReactNode }) {
+  return (
+    <div className="empty">
+      {icon}
+      <p>{children}</p>
+    </div>
+  );
+}
+
+export function Progress({ label, share }: { label: string; share: number }) {
+  return (
+    <label className="progress">
+      {label}
+      <progress value={share} />
+    </label>
+  );
+}
+
+/** How far a load has come, if the event says. */
+export function shareOf(event: DeviceEvent): { audience: string; share: number } | undefined {
+  if (event.type === "loading") return event;
+  if (event.type === "progress")
+    return { audience: event.audience, share: event.position / (event.head || 1) };
+}
+
+/** A form that clears itself once its action has worked. The action is also told which button was pressed. */
+export function Entry(props: {
+  action(field: (name: string) => string): Promise<boolean>;
+  children: ReactNode;
+}) {
+  async function submit(event: FormEvent<HTMLFormElement>) {
+    event.preventDefault();
+    const form = event.currentTarget;
+    const fields = new FormData(form, (event.nativeEvent as SubmitEvent).submitter);
+    if (await props.action((name) => String(fields.get(name) ?? "").trim())) form.reset();
+  }
+  return (
+    <form className="entry" onSubmit={submit}>
+      {props.children}
+    </form>
+  );
+}

@@ -1,0 +1,152 @@
+/** One visit. Its plan is the store's; the medication list and the notes are the care team's alone. */
+
+import { ChevronLeft, Lock, Pill } from "lucide-react";
+
+import { Empty, Entry } from "./parts";
+import { useRows, useSession } from "./session";
+
+export interface VisitRow {
+  id: string;
+  patient: string;
+  name: string;
+  district: string;
+  time: string;
+  minutes: number;
+  carer: string | null;
+  status: string;
+  team: string | null;
+}
+
+const MEDICATION = `
+  SELECT id, drug, dosage, (SELECT given_by FROM dose WHERE medication = medication.id AND due_at = ?3) AS given
+  FROM medication WHERE circle = ?1 AND patient = ?2 ORDER BY drug`;
+const NOTES = `
+  SELECT note.id, body, written_at FROM note JOIN visit ON visit.id = note.visit
+  WHERE circle = ? AND patient = ? ORDER BY written_at DESC, note.id DESC LIMIT 50`;
+
+export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
+  const { name, time, minutes, carer, status, team } = visit;
+  return (
+    <>
+      <button className="plain back" onClick={close}>
+        <ChevronLeft size={18} /> Back
+      </button>
+      <h1>
+        {name}
+        <small>
+          {time} · {minutes} min · {carer ?? "Open shift"} · {status}
+        </small>
+      </h1>
+      {team ? (
+        <>
+          <Medication visit={visit} team={team} />
+          <Notes visit={visit} team={team} />
+        </>
+      ) : (
+        <Empty icon={<Lock />}>
+          Medication and notes are private to the care team. This phone does not have them, nor their key.
+        </Empty>
+      )}
+    </>
+  );
+}
+
+function Medication({ visit, team }: { visit: VisitRow; team: string }) {
+  const { device, me, attempt } = useSession();
+  const due = `${new Date().toLocaleDateString("sv")} ${visit.time}`;
+  const list = useRows<{ id: string; drug: string; dosage: string; given: string | null }>(
+    MEDICATION,
+    team,
+    visit.patient,
+    due,
+  );
+  const give = (id: string) =>
+    attempt(
+      device.execute("INSERT INTO dose (circle, medication, due_at, given_by) VALUES (?, ?, ?, ?)", [
+        team,
+        id,
+        due,
+        me.name,
+      ]),
+    );
+  const prescribe = (field: (name: string) => string) =>
+    attempt(
+      device.execute("INSERT INTO medication (circle, patient, drug, dosage) VALUES (?, ?, ?, ?)", [
+        team,
+        visit.patient,
+        field("drug"),
+        field("dosage"),
+      ]),
+    );
+  return (
+    <section>
+      <h2>Medication</h2>
+      <div className="card list">
+        {list.map(({ id, drug, dosage, given }) => (
+          <div key={id} className="row">
+            <Pill size={18} />
+            <span className="grow">
+              <strong>{drug}</strong>
+              <small>{dosage}</small>
+            </span>
+            {given ? (
+              <span className="chip done">Given by {given.split(" ")[0]}</span>
+            ) : (
+              <button onClick={() => give(id)}>Give</button>
+            )}
+          </div>
+        ))}
+        <Entry action={prescribe}>
+          <input name="drug" aria-label="Drug" placeholder="Drug" required />
+          <input name="dosage" aria-label="Dosage" placeholder="Dosage" required />
+          <button>Add</button>
+        </Entry>
+      </div>
+    </section>
+  );
+}
+
+function Notes({ visit, team }: { visit: VisitRow; team: string }) {
+  const { device, attempt } = useSession();
+  const notes = useRows<{ id: string; body: string; written_at: string }>(NOTES, team, visit.patient);
+  // One write: everyone sees that the visit is done, and the team sees the note with it.
+  const write = (field: (name: string) => string) =>
+    attempt(
+      device.transaction(async (transaction) => {
+        await transaction.execute("INSERT INTO note (circle, visit, body) VALUES (?, ?, ?)", [
+          team,
+          visit.id,
+          field("body"),
+        ]);
+        if (field("finish"))
+          await transaction.execute("UPDATE visit SET status = 'done' WHERE id = ?", [visit.id]);
+      }),
+    );
+  const when = (utc: string) =>
+    new Date(`${utc.replace(" ", "T")}Z`).toLocaleString(undefined, {
+      dateStyle: "medium",
+      timeStyle: "short",
+    });
+  return (
+    <section>
+      <h2>Notes</h2>
+      <div className="card list">
+        <Entry action={write}>
+          <textarea name="body" aria-label="Note" placeholder="How did it go?" rows={2} required />
+          <button>Save note</button>
+          {visit.status === "planned" && (
+            <button className="primary" name="finish" value="yes">
+              Save and finish visit
+            </button>
+          )}
+        </Entry>
+        {notes.map(({ id, body, written_at }) => (
+          <p key={id}>
+            {body}
+            <small>{when(written_at)}</small>
+          </p>
+        ))}
+      </div>
+    </section>
+  );
+}

@@ -1,0 +1,67 @@
+/** The store's names, in a caregiver's words. */
+
+import { CirclestoreError, type ItemState, type OutboxItem } from "circlestore";
+
+const REASONS: Record<string, string> = {
+  ChangedSinceRead: "Someone else got there first.",
+  UniqueTaken: "That time or name is already taken.",
+  DuplicateKey: "Someone else has already added it.",
+  CheckFailed: "That would leave an impossible value, such as less than no stock.",
+  ParentMissing: "The patient or visit is no longer there.",
+  ParentDeleted: "Its patient or visit was deleted, so it was set aside.",
+  RowDeleted: "It had been deleted meanwhile.",
+  DependsOnLostWrite: "It built on an earlier change that did not go through.",
+  AnotherPartLost: "Another part of the same change did not go through.",
+  AlreadyResolved: "A colleague has already dealt with it.",
+  AccessLost: "You are no longer on that care team.",
+  NotPermitted: "Your role does not allow that.",
+  Superseded: "Someone removed that person meanwhile.",
+  InviteEnded: "That code has been used or has expired. Ask for a new one.",
+  BadCode: "That is not a whole Larkspur link or code.",
+  RelayUnreachable: "There is no connection. Try again when you have one.",
+};
+
+export const STATES: Record<ItemState, string> = {
+  pending: "On this phone",
+  saved: "Saved",
+  applied: "Saved",
+  lost: "Lost",
+  rejected: "Refused",
+};
+
+const KINDS: Record<string, string> = {
+  create: "Started a care team",
+  add: "Added a colleague to a team",
+  remove: "Removed a colleague from a team",
+  invite: "Invited a colleague",
+  link: "Made a code for another phone",
+};
+
+export function reason(name: string): string {
+  return REASONS[name] ?? name;
+}
+
+export function explain(error: unknown): string {
+  return error instanceof CirclestoreError ? (REASONS[error.name] ?? error.message) : String(error);
+}
+
+/** One row's change. */
+export function describeChange(table: string | null, content: Record<string, any>): string {
+  if (table === "visit" && "carer" in content)
+    return content.carer ? `Shift for ${content.carer}` : "Shift given up";
+  if (table === "visit" && content.status) return `Visit marked ${content.status}`;
+  if (table === "note") return `Note: “${content.body ?? "removed"}”`;
+  if (table === "medication") return ["Medication:", content.drug, content.dosage].filter(Boolean).join(" ");
+  if (table === "dose") return "Dose given";
+  if (table === "supply" && content.quantity?.add)
+    return `Stock ${content.quantity.add > 0 ? "+" : ""}${content.quantity.add}`;
+  return `Change to a ${table ?? "record"}`;
+}
+
+export function describeItem({ kind, content }: OutboxItem): string {
+  if (kind !== "write") return KINDS[kind] ?? kind;
+  const changes: { table: string; content: object }[] = JSON.parse(content);
+  return (
+    changes.map((change) => describeChange(change.table, change.content)).join(" · ") || "Cleared a conflict"
+  );
+}

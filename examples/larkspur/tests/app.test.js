@@ -1,0 +1,177 @@
+/** The app in headless Chromium. Each nurse has a browser profile, and so a device, of her own. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { chromium } from "playwright-core";
+
+import { scratch } from "../../../sdk/conformance/relay.mjs";
+import { Agency } from "../demo/agency.js";
+import { serve } from "../demo/server.js";
+
+const ROSA = "09:00 Rosa Marchetti";
+const OPEN_SHIFT = "13:00 Omar Haddad";
+const SEEDED_NOTE = "Bruising on the left forearm";
+
+async function morning(t) {
+  const agency = await Agency.open();
+  const { server, url } = await serve(agency);
+  t.after(() => agency.close().then(() => server.close().closeAllConnections()));
+  async function browser(address) {
+    const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
+    const context = await chromium.launchPersistentContext(scratch(), { executablePath });
+    t.after(() => context.close());
+    context.setDefaultTimeout(90_000);
+    const page = await context.newPage();
+    await page.goto(address);
+    return page;
+  }
+  const phone = async (who) => browser(`${url}app/#join=${await agency.code(who)}`);
+  const [ben, cleo] = await Promise.all([phone("ben"), phone("cleo")]);
+  await Promise.all([ben, cleo].map((page) => sees(page, "All saved")));
+  return { agency, server, url, browser, ben, cleo };
+}
+
+const sees = (place, text) => place.getByText(text).first().waitFor();
+const press = (place, name) => place.getByRole("button", { name }).first().click();
+const go = (page, tab) => press(page.getByRole("navigation"), tab);
+const card = (page, name) => page.getByRole("article", { name });
+
+async function setOffline(page, offline) {
+  await page.getByRole("switch").click();
+  await page.locator(offline ? ":checked[role=switch]" : ":not(:checked)[role=switch]").waitFor();
+}
+
+async function openVisit(page, name) {
+  await go(page, "Today");
+  await press(card(page, name), name);
+}
+
+async function writeNote(page, text, button = "Save note") {
+  await openVisit(page, ROSA);
+  await page.getByLabel("Note").fill(text);
+  await press(page, button);
+  await page.getByRole("paragraph").filter({ hasText: text }).waitFor();
+}
+
+test("two offline nurses claim one shift, and both see one winner", async (t) => {
+  const { ben, cleo } = await morning(t);
+  for (const page of [ben, cleo]) {
+    await setOffline(page, true);
+    await press(card(page, OPEN_SHIFT), "Claim");
+    await sees(card(page, OPEN_SHIFT), "You");
+    await sees(page, "1 on this phone");
+  }
+  await setOffline(cleo, false);
+  await sees(cleo, "All saved");
+  await setOffline(ben, false);
+  await sees(card(ben, OPEN_SHIFT), "Cleo Park");
+  await sees(card(cleo, OPEN_SHIFT), "You");
+
+  for (const page of [ben, cleo]) {
+    await go(page, "Inbox");
+    await sees(card(page, "Conflict"), "From Ben Okafor. Someone else got there first.");
+  }
+  await sees(ben.getByRole("region", { name: "Your changes" }), "Lost");
+  await press(cleo, "Dismiss");
+  await sees(ben, "No conflicts");
+});
+
+test("the outsider sees the visit finished, and is never sent the note", async (t) => {
+  const { ben, cleo } = await morning(t);
+  await writeNote(ben, "Dizzy on standing", "Save and finish visit");
+  await sees(card(cleo, ROSA), "Done");
+  await openVisit(cleo, ROSA);
+  await sees(cleo, "private to the care team");
+
+  // The screen could merely be hiding it, so ask her database.
+  const notes = await cleo.evaluate(() => larkspur.query("SELECT body FROM note"));
+  assert.deepEqual(notes, [{ body: "Ate well and walked to the gate. Glucose 7.1." }]);
+});
+
+test("being added shows the team's history, and being removed hides it and deletes nothing", async (t) => {
+  const { agency, ben, cleo } = await morning(t);
+  const team = ben.getByRole("region", { name: "Rosa Marchetti" });
+  await go(ben, "Teams");
+  await team.getByLabel("Colleague").selectOption({ label: "Cleo Park" });
+  await press(team, "Add");
+  await openVisit(cleo, ROSA);
+  await sees(cleo, SEEDED_NOTE);
+  await writeNote(cleo, "Covered for Ben");
+  await sees(cleo, "All saved");
+
+  await press(team.getByRole("group", { name: "Cleo Park" }), "Remove");
+  await sees(cleo, "You have left a care team");
+  await sees(cleo, "private to the care team");
+  assert.equal((await cleo.evaluate(() => larkspur.query("SELECT * FROM note"))).length, 1);
+
+  await openVisit(ben, ROSA);
+  await Promise.all([SEEDED_NOTE, "Covered for Ben", "Warfarin"].map((text) => sees(ben, text)));
+  await agency.run("office", "sync");
+  assert.equal((await agency.run("office", "sql", "SELECT * FROM note")).rows.length, 3);
+});
+
+test("with no network at all, the app starts again and keeps its pending writes", async (t) => {
+  const { agency, server, ben, cleo } = await morning(t);
+  await ben.evaluate(() => navigator.serviceWorker.ready);
+  server.close().closeAllConnections();
+  await agency.relay.kill();
+  await writeNote(ben, "Written in the lift", "Save and finish visit");
+
+  await ben.reload();
+  await sees(ben, "1 on this phone");
+  await openVisit(ben, ROSA);
+  await sees(ben, "Written in the lift");
+
+  await agency.relay.start();
+  await sees(ben, "All saved");
+  await sees(card(cleo, ROSA), "Done");
+});
+
+test("offline takings of stock add up, and only one nurse gets the last strip", async (t) => {
+  const { ben, cleo } = await morning(t);
+  for (const page of [ben, cleo]) {
+    await setOffline(page, true);
+    await go(page, "Supplies");
+    for (const item of ["Gloves", "INR"]) await press(card(page, item), "Take one");
+    await sees(page, "2 on this phone");
+  }
+  for (const page of [ben, cleo]) await setOffline(page, false).then(() => sees(page, "All saved"));
+  await Promise.all([ben, cleo].map((page) => sees(card(page, "Gloves"), "22")));
+  await go(cleo, "Inbox");
+  await sees(card(cleo, "Conflict"), "less than no stock");
+});
+
+test("a medication list comes back with its patient after a mistaken delete", async (t) => {
+  const { agency, ben, cleo } = await morning(t);
+  await agency.run("cleo", "sync");
+  await agency.run("cleo", "sql", "DELETE FROM patient WHERE id = 'rosa'");
+  await agency.run("cleo", "sync");
+  await go(ben, "Inbox");
+  await sees(card(ben, "Conflict"), "Warfarin");
+  await press(ben, "Bring back");
+  await openVisit(ben, ROSA);
+  await sees(ben, "Warfarin");
+  await go(cleo, "Inbox");
+  await sees(cleo, "No conflicts");
+});
+
+test("a link made on one phone enrols another, once", async (t) => {
+  const { browser, ben } = await morning(t);
+  await go(ben, "Teams");
+  await press(ben, "Link another phone");
+  await ben.getByAltText("QR code").waitFor();
+  const link = await ben.getByLabel("Link", { exact: true }).inputValue();
+  const second = await browser(link);
+  await openVisit(second, ROSA);
+  await sees(second, SEEDED_NOTE);
+  await sees(await browser(link), "has been used");
+});
+
+test("the demo's page shows both nurses beside the relay's sealed log", async (t) => {
+  const { browser, url } = await morning(t);
+  const page = await browser(url);
+  await sees(page.frameLocator("[name=ben]"), "Ben Okafor");
+  await sees(page.frameLocator("[name=cleo]"), "Cleo Park");
+  await sees(page.getByRole("table"), /\d+ B [0-9a-f]{32}/);
+});
