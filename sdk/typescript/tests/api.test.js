@@ -52,6 +52,36 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         return body.length === blob.length && body.every((byte, at) => byte === blob[at]);
       }));
 
+    test("a strict write that loses is listed, and another device restores it", () =>
+      returns(["ChangedSinceRead", "applied", 7, 0, "NoSuchConflict"], async ({ ada, bo, nameOf }) => {
+        await bo.sync();
+        await bo.setOnline(false);
+        const { write } = await bo.transaction((it) => it.execute("UPDATE supply SET qty = 7"), {
+          strict: true,
+        });
+        await ada.execute("UPDATE supply SET qty = 50");
+        await ada.sync();
+        await bo.setOnline(true);
+        await bo.sync();
+        await ada.sync();
+        const [{ error }] = await ada.conflicts();
+        const { state } = await ada.verdict(await ada.restoreConflicts(write, { audience: "store" }));
+        await bo.sync();
+        const [{ qty }] = await bo.query("SELECT qty FROM supply");
+        return [error, state, qty, (await bo.conflicts()).length, await nameOf(bo.dismissConflicts(write))];
+      }));
+
+    test("a row moves to a circle whose read-only member sees it and cannot change it", () =>
+      returns([["Ada"], "NotPermitted"], async ({ ada, bo, nameOf }) => {
+        const [from, to] = [await ada.createCircle("Drafts"), await ada.createCircle("Team")];
+        await ada.addReadOnly("Team", ["Bo"]);
+        await ada.execute("INSERT INTO note (circle, id, author) VALUES (?, 'n', 'Ada')", [from]);
+        await ada.verdict(await ada.moveRow("note", ["n"], { from, to }));
+        await bo.sync();
+        const authors = (await bo.query("SELECT author FROM note")).map((row) => row.author);
+        return [authors, await nameOf(bo.execute("DELETE FROM note"))];
+      }));
+
     test("errors have the names that they have everywhere", () =>
       returns(
         [

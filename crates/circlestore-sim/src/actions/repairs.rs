@@ -106,6 +106,7 @@ fn commit(
         }
         Some(Err(error)) => {
             let name = error.name();
+            world.diary.note(|| format!("d{phone} is refused: {error}"));
             world.diary.count(format!("{kind} refused: {name}"));
             let is_named = RULES.contains(&name)
                 || OBSTACLES.contains(&name)
