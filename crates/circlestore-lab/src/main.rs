@@ -1,6 +1,6 @@
 //! Measures Circlestore from outside, with real processes, sockets and disks.
 //!
-//! - [`bench`] times the main job on a few devices, beside plain SQLite.
+//! - [`mod@bench`] times the main job on a few devices, beside plain SQLite.
 //! - [`fleet`] runs thousands of devices and records a [`history`], which [`check`] tests against the five
 //!   promises and [`report`] turns into figures.
 //! - [`data`] draws the rows and writes of a [`workload`] file from its seed.

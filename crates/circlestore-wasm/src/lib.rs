@@ -1,7 +1,7 @@
 //! A device for a browser's worker, which `sdk/typescript/src/browser` wraps.
 //!
 //! The worker owns the socket and the timer. Whatever the core has to say goes through the worker's `Surroundings`,
-//! which must not call back into the core. During a transaction, the worker may call only [`Core::run`].
+//! which must not call back into the core. During a transaction, the worker may call only `Core::run`.
 #![cfg(all(target_family = "wasm", target_os = "unknown"))]
 
 mod entropy;
