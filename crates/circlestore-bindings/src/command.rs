@@ -45,6 +45,9 @@ pub enum Command {
     Migrate {
         ddl: String,
     },
+    DeclareLocal {
+        ddl: String,
+    },
 
     RestoreConflicts {
         write: String,

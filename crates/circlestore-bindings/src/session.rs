@@ -135,6 +135,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::Relays => Reply::Texts(device.relays()?),
         Command::SetRelays { relays } => device.set_relays(&relays).map(|()| Reply::Nothing)?,
         Command::Query { sql, parameters } => Reply::Rows(device.query(&sql, &parameters)?.into()),
+        Command::DeclareLocal { ddl } => device.declare_local(&ddl).map(|()| Reply::Nothing)?,
         Command::Migrate { ddl } => device.migrate(&ddl)?.into(),
         Command::RestoreConflicts { write, audience } => {
             device.restore_conflicts(parse(&write)?, within(audience)?)?.into()

@@ -5,7 +5,9 @@ use std::{path::PathBuf, time::Duration};
 use circlestore::{DeviceId, WriteId};
 use clap::{ArgGroup, Args, Parser, Subcommand};
 
-use crate::{backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, rekey, relay, sql, watch};
+use crate::{
+    audit, backup, circle, conflicts, demo, enrolment, folder::Folder, keeper, rekey, relay, sql, watch,
+};
 
 /// One SQL database on all of a group's devices, with rows that only a circle's members can read
 #[derive(Parser)]
@@ -104,6 +106,18 @@ pub enum Command {
     /// Change the schema on every device
     Migrate {
         /// The DDL statements
+        file: PathBuf,
+    },
+    /// Create, alter or drop this device's local tables and search indexes
+    Local {
+        /// Without it: the DDL on stdin
+        ddl: Option<String>,
+    },
+    /// Sync, then show who changed rows or a roster, and when, as far back as the relays keep writes
+    Log(audit::Arguments),
+    /// Write all that this device reads to a plain SQLite file
+    Export {
+        /// A file that does not exist yet
         file: PathBuf,
     },
     /// Show where this device stands, with no network

@@ -1,6 +1,7 @@
 //! The `circlestore` command. `arguments` is its whole surface, and each command's work is in the file of its name.
 
 mod arguments;
+mod audit;
 mod backup;
 mod circle;
 mod conflicts;
@@ -11,6 +12,7 @@ mod folder;
 mod follow;
 mod inspect;
 mod keeper;
+mod local;
 mod membership;
 mod output;
 mod progress;
@@ -74,6 +76,9 @@ fn run(Arguments { folder, command, .. }: Arguments, output: Output) -> Result<(
         Command::Revoke { users, devices } => membership::revoke(&folder.open()?, &users, &devices, output),
         Command::Reset { audience } => membership::reset(&folder.open()?, &audience, output),
         Command::Rekey(arguments) => rekey::run(&folder, &arguments, output),
+        Command::Local { ddl } => local::run(&folder.open()?, ddl, output),
+        Command::Log(arguments) => audit::log(&folder.open()?, arguments, output),
+        Command::Export { file } => audit::export(&folder.open()?, &file, output),
         Command::Users => membership::users(&folder.open()?, output),
         Command::Circle(command) => circle::run(&folder.open()?, command, output),
         Command::Sql { sql, strict, wait } => sql::run(&folder.open()?, sql, strict, &wait, output),

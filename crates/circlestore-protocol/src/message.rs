@@ -139,6 +139,43 @@ pub enum ToRelay {
         /// The chunk.
         hash: Hash,
     },
+    /// Asks for the next page of a trail that the device may read now. Answered by `Audit`.
+    Audit {
+        /// The trail.
+        trail: Trail,
+        /// The device has it up to here.
+        after: Position,
+        /// Where the last page ends.
+        through: Position,
+    },
+}
+
+/// Some of an audience's history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trail {
+    /// The writes with a part in it.
+    Writes(Audience),
+    /// The changes to its roster.
+    Roster(Audience),
+}
+
+impl Trail {
+    /// Whose it is.
+    pub fn audience(self) -> Audience {
+        let (Self::Writes(audience) | Self::Roster(audience)) = self;
+        audience
+    }
+}
+
+/// A page of a trail. For a device that may not read the trail, it is empty and ends where it starts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditPage {
+    /// As asked, or later if the relay has trimmed what came before.
+    pub after: Position,
+    /// The page is complete up to here.
+    pub through: Position,
+    /// The entries, in order, each with when it was saved: seconds since 1970, by its sequencer's clock.
+    pub entries: Vec<(u64, Placed)>,
 }
 
 /// The store's writes in a stretch of the log. While live, the same bytes go to every device.
@@ -287,4 +324,6 @@ pub enum ToDevice {
         /// `None` if the relay does not have it.
         bytes: Option<Bytes>,
     },
+    /// Answers `Audit`.
+    Audit(AuditPage),
 }

@@ -57,6 +57,8 @@ pub struct Record {
     pub priors: Vec<Position>,
     /// The codes that it ends. An engine deletes their wraps.
     pub ends: Vec<DeviceId>,
+    /// When it was admitted, in seconds since 1970, by its sequencer's clock. Only audits read it.
+    pub saved_at: u64,
     /// The entry, with no part hidden.
     pub entry: Entry,
     /// The hash of the store's id and all of the above.
@@ -70,9 +72,10 @@ impl Record {
         previous: Tip,
         priors: Vec<Position>,
         ends: Vec<DeviceId>,
+        saved_at: u64,
         entry: Entry,
     ) -> Self {
-        let mut record = Self { previous, priors, ends, entry, link: Link::default() };
+        let mut record = Self { previous, priors, ends, saved_at, entry, link: Link::default() };
         record.link = record.hash(store);
         record
     }
@@ -113,7 +116,10 @@ impl Record {
     }
 
     fn hash(&self, store: StoreId) -> Link {
-        prefix(&digest("record", &(store, self.previous, &self.priors, &self.ends, &self.entry)).0)
+        prefix(
+            &digest("record", &(store, self.previous, &self.priors, &self.ends, self.saved_at, &self.entry))
+                .0,
+        )
     }
 }
 

@@ -83,12 +83,18 @@ impl LogState {
     }
 
     /// Makes an admitted entry the next record.
-    pub fn append(&mut self, entry: VerifiedEntry) -> Result<Record, Denial> {
+    pub fn append(&mut self, entry: VerifiedEntry, saved_at: u64) -> Result<Record, Denial> {
         let priors = Stream::of(&entry).map(|stream| self.end_of(stream)).collect();
         let ends = entry.roster().map(|roster| self.rosters.store().codes_ended_by(&roster.change));
         self.apply(&entry)?;
-        let record =
-            Record::new(self.rosters.id(), self.tip, priors, ends.unwrap_or_default(), entry.into_entry());
+        let record = Record::new(
+            self.rosters.id(),
+            self.tip,
+            priors,
+            ends.unwrap_or_default(),
+            saved_at,
+            entry.into_entry(),
+        );
         self.catalogue.apply(&record, &self.rosters);
         self.tip = record.tip();
         Ok(record)

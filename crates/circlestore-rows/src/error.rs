@@ -79,6 +79,12 @@ pub enum Error {
     /// The app's statement reaches outside its sandbox.
     #[error(transparent)]
     SqlNotAllowed(#[from] crate::Refusal),
+    /// DDL for local tables or search indexes is refused.
+    #[error(transparent)]
+    BadLocal(#[from] crate::BadLocal),
+    /// The schema has no such table.
+    #[error("the schema has no table {0}; use its present name")]
+    UnknownTable(String),
     /// There is no write in progress, perhaps because `OR ROLLBACK` or `RAISE(ROLLBACK)` ended it.
     #[error("the transaction has been rolled back; start a new one")]
     RolledBack,
@@ -129,6 +135,9 @@ impl Error {
             Self::InvalidText => "InvalidText",
             Self::InvalidSql(_) | Self::WrongParameters { .. } => "InvalidSql",
             Self::SqlNotAllowed(_) => "SqlNotAllowed",
+            Self::BadLocal(crate::BadLocal::Syntax(_)) => "InvalidSql",
+            Self::BadLocal(_) => "BadLocalSchema",
+            Self::UnknownTable(_) => "UnknownTable",
             Self::RolledBack => "RolledBack",
             Self::Schema(errors) => errors.name(),
             Self::UpdateNeeded { .. } => "UpdateNeeded",

@@ -7,6 +7,7 @@
 //! - `app` runs the app's SQL in a sandbox, and turns its effect into a [`Draft`] of [`Part`]s.
 //! - `fold` decides a [`Write`], giving [`Verdicts`].
 //! - `checkpoint` writes an audience's state as chunks ([`Export`]) and loads it again ([`Import`]).
+//! - `local` has the tables and search indexes that stay on one device.
 //! - `state` is what they all keep in SQLite.
 
 mod app;
@@ -14,6 +15,7 @@ mod checkpoint;
 mod error;
 mod fold;
 mod key;
+mod local;
 mod order;
 mod part;
 mod rows;
@@ -22,10 +24,11 @@ mod state;
 mod value;
 mod verdict;
 
-pub use app::{Dependencies, Draft, Entropy, Refusal, ResultSet, TableSet};
+pub use app::{Dependencies, Draft, Entropy, LoggedChange, Refusal, ResultSet, RowFilter, TableSet};
 pub use checkpoint::{Chunks, Export, Import, ImportMode, Step};
 pub use error::{Error, Result};
 pub use fold::Write;
+pub use local::BadLocal;
 pub use part::{BadPart, Change, Part, Purpose, Read, Terms};
 pub use rows::Rows;
 pub use state::{conflicts::NewConflicts, edit::Undo};

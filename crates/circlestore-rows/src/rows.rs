@@ -8,6 +8,7 @@ use crate::{
     Entropy, NewConflicts, Result,
     app::Sandbox,
     fold::Replays,
+    local::{LocalTables, Searches},
     state::{
         self,
         catalog::Catalog,
@@ -37,6 +38,8 @@ pub struct Rows {
     pub(crate) replays: Replays,
     pub(crate) lives: Lives,
     pub(crate) mirrors: Mirrors,
+    pub(crate) local_tables: LocalTables,
+    pub(crate) searches: Searches,
     pub(crate) new_conflicts: Vec<NewConflicts>,
 }
 
@@ -61,6 +64,8 @@ impl Rows {
             replays: Replays::default(),
             lives: Lives::default(),
             mirrors: Mirrors::default(),
+            local_tables: LocalTables::default(),
+            searches: Searches::default(),
             new_conflicts: Vec::new(),
         };
         rows.refresh_schema()?;
@@ -86,6 +91,7 @@ impl Rows {
         self.run(statement)?;
         // SQLite may have rolled the last transaction back by itself, after an I/O error.
         self.drop_caches();
+        self.forget_touches();
         self.refresh_schema().or_else(|error| self.run("ROLLBACK").and(Err(error)))
     }
 
@@ -113,8 +119,7 @@ impl Rows {
 
     /// Picks up a schema that another process installed or migrated. It takes no write lock.
     pub fn refresh_schema(&mut self) -> Result<()> {
-        let version =
-            self.connection.prepare_cached("PRAGMA schema_version")?.query_row([], |row| row.get(0))?;
+        let version = self.sqlite_schema_version()?;
         if self.schema_version != Some(version) {
             self.load_catalog()?;
             self.schema_version = Some(version);
@@ -122,9 +127,16 @@ impl Rows {
         Ok(())
     }
 
+    pub(crate) fn sqlite_schema_version(&self) -> Result<i64> {
+        Ok(self.connection.prepare_cached("PRAGMA schema_version")?.query_row([], |row| row.get(0))?)
+    }
+
     pub(crate) fn load_catalog(&mut self) -> Result<()> {
         self.ignore_changes();
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
+        self.local_tables = LocalTables::load(&self.connection)?;
+        self.searches = Searches::load(&self.connection, &self.catalog)?;
+        self.sandbox.state().indexed = self.searches.touches();
         Ok(())
     }
 
@@ -158,6 +170,7 @@ impl Rows {
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
         std::mem::take(&mut self.replays).save(&self.connection)?;
+        self.level_searches()?;
         self.run("COMMIT")
     }
 }

@@ -31,6 +31,7 @@ mod entropy;
 mod error;
 mod event;
 mod live;
+mod local;
 mod membership;
 #[cfg(feature = "native")]
 mod net;
@@ -44,7 +45,7 @@ mod transaction;
 pub use circlestore_protocol::{
     Audience, CircleId, Code, DeviceId, Epoch, Position, StoreId, UserId, WriteId,
 };
-pub use circlestore_rows::{Entropy, NewConflicts, ResultSet, Value, schema};
+pub use circlestore_rows::{Entropy, LoggedChange, NewConflicts, ResultSet, Value, schema};
 pub use device::Device;
 pub use enrolment::NewStore;
 pub use error::{Error, KeyProblem, Result, Tampering};
@@ -56,5 +57,5 @@ pub use net::{FolderKey, Following, Milestone, Options, SystemEntropy};
 pub use open_transaction::OpenTransaction;
 pub use receipt::{Receipt, Ticket};
 pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};
-pub use sync::{CheckpointRules, Rotation, Standing, Syncer};
+pub use sync::{Audit, CheckpointRules, Deed, Log, LogEntry, LogQuery, Rotation, Standing, Subject, Syncer};
 pub use transaction::{Committed, Transaction};

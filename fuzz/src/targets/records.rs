@@ -20,7 +20,7 @@ pub fn run(input: &[u8]) {
     let (store, engine, mut frames) = (HISTORY.store, Memory::default(), frames::split(input));
     let (snapshot, mut tip) = (frames.next().unwrap_or_default(), Tip::default());
     for Filing { record, wraps } in frames.filter_map(frames::decoded) {
-        let record = Record::new(store, tip, record.priors, record.ends, record.entry);
+        let record = Record::new(store, tip, record.priors, record.ends, record.saved_at, record.entry);
         tip = record.tip();
         let wraps = wraps.into_iter().map(|filed| FiledWrap::new(tip.position, filed.wrap)).collect();
         engine.append(store, vec![Arc::new(Filing { record, wraps })]).now_or_never().unwrap().unwrap();

@@ -119,6 +119,11 @@ export class Device {
     return this.#run("migrate", { ddl });
   }
 
+  /** Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none. */
+  async declareLocal(ddl: string): Promise<void> {
+    await this.#run("declareLocal", { ddl });
+  }
+
   /** Makes a code for a new user. It works once it is `saved`, and by default for a week. Only an admin may. */
   invite(name: string, options: { admin?: boolean; validForMs?: number } = {}): Promise<T.Invitation> {
     return this.#run("invite", { name, ...options });

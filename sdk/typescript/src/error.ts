@@ -65,6 +65,7 @@ export type DeviceErrorName =
   | "NotJoined"
   | "NewerFormat"
   | "WrongKey"
+  | "BadLocalSchema"
   | "DatabaseDamaged"
   | "DiskFull"
   | "StorageFailed"

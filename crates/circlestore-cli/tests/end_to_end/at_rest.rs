@@ -118,6 +118,13 @@ fn a_purge_leaves_no_trace_in_the_file_or_its_wal() {
     let ben = ada.invite("ben");
     let lost = ben.field(&["circle", "create", "SECRET team"], "id");
     let kept = ben.field(&["circle", "create", "Other team"], "id");
+    ben.ok(&["local", "CREATE VIRTUAL TABLE search__note USING fts5(body, content = note, tokenize = 'trigram case_sensitive 1');
+                      CREATE VIRTUAL TABLE search__words USING fts5(body, content = note);
+                      CREATE TABLE local__draft (circle REFERENCES circlestore_circles, body)"]);
+    ben.ok(&[
+        "sql",
+        &format!("INSERT INTO local__draft VALUES ('{lost}', 'SECRET draft'), ('{kept}', 'KEPT')"),
+    ]);
     for _ in 0..12 {
         ben.write(&[churn(&lost, "SECRET"), churn(&kept, "KEPT")].join(";"));
         ben.sync();
@@ -131,7 +138,8 @@ fn a_purge_leaves_no_trace_in_the_file_or_its_wal() {
 
     ben.ok(&["circle", "leave", &lost]);
     ben.sync();
-    assert_eq!(traces(&ben, "SECRET"), 0);
+    assert_eq!(traces(&ben, "SECRET") + traces(&ben, "secret"), 0);
+    assert_eq!((ben.count("search__note('KEPT')"), ben.count("local__draft")), (rows.len(), 1));
     assert_eq!(ben.rows("SELECT * FROM note ORDER BY id"), rows);
 
     ada.sync();

@@ -66,3 +66,23 @@ fn the_guide_to_merge_rules_is_true() {
 fn the_guide_to_migrations_is_true() {
     follow(include_str!("../../../../docs/migrations.md"));
 }
+
+#[test]
+fn the_guide_to_live_queries_is_true() {
+    follow(include_str!("../../../../docs/live-queries.md"));
+}
+
+#[test]
+fn the_guide_to_encryption_is_true() {
+    follow(include_str!("../../../../docs/encryption.md"));
+}
+
+#[test]
+fn the_guide_to_local_tables_and_search_is_true() {
+    follow(include_str!("../../../../docs/local-tables.md"));
+}
+
+#[test]
+fn the_guide_to_audits_is_true() {
+    follow(include_str!("../../../../docs/audits.md"));
+}

@@ -4,6 +4,7 @@
 mod rig;
 
 mod at_rest;
+mod audits;
 mod bad_input;
 mod chinook;
 mod connecting;
@@ -14,6 +15,7 @@ mod guides;
 mod interface;
 mod kills;
 mod live;
+mod local;
 mod membership;
 mod shell;
 mod sql;

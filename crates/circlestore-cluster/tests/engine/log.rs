@@ -32,7 +32,7 @@ impl Log {
             body,
             signature: Signature::default(),
         };
-        let record = Record::new(STORE, self.tip, vec![self.tip.position; 2], Vec::new(), entry);
+        let record = Record::new(STORE, self.tip, vec![self.tip.position; 2], Vec::new(), 0, entry);
         self.tip = record.tip();
         vec![Arc::new(Filing { record, wraps: Vec::new() })]
     }

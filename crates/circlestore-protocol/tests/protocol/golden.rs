@@ -103,7 +103,12 @@ fn checkpoint_vectors() -> String {
         ToDevice::ChunkKept { hash, kept: true },
         ToDevice::Chunk { hash, bytes: Some("sealed".into()) },
     ];
-    [kinds.map(line), to_relay.map(line), to_device.map(line)].concat().concat()
+    let audit = [
+        line(ToRelay::Audit { trail: Trail::Writes(audience), after, through }),
+        line(ToRelay::Audit { trail: Trail::Roster(audience), after, through }),
+        line(ToDevice::Audit(AuditPage { after, through, entries: Vec::new() })),
+    ];
+    [kinds.map(line), to_relay.map(line), to_device.map(line)].concat().concat() + &audit.concat()
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Admission {
             Holding::Missing => return Err(Denial::Stale.into()),
             Holding::Unknown => return Err(Refusal::Busy { retry_ms: HOLD_RETRY_MS }),
         }
-        let filing = self.file(entry, wraps, moment.now)?;
+        let filing = self.file(entry, wraps, moment)?;
         Ok((Answer::Saved(filing.record.receipt()), Some(filing)))
     }
 
@@ -146,9 +146,14 @@ impl Admission {
         self.rosters().check_wraps(entry.author, roster, wraps)
     }
 
-    fn file(&mut self, entry: VerifiedEntry, mut wraps: Vec<Wrap>, now: Duration) -> Result<Filing, Denial> {
+    fn file(
+        &mut self,
+        entry: VerifiedEntry,
+        mut wraps: Vec<Wrap>,
+        Moment { now, unix_ms }: Moment,
+    ) -> Result<Filing, Denial> {
         let (author, epoch_before) = (entry.author, self.store_epoch());
-        let record = self.state.append(entry)?;
+        let record = self.state.append(entry, unix_ms / 1000)?;
         match self.store_epoch() {
             same if same == epoch_before => {}
             Some(_) => self.opening_turn.opened(now),

@@ -10,7 +10,7 @@ use circlestore_protocol::{
 use futures_util::{FutureExt, Sink};
 
 use super::{
-    Allowance, End, Outlet, Reader,
+    Allowance, End, Outlet, Reader, audit,
     offers::survey,
     replies::{Replies, Reply},
     rosters::send_rosters,
@@ -140,6 +140,10 @@ impl Feed {
                     Err(Unserved::Trimmed) => ToDevice::Trimmed(circle).into(),
                     page => ToDevice::History(page?).into(),
                 }
+            }
+            Reply::Audit { trail, after, through } => {
+                ToDevice::Audit(Box::pin(audit::page(&self.log, self.reader, trail, after, through)).await?)
+                    .into()
             }
             Reply::Survey(audience, terms) => {
                 let purpose = Purpose::Load(self.data.sent);

@@ -4,6 +4,7 @@
 //! page of memory, and when the tail has moved on without it, it reads from the engine.
 
 mod allowance;
+mod audit;
 mod chunks;
 mod enrolment;
 mod feed;

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, CircleId, Position, Terms, limits::IN_FLIGHT_ENTRIES, message::ToDevice,
+    Audience, CircleId, Position, Terms,
+    limits::IN_FLIGHT_ENTRIES,
+    message::{ToDevice, Trail},
 };
 use futures_util::future::BoxFuture;
 use tokio::sync::mpsc;
@@ -19,6 +21,11 @@ pub(super) enum Reply {
         through: Option<Position>,
     },
     Survey(Audience, Box<Terms>),
+    Audit {
+        trail: Trail,
+        after: Position,
+        through: Position,
+    },
 }
 
 pub(super) type Awaited<T> = BoxFuture<'static, Result<T, End>>;

@@ -73,6 +73,7 @@ impl Requests {
             ToRelay::Survey { audience, terms } if terms.refused.len() <= limits::REFUSED => {
                 later(Reply::Survey(audience, terms.into()))
             }
+            ToRelay::Audit { trail, after, through } => later(Reply::Audit { trail, after, through }),
             ToRelay::Ping(token) => {
                 let log = self.store.log.clone();
                 async move {

@@ -2,7 +2,7 @@
 
 use rusqlite::hooks::AuthAction;
 
-use crate::schema::DROPPED_PREFIX;
+use crate::{local::SEARCH, schema::DROPPED_PREFIX};
 
 /// Whose statement the connection is compiling or running.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -83,13 +83,15 @@ pub(super) fn authorize(caller: Caller, action: AuthAction<'_>) -> Result<(), Re
         AuthAction::Function { function_name: name } => {
             refuse_if(has_prefix(name, &UNSAFE_FUNCTIONS), &|| Refusal::Function(name.into()))
         }
+        // FTS5 runs this one, to learn of other processes' commits.
+        AuthAction::Pragma { pragma_name: "data_version", .. } => Ok(()),
         AuthAction::Pragma { pragma_name: name, .. } => {
             refuse_if(!is_one_of(name, &DESCRIBING_PRAGMAS), &|| Refusal::Pragma(name.into()))
         }
         AuthAction::Insert { table_name: table }
         | AuthAction::Update { table_name: table, .. }
         | AuthAction::Delete { table_name: table } => {
-            refuse_if(has_prefix(table, &["circlestore_", "sqlite_"]), &|| {
+            refuse_if(has_prefix(table, &["circlestore_", "sqlite_", SEARCH]), &|| {
                 Refusal::SystemTable(table.into())
             })?;
             refuse_if(caller != Caller::AppWrite, &|| Refusal::WriteInQuery)

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Error, Result, Rows, Value,
     key::Key,
+    local::Touches,
     schema::{Column, ColumnId, Table, TableId},
     state::{catalog::Catalog, edit::Edit, tables::Place},
     value::Row,
@@ -29,6 +30,7 @@ pub(super) struct Recording {
     catalog: Arc<Catalog>,
     touched: BTreeMap<Key, Touched>,
     departures: Departures,
+    local: Touches,
     unreadable_key: bool,
     strict: bool,
     /// What `uuid7()` returned.
@@ -43,6 +45,7 @@ struct Touched {
 
 impl Recording {
     pub(super) fn note(&mut self, table: &str, case: &PreUpdateCase) {
+        self.local.note(table, case);
         let catalog = self.catalog.clone();
         let Some(table) = catalog.schema.table_named(table) else { return };
         let (old, new) = match case {
@@ -102,6 +105,7 @@ impl Rows {
             catalog: self.catalog.clone(),
             touched: BTreeMap::new(),
             departures: Departures::default(),
+            local: self.local_tables.touches(),
             unreadable_key: false,
             strict: false,
             minted: BTreeSet::new(),
@@ -123,7 +127,7 @@ impl Rows {
         touched.filter_map(|it| self.catalog.schema[it.table].audience_of(&it.key)?.circle()).collect()
     }
 
-    /// Ends the write and returns its net changes. Whatever the outcome, the tables are left as they were
+    /// Ends the write and returns its net changes. Whatever the outcome, the synced tables are left as they were
     /// before the capture: [`apply_tentative`](Self::apply_tentative) puts the changes in.
     pub fn finish_capture(&mut self) -> Result<Draft> {
         let recording = self.sandbox.state().recording.take();
@@ -132,8 +136,10 @@ impl Rows {
         let read = |touched: &Touched| tables.row(&schema[touched.table], &touched.key);
         let after: Result<Vec<_>> = recording.touched.values().map(read).collect();
         let departed = recording.departures.standing(&self.connection);
+        let local = self.local_tables.read(&self.connection, recording.local);
         let taken_back = self.take_back_capture();
         let (after, mut departed, ()) = (after?, departed?, taken_back?);
+        local?.put_back(&self.connection)?;
         if recording.unreadable_key {
             return Err(Error::InvalidText);
         }

@@ -13,19 +13,22 @@ use super::{
     functions::{self, Entropy},
     reads::TableSet,
 };
+use crate::local::Touches;
 
 /// SQLite calls back on the caller's thread, so the lock is never contended, and is never held across a call.
 #[derive(Clone, Default)]
 pub(crate) struct Sandbox(Arc<Mutex<State>>);
 
 #[derive(Default)]
-pub(super) struct State {
+pub(crate) struct State {
     pub(super) caller: Caller,
     /// Why the authorizer last said no. SQLite's own message is only "not authorized".
     pub(super) refusal: Option<Refusal>,
     pub(super) recording: Option<Recording>,
     /// Kept only while there are live queries.
     pub(super) changed: Option<TableSet>,
+    /// The rows that search indexes have yet to catch up with.
+    pub(crate) indexed: Touches,
 }
 
 /// While this lives, statements are another caller's. It remembers whose they were before.
@@ -53,6 +56,7 @@ impl Sandbox {
         let hook = move |_: Action, _: &str, table: &str, case: &PreUpdateCase| {
             let mut state = shared.state();
             state.changed.iter_mut().for_each(|changed| changed.insert(table));
+            state.indexed.note(table, case);
             if let State { caller: Caller::AppWrite, recording: Some(recording), .. } = &mut *state {
                 recording.note(table, case);
             }
@@ -72,7 +76,7 @@ impl Sandbox {
         Entered(self, std::mem::replace(&mut state.caller, caller))
     }
 
-    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+    pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

@@ -140,7 +140,7 @@ impl Rows {
     }
 
     /// Tells the app's mistakes from the database's failures.
-    pub(super) fn blame(&self, error: Error) -> Error {
+    pub(crate) fn blame(&self, error: Error) -> Error {
         let Error::Storage(error) = error else { return error };
         if let Some(refusal) = self.sandbox.state().refusal.take() {
             refusal.into()

@@ -79,5 +79,7 @@ fn screen_alteration(rest: Statement) -> Result<(), Problem> {
 pub(super) fn is_reserved(name: &str) -> bool {
     // A table called `pragma_…` would hide the function through which columns are looked up.
     let name = name.to_ascii_lowercase();
-    ["circlestore_", "sqlite_", "pragma_"].iter().any(|prefix| name.starts_with(prefix))
+    ["circlestore_", "sqlite_", "pragma_", crate::local::LOCAL, crate::local::SEARCH]
+        .iter()
+        .any(|prefix| name.starts_with(prefix))
 }

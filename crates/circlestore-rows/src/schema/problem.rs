@@ -188,7 +188,8 @@ impl Problem {
             ),
             Self::Reserved(name) => unsupported(
                 &format!("the name `{name}` is reserved"),
-                "names that start with `circlestore_`, `sqlite_` or `pragma_` belong to the system, as do `true` and `false`",
+                "names that start with `circlestore_`, `sqlite_`, `pragma_`, `local__` or `search__` belong to \
+                 the system, as do `true` and `false`",
                 "choose another name",
             ),
             Self::TableFromQuery => explanation(

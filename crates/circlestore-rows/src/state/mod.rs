@@ -15,7 +15,7 @@ mod purge;
 pub(crate) mod remains;
 mod resolved;
 mod reveal;
-mod scrub;
+pub(crate) mod scrub;
 mod statements;
 pub(crate) mod tables;
 mod twins;

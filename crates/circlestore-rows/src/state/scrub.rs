@@ -5,7 +5,7 @@
 //! written again, onto clean pages.
 
 use circlestore_protocol::Audience;
-use rusqlite::config::DbConfig;
+use rusqlite::{Connection, config::DbConfig};
 
 use crate::{
     Result, Rows,
@@ -26,16 +26,21 @@ impl Rows {
     pub fn tables_to_scrub(&self, audience: Audience) -> Vec<String> {
         let tables = self.catalog.schema.tables.iter();
         let tables = tables.filter(|table| table.audience.is_some() || audience == Audience::Store);
-        let tables = tables.flat_map(|table| [lasting_name(table), table.aside_name()]);
-        tables.chain(OWN.map(String::from)).collect()
+        let tables: Vec<_> = tables.collect();
+        let local = self.searches.over(&tables).chain(self.local_tables.with_circles());
+        let synced = tables.iter().flat_map(|table| [lasting_name(table), table.aside_name()]);
+        local.chain(synced).chain(OWN.map(String::from)).collect()
     }
 
     /// Writes a table and its indexes again, with the same rows, if it still exists.
     pub fn scrub(&mut self, table: &str) -> Result<()> {
+        if self.searches.has(table) {
+            return self.rebuild_search(table);
+        }
         let catalog = self.catalog.clone();
         let table =
             catalog.schema.tables.iter().find(|it| lasting_name(it) == table).map_or(table, |it| &it.name);
-        let columns = self.stored_columns(table)?;
+        let columns = stored_columns(&self.connection, table)?;
         if columns.is_empty() {
             return Ok(());
         }
@@ -53,17 +58,6 @@ impl Rows {
         rewritten
     }
 
-    /// Quoted, and led by the rowid if it has one.
-    pub(crate) fn stored_columns(&self, table: &str) -> Result<Vec<String>> {
-        let mut select = self.connection.prepare_cached(
-            "SELECT '_rowid_' FROM pragma_table_list(?1) WHERE NOT wr
-             UNION ALL SELECT name FROM pragma_table_xinfo(?1) WHERE NOT hidden",
-        )?;
-        Ok(select
-            .query_map([table], |row| Ok(quote(row.get_ref(0)?.as_str()?)))?
-            .collect::<Result<_, _>>()?)
-    }
-
     /// Runs statements that leave every row as it was.
     fn unobserved(&mut self, statements: &str) -> Result<()> {
         self.sandbox.watch(&mut self.connection, false)?;
@@ -71,4 +65,13 @@ impl Rows {
         self.sandbox.watch(&mut self.connection, true)?;
         Ok(outcome?)
     }
+}
+
+/// Quoted, and led by the rowid if the table has one.
+pub(crate) fn stored_columns(connection: &Connection, table: &str) -> Result<Vec<String>> {
+    let mut select = connection.prepare_cached(
+        "SELECT '_rowid_' FROM pragma_table_list(?1) WHERE NOT wr
+         UNION ALL SELECT name FROM pragma_table_xinfo(?1) WHERE NOT hidden",
+    )?;
+    Ok(select.query_map([table], |row| Ok(quote(row.get_ref(0)?.as_str()?)))?.collect::<Result<_, _>>()?)
 }

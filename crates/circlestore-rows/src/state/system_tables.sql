@@ -87,3 +87,10 @@ CREATE TABLE IF NOT EXISTS circlestore__digests (
   audience TEXT PRIMARY KEY,
   sum      BLOB NOT NULL
 );
+
+-- The search indexes of this device: FTS5's arguments, and the synced columns that fill them.
+CREATE TABLE IF NOT EXISTS circlestore__searches (
+  name      TEXT PRIMARY KEY COLLATE NOCASE,
+  arguments TEXT NOT NULL,
+  source    BLOB NOT NULL
+) WITHOUT ROWID;

@@ -116,6 +116,7 @@ impl Rows {
 
     /// Frees a table's pages without visiting its rows, which SQLite does only while no hook is watching.
     pub(super) fn truncate(&mut self, table: &str) -> Result<()> {
+        self.searches.are_stale = true;
         self.sandbox.watch(&mut self.connection, false)?;
         let deleted =
             self.tables(Place::Shown).execute(&format!("DELETE FROM {table}"), iter::empty::<Value>());

@@ -1,7 +1,9 @@
 //! A device on a real machine: its folder, and the thread and sockets that drive its [`crate::Syncer`].
 
+mod audit;
 mod driver;
 mod encryption;
+mod export;
 mod folder;
 mod link;
 mod lookout;

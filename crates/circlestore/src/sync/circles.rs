@@ -306,6 +306,7 @@ impl Batch<'_> {
     fn purge(&mut self, circle: CircleId) -> Result<()> {
         self.take_writes_off()?;
         self.database.rows.purge(circle)?;
+        self.database.rows.purge_local(circle)?;
         self.database.hide_circle(circle)?;
         self.database.give_up_verdicts(circle)?;
         self.drop_work_on(circle)?;

@@ -5,6 +5,7 @@
 //! `writes` and `circles`). What goes out is chosen from the outbox (`plan`) or noticed in the rosters (`chores`),
 //! then sealed and tracked (`outbound`, `pipeline`). `checkpoints` is the short cut through a long log.
 
+mod audit;
 mod batch;
 mod body;
 mod checkpoints;
@@ -26,6 +27,7 @@ use circlestore_protocol::{
     message::{ToDevice, ToRelay},
 };
 
+pub use self::audit::{Audit, Deed, Log, LogEntry, LogQuery, Subject};
 pub use self::checkpoints::CheckpointRules;
 pub(crate) use self::checkpoints::Shelf;
 pub use self::rotation::Rotation;
@@ -255,7 +257,11 @@ impl Syncer {
         }
         self.has_traces |= events.iter().any(|event| matches!(event, Event::AccessLost(_)));
         self.device.announce(locked, events);
-        self.has_traces = self.has_traces && !self.device.wipe_traces();
+        if self.has_traces {
+            self.has_traces = !self.device.wipe_traces();
+            // A search index that is built again lists its rows in another order.
+            self.device.refresh_watches();
+        }
         Ok(())
     }
 }

@@ -95,7 +95,7 @@ impl Sample<'_> {
             records.rfind(|record| record.streams().any(|(it, _)| it == stream)).map(Record::position)
         };
         let priors = Stream::of(&entry).map(|stream| prior(stream).unwrap_or_default()).collect();
-        let record = Record::new(self.store, self.tip, priors, ends, entry);
+        let record = Record::new(self.store, self.tip, priors, ends, self.tip.position.0, entry);
         let wrap = |(index, &recipient)| {
             let bytes = vec![index as u8; Wrap::BYTES].into();
             FiledWrap::new(record.position(), Wrap { audience: STORE, epoch: Epoch(0), recipient, bytes })

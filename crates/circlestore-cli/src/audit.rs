@@ -1,0 +1,119 @@
+//! `log` and `export`: what an auditor asks for.
+
+use std::{
+    path::Path,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use circlestore::{Audience, Deed, Device, Log, LogEntry, LogQuery, Position, ResultSet, Subject};
+use serde_json::{Value, json};
+
+use crate::{Output, Result, progress, table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Only this table's rows
+    table: Option<String>,
+    /// Only the row with this primary key, less its audience column
+    #[arg(allow_negative_numbers = true)]
+    key: Vec<String>,
+    /// A circle's id or name; without it, the store
+    #[arg(long)]
+    circle: Option<String>,
+    /// Changes to members, devices and keys, and not to rows
+    #[arg(long, conflicts_with = "table")]
+    roster: bool,
+    /// Only what came after this position
+    #[arg(long, value_name = "POSITION", default_value = "0")]
+    after: u64,
+    /// Only so many of the latest entries
+    #[arg(long, value_name = "N", default_value = "1000")]
+    limit: usize,
+}
+
+pub fn log(device: &Device, arguments: Arguments, output: Output) -> Result<()> {
+    progress::sync(device, None)?;
+    let circle = arguments.circle.map(|circle| device.find_circle(&circle)).transpose()?;
+    let subject = match arguments.table {
+        Some(table) => Subject::Rows { table, key: arguments.key.into_iter().map(Into::into).collect() },
+        None if arguments.roster => Subject::Roster,
+        None => Subject::Writes,
+    };
+    let (audience, after) = (circle.map_or(Audience::Store, Into::into), Position(arguments.after));
+    let log = device.log(&LogQuery { audience, subject, after, limit: arguments.limit })?;
+    if output.json {
+        return output.json(&json!({
+            "entries": log.entries.iter().map(to_json).collect::<Value>(),
+            "after": log.after.0,
+            "left_out": log.left_out,
+            "proven_whole": log.is_proven_whole,
+        }));
+    }
+    output.text(if log.entries.is_empty() {
+        "No entries.".into()
+    } else {
+        table::draw(&to_table(&log)).to_string()
+    })?;
+    if log.after > after {
+        output.text(format_args!("The relays no longer have the writes up to position {}.", log.after))?;
+    }
+    if log.left_out > 0 {
+        output.text(format_args!("{} older entries are left out; raise --limit.", log.left_out))?;
+    }
+    Ok(())
+}
+
+pub fn export(device: &Device, file: &Path, output: Output) -> Result<()> {
+    let position = device.export(file)?;
+    let text =
+        format_args!("Wrote the rows at position {position} to {}. It is not encrypted.", file.display());
+    output.reply(json!({ "file": file.to_string_lossy(), "position": position.0 }), text)
+}
+
+/// The change, its table and its content, for each thing that the entry did.
+fn changes(deed: &Deed) -> Vec<(&str, Option<&str>, String)> {
+    match deed {
+        Deed::Rows(rows) if rows.is_empty() => vec![("none", None, "{}".into())],
+        Deed::Rows(rows) => rows.iter().map(|it| (it.change, Some(&*it.table), it.content.clone())).collect(),
+        Deed::Migration(ddl) => vec![("migrate", None, json!({ "ddl": ddl }).to_string())],
+        Deed::Roster { change, content } => vec![(change, None, content.clone())],
+        Deed::Unreadable => vec![("unreadable", None, "{}".into())],
+    }
+}
+
+/// The time is a relay's word, and so may be any number.
+fn time(entry: &LogEntry) -> String {
+    const END_OF_9999: u64 = 253_402_300_799;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(entry.saved_at.min(END_OF_9999)))
+        .to_string()
+}
+
+fn to_json(entry: &LogEntry) -> Value {
+    let changes = changes(&entry.deed).into_iter().map(|(change, table, content)| {
+        let content: Value = serde_json::from_str(&content).unwrap_or_default();
+        json!({ "change": change, "table": table, "content": content })
+    });
+    json!({
+        "position": entry.position.0,
+        "saved_at": time(entry),
+        "id": entry.id.to_string(),
+        "user": entry.user.to_string(),
+        "name": entry.user_name,
+        "device": entry.device.to_string(),
+        "verdict": entry.error.unwrap_or("applied"),
+        "changes": changes.collect::<Value>(),
+    })
+}
+
+fn to_table(log: &Log) -> ResultSet {
+    let rows = log.entries.iter().flat_map(|entry| {
+        changes(&entry.deed).into_iter().map(move |(change, table, content)| {
+            let who = entry.user_name.clone().unwrap_or_else(|| entry.user.to_string());
+            let what = table.map_or(change.to_owned(), |table| format!("{change} {table}"));
+            let verdict = entry.error.unwrap_or("applied").to_owned();
+            [entry.position.to_string(), time(entry), who, what, verdict, content].map(Into::into).to_vec()
+        })
+    });
+    let columns = ["position", "saved", "by", "change", "verdict", "content"].map(Into::into).to_vec();
+    ResultSet { columns, rows: rows.collect(), changes: 0 }
+}

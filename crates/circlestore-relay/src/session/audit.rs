@@ -1,0 +1,48 @@
+//! Reading out what is left of an audience's history, with the time at which each entry was saved.
+
+use circlestore_protocol::{
+    Position,
+    message::{AuditPage, Trail},
+};
+
+use super::Reader;
+use crate::{
+    Unserved,
+    engine::Stretch,
+    log::Log,
+    record::{Record, Stream},
+};
+
+/// Whoever may read a trail now may read all of it, as a new member can.
+pub(super) async fn page(
+    log: &Log,
+    reader: Reader,
+    trail: Trail,
+    after: Position,
+    through: Position,
+) -> Result<AuditPage, Unserved> {
+    if through > log.head().position || !may_read(log, reader, trail) {
+        return Ok(AuditPage { after, through: after, entries: Vec::new() });
+    }
+    let stream = match trail {
+        Trail::Writes(audience) => Stream::Writes(audience),
+        Trail::Roster(audience) => Stream::Roster(audience),
+    };
+    let after = after.max(log.refresh_floors().await?.whole_after(stream));
+    let page = log.read(&[Stretch { stream, after, through }]).await?;
+    let through = page.items.last().filter(|_| !page.is_last).map_or(through, Record::position);
+    let show = |record: &Record| (record.saved_at, record.showing(|it| it == trail.audience()));
+    Ok(AuditPage { after, through, entries: page.items.iter().map(show).collect() })
+}
+
+fn may_read(log: &Log, reader: Reader, trail: Trail) -> bool {
+    let view = log.view();
+    let (rosters, now) = (view.state.rosters(), view.state.tip().position.next());
+    match (trail, trail.audience().circle()) {
+        (Trail::Roster(_), Some(circle)) => rosters
+            .store()
+            .acting_user(reader.id, now)
+            .is_ok_and(|user| rosters.sees_roster(user, circle, now)),
+        _ => rosters.access(reader.id, trail.audience(), now).is_some(),
+    }
+}

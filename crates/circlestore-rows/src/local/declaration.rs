@@ -1,0 +1,162 @@
+//! The DDL by which an app declares its local tables and search indexes.
+
+use bumpalo::Bump;
+use fallible_iterator::FallibleIterator;
+use sqlite3_parser::{
+    ast::{AlterTableBody, Cmd, CreateTableBody, QualifiedName, Stmt},
+    lexer::sql::Parser,
+};
+
+use super::{LOCAL, SEARCH, search::Source};
+use crate::{Error, Result, Rows, schema::quote};
+
+/// Why a declaration of local tables or search indexes is refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum BadLocal {
+    #[error("{0}; correct the SQL")]
+    Syntax(String),
+    #[error(
+        "only CREATE, ALTER and DROP of local tables, their indexes and search indexes are allowed here, with no \
+         TEMP and no AS SELECT; change the synced schema by a migration"
+    )]
+    Statement,
+    #[error("the name {name} must start with {prefix}, so that no migration can ever want it")]
+    Name { name: String, prefix: &'static str },
+    #[error(
+        "{0} references a table, and nothing would enforce that; only circlestore_circles may be referenced, to have \
+         rows purged with their circle"
+    )]
+    Reference(String),
+    #[error("a local column cannot be called _rowid_; choose another name")]
+    RowidColumn,
+    #[error("a search index is `USING fts5(COLUMN, ..., content = TABLE)`, over a synced table; correct {0}")]
+    Source(String),
+    #[error(
+        "{0} is neither a column of the indexed table nor one of the options content, tokenize and prefix"
+    )]
+    Argument(String),
+}
+
+impl Rows {
+    /// Runs DDL for local tables and search indexes, inside a transaction. After an error, roll back.
+    pub fn declare_local(&mut self, ddl: &str) -> Result<()> {
+        let before = self.sqlite_schema_version()?;
+        let (known, bump) = (self.schema_version.take(), Bump::new());
+        let mut parser = Parser::new(&bump, ddl.as_bytes());
+        while let Some(command) = parser.next().map_err(|error| BadLocal::Syntax(error.to_string()))? {
+            let Cmd::Stmt(statement) = &command else { return Err(BadLocal::Statement.into()) };
+            self.declare(statement, &command.to_string()).map_err(|error| self.blame(error))?;
+        }
+        self.check_local_tables()?;
+        // An app declares at each start, and that must not cost a pass over every indexed row.
+        if self.sqlite_schema_version()? == before {
+            self.schema_version = known;
+            return Ok(());
+        }
+        self.load_catalog()
+    }
+
+    /// `sql` is the statement as the parser prints it, so that what runs is what was checked.
+    fn declare(&mut self, statement: &Stmt<'_>, sql: &str) -> Result<()> {
+        match statement {
+            Stmt::CreateVirtualTable { if_not_exists, tbl_name, module_name, args } => {
+                let name = named(tbl_name, SEARCH)?;
+                if !module_name.0.eq_ignore_ascii_case("fts5") {
+                    return Err(BadLocal::Source(name).into());
+                } else if *if_not_exists && self.connection.table_exists(None, name.as_str())? {
+                    return Ok(());
+                }
+                let (arguments, source) = self.read_search(&name, args.unwrap_or_default())?;
+                return self.create_search(&name, &arguments, &source);
+            }
+            Stmt::DropTable { if_exists, tbl_name } if named(tbl_name, SEARCH).is_ok() => {
+                let name = named(tbl_name, SEARCH)?;
+                let was_there = self.drop_search(&name)?.is_some();
+                return if was_there || *if_exists { Ok(()) } else { Err(BadLocal::Source(name).into()) };
+            }
+            Stmt::CreateTable {
+                temporary: false,
+                tbl_name,
+                body: CreateTableBody::ColumnsAndConstraints { .. },
+                ..
+            } => named(tbl_name, LOCAL)?,
+            Stmt::CreateIndex { idx_name, tbl_name, .. } => {
+                named(idx_name, LOCAL).and(prefixed(tbl_name.0, LOCAL))?
+            }
+            Stmt::AlterTable(name, AlterTableBody::RenameTo(new)) => {
+                named(name, LOCAL).and(prefixed(new.0, LOCAL))?
+            }
+            Stmt::AlterTable(name, _)
+            | Stmt::DropTable { tbl_name: name, .. }
+            | Stmt::DropIndex { idx_name: name, .. } => named(name, LOCAL)?,
+            _ => return Err(BadLocal::Statement.into()),
+        };
+        Ok(self.connection.execute(sql, []).map(drop)?)
+    }
+
+    /// The arguments for FTS5, with the table's key added as columns that are not searched.
+    fn read_search(&self, name: &str, arguments: &[&str]) -> Result<(String, Source)> {
+        let (options, columns): (Vec<&str>, Vec<&str>) = arguments.iter().partition(|it| it.contains('='));
+        let (mut content, mut passed_on) = (None, Vec::new());
+        for option in options {
+            let (key, value) = option.split_once('=').unwrap_or_default();
+            match key.trim().to_ascii_lowercase().as_str() {
+                "content" => content = Some(unquoted(value)),
+                "tokenize" | "prefix" => passed_on.push(option.to_owned()),
+                _ => return Err(BadLocal::Argument(option.into()).into()),
+            }
+        }
+        let schema = self.schema().ok_or(Error::StoreReloading)?;
+        let table = content.and_then(|content| schema.table_named(&content));
+        let table = table.filter(|table| table.past.dropped.is_none() && !columns.is_empty());
+        let table = table.ok_or_else(|| BadLocal::Source(name.into()))?;
+        let id =
+            |column: &&str| table.column_named(&unquoted(column)).ok_or(BadLocal::Argument((*column).into()));
+        let searched: Vec<_> = columns.iter().map(id).collect::<Result<_, _>>()?;
+        let key = table.primary_key.iter().map(|key| key.column).filter(|id| !searched.contains(id));
+        let columns: Vec<_> = searched.iter().copied().chain(key).collect();
+        let declared = columns.iter().map(|id| {
+            quote(&table.columns[*id].name) + if searched.contains(id) { "" } else { " UNINDEXED" }
+        });
+        let arguments = declared.chain(passed_on).collect::<Vec<_>>().join(", ");
+        Ok((arguments, Source { table: table.id, columns, key_length: table.primary_key.len() }))
+    }
+
+    fn check_local_tables(&self) -> Result<()> {
+        let first_with = |pragma: &str, condition: &str| -> Result<Option<String>> {
+            let sql = format!(
+                "SELECT local.name FROM sqlite_schema AS local, pragma_{pragma}(local.name) AS it
+                 WHERE local.type = 'table' AND lower(local.name) GLOB '{LOCAL}*' AND {condition}"
+            );
+            Ok(self.connection.prepare(&sql)?.query_map([], |row| row.get(0))?.next().transpose()?)
+        };
+        if let Some(table) = first_with("foreign_key_list", r#"lower(it."table") <> 'circlestore_circles'"#)?
+        {
+            return Err(BadLocal::Reference(table).into());
+        }
+        first_with("table_xinfo", "lower(it.name) = '_rowid_'")?
+            .map_or(Ok(()), |_| Err(BadLocal::RowidColumn.into()))
+    }
+}
+
+fn named(name: &QualifiedName<'_>, prefix: &'static str) -> Result<String, BadLocal> {
+    if name.db_name.is_some() { Err(BadLocal::Statement) } else { prefixed(name.name.0, prefix) }
+}
+
+fn prefixed(name: &str, prefix: &'static str) -> Result<String, BadLocal> {
+    let name = unquoted(name);
+    if name.to_ascii_lowercase().starts_with(prefix) {
+        Ok(name)
+    } else {
+        Err(BadLocal::Name { name, prefix })
+    }
+}
+
+fn unquoted(name: &str) -> String {
+    let name = name.trim();
+    let inside = |(open, close): (&str, &str)| {
+        Some(name.strip_prefix(open)?.strip_suffix(close)?.replace(&close.repeat(2), close))
+    };
+    [("\"", "\""), ("'", "'"), ("`", "`"), ("[", "]")].into_iter().find_map(inside).unwrap_or(name.into())
+}

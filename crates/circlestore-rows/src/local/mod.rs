@@ -1,0 +1,17 @@
+//! What an app keeps on one device alone: local tables, and search indexes over synced rows.
+//!
+//! Neither can touch a verdict. Their names have prefixes that no schema may use, nothing of theirs is attached to a
+//! synced table, not even a trigger, and the fold never reads them.
+
+mod declaration;
+mod search;
+mod tables;
+mod touches;
+
+pub use self::declaration::BadLocal;
+pub(crate) use self::{search::Searches, tables::LocalTables, touches::Touches};
+
+/// Starts the name of each local table, and of its indexes.
+pub(crate) const LOCAL: &str = "local__";
+/// Starts the name of each search index.
+pub(crate) const SEARCH: &str = "search__";

@@ -1,0 +1,55 @@
+//! Running an [`Audit`] against the device's relays.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use url::Url;
+
+use super::link::Dialer;
+use crate::{Audit, Device, Error, Log, LogQuery, Result};
+
+/// A relay that sends no byte for this long is given up.
+const SILENCE: Duration = Duration::from_secs(10);
+
+impl Device {
+    /// Asks a relay who changed some rows or a roster, and when, up to where this device has synced.
+    ///
+    /// It reads every write to the audience that the relays still have, so for a busy store give `after`.
+    pub fn log(&self, query: &LogQuery) -> Result<Log> {
+        let folder = self.folder()?;
+        let dialer = Dialer::new(&self.relays()?, &folder.options)?;
+        let ask_in_turn = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = runtime.map_err(|source| folder.failed(source))?;
+            let mut answer = Err(Error::BadRelayUrl(String::new()));
+            for url in &dialer.relays {
+                answer = runtime.block_on(ask(&dialer, url, Audit::new(self, query)?));
+                if !matches!(answer, Err(Error::RelayUnreachable(_))) {
+                    break;
+                }
+            }
+            runtime.shutdown_background();
+            answer
+        };
+        // The caller's thread may be an async one, which must not block on a runtime.
+        let answer = std::thread::scope(|scope| scope.spawn(ask_in_turn).join());
+        answer.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+async fn ask(dialer: &Dialer, url: &Url, mut audit: Audit) -> Result<Log> {
+    let silent = || Error::RelayUnreachable(format!("{url} is silent"));
+    let mut link = timeout(SILENCE, dialer.dial(url)).await.map_err(|_| silent())??;
+    while !audit.is_done() {
+        let Ok(messages) = timeout(SILENCE, link.exchange()).await else {
+            if link.heard_at().elapsed() < SILENCE {
+                continue;
+            }
+            return Err(silent());
+        };
+        for message in messages? {
+            link.queue(audit.handle(message)?.into_iter().collect());
+        }
+    }
+    audit.finish()
+}

@@ -1,0 +1,165 @@
+//! An entry of the log, in the words of an audit.
+
+use circlestore_protocol::{
+    Audience, Change, DeviceId, Entry, Invitee, Position, Purpose, UserId, VerifiedEntry, WriteId,
+    message::Trail,
+};
+use circlestore_rows::LoggedChange;
+use serde_json::{Value as Json, json};
+
+use super::Audit;
+use crate::{
+    Result, Tampering,
+    sync::{body::Body, knowledge::Knowledge},
+};
+
+/// One write or roster change.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogEntry {
+    /// Its place in the log, which is the true order.
+    pub position: Position,
+    /// When it entered the log, in seconds since 1970, by the relay's clock. No author can set this, and no reader can
+    /// check it. A write that was made offline was made earlier.
+    pub saved_at: u64,
+    /// Its id.
+    pub id: WriteId,
+    /// The device that signed it.
+    pub device: DeviceId,
+    /// Whose device that is.
+    pub user: UserId,
+    /// Their name, also if they have since been revoked.
+    pub user_name: Option<String>,
+    /// What it asked for.
+    pub deed: Deed,
+    /// Why it lost, if it did.
+    pub error: Option<&'static str>,
+}
+
+/// What an entry asked for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Deed {
+    /// Those of a write's changes that the audit is about. What followed from them, such as a cascade, is in no log.
+    Rows(Vec<LoggedChange>),
+    /// A migration's DDL.
+    Migration(String),
+    /// A change to the roster.
+    Roster {
+        /// `found`, `invite`, `link`, `join`, `revoke`, `create`, `add`, `remove`, `keeper`, `rotate` or `reset`.
+        change: &'static str,
+        /// The details, as a JSON object.
+        content: String,
+    },
+    /// A write that this device has no key for, or that does not parse. It may be about any row.
+    Unreadable,
+}
+
+impl Audit {
+    /// `None` for an entry that the audit is not about. Only the others' signatures are worth their time.
+    pub(super) fn describe(
+        &self,
+        position: Position,
+        saved_at: u64,
+        entry: VerifiedEntry,
+    ) -> Result<Option<LogEntry>> {
+        let misplaced = Tampering::Disorder(position);
+        let (deed, error) = match self.trail {
+            Trail::Roster(audience) => {
+                let roster = entry.roster().filter(|roster| roster.audience == audience).ok_or(misplaced)?;
+                (self.knowledge.roster_deed(&roster.change), None)
+            }
+            Trail::Writes(audience) => self.write_deed(audience, position, &entry)?,
+        };
+        let Some(deed) = deed else { return Ok(None) };
+        let (rosters, device, id) = (&self.knowledge.rosters, entry.author, entry.stamp.id);
+        rosters.verify(entry.into_entry()).map_err(|denial| Tampering::Entry(position, denial))?;
+        let user = rosters.store().holder(device).ok_or(misplaced)?.user;
+        Ok(Some(LogEntry {
+            position,
+            saved_at,
+            id,
+            device,
+            user,
+            user_name: self.knowledge.name_of(user),
+            deed,
+            error,
+        }))
+    }
+
+    fn write_deed(
+        &self,
+        audience: Audience,
+        position: Position,
+        entry: &VerifiedEntry,
+    ) -> Result<(Option<Deed>, Option<&'static str>)> {
+        let write = entry.write().ok_or(Tampering::Disorder(position))?;
+        let part = write.part(audience).ok_or(Tampering::Disorder(position))?;
+        self.knowledge
+            .rosters
+            .check_part(entry, part, position)
+            .map_err(|it| Tampering::Entry(position, it))?;
+        if !write.has_changes() {
+            return Ok((None, None));
+        }
+        let body = self.knowledge.unseal(entry, part);
+        let rows = &self.device.lock().rows;
+        let deed = match body {
+            Body::Changes(part) => {
+                let changes = rows.logged_changes(position, &part, &self.filter);
+                (!changes.is_empty() || self.filter.passes_all()).then_some(Deed::Rows(changes))
+            }
+            Body::Migration(ddl) => self.filter.passes_all().then_some(Deed::Migration(ddl)),
+            _ => Some(Deed::Unreadable),
+        };
+        let Some(deed) = deed else { return Ok((None, None)) };
+        Ok((
+            Some(deed),
+            rows.verdict_of(audience, entry.author, entry.stamp.id, position)?.map(|loss| loss.name()),
+        ))
+    }
+}
+
+impl Knowledge {
+    /// The entry with its signature unchecked.
+    pub(super) fn trusting(&self, position: Position, entry: Entry) -> Result<VerifiedEntry, Tampering> {
+        let signer = self.rosters.signer(&entry).map_err(|denial| Tampering::Entry(position, denial))?;
+        Ok(entry.trust(self.rosters.id(), signer))
+    }
+
+    fn name_of(&self, user: UserId) -> Option<String> {
+        let (epoch, name) = &self.rosters.store().user(user)?.name;
+        self.keyring.text(Audience::Store, *epoch, Purpose::Name, name)
+    }
+
+    /// `None` for devices' asking each other for keys, which changes nobody's rights.
+    fn roster_deed(&self, change: &Change) -> Option<Deed> {
+        let user = |id: &UserId| json!({ "id": id.to_string(), "name": self.name_of(*id) });
+        let users = |ids: &[UserId]| ids.iter().map(user).collect::<Json>();
+        let (change, content) = match change {
+            Change::Found { .. } => ("found", json!({})),
+            Change::Invite { keys, invitee: Invitee::OwnDevice, .. } => {
+                ("link", json!({ "code": keys.id().to_string() }))
+            }
+            Change::Invite { keys, invitee: Invitee::NewUser { admin, epoch, name }, .. } => {
+                let name = self.keyring.text(Audience::Store, *epoch, Purpose::Name, name);
+                ("invite", json!({ "code": keys.id().to_string(), "name": name, "admin": admin }))
+            }
+            Change::Join { invite, .. } => ("join", json!({ "code": invite.to_string() })),
+            Change::Revoke { users: ids, devices } => {
+                let devices: Json = devices.iter().map(ToString::to_string).collect();
+                ("revoke", json!({ "users": users(ids), "devices": devices }))
+            }
+            Change::Create { .. } => ("create", json!({})),
+            Change::Add { users: ids, role, .. } => {
+                ("add", json!({ "users": users(ids), "role": role.name() }))
+            }
+            Change::Remove { users: ids, .. } => ("remove", json!({ "users": users(ids) })),
+            Change::Keeper { user: id, trusted } => {
+                ("keeper", json!({ "user": user(id), "trusted": trusted }))
+            }
+            Change::Open(opening) if opening.void.is_empty() => ("rotate", json!({ "epoch": opening.epoch })),
+            Change::Open(opening) => ("reset", json!({ "epoch": opening.epoch, "given_up": opening.void })),
+            Change::AskKey(_) | Change::Rewrap(..) => return None,
+        };
+        Some(Deed::Roster { change, content: content.to_string() })
+    }
+}

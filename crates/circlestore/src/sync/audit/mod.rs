@@ -1,0 +1,191 @@
+//! Who did what, read again from a relay. A device keeps no history of its own, so an audit costs nothing until it
+//! is asked for, and reaches writes that came before the device did.
+//!
+//! Like the [`crate::Syncer`], an [`Audit`] has no socket. It has a connection of its own, and changes nothing.
+
+mod entries;
+
+use std::collections::VecDeque;
+
+use circlestore_protocol::{
+    Audience, Chain, Position,
+    message::{AuditPage, Hello, Mark, Placed, ToDevice, ToRelay, Trail, VERSION},
+};
+use circlestore_rows::{RowFilter, Value};
+
+pub use self::entries::{Deed, LogEntry};
+use super::knowledge::Knowledge;
+use crate::{Device, Error, Result, Tampering, database::Database};
+
+/// An audit has no use for live blocks.
+const CADENCE_MS: u32 = 60_000;
+
+/// What an audit is about, in one audience.
+#[derive(Debug, Clone)]
+pub enum Subject {
+    /// Its members, devices and keys.
+    Roster,
+    /// All its rows, and for the store its schema.
+    Writes,
+    /// One table's rows.
+    Rows {
+        /// The table.
+        table: String,
+        /// Empty for all of them, or one row's primary key, less the audience column.
+        key: Vec<Value>,
+    },
+}
+
+/// What to read of the log.
+#[derive(Debug, Clone)]
+pub struct LogQuery {
+    /// The store, or a circle.
+    pub audience: Audience,
+    /// What about it.
+    pub subject: Subject,
+    /// Reads only what came after this position.
+    pub after: Position,
+    /// Keeps only so many of the latest entries.
+    pub limit: usize,
+}
+
+/// What an audit found. Every entry's signature has been checked.
+#[derive(Debug, Clone, Default)]
+pub struct Log {
+    /// Oldest first.
+    pub entries: VecDeque<LogEntry>,
+    /// How many older ones the limit left out.
+    pub left_out: u64,
+    /// It covers what came after this position: the one asked for, or the last that the relay has trimmed.
+    pub after: Position,
+    /// Whether it is certain that the relay left nothing out. That can be checked only from the log's start.
+    pub is_proven_whole: bool,
+}
+
+/// One reading of the log, as far as this device has synced, over one connection.
+pub struct Audit {
+    device: Device,
+    knowledge: Knowledge,
+    mark: Mark,
+    trail: Trail,
+    filter: RowFilter,
+    limit: usize,
+    /// The trail's hash chain as this device has it, and as the pages so far make it.
+    expected: Chain,
+    chain: Chain,
+    reached: Position,
+    log: Log,
+}
+
+impl Audit {
+    /// Fails if the device may not read what is asked for. The relay speaks first.
+    pub fn new(device: &Device, query: &LogQuery) -> Result<Self> {
+        device.lock().read(|database| {
+            let knowledge = Knowledge::load(database, device.store())?;
+            let (trail, filter) = match &query.subject {
+                Subject::Roster => (Trail::Roster(query.audience), RowFilter::default()),
+                Subject::Writes => (Trail::Writes(query.audience), RowFilter::default()),
+                Subject::Rows { table, key } => {
+                    (Trail::Writes(query.audience), database.rows.row_filter(table, key)?)
+                }
+            };
+            Ok(Self {
+                device: device.clone(),
+                expected: chain_of(trail, database, &knowledge)?,
+                knowledge,
+                mark: database.progress.roster,
+                trail,
+                filter,
+                limit: query.limit,
+                chain: Chain::default(),
+                reached: query.after,
+                log: Log { after: query.after, ..Log::default() },
+            })
+        })
+    }
+
+    /// Takes in a message, and returns the one to send next, if any.
+    pub fn handle(&mut self, message: ToDevice) -> Result<Option<ToRelay>> {
+        match message {
+            ToDevice::Challenge { version: VERSION, nonce } => return Ok(Some(self.hello(nonce))),
+            ToDevice::Challenge { version, .. } => return Err(Error::UnsupportedVersion(version)),
+            ToDevice::Bye(farewell) => {
+                return Err(Error::RelayUnreachable(format!("the relay said {farewell:?}")));
+            }
+            ToDevice::Welcome { .. } => {}
+            ToDevice::Audit(page) => self.read(page)?,
+            _ => return Ok(None),
+        }
+        let (trail, after, through) = (self.trail, self.reached, self.expected.last());
+        Ok((!self.is_done()).then_some(ToRelay::Audit { trail, after, through }))
+    }
+
+    /// Whether there is nothing more to ask for.
+    pub fn is_done(&self) -> bool {
+        self.reached >= self.expected.last()
+    }
+
+    /// The result, once it is done.
+    pub fn finish(self) -> Result<Log> {
+        let is_proven_whole = self.log.after == Position::START;
+        if is_proven_whole && self.chain != self.expected {
+            return Err(Tampering::Fork.into());
+        }
+        Ok(Log { is_proven_whole, ..self.log })
+    }
+
+    fn hello(&self, nonce: [u8; 16]) -> ToRelay {
+        let (store, identity) = (self.device.store(), &self.device.0.identity);
+        let (keys, signature) = (identity.keys(), identity.sign(Hello::proof(store, &nonce)));
+        let (roster, data) = (self.mark, self.mark);
+        ToRelay::Hello(
+            Hello { store, keys, signature, roster, data, cadence_ms: CADENCE_MS, terms: None }.into(),
+        )
+    }
+
+    fn read(&mut self, AuditPage { after, through, entries }: AuditPage) -> Result<()> {
+        if through <= self.reached {
+            return Err(Error::NotAMember(self.trail.audience()));
+        } else if after > self.reached {
+            // Rosters are kept for ever.
+            let Trail::Writes(_) = self.trail else { return Err(Tampering::Disorder(self.reached).into()) };
+            self.log = Log { after, ..Log::default() };
+            self.reached = after;
+        }
+        for (saved_at, Placed { position, entry }) in entries {
+            if position <= self.reached || position > through.min(self.expected.last()) {
+                return Err(Tampering::Disorder(self.reached).into());
+            }
+            self.reached = position;
+            let entry = self.knowledge.trusting(position, entry)?;
+            self.chain.extend(&entry, position);
+            let found = self.describe(position, saved_at, entry)?;
+            self.log.entries.extend(found);
+            if self.log.entries.len() > self.limit {
+                self.log.entries.pop_front();
+                self.log.left_out += 1;
+            }
+        }
+        self.reached = through;
+        Ok(())
+    }
+}
+
+fn chain_of(trail: Trail, database: &Database, knowledge: &Knowledge) -> Result<Chain> {
+    let (user, rosters) = (database.user()?, &knowledge.rosters);
+    let chain = match (trail, trail.audience().circle()) {
+        _ if knowledge.revoked => None,
+        (Trail::Roster(_), Some(circle))
+            if !rosters.sees_roster(user, circle, circlestore_protocol::Rosters::NOW) =>
+        {
+            None
+        }
+        (Trail::Roster(audience), _) => rosters.chain(audience),
+        (Trail::Writes(_), None) => Some(&database.progress.chain),
+        (Trail::Writes(_), Some(circle)) if knowledge.loading.contains(&circle) => {
+            return Err(Error::CircleReloading(circle));
+        }
+        (Trail::Writes(_), Some(circle)) => knowledge.held.get(&circle).map(|held| &held.chain),
+    };
+    chain.cloned().ok_or(Error::NotAMember(trail.audience()))
+}
