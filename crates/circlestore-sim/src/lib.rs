@@ -15,6 +15,7 @@
 //! ```
 
 mod actions;
+mod auditing;
 mod catalog;
 mod check;
 mod coverage;

@@ -155,5 +155,6 @@ pub(crate) fn conclude(world: &mut World) -> Checked {
             world.checker.check_healed(phone, world.phones[phone].device())?;
         }
     }
+    world.audit()?;
     world.checker.check_secrets()
 }

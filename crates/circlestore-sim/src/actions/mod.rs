@@ -7,6 +7,7 @@ pub mod liar;
 pub mod membership;
 mod misleader;
 mod repairs;
+pub mod screens;
 mod statements;
 pub mod writes;
 
@@ -46,6 +47,7 @@ pub const ACTIONS: &[Action] = &[
     action("resolve", 10, OFTEN, repairs::resolve),
     action("move", 6, OFTEN, repairs::move_row),
     action("migrate", 2, SOMETIMES, writes::migrate),
+    action("open screens", 5, SOMETIMES, screens::open),
     action("invite", 2, SOMETIMES, membership::invite),
     action("link", 3, OFTEN, membership::link),
     action("join", 8, ALWAYS, membership::join),

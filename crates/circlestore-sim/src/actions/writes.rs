@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, rc::Rc};
 use circlestore::{Audience, AudienceState, Committed, WriteId};
 use serde::Deserialize;
 
-use super::{membership::queue, statements::Writer};
+use super::{membership::queue, screens, statements::Writer};
 use crate::{
     catalog::{Catalog, Row, select, texts},
     check::Made,
@@ -128,11 +128,15 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
         audiences.iter().flat_map(|audience| vec![*audience; pick(&mut rng, &[1, 1, 2, 3])]).collect();
     let (marker, diary) = (format!("w{}.", world.writes), world.diary.clone());
     let mut writer = Writer { rng: &mut rng, catalog: &catalog, rows, marker, keys: world.mix.keys };
+    let tally = screens::tally(world, phone);
     let is_strict = world.rng.u8(..8) == 0;
     let result = world.use_app(phone, |device| {
         device.transaction(|transaction| {
             if is_strict {
                 transaction.strict()?;
+            }
+            if tally.is_some() {
+                transaction.execute(screens::COUNT, &[])?;
             }
             let mut touched = Vec::new();
             for audience in statements {
@@ -146,6 +150,10 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
             Ok(touched)
         })
     })?;
+    if let Some((before, result)) = tally.zip(result.as_ref()) {
+        let is_in_step = screens::tally(world, phone) == Some(before + i64::from(result.is_ok()));
+        ensure!(is_in_step, Order, "d{phone} commits its local rows and its synced rows apart");
+    }
     take_outcome(world, phone, audiences, result)
 }
 

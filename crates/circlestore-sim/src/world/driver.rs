@@ -5,6 +5,7 @@ use circlestore_protocol::message::ToDevice;
 
 use super::{World, disk::Failure};
 use crate::{
+    actions::screens,
     check::Restart,
     diary::describe_reply,
     violation::{Checked, ensure},
@@ -148,6 +149,7 @@ impl World {
     }
 
     pub fn look_at(&mut self, phone: usize) -> Checked {
+        screens::check(self, phone)?;
         self.checker.look_at(phone, self.phones[phone].device())
     }
 }

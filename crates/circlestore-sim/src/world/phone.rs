@@ -10,13 +10,14 @@ use super::{
     disk::{Disk, Image},
     entropy::Dice,
 };
-use crate::violation::Checked;
+use crate::{actions::screens::Screen, violation::Checked};
 
 /// What a crash wipes.
 pub struct App {
     pub device: Device,
     pub syncer: Syncer,
     pub events: Arc<Mutex<Vec<Event>>>,
+    pub screens: Vec<Screen>,
     _subscription: Subscription,
 }
 
@@ -25,7 +26,7 @@ impl App {
         let events = Arc::<Mutex<Vec<Event>>>::default();
         let heard = events.clone();
         let _subscription = device.subscribe(move |event| heard.lock().push(event.clone()));
-        Ok(Self { syncer: Syncer::new(&device)?, device, events, _subscription })
+        Ok(Self { syncer: Syncer::new(&device)?, device, events, screens: Vec::new(), _subscription })
     }
 }
 

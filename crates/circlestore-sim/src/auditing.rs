@@ -1,0 +1,72 @@
+//! Once all is quiet, a device audits each audience that it reads. It must be told of exactly what is in the log.
+
+use circlestore::{Audit, Log, LogQuery, Position, Subject};
+use circlestore_protocol::{
+    Change, Entry,
+    codec::{decode, encode},
+};
+
+use crate::{
+    actions::writes::ready_audiences,
+    violation::{Checked, ensure, violation},
+    world::World,
+};
+
+/// Far more steps than the pages of a simulated log take.
+const STEPS: usize = 10_000;
+
+impl World {
+    pub fn audit(&mut self) -> Checked {
+        let is_fit = |world: &World, it: usize| world.present().contains(&it) && world.phones[it].is_usable();
+        let Some(phone) = self.any_phone(is_fit) else { return Ok(()) };
+        for audience in ready_audiences(self, phone)? {
+            for subject in [Subject::Roster, Subject::Writes] {
+                let query = LogQuery { audience, subject, after: Position::START, limit: usize::MAX };
+                let log = self.read_log(phone, &query)?;
+                let told = log.entries.iter().map(|it| (it.position.0, it.device, it.id));
+                let logged =
+                    self.checker.entries().filter(|(at, entry)| *at > log.after.0 && is_about(entry, &query));
+                let logged = logged.map(|(at, entry)| (at, entry.author, entry.stamp.id));
+                let (told, logged): (Vec<_>, Vec<_>) = (told.collect(), logged.collect());
+                ensure!(
+                    told == logged,
+                    Agreement,
+                    "d{phone} finds {told:?} for {query:?}, and not {logged:?}"
+                );
+
+                self.diary.count(if log.is_proven_whole { "audit" } else { "audit of a trimmed log" });
+            }
+        }
+        Ok(())
+    }
+
+    fn read_log(&mut self, phone: usize, query: &LogQuery) -> Checked<Log> {
+        let (mut audit, relay) =
+            (Audit::new(self.phones[phone].device(), query)?, &mut self.relays.running[0]);
+        let connection = relay.connect();
+        for _ in 0..STEPS {
+            if audit.is_done() {
+                relay.disconnect(connection);
+                return Ok(audit.finish()?);
+            }
+            relay.run();
+            let Some(bytes) = relay.receive(connection) else {
+                relay.advance(std::time::Duration::from_millis(1));
+                continue;
+            };
+            let message = decode(&bytes).map_err(|_| violation!(Soundness, "a relay sends nonsense"))?;
+            audit.handle(message)?.into_iter().for_each(|request| relay.send(connection, encode(&request)));
+        }
+        Err(violation!(Liveness, "d{phone} never ends its audit of {query:?}"))
+    }
+}
+
+fn is_about(entry: &Entry, query: &LogQuery) -> bool {
+    let audience = query.audience;
+    match query.subject {
+        Subject::Roster => entry.roster().is_some_and(|it| {
+            it.audience == audience && !matches!(it.change, Change::AskKey(_) | Change::Rewrap(..))
+        }),
+        _ => entry.write().is_some_and(|write| write.has_changes() && write.part(audience).is_some()),
+    }
+}
