@@ -45,6 +45,8 @@ enum Command {
         database: PathBuf,
         #[arg(long)]
         plain: Option<PathBuf>,
+        #[arg(long)]
+        encrypt: bool,
     },
 }
 
@@ -55,7 +57,9 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Relay(arguments) => relay_process::serve(arguments)?,
         Command::CatchUp(arguments) => fleet::catch_up::run(&arguments)?,
         Command::Timed { order } => fleet::catch_up::timed::child(&order)?,
-        Command::Replay { database, plain } => bench::catch_up::child(&database, plain.as_deref())?,
+        Command::Replay { database, plain, encrypt } => {
+            bench::catch_up::child(&database, plain.as_deref(), encrypt)?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

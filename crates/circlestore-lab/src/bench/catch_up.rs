@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use circlestore::{Device, Options};
+use circlestore::Device;
 use circlestore_protocol::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,12 @@ pub(super) fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Res
         rig.sync()?;
         let before = rig.reader.status()?.position;
         write_backlog(rig, sizes.catch_up_writes / sizes.rounds, &backlog)?;
-        ours.add(Command::new(&program).arg("replay").arg(rig.path("reader")))?;
+        ours.add(
+            Command::new(&program)
+                .arg("replay")
+                .arg(rig.path("reader"))
+                .args(rig.encrypt.then_some("--encrypt")),
+        )?;
         plain.add(
             Command::new(&program).arg("replay").arg(rig.path("reader.db")).arg("--plain").arg(&backlog),
         )?;
@@ -80,10 +85,10 @@ fn write_backlog(rig: &mut Rig, count: u32, path: &Path) -> Result<()> {
 }
 
 /// The child's side: a device's folder, or a plain database with its backlog.
-pub fn child(database: &Path, backlog: Option<&Path>) -> Result<()> {
+pub fn child(database: &Path, backlog: Option<&Path>, encrypt: bool) -> Result<()> {
     let began = Instant::now();
     match backlog {
-        None => Device::open(database, Options::default())?.sync(Some(PATIENCE))?,
+        None => Device::open(database, super::rig::options(encrypt))?.sync(Some(PATIENCE))?,
         Some(backlog) => apply_backlog(&Plain::open(database)?, BufReader::new(File::open(backlog)?))?,
     }
     let seconds = began.elapsed().as_secs_f64();

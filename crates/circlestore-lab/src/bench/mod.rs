@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Where to keep the databases; it should be on a real disk
     #[arg(long, value_name = "DIR", default_value = ".")]
     scratch: PathBuf,
+    /// Gives the devices' folders a key; plain SQLite stays plain
+    #[arg(long)]
+    encrypt: bool,
     /// Prints one JSON object
     #[arg(long)]
     json: bool,
@@ -82,7 +85,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Class::ALL.into_iter().try_for_each(|class| data.require(class))?;
 
     eprintln!("building the store");
-    let mut rig = Rig::new(data, seed, sizes.circles, &arguments.scratch)?;
+    let mut rig = Rig::new(data, seed, sizes.circles, &arguments.scratch, arguments.encrypt)?;
     let mut figures = Figures::default();
     eprintln!("local commits");
     commit::measure(&mut rig, sizes, &mut figures)?;

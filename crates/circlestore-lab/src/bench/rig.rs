@@ -21,6 +21,10 @@ const FIRST_ROWS_A_WRITE: u64 = 2_000;
 /// Far longer than any step takes. It turns a hang into an error.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
+pub fn options(encrypt: bool) -> Options {
+    Options { key: encrypt.then(|| [7; 32].into()), ..Options::default() }
+}
+
 pub struct Rig {
     pub data: Data,
     pub circles: Vec<CircleId>,
@@ -29,22 +33,23 @@ pub struct Rig {
     pub plain_writer: Plain,
     pub plain_reader: Plain,
     pub relay: RelayProcess,
+    pub encrypt: bool,
     draws: Draws,
     serial: u64,
     folder: TempDir,
 }
 
 impl Rig {
-    pub fn new(data: Data, seed: u64, circles: u32, scratch: &Path) -> Result<Self> {
+    pub fn new(data: Data, seed: u64, circles: u32, scratch: &Path, encrypt: bool) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix(".lab-").tempdir_in(scratch)?;
         let path = |name| folder.path().join(name);
         let relay = RelayProcess::start(&path("relay"), &[])?;
         let (relays, schema) = (vec![relay.url.clone()], data.ddl().to_owned());
         let store = NewStore { relays, schema, user: "writer".into(), token: None };
-        let writer = Device::create(&path("writer"), &store, Options::default())?;
+        let writer = Device::create(&path("writer"), &store, options(encrypt))?;
         let invitation = writer.invite("reader", false, Invitation::WEEK)?;
         writer.sync(Some(PATIENCE))?;
-        let reader = Device::join(&path("reader"), &invitation.code, Options::default())?;
+        let reader = Device::join(&path("reader"), &invitation.code, options(encrypt))?;
 
         let create = |number| {
             let circle = writer.create_circle(&format!("team {number}"))?;
@@ -63,6 +68,7 @@ impl Rig {
             plain_writer,
             plain_reader,
             relay,
+            encrypt,
             draws,
             serial: 0,
             folder,
