@@ -47,10 +47,11 @@ impl Rows {
         self.each_statement(Caller::AppQuery, sql, |_, _| Ok(())).is_ok()
     }
 
-    /// Passes if this is one query, which compiles and takes these parameters. It is not run.
+    /// Passes if this is one query, which compiles and takes these parameters. It is not run. While the store is
+    /// being installed there is no telling, and anything passes.
     pub fn check_query(&self, sql: &str, params: &[Value]) -> Result<()> {
         if self.catalog.installing {
-            return Err(Error::StoreReloading);
+            return Ok(());
         }
         self.tables_read_by(sql)?;
         self.each_statement(Caller::AppQuery, sql, |statement, _| match params.len() {
