@@ -1,0 +1,34 @@
+# Leaving nothing of a purged circle
+
+**The problem.** `grep` found a removed circle's text in the database's free pages.
+
+**The wrong guess** was that `secure_delete` would be the whole answer. In plain SQLite (Python's module): a `WITHOUT ROWID`
+table with one index, 6,000 random `REPLACE`s over four circles, then a `DELETE` of one. Copies of its text left in the
+file, over ten seeds:
+
+| `secure_delete` | copies | files with any |
+| --- | --- | --- |
+| off | 22,881 | 10 of 10 |
+| `FAST` | 9,887 | 10 of 10 |
+| on | **52** | 10 of 10 |
+
+Deleted cells and freed pages are zeroed. The rest are presumably old copies of cells that a rebalancing moved, in pages
+that live on. So the b-trees have to be written again: all of them, by `VACUUM`, or those that can hold a circle's rows.
+
+One 112 MB folder with 100,000 circle rows that stay, 200,000 store rows, and all those writes in its outbox. One run
+each, in memory-backed files, on an overloaded machine, so these are CPU seconds:
+
+| | |
+| --- | --- |
+| `VACUUM` of a copy, with Python's SQLite | 0.65 |
+| a sync that leaves an empty circle and rewrites those tables (development build) | 0.75 |
+| the same with a search index on the 100,000 rows | 1.9 |
+
+**Here the rewrite is no cheaper.** It was chosen for how it grows. `VACUUM` copies the whole store, two million rows on
+every phone, under one lock and through a temporary copy that an encrypted device would hold in memory. The rewrite
+leaves tables with no audience column alone, and lets go of the lock after each table. It needs `secure_delete` always on.
+
+A large table that holds both store and circle rows gets no such saving, and is copied through memory at each purge.
+
+Two more places held the text: the outbox's record of the device's own applied writes, and the WAL, which is now
+checkpointed and truncated last. The list of tables still owed is committed with the purge, so a crash only delays it.
