@@ -210,7 +210,8 @@ fn testify(world: &mut World, phone: usize, audience: Audience) -> Checked<Place
 }
 
 fn write(world: &mut World, phone: usize, audience: Audience) -> Checked {
-    let catalog = world.checker.expecting()?.at(0).catalog.clone();
+    let position = world.phones[phone].device().status()?.position;
+    let catalog = world.checker.expecting()?.at(position.0).catalog.clone();
     let table = catalog
         .tables
         .iter()

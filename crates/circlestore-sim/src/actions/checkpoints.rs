@@ -5,6 +5,7 @@ use circlestore::Audience;
 use super::{
     faults,
     membership::{self, queue},
+    migrations,
     writes::{self, ready_audiences, write_to},
 };
 use crate::{
@@ -55,7 +56,7 @@ pub fn strike_a_load(world: &mut World) -> Checked {
     };
     let Some(&audience) = world.checker.routes(phone).loading.first() else { return Ok(()) };
     match world.rng.u8(..6) {
-        0 => hold_up(world, phone, writes::migrate),
+        0 => hold_up(world, phone, migrations::add_or_reshape),
         1 => hold_up(world, phone, membership::reset),
         2 => hold_up(world, phone, |world| expel(world, phone, audience)),
         _ => strike(world, phone),
@@ -67,7 +68,7 @@ pub fn strike_a_publication(world: &mut World) -> Checked {
         return Ok(());
     };
     match world.rng.u8(..6) {
-        0 => hold_up(world, phone, writes::migrate),
+        0 => hold_up(world, phone, migrations::add_or_reshape),
         1 => hold_up(world, phone, membership::remove),
         2 => faults::crash_relay(world),
         _ => strike(world, phone),

@@ -5,6 +5,7 @@ pub mod faults;
 mod forgeries;
 pub mod liar;
 pub mod membership;
+mod migrations;
 mod misleader;
 mod repairs;
 pub mod screens;
@@ -46,7 +47,8 @@ pub const ACTIONS: &[Action] = &[
     action("forbidden write", 3, OFTEN, writes::forbidden_write),
     action("resolve", 10, OFTEN, repairs::resolve),
     action("move", 6, OFTEN, repairs::move_row),
-    action("migrate", 2, SOMETIMES, writes::migrate),
+    action("migrate", 2, SOMETIMES, migrations::add_to_schema),
+    action("reshape the schema", 5, SOMETIMES, migrations::reshape_schema),
     action("open screens", 5, SOMETIMES, screens::open),
     action("invite", 2, SOMETIMES, membership::invite),
     action("link", 3, OFTEN, membership::link),

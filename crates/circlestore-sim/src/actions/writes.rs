@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, rc::Rc};
 use circlestore::{Audience, AudienceState, Committed, WriteId};
 use serde::Deserialize;
 
-use super::{membership::queue, screens, statements::Writer};
+use super::{screens, statements::Writer};
 use crate::{
     catalog::{Catalog, Row, select, texts},
     check::Made,
@@ -91,7 +91,7 @@ pub fn race_on_a_rule(world: &mut World) -> Checked {
         let is_there = ready_audiences(world, rival)?.contains(audience);
         let sql = edits[world.rng.usize(..edits.len())].clone()
             + pick(&mut world.rng, &["", "; INSERT INTO depot DEFAULT VALUES"]);
-        if is_there && catalog_of(world, rival)?.is_some() {
+        if is_there && catalog_of(world, rival)?.is_some_and(|catalog| has_the_first_names(&catalog)) {
             world.diary.note(|| format!("d{rival} runs {sql}"));
             let result = world.use_app(rival, |device| device.execute(&sql, &[]))?;
             let result =
@@ -100,6 +100,14 @@ pub fn race_on_a_rule(world: &mut World) -> Checked {
         }
     }
     Ok(())
+}
+
+/// Whether no migration has renamed or dropped what that race is about.
+fn has_the_first_names(catalog: &Catalog) -> bool {
+    let has = |table: &str, column: &str| {
+        catalog.tables.iter().any(|it| it.name == table && it.columns.iter().any(|it| it.name == column))
+    };
+    has("crate", "total") && has("crate", "first_depot") && has("depot", "id")
 }
 
 pub fn ready_audiences(world: &World, phone: usize) -> Checked<Vec<Audience>> {
@@ -282,29 +290,4 @@ fn across_circles(
         table.name, parent.audience, parent.id
     );
     Some((sql, "ReferenceOutsideAudience"))
-}
-
-/// The names are few, so two admins may make the same migration.
-pub fn migrate(world: &mut World) -> Checked {
-    let is_admin = |world: &World, it: usize| {
-        world.phones[it].is_usable() && world.checker.members.is_admin(world.phones[it].device().id())
-    };
-    let Some(phone) = world.any_phone(is_admin) else { return Ok(()) };
-    let Some(catalog) = catalog_of(world, phone)? else { return Ok(()) };
-    let (table, n) = (&catalog.tables[world.rng.usize(..catalog.tables.len())], world.rng.u8(..2));
-    let (name, key) = (
-        &table.name,
-        if table.plain_columns().next().is_some_and(|id| id.is_text) { "TEXT" } else { "INTEGER" },
-    );
-    let pairing = if table.in_circles { "audience, " } else { "" };
-    let ddl = match world.rng.u8(..3) {
-        0 => format!("ALTER TABLE {name} ADD COLUMN extra{n} INTEGER NOT NULL DEFAULT 7"),
-        1 => format!("CREATE INDEX {name}_by_text ON {name} (text)"),
-        _ => format!(
-            "CREATE TABLE later{n} (audience TEXT NOT NULL REFERENCES circlestore_circles, \
-             id TEXT NOT NULL DEFAULT (uuid7()), origin TEXT, text TEXT, parent {key}, PRIMARY KEY (audience, id), \
-             FOREIGN KEY ({pairing}parent) REFERENCES {name} ON DELETE CASCADE)"
-        ),
-    };
-    queue(world, phone, &ddl, true, |device| device.migrate(&ddl))
 }

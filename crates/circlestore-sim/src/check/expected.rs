@@ -11,13 +11,17 @@ use std::{
 use circlestore::{Audience, DeviceId, Value, WriteId};
 use circlestore_rows::{Change, Part, Purpose};
 
-use super::oracle::{Effect, Oracle};
+use super::{
+    numbering::{Numbering, Stranded},
+    oracle::{Effect, Oracle},
+};
 use crate::{
     catalog::{Catalog, Row},
     violation::{Checked, violation},
 };
 
 /// A write in the log, opened.
+#[derive(Clone)]
 pub struct Opened {
     pub author: DeviceId,
     pub id: WriteId,
@@ -41,6 +45,8 @@ pub enum Kept {
     Lost,
     RowDeleted,
     ParentDeleted,
+    /// `TableDropped` or `ColumnDropped`.
+    Dropped,
 }
 
 /// Something that an audience's conflicts must keep, and the texts that its content must hold.
@@ -56,6 +62,7 @@ pub type Verdicts = BTreeMap<Audience, bool>;
 pub struct Expected {
     outsider: Oracle,
     insider: Oracle,
+    numbering: Numbering,
     lost: BTreeSet<(DeviceId, WriteId, Audience)>,
     /// The state after each position that changed it.
     states: BTreeMap<u64, State>,
@@ -72,6 +79,7 @@ impl Expected {
         let (outsider, insider) = (Oracle::new(schema)?, Oracle::new(schema)?);
         let states = [(0, State { catalog: outsider.catalog.clone(), rows: Rc::default() })].into();
         Ok(Self {
+            numbering: Numbering::new(&outsider.catalog),
             outsider,
             insider,
             states,
@@ -92,12 +100,14 @@ impl Expected {
     }
 
     pub fn decide(&mut self, position: u64, write: &Opened) -> Checked<Verdicts> {
+        let (translated, stranded) = self.numbering.translate(write);
         let (verdicts, effect) = match &write.migration {
             Some(ddl) => {
                 let applies = self.outsider.migrate(ddl)? && self.insider.migrate(ddl)?;
+                self.numbering.follow(&self.outsider.catalog);
                 ([(Audience::Store, applies)].into(), Effect::default())
             }
-            None => self.decide_parts(position, write)?,
+            None => self.decide_parts(position, &translated)?,
         };
         if verdicts.values().any(|applied| *applied) {
             let mut rows = self.insider.rows()?;
@@ -109,7 +119,10 @@ impl Expected {
         }
         self.follow_resolutions(position, write, &verdicts);
         self.owe_losses(position, write, &verdicts);
-        self.owe_casualties(position, write, &verdicts, effect);
+        if write.migration.is_none() {
+            self.owe_stranded(position, stranded, &verdicts);
+            self.owe_casualties(position, &translated, &verdicts, effect);
+        }
         Ok(verdicts)
     }
 
@@ -160,6 +173,12 @@ impl Expected {
             let mut texts: Vec<_> = part.iter().flat_map(|part| &part.changes).map(texts_of).collect();
             texts.resize(texts.len().max(1), Vec::new());
             texts.into_iter().for_each(|texts| self.owe(position, audience, Kept::Lost, texts));
+        }
+    }
+
+    fn owe_stranded(&mut self, position: u64, stranded: Stranded, verdicts: &Verdicts) {
+        for (audience, changes) in stranded.into_iter().filter(|(audience, _)| verdicts[audience]) {
+            changes.iter().for_each(|change| self.owe(position, audience, Kept::Dropped, texts_of(change)));
         }
     }
 

@@ -7,6 +7,7 @@ mod checkpoints;
 mod expected;
 pub mod log;
 pub mod members;
+mod numbering;
 mod oracle;
 mod outbox;
 mod readers;

@@ -73,10 +73,20 @@ impl Oracle {
         ))
     }
 
-    /// Whether SQLite takes the statement.
+    /// Whether SQLite takes the statement, and every reference still has its table.
     pub fn migrate(&mut self, ddl: &str) -> rusqlite::Result<bool> {
-        let applies = self.connection.execute(ddl, []).is_ok();
-        self.catalog = Catalog::read(&self.connection)?.into();
+        self.run("SAVEPOINT migration", [])?;
+        let is_taken = self.connection.execute(ddl, []).is_ok();
+        let catalog = Catalog::read(&self.connection)?;
+        let mut references = catalog.tables.iter().flat_map(|table| &table.references);
+        let applies =
+            is_taken && references.all(|it| catalog.tables.iter().any(|table| table.name == it.parent));
+        if applies {
+            self.catalog = catalog.into();
+        } else {
+            self.run("ROLLBACK TO migration", [])?;
+        }
+        self.run("RELEASE migration", [])?;
         Ok(applies)
     }
 

@@ -252,10 +252,11 @@ fn check_kept(expected: &Expected, place: (u64, Audience), conflicts: &[Conflict
     let kind_of = |(error, _): &Conflict| match error.as_str() {
         "RowDeleted" => Kept::RowDeleted,
         "ParentDeleted" => Kept::ParentDeleted,
+        "TableDropped" | "ColumnDropped" => Kept::Dropped,
         _ => Kept::Lost,
     };
     let owed = expected.owed.get(&place).map_or(&[][..], Vec::as_slice);
-    for kind in [Kept::Lost, Kept::RowDeleted] {
+    for kind in [Kept::Lost, Kept::RowDeleted, Kept::Dropped] {
         let due = owed.iter().filter(|owed| owed.kind == kind).count();
         if conflicts.iter().filter(|conflict| kind_of(conflict) == kind).count() != due {
             return Err(format!("does not keep {due} conflicts of the kind {kind:?}"));

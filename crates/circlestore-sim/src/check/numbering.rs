@@ -1,0 +1,133 @@
+//! Parts number tables and columns as if nothing had ever been dropped. The oracle really drops them.
+
+use std::collections::BTreeMap;
+
+use circlestore::{Audience, Value};
+use circlestore_rows::{Change, Part, schema::TableId};
+
+use super::expected::Opened;
+use crate::catalog::{Catalog, Column, Table};
+
+/// Every table that there has been, in order.
+pub struct Numbering(Vec<Numbered>);
+
+struct Numbered {
+    /// As it was last seen.
+    table: Table,
+    is_dropped: bool,
+    /// Every column that it has had, and whether it is dropped.
+    columns: Vec<(Column, bool)>,
+}
+
+/// The changes of each audience that are wholly or partly to something dropped.
+pub type Stranded = BTreeMap<Audience, Vec<Change>>;
+
+impl Numbering {
+    pub fn new(catalog: &Catalog) -> Self {
+        let mut numbering = Self(Vec::new());
+        numbering.follow(catalog);
+        numbering
+    }
+
+    /// Takes the catalog after one statement, which adds, renames or drops one thing.
+    pub fn follow(&mut self, catalog: &Catalog) {
+        if self.0.iter().filter(|it| !it.is_dropped).count() > catalog.tables.len() {
+            for numbered in &mut self.0 {
+                numbered.is_dropped |= !catalog.tables.iter().any(|table| table.name == numbered.table.name);
+            }
+        }
+        let mut tables = catalog.tables.iter();
+        let remaining = self.0.iter_mut().filter(|it| !it.is_dropped);
+        remaining.zip(&mut tables).for_each(|(numbered, table)| numbered.follow(table));
+        self.0.extend(tables.map(|table| {
+            let columns = table.columns.iter().map(|column| (column.clone(), false)).collect();
+            Numbered { table: table.clone(), is_dropped: false, columns }
+        }));
+    }
+
+    /// The write in the oracle's numbers, without what has been dropped.
+    pub fn translate(&self, write: &Opened) -> (Opened, Stranded) {
+        let (mut translated, mut stranded) = (write.clone(), Stranded::new());
+        for (&audience, part) in &mut translated.parts {
+            if let Some(part) = part {
+                self.translate_part(audience, part, stranded.entry(audience).or_default());
+            }
+        }
+        (translated, stranded)
+    }
+
+    fn translate_part(&self, audience: Audience, part: &mut Part, stranded: &mut Vec<Change>) {
+        let reads = std::mem::take(&mut part.terms.reads).into_iter().chain(std::iter::repeat(Vec::new()));
+        for (change, read) in std::mem::take(&mut part.changes).into_iter().zip(reads) {
+            let number = usize::from(change.table().0);
+            let Some(numbered) = self.0.get(number).filter(|it| it.could_be_honest(audience, &change)) else {
+                return part.changes.push(Change::Delete { table: TableId(u16::MAX), key: Vec::new() });
+            };
+            let table = TableId(self.0[..number].iter().filter(|it| !it.is_dropped).count() as u16);
+            let (translated, loses_a_value) = numbered.translate(table, change.clone());
+            stranded.extend((numbered.is_dropped || loses_a_value).then_some(change));
+            if !numbered.is_dropped {
+                part.changes.push(translated);
+                part.terms.reads.push(numbered.renumber(read));
+            }
+        }
+    }
+}
+
+impl Numbered {
+    fn follow(&mut self, table: &Table) {
+        if table.columns.len() < self.table.columns.len() {
+            for (column, is_dropped) in &mut self.columns {
+                *is_dropped |= !table.columns.iter().any(|it| it.name == column.name);
+            }
+        }
+        let mut columns = table.columns.iter().cloned();
+        let remaining = self.columns.iter_mut().filter(|(_, is_dropped)| !is_dropped);
+        remaining.zip(&mut columns).for_each(|((old, _), new)| *old = new);
+        self.columns.extend(columns.map(|column| (column, false)));
+        self.table = table.clone();
+    }
+
+    /// Whether each column that an insert carries is dropped.
+    fn inserted(&self) -> impl Iterator<Item = bool> {
+        let sent = self.columns.iter().filter(|(column, _)| !column.generated && column.name != "audience");
+        sent.map(|(_, is_dropped)| *is_dropped)
+    }
+
+    /// The oracle judges this too, but sees neither a dropped table nor how long an insert was.
+    fn could_be_honest(&self, audience: Audience, change: &Change) -> bool {
+        let is_free = |number: usize| {
+            self.columns.get(number).is_some_and(|(column, _)| !["audience", "id"].contains(&&*column.name))
+        };
+        self.table.holds(audience)
+            && match change {
+                Change::Insert { values, .. } => values.len() <= self.inserted().count(),
+                Change::Update { values, .. } => values.iter().all(|(number, _)| is_free(*number)),
+                Change::Delete { .. } => true,
+            }
+    }
+
+    /// Also says whether a value had to be left out.
+    fn translate(&self, table: TableId, change: Change) -> (Change, bool) {
+        match change {
+            Change::Insert { values, .. } => {
+                let (left_out, kept): (Vec<_>, Vec<_>) =
+                    values.into_iter().zip(self.inserted()).partition(|(_, is_dropped)| *is_dropped);
+                let values = kept.into_iter().map(|(value, _)| value).collect();
+                (Change::Insert { table, values }, left_out.iter().any(|(value, _)| !value.is_null()))
+            }
+            Change::Update { key, values, .. } => {
+                let (count, values) = (values.len(), self.renumber(values));
+                let loses_a_value = values.len() < count;
+                (Change::Update { table, key, values }, loses_a_value)
+            }
+            Change::Delete { key, .. } => (Change::Delete { table, key }, false),
+        }
+    }
+
+    fn renumber(&self, values: Vec<(usize, Value)>) -> Vec<(usize, Value)> {
+        let is_kept = |number: usize| self.columns.get(number).is_some_and(|(_, is_dropped)| !is_dropped);
+        let kept = values.into_iter().filter(|(number, _)| is_kept(*number));
+        kept.map(|(number, value)| ((0..number).filter(|&it| is_kept(it)).count(), value)).collect()
+    }
+}
