@@ -145,3 +145,30 @@ fn a_migration_reaches_a_device_that_wrote_under_the_old_schema() {
     assert_eq!((ben.outcome(&old), ben.count("tag")), ("applied".into(), 1));
     assert_eq!(cleo.rows("SELECT id, colour FROM item ORDER BY id"), ["new|blue", "old|red"]);
 }
+
+#[test]
+fn a_migration_for_a_newer_library_stops_a_device_which_keeps_its_rows_and_its_writes() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("before"));
+    let ben = ada.invite("ben");
+
+    // This library queues no such migration, so one of the same length is changed in the outbox.
+    let (known, newer) = ("CREATE VIEW known AS SELECT 42;", "PRAGMA circlestore_edition = 2;");
+    assert_eq!(ada.error(&["migrate", &site.file("newer.sql", newer)]), "UnsupportedSchema");
+    ada.ok(&["migrate", &site.file("known.sql", known)]);
+    let database = rusqlite::Connection::open(ada.folder.join("circlestore.db")).unwrap();
+    database
+        .execute("UPDATE circlestore__queue SET task = CAST(replace(task, ?, ?) AS BLOB)", [known, newer])
+        .unwrap();
+    assert_eq!(ada.error(&["sync"]), "UpdateNeeded");
+
+    let position = ben.status()["position"].clone();
+    ben.write(&item("after"));
+    for _ in 0..2 {
+        assert_eq!(ben.error(&["sync"]), "UpdateNeeded");
+    }
+    assert_eq!((ben.count("item"), ben.count("circlestore_conflicts")), (2, 0));
+    assert_eq!(ben.status()["position"], position);
+}
