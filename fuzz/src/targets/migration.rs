@@ -39,6 +39,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
          PRIMARY KEY (circle, id), FOREIGN KEY (circle, item) REFERENCES item ON DELETE CASCADE)",
         "CREATE INDEX by_list ON item (list DESC, code); DROP VIEW coded; DROP TRIGGER noted",
         "CREATE TRIGGER kept BEFORE UPDATE OF n ON t BEGIN DELETE FROM list WHERE t = old.id; END",
+        "ALTER TABLE t RENAME TO u; ALTER TABLE item RENAME COLUMN code TO 'label'",
+        "ALTER TABLE list DROP COLUMN t; DROP VIEW coded; DROP TABLE item",
+        "CREATE UNIQUE INDEX one_n ON t (n > 0, real); DROP INDEX by_field",
     ]
     .map(Vec::from);
     migrations.iter().cloned().chain(migrations.chunks(2).map(frames::join)).collect()

@@ -157,6 +157,26 @@ fn a_mutated_schema_is_refused_by_name_or_installs() {
 }
 
 #[test]
+fn mutated_renames_and_drops_are_refused_by_name_or_run_on_a_device() {
+    let base =
+        accepted(&format!("{SAMPLE}; CREATE TABLE gone (id INT PRIMARY KEY, a NOT NULL, b CHECK (b > 0))"));
+    let ddl = "ALTER TABLE t RENAME COLUMN c TO x1 ; ALTER TABLE p RENAME TO x2 ; ALTER TABLE gone DROP a ;
+               ALTER TABLE gone RENAME b TO a ; DROP TABLE gone";
+    base.migrate(ddl, Position(1)).unwrap_or_else(|errors| panic!("{errors}"));
+    let mut migrated = 0;
+    for seed in 1..=seeds() / 4 {
+        let migration = Dice::from(seed).mutate(ddl);
+        println!("seed {seed}:\n{migration}");
+        if let Ok((next, statements)) = base.migrate(&migration, Position(1)) {
+            Database::with(&base).run_all(&statements);
+            assert_eq!(next.migrate("", Position(2)).unwrap().0.tables, next.tables);
+            migrated += 1;
+        }
+    }
+    assert!(migrated > 0);
+}
+
+#[test]
 fn where_the_checker_lets_an_outsider_null_a_column_sqlite_does_too() {
     let mut nulled = 0;
     for seed in 1..=seeds() {
