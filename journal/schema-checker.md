@@ -75,7 +75,8 @@ column in SQLite over a grid of rows. 60,000 seeds found no failure, and neither
 A device that joins a circle replays old writes under today's tables. So besides never failing on rows, a migration must
 not change any earlier verdict. That rules out things that look harmless:
 
-- Dropping a unique index, or one on `json(x)`: a write that lost to it would now apply.
+- Dropping a unique index, or one on `json(x)`: a write to a circle that lost to it would now apply. The
+  store is never replayed under later tables; see [migrations.md](migrations.md).
 - Referencing a column that could be updated until now: an older update to it would become illegal.
 - `ADD COLUMN x TEXT DEFAULT 1.50`. SQLite fills in older rows by one route and new rows by another, and here they
   differ, so a device that held the row and one that replayed it would disagree. The checker tries each added column on
