@@ -1,0 +1,154 @@
+//! The calls that never wait for the network. Each is one command.
+
+use std::time::Duration;
+
+use circlestore::Value;
+use circlestore_bindings::{Command, Invitation, Rows};
+
+use crate::{device::Core, error::Result, records::Status, transaction::CoreTransaction, watch::CoreWatch};
+
+#[uniffi::export]
+impl Core {
+    /// Reads the confirmed rows, with this device's undecided writes on top.
+    pub async fn query_values(&self, sql: String, parameters: Vec<Value>) -> Result<Rows> {
+        self.queue.run(Command::Query { sql, parameters }).await
+    }
+
+    /// Runs one or more statements as one write, which is durable on this device when the call returns.
+    pub async fn execute_values(&self, sql: String, parameters: Vec<Value>) -> Result<Rows> {
+        self.queue.run(Command::Execute { sql, parameters }).await
+    }
+
+    /// Starts a live query.
+    pub async fn watch_values(&self, sql: String, parameters: Vec<Value>) -> Result<CoreWatch> {
+        CoreWatch::start(self.queue.clone(), self.listeners.watches.clone(), sql, parameters).await
+    }
+
+    /// Opens a transaction. A `strict` one loses if any row that it updates or deletes has changed meanwhile.
+    pub async fn begin(&self, strict: bool) -> Result<CoreTransaction> {
+        CoreTransaction::begin(&self.queue, strict).await
+    }
+
+    /// The rows of `circlestore_conflicts`: what lost or was set aside and is not resolved yet, oldest first.
+    pub async fn conflict_values(&self) -> Result<Rows> {
+        let sql = "SELECT * FROM circlestore_conflicts ORDER BY position, audience DESC, ordinal";
+        self.query_values(sql.into(), Vec::new()).await
+    }
+
+    /// The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first.
+    pub async fn outbox_values(&self) -> Result<Rows> {
+        self.query_values("SELECT * FROM circlestore_outbox".into(), Vec::new()).await
+    }
+
+    /// Moves a row and its descendants to another audience. `key` is its primary key without the audience.
+    pub async fn move_row_values(
+        &self,
+        table: String,
+        key: Vec<Value>,
+        source: String,
+        destination: String,
+    ) -> Result<String> {
+        self.queue.run(Command::MoveRow { table, key, from: source, to: destination }).await
+    }
+
+    /// Makes the lost changes of `write` again and puts back the rows that it set aside. Returns the outbox id.
+    #[uniffi::method(default(audience = None))]
+    pub async fn restore_conflicts(&self, write: String, audience: Option<String>) -> Result<String> {
+        self.queue.run(Command::RestoreConflicts { write, audience }).await
+    }
+
+    /// Takes the conflicts of `write` away for every reader. Returns the outbox id.
+    #[uniffi::method(default(audience = None))]
+    pub async fn dismiss_conflicts(&self, write: String, audience: Option<String>) -> Result<String> {
+        self.queue.run(Command::DismissConflicts { write, audience }).await
+    }
+
+    /// Queues a change to the schema, and returns its outbox id. Only an admin may.
+    pub async fn migrate(&self, ddl: String) -> Result<String> {
+        self.queue.run(Command::Migrate { ddl }).await
+    }
+
+    /// Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none.
+    pub async fn declare_local(&self, ddl: String) -> Result<()> {
+        self.queue.run(Command::DeclareLocal { ddl }).await
+    }
+
+    /// Makes a code for a new user. It works once it is saved, and by default for a week. Only an admin may.
+    #[uniffi::method(default(admin = false, valid_for = None))]
+    pub async fn invite(&self, name: String, admin: bool, valid_for: Option<Duration>) -> Result<Invitation> {
+        self.queue.run(Command::Invite { name, admin, valid_for_ms: valid_for.map(milliseconds) }).await
+    }
+
+    /// Makes a code for another device of this user.
+    #[uniffi::method(default(valid_for = None))]
+    pub async fn link(&self, valid_for: Option<Duration>) -> Result<Invitation> {
+        self.queue.run(Command::Link { valid_for_ms: valid_for.map(milliseconds) }).await
+    }
+
+    /// Creates a circle, which this user manages and can write to at once, and returns the circle's id.
+    pub async fn create_circle(&self, name: String) -> Result<String> {
+        self.queue.run(Command::CreateCircle { name }).await
+    }
+
+    /// Adds users, who get the circle's whole history. Returns the outbox id.
+    #[uniffi::method(default(manager = false))]
+    pub async fn add_members(&self, circle: String, users: Vec<String>, manager: bool) -> Result<String> {
+        self.queue.run(Command::AddMembers { circle, users, manager }).await
+    }
+
+    /// Adds users who may read but not write, or takes that right from members. Returns the outbox id.
+    pub async fn add_read_only(&self, circle: String, users: Vec<String>) -> Result<String> {
+        self.queue.run(Command::AddReadOnly { circle, users }).await
+    }
+
+    /// Removes users from a circle. Its managers may, and any admin. Returns the outbox id.
+    pub async fn remove_members(&self, circle: String, users: Vec<String>) -> Result<String> {
+        self.queue.run(Command::RemoveMembers { circle, users }).await
+    }
+
+    /// Leaves a circle, with all of this user's devices. Returns the outbox id.
+    pub async fn leave_circle(&self, circle: String) -> Result<String> {
+        self.queue.run(Command::LeaveCircle { circle }).await
+    }
+
+    /// Ends users and devices in one change. An admin may end any, and every user their own.
+    #[uniffi::method(default(users = [], devices = []))]
+    pub async fn revoke(&self, users: Vec<String>, devices: Vec<String>) -> Result<String> {
+        self.queue.run(Command::Revoke { users, devices }).await
+    }
+
+    /// Lets a user's devices publish the store's checkpoints, or stops them. Only an admin may.
+    #[uniffi::method(default(trusted = true))]
+    pub async fn trust_keeper(&self, user: String, trusted: bool) -> Result<String> {
+        self.queue.run(Command::TrustKeeper { user, trusted }).await
+    }
+
+    /// The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks.
+    pub async fn reset(&self, audience: String) -> Result<String> {
+        self.queue.run(Command::Reset { audience }).await
+    }
+
+    /// Takes a finished item out of the outbox. Returns whether there was one.
+    pub async fn dismiss(&self, id: String) -> Result<bool> {
+        self.queue.run(Command::Dismiss { id }).await
+    }
+
+    /// Where this device stands, read with no network.
+    pub async fn status(&self) -> Result<Status> {
+        self.queue.run(Command::Status).await
+    }
+
+    /// The relays that this device tries, in turn.
+    pub async fn relays(&self) -> Result<Vec<String>> {
+        self.queue.run(Command::Relays).await
+    }
+
+    /// Replaces the relays, from the next time that the device goes online.
+    pub async fn set_relays(&self, relays: Vec<String>) -> Result<()> {
+        self.queue.run(Command::SetRelays { relays }).await
+    }
+}
+
+fn milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,164 @@
+//! A device's life, and the calls that wait for the network.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use circlestore_bindings::{Command, Connection, Enrolment, Identity};
+use futures_timer::Delay;
+use futures_util::future::select;
+use tokio::sync::{RwLock, oneshot};
+
+use crate::{
+    error::{CirclestoreError, Result},
+    events::{Event, Events, Listeners},
+    gate::gated,
+    opening::Options,
+    records::OutboxItem,
+    worker::Queue,
+};
+
+/// No event comes when another process does the syncing, so whoever waits for an item also looks this often.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
+
+/// One device's copy of a store. Wherever a circle or a user is asked for, its id or its name will do.
+#[derive(uniffi::Object)]
+pub struct Core {
+    pub(crate) queue: Queue,
+    pub(crate) listeners: Arc<Listeners>,
+    identity: Identity,
+    /// Shared by the syncs under way. Going offline waits for them, or they would open connections of their own.
+    syncs: Arc<RwLock<()>>,
+}
+
+impl Core {
+    pub(crate) async fn start(folder: String, enrolment: Enrolment, options: Options) -> Result<Self> {
+        let listeners = Arc::new(Listeners::new(options.events.as_deref()));
+        let started = Self::connect(folder, enrolment, &options, listeners.clone()).await;
+        started.inspect_err(|_| listeners.end_all())
+    }
+
+    async fn connect(
+        folder: String,
+        enrolment: Enrolment,
+        options: &Options,
+        listeners: Arc<Listeners>,
+    ) -> Result<Self> {
+        let is_new = !matches!(enrolment, Enrolment::Open);
+        let hearing = listeners.clone();
+        let tell = Arc::new(move |notice| hearing.hear(notice));
+        let queue = Queue::start(folder.into(), options.opening(enrolment)?, tell).await?;
+        let syncs = Arc::default();
+        let ready = async {
+            if is_new {
+                set_online(&queue, true).await?;
+                sync(&queue, &syncs, None).await?;
+            }
+            set_online(&queue, options.online).await?;
+            queue.run(Command::Identity).await
+        };
+        match ready.await {
+            Ok(identity) => Ok(Self { queue, listeners, identity, syncs }),
+            Err(error) => {
+                queue.stop().await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn await_item(&self, id: String, passing: &[&str]) -> Result<OutboxItem> {
+        let events = self.listeners.subscribe();
+        loop {
+            let item: OutboxItem = self.queue.run(Command::OutboxItem { id: id.clone() }).await?;
+            if !passing.contains(&item.state.as_str()) {
+                return Ok(item);
+            }
+            select(pin!(news_of(&id, &events)), pin!(gated(Delay::new(LOOK_AGAIN)))).await;
+        }
+    }
+}
+
+#[uniffi::export]
+impl Core {
+    /// The ids of this device, its store and its user.
+    pub fn identity(&self) -> Identity {
+        self.identity.clone()
+    }
+
+    /// Whether the device is in touch with a relay.
+    pub fn connection(&self) -> Connection {
+        self.listeners.connection()
+    }
+
+    /// The events from now on.
+    pub async fn subscribe(&self) -> Result<Events> {
+        let listeners = self.listeners.clone();
+        self.queue.ask(move |_| Ok(listeners.subscribe())).await
+    }
+
+    /// Starts or stops syncing in the background. While offline, writes stay `pending`.
+    pub async fn set_online(&self, online: bool) -> Result<()> {
+        let _no_syncs = if online { None } else { Some(gated(self.syncs.write()).await) };
+        set_online(&self.queue, online).await
+    }
+
+    /// Waits until nothing is pending or undecided, and the device has all that was saved before the call. With no
+    /// timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn sync(&self, timeout: Option<Duration>) -> Result<()> {
+        sync(&self.queue, &self.syncs, timeout).await
+    }
+
+    /// Waits until an item is durable on the relays, and fails with its reason if it is rejected instead.
+    pub async fn saved(&self, id: String) -> Result<OutboxItem> {
+        let item = self.await_item(id, &["pending"]).await?;
+        match &item.error {
+            Some(reason) if item.state == "rejected" => {
+                let message = format!("the {} was rejected; its content is still in the outbox", item.kind);
+                Err(CirclestoreError::named(reason, message))
+            }
+            _ => Ok(item),
+        }
+    }
+
+    /// Waits until an item is `applied`, `lost` or `rejected`.
+    pub async fn verdict(&self, id: String) -> Result<OutboxItem> {
+        self.await_item(id, &["pending", "saved"]).await
+    }
+
+    /// Finishes the calls made so far, and lets go of the database. Pending writes stay in it.
+    pub async fn shut_down(&self) {
+        let _no_syncs = gated(self.syncs.write()).await;
+        let _ = set_online(&self.queue, false).await;
+        self.queue.stop().await;
+        self.listeners.end_all();
+    }
+}
+
+async fn set_online(queue: &Queue, online: bool) -> Result<()> {
+    queue
+        .ask(move |worker| {
+            worker.native.set_online(online);
+            Ok(())
+        })
+        .await
+}
+
+/// It blocks, so it gets a thread of its own, and commands go on meanwhile.
+async fn sync(queue: &Queue, syncs: &Arc<RwLock<()>>, timeout: Option<Duration>) -> Result<()> {
+    let under_way = gated(syncs.clone().read_owned()).await;
+    let native = queue.ask(|worker| Ok(worker.native.clone())).await?;
+    let (answer, synced) = oneshot::channel();
+    std::thread::spawn(move || {
+        let result = native.sync(timeout);
+        drop((native, under_way));
+        let _ = answer.send(result);
+    });
+    Ok(gated(synced).await.map_err(|_| CirclestoreError::crashed())??)
+}
+
+async fn news_of(item: &str, events: &Events) {
+    while let Some(event) = events.next().await {
+        if matches!(event, Event::Outbox { id, .. } if id == item) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! One error variant for each name, so that each language catches them by type.
+
+use circlestore_bindings::Failure;
+
+pub(crate) type Result<T> = std::result::Result<T, CirclestoreError>;
+
+macro_rules! errors {
+    ($($name:ident)*) => {
+        /// Every failure of the SDK, under the same name as in Rust. The message says what to do next.
+        #[derive(Debug, Clone, thiserror::Error, uniffi::Error)]
+        #[uniffi(flat_error)]
+        pub enum CirclestoreError {
+            $(#[error("{0}")] $name(String),)*
+            /// A name that this list lacks. The message starts with it.
+            #[error("{0}: {1}")]
+            Unlisted(String, String),
+        }
+
+        impl CirclestoreError {
+            pub(crate) fn named(name: &str, message: String) -> Self {
+                match name {
+                    $(stringify!($name) => Self::$name(message),)*
+                    _ => Self::Unlisted(name.into(), message),
+                }
+            }
+        }
+    };
+}
+
+errors! {
+    // A broken schema rule.
+    KeySpansAudiences StoreReferencesCircle ReferenceAcrossCircles HiddenVeto NonDeterministicRule
+    MissingPrimaryKey UnsupportedSchema
+    // Why a write lost. One that cannot hold here fails at once with the same name.
+    DuplicateKey UniqueTaken ParentMissing RowStillReferenced CheckFailed DependsOnLostWrite AnotherPartLost
+    Malformed ChangedSinceRead AlreadyResolved NotPermitted ParentDeleted RowDeleted
+    // Why this device refused a statement or a commit.
+    NotAMember CircleReloading StoreReloading ReferenceOutsideAudience KeyIsImmutable WriteTooLarge
+    NoSuchConflict CannotRestore CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack
+    // Why an outbox item never entered the log.
+    AccessLost UnknownUser Superseded LastAdmin InviteEnded
+    // Why syncing failed.
+    RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
+    MayNotCreate UnsupportedVersion UpdateNeeded
+    // Trouble with the device itself, or with an argument.
+    NoDevice DeviceExists NotJoined NewerFormat WrongKey DatabaseDamaged DiskFull StorageFailed Busy Closed
+    Crashed BadArgument BadCertificate BadCode BadName BadRelayUrl InsecureRelay AmbiguousName UnknownCircle
+    UnknownItem BadLocalSchema
+}
+
+impl CirclestoreError {
+    pub(crate) fn closed() -> Self {
+        Self::Closed("the device has been closed; open it again".into())
+    }
+
+    pub(crate) fn crashed() -> Self {
+        Self::Crashed("the library panicked; please report it".into())
+    }
+}
+
+impl From<Failure> for CirclestoreError {
+    fn from(failure: Failure) -> Self {
+        Self::named(failure.name, failure.message)
+    }
+}

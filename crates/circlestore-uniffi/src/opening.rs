@@ -1,0 +1,79 @@
+//! The three ways to get a device.
+
+use std::{sync::Arc, time::Duration};
+
+use circlestore::NewStore;
+use circlestore_bindings::{Enrolment, Failure, Opening};
+
+use crate::{device::Core, error::Result, events::Events};
+
+/// How to open a device.
+#[derive(uniffi::Record)]
+pub struct Options {
+    /// False leaves it offline. Creating and joining connect until they are done.
+    #[uniffi(default = true)]
+    pub online: bool,
+    /// 32 bytes that encrypt the database.
+    #[uniffi(default = None)]
+    pub key: Option<Vec<u8>>,
+    /// Allows `ws://` to another machine.
+    #[uniffi(default = false)]
+    pub allow_plain: bool,
+    /// The least time between live updates.
+    #[uniffi(default = None)]
+    pub cadence: Option<Duration>,
+    /// A PEM file of root certificates to trust beside the system's.
+    #[uniffi(default = None)]
+    pub root_certificates: Option<String>,
+    /// Hears events from the start, such as the progress of a join.
+    #[uniffi(default = None)]
+    pub events: Option<Arc<Events>>,
+}
+
+impl Options {
+    pub(crate) fn opening(&self, enrolment: Enrolment) -> Result<Opening> {
+        let key = self.key.as_deref().map(<[u8; 32]>::try_from).transpose();
+        Ok(Opening {
+            enrolment,
+            key: key.map_err(|_| Failure::bad_argument("a key must have 32 bytes"))?,
+            allow_plain: self.allow_plain,
+            cadence_ms: self.cadence.unwrap_or_default().as_millis().try_into().unwrap_or(u32::MAX),
+            root_certificates: self.root_certificates.clone().map(Into::into),
+        })
+    }
+}
+
+#[uniffi::export]
+impl Core {
+    /// Creates a store on the relays, with a new device of `user` as its first admin. `token` is the operator's, where
+    /// the relay asks for one.
+    #[uniffi::constructor(default(token = None, options))]
+    pub async fn create(
+        folder: String,
+        relays: Vec<String>,
+        schema: String,
+        user: String,
+        token: Option<String>,
+        options: Options,
+    ) -> Result<Self> {
+        Self::start(folder, Enrolment::Create(NewStore { relays, schema, user, token }), options).await
+    }
+
+    /// Enrols a new device with a code, and loads what it may read. If that is cut short, call it again. `relays`
+    /// replaces those that the code names.
+    #[uniffi::constructor(default(relays = None, options))]
+    pub async fn join(
+        folder: String,
+        code: String,
+        relays: Option<Vec<String>>,
+        options: Options,
+    ) -> Result<Self> {
+        Self::start(folder, Enrolment::Join { code, relays }, options).await
+    }
+
+    /// Opens a device that was created or joined before. It needs no network.
+    #[uniffi::constructor(default(options))]
+    pub async fn open(folder: String, options: Options) -> Result<Self> {
+        Self::start(folder, Enrolment::Open, options).await
+    }
+}

@@ -1,0 +1,91 @@
+//! Live queries.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use circlestore::Value;
+use circlestore_bindings::{Command, Rows};
+use tokio::sync::watch;
+
+use crate::{error::Result, gate::gated, worker::Queue};
+
+/// Only the latest rows are kept, so a slow reader costs no memory.
+type Latest = Result<Rows>;
+
+/// Where each live query's rows go, by its name in the session.
+#[derive(Default)]
+pub(crate) struct Watches {
+    senders: Mutex<HashMap<String, watch::Sender<Latest>>>,
+    started: AtomicU64,
+}
+
+impl Watches {
+    pub fn deliver(&self, name: &str, latest: Latest) {
+        let sender = self.senders().get(name).cloned();
+        let _ = sender.map(|sender| sender.send(latest));
+    }
+
+    pub fn end_all(&self) {
+        let _ended = std::mem::take(&mut *self.senders());
+    }
+
+    fn senders(&self) -> MutexGuard<'_, HashMap<String, watch::Sender<Latest>>> {
+        self.senders.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A live query. It runs until it is cancelled or dropped, or the device is closed.
+#[derive(uniffi::Object)]
+pub struct CoreWatch {
+    name: String,
+    latest: tokio::sync::Mutex<watch::Receiver<Latest>>,
+    watches: Arc<Watches>,
+    queue: Queue,
+}
+
+impl CoreWatch {
+    pub(crate) async fn start(
+        queue: Queue,
+        watches: Arc<Watches>,
+        sql: String,
+        parameters: Vec<Value>,
+    ) -> Result<Self> {
+        let name = watches.started.fetch_add(1, Ordering::Relaxed).to_string();
+        // A new receiver counts the placeholder as seen.
+        let (sender, latest) = watch::channel(Ok(Rows::default()));
+        watches.senders().insert(name.clone(), sender);
+        let live = Self { name, latest: latest.into(), watches, queue };
+        live.queue.run::<()>(Command::Watch { watch: live.name.clone(), sql, parameters }).await?;
+        Ok(live)
+    }
+}
+
+#[uniffi::export]
+impl CoreWatch {
+    /// The present rows at first, and afterwards the next that differ. Nothing once the query has ended.
+    pub async fn next(&self) -> Result<Option<Rows>> {
+        let mut latest = gated(self.latest.lock()).await;
+        if gated(latest.changed()).await.is_err() {
+            return Ok(None);
+        }
+        latest.borrow_and_update().clone().map(Some)
+    }
+
+    /// Ends the query.
+    pub fn cancel(&self) {
+        let watch = self.name.clone();
+        let _ended = self.watches.senders().remove(&watch);
+        self.queue.post(move |worker| drop(worker.session.run(Command::Unwatch { watch })));
+    }
+}
+
+impl Drop for CoreWatch {
+    fn drop(&mut self) {
+        self.cancel();
+    }
+}

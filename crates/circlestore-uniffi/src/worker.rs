@@ -1,0 +1,96 @@
+//! Each device has a thread that runs its commands in order, so that neither the disk nor a catch-up's lock holds up
+//! the app's event loop. A session needs one anyway: an open transaction cannot change threads.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::PathBuf,
+    sync::{Arc, mpsc},
+};
+
+use circlestore_bindings::{Command, Native, Opening, Session, Tell};
+use tokio::sync::oneshot;
+
+use crate::{
+    error::{CirclestoreError, Result},
+    gate::gated,
+    records::FromReply,
+};
+
+/// What the thread owns.
+pub(crate) struct Worker {
+    pub native: Arc<Native>,
+    pub session: Session,
+}
+
+pub(crate) enum Job {
+    Work(Box<dyn FnOnce(&mut Worker) + Send>),
+    /// Ends the thread, which drops the sender once the device's files are closed.
+    Stop(oneshot::Sender<()>),
+}
+
+/// A way to the thread. A job that has been queued runs even if its caller stops waiting.
+#[derive(Clone)]
+pub(crate) struct Queue {
+    jobs: mpsc::Sender<Job>,
+    /// What a caller is told once nobody serves the queue.
+    unserved: fn() -> CirclestoreError,
+}
+
+impl Queue {
+    pub fn new(unserved: fn() -> CirclestoreError) -> (Self, mpsc::Receiver<Job>) {
+        let (jobs, receiver) = mpsc::channel();
+        (Self { jobs, unserved }, receiver)
+    }
+
+    /// Opens the device on a new thread, which lasts until it is stopped or its queue is dropped.
+    pub async fn start(folder: PathBuf, opening: Opening, tell: Tell) -> Result<Self> {
+        let (queue, jobs) = Self::new(CirclestoreError::closed);
+        let (answer, opened) = oneshot::channel();
+        std::thread::spawn(move || match Native::open(&folder, &opening, tell) {
+            Ok(native) => {
+                let _ = answer.send(Ok(()));
+                serve(Worker { session: native.session(), native: Arc::new(native) }, jobs);
+            }
+            Err(failure) => drop(answer.send(Err(failure))),
+        });
+        gated(opened).await.map_err(|_| CirclestoreError::crashed())??;
+        Ok(queue)
+    }
+
+    pub async fn run<T: FromReply>(&self, command: Command) -> Result<T> {
+        T::from_reply(self.ask(move |worker| Ok(worker.session.run(command)?)).await?)
+    }
+
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Worker) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (answer, answered) = oneshot::channel();
+        self.post(move |worker| {
+            let result = catch_unwind(AssertUnwindSafe(|| work(worker)));
+            let _ = answer.send(result.unwrap_or_else(|_| Err(CirclestoreError::crashed())));
+        });
+        gated(answered).await.map_err(|_| (self.unserved)())?
+    }
+
+    /// Queues work that nobody waits for.
+    pub fn post(&self, work: impl FnOnce(&mut Worker) + Send + 'static) {
+        let _ = self.jobs.send(Job::Work(Box::new(work)));
+    }
+
+    /// Finishes the jobs queued so far, and then the thread.
+    pub async fn stop(&self) {
+        let (stopping, stopped) = oneshot::channel();
+        let _ = self.jobs.send(Job::Stop(stopping));
+        let _ = gated(stopped).await;
+    }
+}
+
+fn serve(mut worker: Worker, jobs: mpsc::Receiver<Job>) {
+    for job in &jobs {
+        match job {
+            Job::Work(work) => work(&mut worker),
+            Job::Stop(_stopping) => return drop(worker),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package circlestore
+
+import java.io.File
+import kotlin.time.Duration
+import kotlin.time.toJavaDuration
+import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.emitAll
+import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withContext
+
+/**
+ * One device's copy of a store. Any coroutine may use it, and any wait can be cancelled; a write that was already asked
+ * for still happens. Wherever a circle or a user is asked for, its id or its name will do.
+ */
+class Device private constructor(private val core: Core) : AutoCloseable {
+    /** The ids of this device, its store and its user. */
+    val identity: Identity = core.identity()
+
+    /** Whether the device is in touch with a relay. */
+    val connection: Connection
+        get() = core.connection()
+
+    /** Reads the confirmed rows, with this device's undecided writes on top. */
+    suspend fun query(sql: String, vararg parameters: Any?): List<Row> = dispatched {
+        core.queryValues(sql, parameters.toValues()).toRows()
+    }
+
+    /** Runs one or more statements as one write, which is durable on this device when the call returns. */
+    suspend fun execute(sql: String, vararg parameters: Any?): Executed = dispatched {
+        core.executeValues(sql, parameters.toValues()).toExecuted()
+    }
+
+    /**
+     * Runs [work] as one write, or changes nothing if it throws. The device is locked meanwhile. A [strict] write loses
+     * as `ChangedSinceRead` if any row that it updates or deletes has changed meanwhile.
+     */
+    suspend fun <T> transaction(strict: Boolean = false, work: suspend Transaction.() -> T): Committed<T> {
+        val open = acquired { core.begin(strict) }
+        try {
+            return Committed(Transaction(open).work(), dispatched { open.commit() })
+        } finally {
+            open.rollBack()
+        }
+    }
+
+    /** The query's rows, and the latest again whenever they change, until the device is closed. */
+    fun watch(sql: String, vararg parameters: Any?): Flow<List<Row>> = flow {
+        acquired { core.watchValues(sql, parameters.toValues()) }
+            .use { live -> while (true) emit(dispatched { live.next()?.toRows() } ?: break) }
+    }
+
+    /** The events from the start of collecting until the device is closed. */
+    fun subscribe(): Flow<Event> = flow { acquired { core.subscribe() }.use { emitAll(it.asFlow()) } }
+
+    /** The rows of `circlestore_conflicts`: what lost or was set aside and is not resolved yet, oldest first. */
+    suspend fun conflicts(): List<Row> = dispatched { core.conflictValues().toRows() }
+
+    /** Makes the lost changes of [write] again and puts back the rows that it set aside. Returns the outbox id. */
+    suspend fun restoreConflicts(write: String, audience: String? = null): String = dispatched {
+        core.restoreConflicts(write, audience)
+    }
+
+    /** Takes the conflicts of [write] away for every reader. Returns the outbox id. */
+    suspend fun dismissConflicts(write: String, audience: String? = null): String = dispatched {
+        core.dismissConflicts(write, audience)
+    }
+
+    /** Moves a row and its descendants to another audience. [key] is its primary key without the audience. */
+    suspend fun moveRow(table: String, vararg key: Any?, from: String, to: String): String = dispatched {
+        core.moveRowValues(table, key.toValues(), from, to)
+    }
+
+    /** Queues a change to the schema, and returns its outbox id. Only an admin may. */
+    suspend fun migrate(ddl: String): String = dispatched { core.migrate(ddl) }
+
+    /** Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none. */
+    suspend fun declareLocal(ddl: String) = dispatched { core.declareLocal(ddl) }
+
+    /** Makes a code for a new user. It works once it is [saved], and by default for a week. Only an admin may. */
+    suspend fun invite(name: String, admin: Boolean = false, validFor: Duration? = null): Invitation = dispatched {
+        core.invite(name, admin, validFor?.toJavaDuration())
+    }
+
+    /** Makes a code for another device of this user. */
+    suspend fun link(validFor: Duration? = null): Invitation = dispatched { core.link(validFor?.toJavaDuration()) }
+
+    /** Creates a circle, which this user manages and can write to at once, and returns the circle's id. */
+    suspend fun createCircle(name: String): String = dispatched { core.createCircle(name) }
+
+    /** Adds users, who get the circle's whole history. Like the next six, it returns the change's outbox id. */
+    suspend fun addMembers(circle: String, users: List<String>, manager: Boolean = false): String = dispatched {
+        core.addMembers(circle, users, manager)
+    }
+
+    /** Adds users who may read but not write, or takes that right from members. */
+    suspend fun addReadOnly(circle: String, users: List<String>): String = dispatched {
+        core.addReadOnly(circle, users)
+    }
+
+    /** Removes users from a circle. Its managers may, and any admin. */
+    suspend fun removeMembers(circle: String, users: List<String>): String = dispatched {
+        core.removeMembers(circle, users)
+    }
+
+    /** Leaves a circle, with all of this user's devices. */
+    suspend fun leaveCircle(circle: String): String = dispatched { core.leaveCircle(circle) }
+
+    /** Ends users and devices in one change. An admin may end any, and every user their own. */
+    suspend fun revoke(users: List<String> = listOf(), devices: List<String> = listOf()): String = dispatched {
+        core.revoke(users, devices)
+    }
+
+    /** Lets a user's devices publish the store's checkpoints, or stops them. Only an admin may. */
+    suspend fun trustKeeper(user: String, trusted: Boolean = true): String = dispatched {
+        core.trustKeeper(user, trusted)
+    }
+
+    /** The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks. */
+    suspend fun reset(audience: String): String = dispatched { core.reset(audience) }
+
+    /** The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first. */
+    suspend fun outbox(): List<Row> = dispatched { core.outboxValues().toRows() }
+
+    /** Waits until an item is durable on the relays, and throws its reason if it is rejected instead. */
+    suspend fun saved(id: String): OutboxItem = dispatched { core.saved(id) }
+
+    /** Waits until an item is `applied`, `lost` or `rejected`. */
+    suspend fun verdict(id: String): OutboxItem = dispatched { core.verdict(id) }
+
+    /** Takes a finished item out of the outbox. Returns whether there was one. */
+    suspend fun dismiss(id: String): Boolean = dispatched { core.dismiss(id) }
+
+    /** Where this device stands, read with no network. */
+    suspend fun status(): Status = dispatched { core.status() }
+
+    /** The relays that this device tries, in turn. */
+    suspend fun relays(): List<String> = dispatched { core.relays() }
+
+    /** Replaces the relays, from the next time that the device goes online. */
+    suspend fun setRelays(relays: List<String>) = dispatched { core.setRelays(relays) }
+
+    /** Starts or stops syncing in the background. While offline, writes stay `pending`. */
+    suspend fun setOnline(online: Boolean) = dispatched { core.setOnline(online) }
+
+    /**
+     * Waits until nothing is pending or undecided, and the device has all that was saved before the call. With no
+     * timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
+     */
+    suspend fun sync(timeout: Duration? = null) = dispatched { core.sync(timeout?.toJavaDuration()) }
+
+    /** Blocks until the calls made so far are finished, and lets go of the database. Pending writes stay in it. */
+    override fun close() = runBlocking { core.shutDown() }
+
+    companion object {
+        /** Creates a store on the relays, with a new device of [user] as its first admin. */
+        suspend fun create(
+            folder: File,
+            relays: List<String>,
+            schema: String,
+            user: String,
+            token: String? = null,
+            options: Options = Options(),
+        ) = dispatched { Device(Core.create(folder.path, relays, schema, user, token, options)) }
+
+        /** Enrols a new device with a code, and loads what it may read. If that is cut short, call it again. */
+        suspend fun join(folder: File, code: String, relays: List<String>? = null, options: Options = Options()) =
+            dispatched { Device(Core.join(folder.path, code, relays, options)) }
+
+        /** Opens a device that was created or joined before. It needs no network. */
+        suspend fun open(folder: File, options: Options = Options()) = dispatched {
+            Device(Core.open(folder.path, options))
+        }
+    }
+}
+
+/** For the [Events] in a device's [Options]. Each event is emitted once, to whichever collector is first. */
+fun Events.asFlow(): Flow<Event> = flow { while (true) emit(dispatched { next() } ?: break) }
+
+/** With no dispatcher, as in `suspend fun main`, the app would resume on the core's thread, under its locks. */
+internal suspend fun <T> dispatched(call: suspend () -> T): T = withContext(Dispatchers.Default) { call() }
+
+/** For what must be given back: cancelling could otherwise lose it between the core and the caller. */
+private suspend fun <T> acquired(call: suspend () -> T): T = withContext(NonCancellable) { dispatched(call) }

@@ -1,0 +1,100 @@
+package circlestore
+
+import java.io.File
+import java.util.Base64
+import kotlin.time.DurationUnit
+import kotlin.time.measureTime
+import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.channels.ReceiveChannel
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.flow.produceIn
+import kotlinx.serialization.json.*
+
+/** A device for the conformance scenario. sdk/conformance/README.md says what it speaks. */
+private class Agent(val folder: File, val scope: CoroutineScope) {
+    var opened: Device? = null
+    val device get() = opened!!
+    lateinit var live: ReceiveChannel<List<Row>>
+
+    suspend fun answer(request: JsonObject): Any? {
+        with(request) {
+            when (val call = text("call")) {
+                "create" -> opened = Device.create(folder, texts("relays"), text("schema"), text("user"))
+                "join" -> opened = Device.join(folder, text("code"))
+                "open" -> opened = Device.open(folder, Options(online = false))
+                "setOnline" -> device.setOnline(text("online").toBooleanStrict())
+                "sync" -> device.sync()
+                "query" -> return table(device.query(text("sql"), *parameters()))
+                "execute" -> return device.execute(text("sql"), *parameters()).write
+                "transaction" -> return transact(getValue("statements").jsonArray.map { it.jsonObject })
+                "watch" -> live = device.watch(text("sql")).produceIn(scope)
+                "nextRows" -> return table(live.receive())
+                "verdict" -> return device.verdict(text("id")).run { mapOf("state" to state, "error" to error) }
+                "invite" -> return device.invite(text("name")).also { device.saved(it.id) }.code
+                "createCircle" -> return device.createCircle(text("name"))
+                "addMembers" -> return device.addMembers(text("circle"), texts("users"))
+                "removeMembers" -> return device.removeMembers(text("circle"), texts("users"))
+                "digests" -> return device.status().audiences.mapValues { it.value.digest }
+                "timeCommits" -> return timeCommits(text("sql"), text("count").toInt())
+                // Loads the native library, which the other agents do as they start.
+                "ready" -> Events().close()
+                else -> error("there is no call $call")
+            }
+        }
+        return null
+    }
+
+    private suspend fun transact(statements: List<JsonObject>) =
+        device.transaction { for (each in statements) execute(each.text("sql"), *each.parameters()) }.write
+
+    private suspend fun timeCommits(sql: String, count: Int): List<Double> {
+        device.setOnline(false)
+        return List(count) { measureTime { device.execute(sql, "$it") }.toDouble(DurationUnit.MILLISECONDS) }
+    }
+}
+
+private fun JsonObject.text(field: String) = getValue(field).jsonPrimitive.content
+
+private fun JsonObject.texts(field: String) = getValue(field).jsonArray.map { it.jsonPrimitive.content }
+
+private fun JsonObject.parameters() = getValue("parameters").jsonArray.map(::untagged).toTypedArray()
+
+private fun untagged(value: JsonElement): Any? =
+    when {
+        value !is JsonObject -> value.jsonPrimitive.contentOrNull
+        "integer" in value -> value.text("integer").toLong()
+        "real" in value -> value.text("real").toDouble()
+        else -> Base64.getDecoder().decode(value.text("blob"))
+    }
+
+private fun tagged(value: Any?) =
+    when (value) {
+        is Long -> mapOf("integer" to "$value")
+        is Double -> mapOf("real" to value)
+        is ByteArray -> mapOf("blob" to Base64.getEncoder().encodeToString(value))
+        else -> value
+    }
+
+private fun table(rows: List<Row>) = rows.map { it.values.map(::tagged) }
+
+private fun json(value: Any?): JsonElement =
+    when (value) {
+        is Map<*, *> -> JsonObject(value.entries.associate { "${it.key}" to json(it.value) })
+        is List<*> -> JsonArray(value.map(::json))
+        is Number -> JsonPrimitive(value)
+        else -> JsonPrimitive(value as String?)
+    }
+
+suspend fun main(arguments: Array<String>) {
+    coroutineScope {
+        val agent = Agent(File(arguments.single()), this)
+        for (line in generateSequence(::readlnOrNull)) {
+            try {
+                println(json(mapOf("value" to agent.answer(Json.parseToJsonElement(line).jsonObject))))
+            } catch (error: CirclestoreException) {
+                println(json(mapOf("error" to error.name, "message" to error.message)))
+            }
+        }
+        agent.opened?.close()
+    }
+}

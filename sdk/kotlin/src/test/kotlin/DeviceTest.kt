@@ -1,0 +1,98 @@
+package circlestore
+
+import java.io.File
+import kotlin.test.*
+import kotlin.time.Duration.Companion.minutes
+import kotlinx.coroutines.*
+import kotlinx.coroutines.flow.*
+import org.junit.jupiter.api.io.TempDir
+
+private const val SCHEMA = "CREATE TABLE item (name TEXT PRIMARY KEY, value BLOB)"
+private const val ADD = "INSERT INTO item VALUES (?, ?)"
+
+class DeviceTest {
+    @TempDir lateinit var folder: File
+
+    private fun withDevice(test: suspend CoroutineScope.(Device) -> Unit) = runBlocking {
+        Relay(folder.resolve("relay")).use { relay ->
+            Device.create(folder.resolve("ada"), listOf(relay.url), SCHEMA, "Ada").use { ada ->
+                withTimeout(3.minutes) { test(ada) }
+            }
+        }
+    }
+
+    private suspend fun Device.enrol(name: String, options: Options = Options()): Device {
+        val invitation = invite(name, validFor = 10.minutes).also { saved(it.id) }
+        return Device.join(folder.resolve(name), invitation.code, options = options)
+    }
+
+    @Test
+    fun `values come back with their type, and one that SQL cannot hold is refused`() = withDevice { ada ->
+        suspend fun echo(value: Any?) = ada.query("SELECT ? AS value", value).single()["value"]
+        for (value in listOf(null, Long.MAX_VALUE, Long.MIN_VALUE, 1.0, Double.NEGATIVE_INFINITY, "", "a\u0000🩺")) {
+            assertEquals(value, echo(value))
+        }
+        assertContentEquals(byteArrayOf(0, -1), echo(byteArrayOf(0, -1)) as ByteArray)
+        assertEquals(listOf(1L, 7L), listOf(echo(true), echo(7)))
+        for (value in listOf(Double.NaN, Any())) assertFailsWith<CirclestoreException.BadArgument> { echo(value) }
+    }
+
+    @Test
+    fun `every call of the TypeScript SDK is here`() {
+        val declaration = Regex("""^  (?:async )?(?!constructor)(\w+)[(<]""", RegexOption.MULTILINE)
+        val calls = declaration.findAll(File("../typescript/src/device.ts").readText()).map { it.groupValues[1] }
+        // The compiler adds a suffix to the name of a method that takes a Duration.
+        val methods = Device::class.java.methods.map { it.name.substringBefore('-') }
+        assertContains(calls, "addMembers")
+        assertEquals(setOf(), calls.toSet() - methods.toSet())
+    }
+
+    @Test
+    fun `a cancelled transaction changes nothing`() = withDevice { ada ->
+        launch {
+            ada.transaction {
+                execute(ADD, "gloves", 1)
+                cancel()
+            }
+        }.join()
+        assertEquals(listOf(), ada.query("SELECT * FROM item"))
+    }
+
+    @Test
+    fun `many concurrent transactions take turns, and another device's flow comes to show them`() = withDevice { ada ->
+        ada.execute(ADD, "count", 0)
+        ada.enrol("Bo").use { bo ->
+            repeat(200) {
+                launch(Dispatchers.Default) {
+                    ada.transaction {
+                        execute("UPDATE item SET value = ?", query("SELECT value FROM item")[0]["value"] as Long + 1)
+                    }
+                }
+            }
+            bo.watch("SELECT value FROM item").first { it.single()["value"] == 200L }
+        }
+    }
+
+    @Test
+    fun `a wait can time out and be taken up again`() = withDevice { ada ->
+        ada.setOnline(false)
+        val write = ada.execute(ADD, "gloves", 1).write!!
+        assertNull(withTimeoutOrNull(100) { ada.saved(write) })
+        ada.setOnline(true)
+        assertEquals("applied", ada.verdict(write).state)
+    }
+
+    @Test
+    fun `a live query that cannot run fails its flow by name`() = withDevice { ada ->
+        assertEquals("InvalidSql", assertFailsWith<CirclestoreException> { ada.watch("SELEKT").first() }.name)
+    }
+
+    @Test
+    fun `closing ends the flows, which have the events of the join`() = withDevice { ada ->
+        val events = Events()
+        val bo = ada.enrol("Bo", Options(events = events))
+        assertEquals(listOf(listOf()), bo.watch("SELECT * FROM item").onEach { bo.close() }.toList())
+        assertContains(events.asFlow().toList(), Event.ConnectionChanged(Connection.CONNECTED, null))
+        assertFailsWith<CirclestoreException.Closed> { bo.status() }
+    }
+}

@@ -1,0 +1,33 @@
+"""Circlestore for Python. `Device` blocks, and `circlestore.aio.Device` is the same for asyncio."""
+
+from .blocking import Device, Transaction
+from .generated.circlestore_uniffi import (
+    AudienceStatus,
+    CirclestoreError,
+    Connection,
+    Event,
+    Invitation,
+    OutboxItem,
+    Problem,
+    Status,
+)
+from .values import Result, Row, Value
+
+# Each name is a subclass, such as `CirclestoreError.DuplicateKey`.
+CirclestoreError.name = property(lambda error: type(error).__name__)
+
+__all__ = [
+    "AudienceStatus",
+    "CirclestoreError",
+    "Connection",
+    "Device",
+    "Event",
+    "Invitation",
+    "OutboxItem",
+    "Problem",
+    "Result",
+    "Row",
+    "Status",
+    "Transaction",
+    "Value",
+]

@@ -1,0 +1,210 @@
+"""A device for asyncio. Any wait can be cancelled; a write that was already asked for still happens."""
+
+import asyncio
+import atexit
+import functools
+import os
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
+from datetime import timedelta
+from typing import Self, TypedDict, Unpack
+
+from .generated import circlestore_uniffi as core
+from .values import Result, Row, Value, to_core, to_result, to_rows
+
+# A thread of the core that was in Python while it exits would abort the process.
+atexit.register(core.stop_waking)
+
+Folder = str | os.PathLike[str]
+
+
+class Options(TypedDict, total=False):
+    """How to open a device."""
+
+    online: bool
+    """False leaves it offline. Creating and joining connect until they are done."""
+    key: bytes
+    """32 bytes that encrypt the database."""
+    allow_plain: bool
+    """Allows `ws://` to another machine."""
+    cadence: timedelta
+    """The least time between live updates."""
+    root_certificates: str
+    """A PEM file of root certificates to trust beside the system's."""
+    on_event: Callable[[core.Event], None]
+    """Hears events from the start, such as the progress of a join."""
+
+
+class Transaction:
+    """An open transaction. It sees its own changes; references are checked when it commits."""
+
+    write: str | None = None
+    """Once it has committed: the write's id in the outbox, if any row changed."""
+
+    def __init__(self, opened: core.CoreTransaction):
+        self._core = opened
+
+    async def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
+        """Runs one or more statements."""
+        return to_result(await self._core.step(sql, to_core(parameters)))
+
+    async def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
+        """Runs one or more statements, and returns only the rows."""
+        return (await self.execute(sql, parameters)).rows
+
+
+def _as_it_is(method):
+    """A method of the core that needs no conversion, with its signature and its documentation."""
+
+    @functools.wraps(method)
+    async def call(self, *arguments, **named):
+        return await method(self._core, *arguments, **named)
+
+    return call
+
+
+class Device:
+    """One device's copy of a store. Wherever a circle or a user is asked for, its id or its name will do."""
+
+    def __init__(self, opened: core.Core, listening: asyncio.Task | None):
+        """Use `create`, `join` or `open`."""
+        identity = opened.identity()
+        self.id, self.store, self.user = identity.id, identity.store, identity.user
+        self._core = opened
+        self._listening = listening
+
+    @classmethod
+    async def create(
+        cls,
+        folder: Folder,
+        *,
+        relays: list[str],
+        schema: str,
+        user: str,
+        token: str | None = None,
+        **options: Unpack[Options],
+    ) -> Self:
+        """Creates a store on the relays, with a new device of `user` as its first admin."""
+        return await cls._start(core.Core.create, folder, relays, schema, user, token, **options)
+
+    @classmethod
+    async def join(
+        cls, folder: Folder, code: str, *, relays: list[str] | None = None, **options: Unpack[Options]
+    ) -> Self:
+        """Enrols a new device with a code, and loads what it may read. If cut short, call it again."""
+        return await cls._start(core.Core.join, folder, code, relays, **options)
+
+    @classmethod
+    async def open(cls, folder: Folder, **options: Unpack[Options]) -> Self:
+        """Opens a device that was created or joined before. It needs no network."""
+        return await cls._start(core.Core.open, folder, **options)
+
+    @classmethod
+    async def _start(cls, way, folder, *arguments, on_event=None, **options) -> Self:
+        events = on_event and core.Events()
+        opening = way(os.fspath(folder), *arguments, core.Options(events=events, **options))
+        listening = on_event and asyncio.create_task(_pass_on(events, on_event))
+        try:
+            return cls(await opening, listening)
+        except BaseException:
+            if listening:
+                listening.cancel()
+            raise
+
+    async def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
+        """Reads the confirmed rows, with this device's undecided writes on top."""
+        return to_rows(await self._core.query_values(sql, to_core(parameters)))
+
+    async def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
+        """Runs one or more statements as one write, which is durable on this device when the call returns."""
+        return to_result(await self._core.execute_values(sql, to_core(parameters)))
+
+    @asynccontextmanager
+    async def transaction(self, *, strict: bool = False) -> AsyncIterator[Transaction]:
+        """Makes the block one write, or nothing if it raises. The device is locked meanwhile.
+
+        A `strict` write loses as `ChangedSinceRead` if a row that it updates or deletes has changed since.
+        """
+        opened = await self._core.begin(strict)
+        try:
+            transaction = Transaction(opened)
+            yield transaction
+            transaction.write = await opened.commit()
+        finally:
+            opened.roll_back()
+
+    async def watch(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[list[Row]]:
+        """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
+        live = await self._core.watch_values(sql, to_core(parameters))
+        try:
+            while (found := await live.next()) is not None:
+                yield to_rows(found)
+        finally:
+            live.cancel()
+
+    async def subscribe(self) -> AsyncIterator[core.Event]:
+        """Returns the events from this moment until the device is closed."""
+        return _each(await self._core.subscribe())
+
+    async def conflicts(self) -> list[Row]:
+        """The rows of `circlestore_conflicts`: what lost or was set aside, oldest first."""
+        return to_rows(await self._core.conflict_values())
+
+    async def outbox(self) -> list[Row]:
+        """The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first."""
+        return to_rows(await self._core.outbox_values())
+
+    async def move_row(self, table: str, key: Sequence[Value], source: str, destination: str) -> str:
+        """Moves a row and its descendants to another audience. `key` leaves out the audience."""
+        return await self._core.move_row_values(table, to_core(key), source, destination)
+
+    @property
+    def connection(self) -> core.Connection:
+        """Whether the device is in touch with a relay."""
+        return self._core.connection()
+
+    async def close(self) -> None:
+        """Finishes the calls made so far, and lets go of the database. Pending writes stay in it."""
+        await self._core.shut_down()
+        if self._listening:
+            await self._listening
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_) -> None:
+        await self.close()
+
+    restore_conflicts = _as_it_is(core.Core.restore_conflicts)
+    dismiss_conflicts = _as_it_is(core.Core.dismiss_conflicts)
+    migrate = _as_it_is(core.Core.migrate)
+    declare_local = _as_it_is(core.Core.declare_local)
+    invite = _as_it_is(core.Core.invite)
+    link = _as_it_is(core.Core.link)
+    create_circle = _as_it_is(core.Core.create_circle)
+    add_members = _as_it_is(core.Core.add_members)
+    add_read_only = _as_it_is(core.Core.add_read_only)
+    remove_members = _as_it_is(core.Core.remove_members)
+    leave_circle = _as_it_is(core.Core.leave_circle)
+    revoke = _as_it_is(core.Core.revoke)
+    trust_keeper = _as_it_is(core.Core.trust_keeper)
+    reset = _as_it_is(core.Core.reset)
+    saved = _as_it_is(core.Core.saved)
+    verdict = _as_it_is(core.Core.verdict)
+    dismiss = _as_it_is(core.Core.dismiss)
+    status = _as_it_is(core.Core.status)
+    relays = _as_it_is(core.Core.relays)
+    set_relays = _as_it_is(core.Core.set_relays)
+    set_online = _as_it_is(core.Core.set_online)
+    sync = _as_it_is(core.Core.sync)
+
+
+async def _each(events: core.Events) -> AsyncIterator[core.Event]:
+    while (event := await events.next()) is not None:
+        yield event
+
+
+async def _pass_on(events: core.Events, on_event: Callable[[core.Event], None]) -> None:
+    # As a callback of the loop, one that raises is reported and stops nothing.
+    async for event in _each(events):
+        asyncio.get_running_loop().call_soon(on_event, event)

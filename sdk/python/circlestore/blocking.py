@@ -1,0 +1,155 @@
+"""A device for programs without asyncio: the one in `aio`, on an event loop in the background."""
+
+import asyncio
+import atexit
+import functools
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from . import aio
+from .generated.circlestore_uniffi import Connection, Event
+from .values import Row, Value
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+_loop = asyncio.new_event_loop()
+_thread = threading.Thread(target=_loop.run_forever, name="circlestore", daemon=True)
+_thread.start()
+
+
+@atexit.register
+def _stop() -> None:
+    """Python must not kill the thread while it is in the core."""
+    _loop.call_soon_threadsafe(_loop.stop)
+    _thread.join()
+
+
+def _wait(call: Coroutine[Any, Any, T]) -> T:
+    if threading.current_thread() is _thread or not _thread.is_alive():
+        call.close()
+        raise RuntimeError("a device cannot be used from on_event, after a fork, or once Python is exiting")
+    future = asyncio.run_coroutine_threadsafe(call, _loop)
+    try:
+        return future.result()
+    finally:
+        # Does nothing unless the wait was interrupted, as by Ctrl-C.
+        future.cancel()
+
+
+def _blocking(
+    method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate[Any, P], T]:
+    @functools.wraps(method)
+    def call(self, *arguments, **named):
+        return _wait(method(self._aio, *arguments, **named))
+
+    return call
+
+
+def _opening(way: Callable[P, Coroutine[Any, Any, aio.Device]]) -> Callable[P, "Device"]:
+    @functools.wraps(way)
+    def call(*arguments, **named):
+        return Device(_wait(way(*arguments, **named)))
+
+    return staticmethod(call)
+
+
+def _each(items: AsyncIterator[T]) -> Iterator[T]:
+    # The loop closes an asynchronous generator when the last reference to it goes.
+    async def take() -> T | None:
+        return await anext(items, None)
+
+    while (item := _wait(take())) is not None:
+        yield item
+
+
+class Transaction:
+    """An open transaction. It sees its own changes; references are checked when it commits."""
+
+    def __init__(self, opened: aio.Transaction):
+        self._aio = opened
+
+    @property
+    def write(self) -> str | None:
+        """Once it has committed: the write's id in the outbox, if any row changed."""
+        return self._aio.write
+
+    execute = _blocking(aio.Transaction.execute)
+    query = _blocking(aio.Transaction.query)
+
+
+class Device:
+    """One device's copy of a store, which any thread may use. `aio.Device` documents each call."""
+
+    def __init__(self, opened: aio.Device):
+        """Use `create`, `join` or `open`."""
+        self.id, self.store, self.user = opened.id, opened.store, opened.user
+        self._aio = opened
+
+    create = _opening(aio.Device.create)
+    join = _opening(aio.Device.join)
+    open = _opening(aio.Device.open)
+
+    @contextmanager
+    def transaction(self, *, strict: bool = False) -> Iterator[Transaction]:
+        """Makes the block one write, or nothing if it raises. The device is locked meanwhile."""
+        scope = self._aio.transaction(strict=strict)
+        transaction = Transaction(_wait(scope.__aenter__()))
+        try:
+            yield transaction
+        except BaseException:
+            # The app's own exception stays on this thread: a KeyboardInterrupt would stop the loop.
+            _wait(scope.__aexit__(RuntimeError, RuntimeError(), None))
+            raise
+        _wait(scope.__aexit__(None, None, None))
+
+    def watch(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[list[Row]]:
+        """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
+        return _each(self._aio.watch(sql, parameters))
+
+    def subscribe(self) -> Iterator[Event]:
+        """Returns the events from this moment until the device is closed."""
+        return _each(_wait(self._aio.subscribe()))
+
+    @property
+    def connection(self) -> Connection:
+        """Whether the device is in touch with a relay."""
+        return self._aio.connection
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.close()
+
+    query = _blocking(aio.Device.query)
+    execute = _blocking(aio.Device.execute)
+    conflicts = _blocking(aio.Device.conflicts)
+    outbox = _blocking(aio.Device.outbox)
+    move_row = _blocking(aio.Device.move_row)
+    restore_conflicts = _blocking(aio.Device.restore_conflicts)
+    dismiss_conflicts = _blocking(aio.Device.dismiss_conflicts)
+    migrate = _blocking(aio.Device.migrate)
+    declare_local = _blocking(aio.Device.declare_local)
+    invite = _blocking(aio.Device.invite)
+    link = _blocking(aio.Device.link)
+    create_circle = _blocking(aio.Device.create_circle)
+    add_members = _blocking(aio.Device.add_members)
+    add_read_only = _blocking(aio.Device.add_read_only)
+    remove_members = _blocking(aio.Device.remove_members)
+    leave_circle = _blocking(aio.Device.leave_circle)
+    revoke = _blocking(aio.Device.revoke)
+    trust_keeper = _blocking(aio.Device.trust_keeper)
+    reset = _blocking(aio.Device.reset)
+    saved = _blocking(aio.Device.saved)
+    verdict = _blocking(aio.Device.verdict)
+    dismiss = _blocking(aio.Device.dismiss)
+    status = _blocking(aio.Device.status)
+    relays = _blocking(aio.Device.relays)
+    set_relays = _blocking(aio.Device.set_relays)
+    set_online = _blocking(aio.Device.set_online)
+    sync = _blocking(aio.Device.sync)
+    close = _blocking(aio.Device.close)

@@ -1,0 +1,106 @@
+"""A device for the conformance scenario. sdk/conformance/README.md says what it speaks."""
+
+import base64
+import json
+import sys
+import time
+
+from circlestore import CirclestoreError, Device
+
+
+def from_json(value):
+    match value:
+        case {"integer": digits}:
+            return int(digits)
+        case {"real": number}:
+            return float(number)
+        case {"blob": text}:
+            return base64.b64decode(text)
+    return value
+
+
+def to_json(value):
+    match value:
+        case int():
+            return {"integer": str(value)}
+        case float():
+            return {"real": value}
+        case bytes():
+            return {"blob": base64.b64encode(value).decode()}
+    return value
+
+
+def statement(request):
+    return request["sql"], [from_json(value) for value in request["parameters"]]
+
+
+def table(rows):
+    return [[to_json(value) for value in row.values()] for row in rows]
+
+
+class Agent:
+    def __init__(self, folder):
+        self.folder, self.device, self.live = folder, None, None
+
+    def answer(self, request):
+        device = self.device
+        match request:
+            case {"call": "create", "relays": relays, "schema": schema, "user": user}:
+                self.device = Device.create(self.folder, relays=relays, schema=schema, user=user)
+            case {"call": "join", "code": code}:
+                self.device = Device.join(self.folder, code)
+            case {"call": "open"}:
+                self.device = Device.open(self.folder, online=False)
+            case {"call": "setOnline", "online": online}:
+                device.set_online(online)
+            case {"call": "sync"}:
+                device.sync()
+            case {"call": "query"}:
+                return table(device.query(*statement(request)))
+            case {"call": "execute"}:
+                return device.execute(*statement(request)).write
+            case {"call": "transaction", "statements": statements}:
+                with device.transaction() as transaction:
+                    for each in statements:
+                        transaction.execute(*statement(each))
+                return transaction.write
+            case {"call": "watch", "sql": sql}:
+                self.live = device.watch(sql)
+            case {"call": "nextRows"}:
+                return table(next(self.live))
+            case {"call": "verdict", "id": write}:
+                item = device.verdict(write)
+                return {"state": item.state, "error": item.error}
+            case {"call": "invite", "name": name}:
+                invitation = device.invite(name)
+                device.saved(invitation.id)
+                return invitation.code
+            case {"call": "createCircle", "name": name}:
+                return device.create_circle(name)
+            case {"call": "addMembers", "circle": circle, "users": users}:
+                return device.add_members(circle, users)
+            case {"call": "removeMembers", "circle": circle, "users": users}:
+                return device.remove_members(circle, users)
+            case {"call": "digests"}:
+                return {audience: status.digest for audience, status in device.status().audiences.items()}
+            case {"call": "timeCommits", "sql": sql, "count": count}:
+                device.set_online(False)
+                return [self.time_commit(sql, number) for number in range(count)]
+            case {"call": call} if call != "ready":
+                raise ValueError(f"there is no call {call}")
+
+    def time_commit(self, sql, number):
+        began = time.perf_counter()
+        self.device.execute(sql, [str(number)])
+        return (time.perf_counter() - began) * 1000
+
+
+agent = Agent(sys.argv[1])
+for line in sys.stdin:
+    try:
+        reply = {"value": agent.answer(json.loads(line))}
+    except CirclestoreError as error:
+        reply = {"error": error.name, "message": str(error)}
+    print(json.dumps(reply), flush=True)
+if agent.device:
+    agent.device.close()

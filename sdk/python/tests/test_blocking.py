@@ -1,0 +1,131 @@
+import math
+import re
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+from circlestore import CirclestoreError, Connection, Device, Event
+
+from .rig import ADD, PACKAGE, RelayCase
+
+
+class Blocking(RelayCase):
+    def setUp(self):
+        super().setUp()
+        self.ada = self.enterContext(Device.create(self.folder / "ada", **self.store))
+
+    def join(self, name, **options):
+        invitation = self.ada.invite(name, valid_for=timedelta(hours=1))
+        self.ada.saved(invitation.id)
+        return self.enterContext(Device.join(self.folder / name, invitation.code, **options))
+
+    def test_values_come_back_with_their_type(self):
+        for value in [None, 2**63 - 1, -(2**63), 1.0, -math.inf, "", "a\0🩺", b"", b"\0\xff"]:
+            [row] = self.ada.query("SELECT ? AS value", [value])
+            self.assertEqual((row["value"], type(row["value"])), (value, type(value)))
+
+    def test_a_value_that_sql_cannot_hold_is_refused(self):
+        for parameters in [[2**63], [math.nan], [object()], "a"]:
+            self.assertRaises(CirclestoreError.BadArgument, self.ada.query, "SELECT ?", parameters)
+
+    def test_every_error_name_of_the_typescript_sdk_is_a_class(self):
+        names = re.findall(r'"(\w+)"', (PACKAGE / "../typescript/src/error.ts").read_text())
+        self.assertIn("DuplicateKey", names)
+        self.assertEqual([name for name in names if not hasattr(CirclestoreError, name)], [])
+
+    def test_every_call_of_the_typescript_sdk_is_here(self):
+        source = (PACKAGE / "../typescript/src/device.ts").read_text()
+        calls = re.findall(r"^  (?:async |get )?(?!constructor)(\w+)[(<]", source, re.MULTILINE)
+        names = [re.sub("[A-Z]", lambda letter: "_" + letter[0].lower(), call) for call in calls]
+        self.assertIn("add_members", names)
+        self.assertEqual([name for name in names if not hasattr(Device, name)], [])
+
+    def test_an_interrupted_transaction_changes_nothing(self):
+        with self.assertRaises(KeyboardInterrupt), self.ada.transaction() as transaction:
+            transaction.execute(ADD, ["gloves", 1])
+            raise KeyboardInterrupt
+        self.assertEqual(self.ada.query("SELECT * FROM item"), [])
+        self.assertRaises(CirclestoreError.RolledBack, transaction.execute, ADD, ["masks", 1])
+
+    def test_using_the_device_inside_a_transaction_rolls_it_back_and_does_not_hang(self):
+        with self.assertRaises(CirclestoreError.RolledBack), self.ada.transaction() as transaction:
+            transaction.execute(ADD, ["gloves", 1])
+            self.assertEqual(self.ada.query("SELECT * FROM item"), [])
+
+    def test_transactions_from_many_threads_take_turns(self):
+        def count_one(_):
+            with self.ada.transaction() as transaction:
+                [row] = transaction.query("SELECT value FROM item")
+                transaction.execute("UPDATE item SET value = ?", [row["value"] + 1])
+
+        self.ada.execute(ADD, ["count", 0])
+        bo = self.join("Bo")
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(count_one, range(200)))
+        self.ada.sync()
+        bo.sync()
+        self.assertEqual(bo.query("SELECT value FROM item"), [{"value": 200}])
+
+    def test_closing_ends_live_queries_events_and_waits(self):
+        self.ada.set_online(False)
+        write = self.ada.execute(ADD, ["gloves", 1]).write
+        live, events = self.ada.watch("SELECT name FROM item"), self.ada.subscribe()
+        self.assertEqual(next(live), [{"name": "gloves"}])
+        with ThreadPoolExecutor() as threads:
+            rest, waiting = threads.submit(list, live), threads.submit(self.ada.verdict, write)
+            self.ada.close()
+            self.assertEqual((rest.result(), list(events)), ([], []))
+            self.assertRaises(CirclestoreError.Closed, waiting.result)
+        self.assertRaises(CirclestoreError.Closed, self.ada.status)
+
+    def test_an_encrypted_device_opens_only_with_its_key(self):
+        self.join("Bo", key=b"k" * 32).close()
+        self.assertRaises(CirclestoreError.WrongKey, Device.open, self.folder / "Bo", key=b"x" * 32)
+        self.assertRaises(CirclestoreError.BadArgument, Device.open, self.folder / "Bo", key=b"short")
+        with Device.open(self.folder / "Bo", key=b"k" * 32, online=False) as bo:
+            self.assertEqual(bo.connection, Connection.OFFLINE)
+            self.assertRaises(CirclestoreError.RelayUnreachable, bo.sync)
+
+    def test_a_strict_write_that_lost_can_be_restored(self):
+        self.ada.execute(ADD, ["gloves", 1])
+        bo = self.join("Bo", online=False)
+        with bo.transaction(strict=True) as transaction:
+            transaction.execute("UPDATE item SET value = 2")
+        self.ada.verdict(self.ada.execute("UPDATE item SET value = 3").write)
+        bo.set_online(True)
+        self.assertEqual(bo.verdict(transaction.write).error, "ChangedSinceRead")
+        self.assertEqual([conflict["write"] for conflict in bo.conflicts()], [transaction.write])
+        self.assertEqual(bo.verdict(bo.restore_conflicts(transaction.write)).state, "applied")
+        self.assertEqual((bo.query("SELECT value FROM item"), bo.conflicts()), ([{"value": 2}], []))
+
+    def test_a_reader_gets_a_moved_row_and_hears_of_its_removal(self):
+        heard = []
+        bo = self.join("Bo", on_event=heard.append)
+        self.ada.sync()
+        first, second = self.ada.create_circle("First"), self.ada.create_circle("Second")
+        self.ada.execute("INSERT INTO note VALUES (?, 'a', 'Slept well')", [first])
+        self.ada.add_read_only("Second", ["Bo"])
+        self.ada.verdict(self.ada.move_row("note", ["a"], first, second))
+        bo.sync()
+        self.assertEqual(bo.query("SELECT circle FROM note"), [{"circle": second}])
+        self.assertRaises(CirclestoreError.NotPermitted, bo.execute, "DELETE FROM note")
+        self.ada.saved(self.ada.remove_members(second, ["Bo"]))
+        bo.sync()
+        bo.close()
+        self.assertIn(Event.ACCESS_LOST(second), heard)
+
+    def test_a_local_table_stays_here_and_a_migration_reaches_everyone(self):
+        bo = self.join("Bo")
+        self.ada.declare_local("CREATE TABLE local__draft (body TEXT)")
+        self.assertIsNone(self.ada.execute("INSERT INTO local__draft VALUES ('Slept')").write)
+        migration = self.ada.verdict(self.ada.migrate("ALTER TABLE item ADD COLUMN unit TEXT"))
+        self.assertIn(migration.id, [item["id"] for item in self.ada.outbox()])
+        bo.sync()
+        self.assertEqual(bo.query("SELECT unit FROM item"), [])
+        self.assertRaises(CirclestoreError.InvalidSql, bo.query, "SELECT * FROM local__draft")
+
+    def test_a_revoked_device_knows_it(self):
+        bo = self.join("Bo")
+        self.ada.sync()
+        self.ada.saved(self.ada.revoke(devices=[bo.id]))
+        bo.sync()
+        self.assertTrue(bo.status().revoked)

@@ -1,0 +1,57 @@
+import subprocess
+import sys
+
+from circlestore import Device
+
+from .rig import PACKAGE, RelayCase
+
+# The core's thread is still in its last wake-up when the interpreter starts to go, and comes back meanwhile.
+SLOW_EXIT = """
+import asyncio, sys, threading, time
+from circlestore.aio import Device
+
+class SlowToWake(asyncio.SelectorEventLoop):
+    def _write_to_self(self):
+        super()._write_to_self()
+        if threading.current_thread() is not threading.main_thread():
+            time.sleep(0.1)
+
+class SlowToGo:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+async def main():
+    async with await Device.open(sys.argv[1]) as device:
+        await device.status()
+
+sys.last_to_go = SlowToGo()
+SlowToWake().run_until_complete(main())
+"""
+
+NEVER_CLOSED = """
+import sys, threading
+from circlestore import Device
+
+def write_for_ever():
+    while True:
+        device.execute("INSERT INTO item VALUES (uuid7(), NULL)")
+
+device = Device.open(sys.argv[1])
+threading.Thread(target=write_for_ever, daemon=True).start()
+live = device.watch("SELECT count(*) FROM item")
+next(live), next(live)
+"""
+
+
+class Exit(RelayCase):
+    def run_script(self, script):
+        Device.create(self.folder / "ada", **self.store).close()
+        subprocess.run(
+            [sys.executable, "-c", script, self.folder / "ada"], cwd=PACKAGE, check=True, timeout=120
+        )
+
+    def test_exiting_during_a_wake_up_does_not_abort(self):
+        self.run_script(SLOW_EXIT)
+
+    def test_a_busy_device_that_is_never_closed_lets_the_program_end(self):
+        self.run_script(NEVER_CLOSED)

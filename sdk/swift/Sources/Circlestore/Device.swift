@@ -1,0 +1,73 @@
+/// One device's copy of a store. The calls that take no SQL values are generated as they are.
+public typealias Device = Core
+
+/// An open transaction. It sees its own changes; references are checked when it commits.
+public struct Transaction: Sendable {
+    let core: CoreTransaction
+
+    /// Runs one or more statements.
+    @discardableResult
+    public func execute(_ sql: String, _ parameters: [any Parameter] = []) async throws -> Executed {
+        try await core.step(sql: sql, parameters: parameters.map(\.sqlValue)).executed
+    }
+
+    /// Runs one or more statements, and returns only the rows.
+    public func query(_ sql: String, _ parameters: [any Parameter] = []) async throws -> [Row] {
+        try await execute(sql, parameters).rows
+    }
+}
+
+extension Core {
+    /// Reads the confirmed rows, with this device's undecided writes on top.
+    public func query(_ sql: String, _ parameters: [any Parameter] = []) async throws -> [Row] {
+        try await queryValues(sql: sql, parameters: parameters.map(\.sqlValue)).named
+    }
+
+    /// Runs one or more statements as one write, which is durable on this device when the call returns.
+    @discardableResult
+    public func execute(_ sql: String, _ parameters: [any Parameter] = []) async throws -> Executed {
+        try await executeValues(sql: sql, parameters: parameters.map(\.sqlValue)).executed
+    }
+
+    /// Runs `work` as one write, or changes nothing if it throws. The device is locked meanwhile.
+    @discardableResult
+    public func transaction<T>(
+        strict: Bool = false, _ work: (Transaction) async throws -> T
+    ) async throws -> (value: T, write: String?) {
+        let opened = try await begin(strict: strict)
+        defer { opened.rollBack() }
+        let value = try await work(Transaction(core: opened))
+        return (value, try await opened.commit())
+    }
+
+    /// The query's rows, and the latest again whenever they change, until the device is closed.
+    public func watch(
+        _ sql: String, _ parameters: [any Parameter] = []
+    ) async throws -> AsyncThrowingStream<[Row], Error> {
+        let live = try await watchValues(sql: sql, parameters: parameters.map(\.sqlValue))
+        return AsyncThrowingStream {
+            // A generated call does not notice that its task was cancelled.
+            try await withTaskCancellationHandler { try await live.next()?.named } onCancel: { live.cancel() }
+        }
+    }
+
+    /// The rows of `circlestore_conflicts`: what lost or was set aside and is not resolved yet, oldest first.
+    public func conflicts() async throws -> [Row] { try await conflictValues().named }
+
+    /// The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first.
+    public func outbox() async throws -> [Row] { try await outboxValues().named }
+
+    /// Moves a row and its descendants to another audience. `key` is its primary key without the audience.
+    @discardableResult
+    public func moveRow(table: String, key: [any Parameter], from: String, to: String) async throws -> String {
+        try await moveRowValues(table: table, key: key.map(\.sqlValue), source: from, destination: to)
+    }
+
+    /// Finishes the calls made so far, and lets go of the database. Pending writes stay in it.
+    public func close() async { await shutDown() }
+}
+
+extension Events {
+    /// The events until the device is closed. Cancelling takes effect at the next one.
+    public var stream: AsyncStream<Event> { AsyncStream { await self.next() } }
+}
