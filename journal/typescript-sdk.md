@@ -43,7 +43,7 @@ An earlier experiment found no WAL in the browser. That is true of the shared-me
 
 | build | gzip, bytes | brotli, bytes | commit p50, ms | first load of 100,000 rows, ms |
 | --- | ---: | ---: | ---: | ---: |
-| `opt-level = "s"`, WAL (chosen) | 1,370,305 | 1,033,482 | 2.5 | 2,158 (1,953 to 3,471) |
+| `opt-level = "s"`, WAL | 1,370,305 | 1,033,482 | 2.5 | 2,158 (1,953 to 3,471) |
 | `opt-level = "s"`, rollback journal | the same | the same | 9.7 | 2,992 (2,352 to 3,394) |
 | `opt-level = 3` | 1,913,565 | 1,319,341 | 3.4 | 2,537 (2,357 to 2,628) |
 | `opt-level = "z"` | 1,213,600 | 954,076 | 2.2 | 2,916 (2,660 to 3,659) |
@@ -51,6 +51,11 @@ An earlier experiment found no WAL in the browser. That is true of the shared-me
 The guess was that `3` would buy speed with its size. It bought none that this machine could show, and the next guess, that
 the file system was to blame, was wrong too: of a 2.4 s load, reads, writes and flushes took 0.3 to 0.7 s, and starting the
 worker 0.1 to 0.5 s. The rest is computation in the core, which has not been profiled further.
+
+The library then grew, and search needed FTS5, which had been left out: `"s"` came to 1,540,851 bytes with gzip, past the
+1.5 MB that was the aim. The build is now `"z"` with `"s"` for SQLite, the fold and the cryptography. That gave 1,475,050 bytes,
+and a load of 2,758 ms (2,226 to 2,855) against 2,416 (2,008 to 2,856). Local tables, search and audits then took it to 1,514,208,
+so the aim is met with Brotli (1,164,274) and just missed with gzip.
 
 The browser runs another build of SQLite, on 32 bits, and a rule that evaluated differently there would split the devices.
 One test puts awkward values through the functions that rules may call, in both builds. It found no difference.
