@@ -22,6 +22,8 @@ export type VerdictName =
   | "AlreadyResolved"
   | "NotPermitted"
   | "ParentDeleted"
+  | "TableDropped"
+  | "ColumnDropped"
   | "RowDeleted";
 
 /** Why this device refused a statement or a commit. */

@@ -313,6 +313,16 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         return nameOf(bo.execute("INSERT INTO note (circle, author) VALUES (?, 'Bo')", [circle]));
       }));
 
+    test("a search index finds another device's row", () =>
+      returns([{ nurse: "Ada Lovelace" }], async ({ ada, bo }) => {
+        await bo.declareLocal("CREATE VIRTUAL TABLE search__claim USING fts5(nurse, content = claim)");
+        await ada.verdict(
+          (await ada.execute("INSERT INTO claim (shift, nurse) VALUES (1, 'Ada Lovelace')")).write,
+        );
+        await bo.sync();
+        return bo.query("SELECT nurse FROM search__claim('love*')");
+      }));
+
     test("a migration reaches every device", () =>
       returns([{ unit: "box" }], async ({ ada, bo }) => {
         await ada.verdict(await ada.migrate("ALTER TABLE supply ADD COLUMN unit TEXT DEFAULT 'box'"));
