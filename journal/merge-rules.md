@@ -86,3 +86,5 @@ inherit a circle, but then a circle of such members could have nobody to reset a
   `saved` with no reason when its circle was lost with a bad key.
 - The checker was wrong in its turn. It took a row's `origin` to name the write that inserted it, which restores and moves
   make untrue. It now excuses only a row that is confirmed already or that several undecided writes insert.
+- Six mutants drop the new rules, and each is caught. The one that sends ruled parts without a guard survived a thousand
+  seeds at first, since every ruled column that devices raced on also had a constraint, which asks for a guard by itself.

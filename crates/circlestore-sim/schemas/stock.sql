@@ -13,6 +13,7 @@ CREATE TABLE crate (
   audience TEXT NOT NULL REFERENCES circlestore_audiences,
   id TEXT NOT NULL DEFAULT (uuid7()), origin TEXT, text TEXT,
   total INTEGER CHECK (total >= 0) /* merge: sum */,
+  first_label TEXT /* merge: first */,
   first_depot TEXT REFERENCES depot ON DELETE SET NULL /* merge: first */,
   PRIMARY KEY (audience, id)
 );

@@ -84,6 +84,7 @@ pub fn race_on_a_rule(world: &mut World) -> Checked {
         format!(
             "UPDATE crate SET first_depot = (SELECT max(id) FROM depot WHERE id IS NOT first_depot) WHERE {this}"
         ),
+        format!("UPDATE crate SET first_label = uuid7() WHERE {this}"),
         format!("DELETE FROM depot WHERE id = (SELECT first_depot FROM crate WHERE {this})"),
     ];
     for _ in 0..3 {
