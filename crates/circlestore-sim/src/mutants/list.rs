@@ -115,4 +115,15 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "delete-actions-need-no-admin", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/fold/mod.rs", "self.permit(merged.edits.iter().map(|edit| edit.table))?;", ""),
     ]},
+
+    Mutant { name: "trimming-takes-the-manifests-too", breaks: Saved, edits: &[
+        edit("circlestore-relay/src/trimming/sweep.rs", "&& !floors.cover(audience).contains(&position)", ""),
+    ]},
+    Mutant { name: "jump-takes-own-writes-as-applied", breaks: Outcome, edits: &[
+        edit("circlestore/src/sync/checkpoints/jump.rs", "match losses.into_iter().flatten()", "match losses.into_iter().flatten().take(0)"),
+    ]},
+    Mutant { name: "one-key-for-all-chunks", breaks: Secrecy, edits: &[
+        edit("circlestore/src/sync/checkpoints/publish.rs", "AudienceKey::generate(&mut self.device.random())",
+            "AudienceKey::from_slice(&[7; 32]).unwrap()"),
+    ]},
 ];
