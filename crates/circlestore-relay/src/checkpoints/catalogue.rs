@@ -153,12 +153,27 @@ impl Catalogue {
     /// A manifest from after an epoch began is sealed with its key, or rests on writes that were.
     fn void(&mut self, record: &Record, rosters: &Rosters) {
         let Some((audience, earliest)) = earliest_void(&record.entry, rosters) else { return };
+        if audience == Audience::Store {
+            self.doubt_circles(earliest, record.position());
+        }
         let Some(shelf) = self.shelves.get_mut(&audience) else { return };
         shelf.pins.clear();
         for listing in shelf.listings.iter_mut().filter(|listing| listing.position > earliest) {
             if !matches!(listing.spoiled, Some(Spoiled::Voided(_))) {
                 listing.spoiled = Some(Spoiled::Voided(listing.spoiled_at().unwrap_or(record.position())));
                 self.latest = record.position();
+            }
+        }
+    }
+
+    /// The store's writes that are given up may have cascaded into any circle. Its checkpoints since then still open,
+    /// so like disputed ones they serve a reader who has no other way.
+    fn doubt_circles(&mut self, since: Position, at: Position) {
+        for (_, shelf) in self.shelves.iter_mut().filter(|(audience, _)| **audience != Audience::Store) {
+            shelf.pins.clear();
+            for listing in shelf.listings.iter_mut().filter(|listing| listing.through.position > since) {
+                listing.spoiled.get_or_insert(Spoiled::Disputed(at));
+                self.latest = at;
             }
         }
     }

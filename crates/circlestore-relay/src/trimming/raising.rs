@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use circlestore_protocol::{Audience, Position, Rosters};
+use circlestore_protocol::{Audience, Epoch, Position, Rosters};
 
 use super::{Floors, floors::Floor};
 use crate::{
@@ -82,7 +82,9 @@ fn furthest_cover(
 ) -> Vec<Listing> {
     let listings = state.catalogue().shelf(audience).map_or(&[][..], |shelf| &shelf.listings);
     let ledger = if audience == Audience::Store { ledger_limit(state, floors) } else { Rosters::NOW };
-    let asked = earliest_ask(state.rosters(), audience).unwrap_or(Rosters::NOW);
+    let unsettled = audience.circle().and_then(|_| next_store_epoch(state.rosters(), floors));
+    let asked =
+        earliest_ask(state.rosters(), audience).into_iter().chain(unsettled).min().unwrap_or(Rosters::NOW);
     let is_settled = |it: &&Listing| {
         it.position <= floors.calendar.old
             && it.spoiled.is_none()
@@ -100,6 +102,13 @@ fn earliest_ask(rosters: &Rosters, audience: Audience) -> Option<Position> {
     let mut asks = epochs.asks().iter();
     let (epoch, _) = asks.find(|(_, device)| rosters.access(*device, audience, Rosters::NOW).is_some())?;
     Some(epochs.get(*epoch)?.span.from)
+}
+
+/// Where the store's first epoch after its floor began. A reset may yet undo what that has cascaded into any circle.
+fn next_store_epoch(rosters: &Rosters, floors: &Floors) -> Option<Position> {
+    let epochs = rosters.epochs(Audience::Store)?;
+    let starts = (1..epochs.next().0).rev().filter_map(|epoch| Some(epochs.get(Epoch(epoch))?.span.from));
+    starts.take_while(|start| *start > floors.through(Audience::Store)).last()
 }
 
 async fn is_sound(log: &Log, listing: &Listing) -> Result<bool, Unserved> {

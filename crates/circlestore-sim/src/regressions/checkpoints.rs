@@ -14,6 +14,7 @@ use crate::{
     actions::{
         Misleader, liar,
         membership::{join_with, link_from},
+        writes::committed,
     },
     violation::Checked,
     world::World,
@@ -195,6 +196,35 @@ fn a_reset_spares_the_checkpoint_that_the_log_was_trimmed_for() {
         world.settle()?;
         world.change(new, |device| device.reset(circle.into()))?;
         world.settle()
+    });
+}
+
+#[test]
+fn a_reset_of_the_store_undoes_its_cascades_in_a_circles_checkpoints() {
+    stage_with_checkpoints(4, NEVER, |world, circle| {
+        let run = |world: &mut World, phone: usize, sql: &str| {
+            let write = world.phones[phone].device().execute(sql, &[])?.write;
+            committed(world, phone, write.unwrap(), &[])?;
+            world.go_on(phone, Ok(()))
+        };
+        run(world, FOUNDER, "INSERT INTO visit (id) VALUES ('p')")?;
+        run(world, FOUNDER, &format!("INSERT INTO note (audience, visit) VALUES ('{circle}', 'p')"))?;
+        world.settle()?;
+        let guest = world.user(GUEST);
+        world.change(GUEST, |device| device.revoke(&[guest], &[]))?;
+        [FOUNDER, NURSE]
+            .into_iter()
+            .for_each(|it| world.set_rules(it, |rules| rules.first_weight = u64::MAX));
+        world.settle()?;
+        liar::turn(world, LIAR, 0, 4);
+        run(world, LIAR, "DELETE FROM visit")?;
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        world.change(FOUNDER, |device| device.reset(Store))?;
+        world.settle()?;
+        let new = world.link_to(FOUNDER)?;
+        world.settle()?;
+        world.look_at(new)
     });
 }
 

@@ -128,9 +128,10 @@ impl Knowledge {
             .is_some_and(|it| it.voided_at.is_some())
     }
 
-    /// Whether a reset has come since a manifest, and made its checkpoint wrong through no fault of its publisher.
+    /// Whether a reset of the audience or the store has come since a manifest, and made its checkpoint wrong through no fault of its publisher.
     pub fn is_voided(&self, audience: Audience, manifest: Position) -> bool {
-        self.rosters.epochs(audience).is_some_and(|epochs| epochs.was_rewritten(manifest))
+        let mut epochs = [audience, Audience::Store].into_iter().filter_map(|it| self.rosters.epochs(it));
+        epochs.any(|epochs| epochs.was_rewritten(manifest))
     }
 }
 
