@@ -33,6 +33,32 @@ is revoked before one has answered the newcomer's ask, then the schema is lost w
 The checker was wrong three times before it was first committed. It expected the store on a device whose code had failed; it
 wanted a removal for a circle that a revoked device had created but never sent; and it did not let a reset pass a write.
 
+## Checkpoints
+
+Checkpoints came later, and were put in the simulation by someone who had written neither them nor it. Of the first 84 seeds,
+50 failed. Each bug has a test in `regressions/checkpoints.rs`, which was seen to fail without its fix.
+
+| what the checker saw | cause | fix |
+| --- | --- | --- |
+| 41,000 tiers in 84 seeds, and logs that never stopped. | Pins and manifests weighed as writes, so each checkpoint of a small audience made the next one due. Under the usual rules too, for a store of one row. | They weigh nothing. |
+| The outbox could not be read. | All SQL was refused while the store was installed. | The system tables stay readable. |
+| A load had every chunk, and never went on. | It still waited for a chunk of a checkpoint that it had given up. | Forget that with the transfer. |
+| A device reconnected for ever, and was offered the same bad checkpoint. | One that prefers replay sent no terms, and so no list of what it had refused. | Send them once there is a list. |
+| A store with no route showed as working. | A circle that waited for the store counted as progress. | It says `BadCheckpoint`. |
+| A false checkpoint was never disputed. | An older dispute had come second. The relay refused it each time, and all that was behind it. | One at a time, newest first. |
+| `BadCheckpoint` for a true checkpoint. | The device lacked the key of its manifest. | It says `BadKey`, and asks. |
+| Found by reading: a reset left the given-up writes on a device, and others blamed the publisher. | Only devices that had held the key started again, not those that had loaded from one that did. | Those too, and nobody judges a manifest that a reset has overtaken. |
+| After a reset, no member could load the circle. | The reset spoiled the one checkpoint that stood in for the trimmed log. | A reset spares such an epoch, and those that its device has got past. |
+| A circle lacked a conflict, at seed 4,972. | A reset of the store undid a delete, but a circle's checkpoint had kept its cascade. | The circles' checkpoints since then are passed over, and no circle's floor enters a store epoch that could still be reset. |
+
+**What trimming costs.** A replay could always get round a lie. Now one that stands for the whole retention is final: if the log was
+trimmed for a false checkpoint and no publisher has the rows, or for one whose key only a liar has, then newcomers get `BadCheckpoint`
+or `BadKey` for good. With retentions of 0.2 and 1.5 s, 44 of 5,000 runs ended so. Each needs its cause in the log.
+
+The new checks were wrong three times. Two relays were moved on by up to 50 ms in turn, so one saw the other's future and seemed to
+trim early; they now go in step. A grace of 300 ms for uploads let no publication on a slow link end, so it now counts as a fault,
+and stops with the others. And a join with nobody online cannot get round a false checkpoint that the log was trimmed for.
+
 ## Choices
 
 **A disk of our own under SQLite.** With real files, a simulated power cut has to be told which commits were durable, and could
@@ -62,6 +88,7 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | commit | seeds | outcome |
 | --- | --- | --- |
 | 272855b | the first 15,000 or so of 100,000 | Three failed, from the last two bugs above, and the run was stopped to fix them. |
+| 7639899 | 1,000 to 5,999, with checkpoints | One failed: the reset of the store, above. |
 
 ## The checker can fail
 
@@ -91,6 +118,14 @@ as caught only if the promise that rests on its rule breaks. All 21 were, within
 | `any-member-may-add` | 43 | Outcome: the change at 56 is beyond its author's rights |
 | `relays-word-hides-rows` | 7 | Secrecy: d3 goes back from 18 to 0, and hides what came between |
 | `heads-not-checked` | 0 | Detection: d0 does not notice the relay fork in store |
+
+Three more came with checkpoints. Their edits were made by hand at 7639899, and run on the first 60 seeds.
+
+| rule dropped | seed | the checker's words |
+| --- | --- | --- |
+| `trimming-takes-the-manifests-too` | 1 | Saved: store is trimmed to 27, and checkpoints cover it to 0 |
+| `jump-takes-own-writes-as-applied` | 11 | Outcome: d3 shows d3.8, at 40, as applied, and the oracle disagrees |
+| `one-key-for-all-chunks` | 1 | Secrecy: d1 can decrypt the entry at 94, written while it was out of c8cf |
 
 The two schema rules take longest. One run in eight offers such a schema, and a hidden child must then be there just when an outsider
 deletes.
