@@ -4,6 +4,7 @@ use circlestore::{Audit, Log, LogQuery, Position, Subject};
 use circlestore_protocol::{
     Change, Entry,
     codec::{decode, encode},
+    message::{AuditPage, ToDevice},
 };
 
 use crate::{
@@ -22,7 +23,7 @@ impl World {
         for audience in ready_audiences(self, phone)? {
             for subject in [Subject::Roster, Subject::Writes] {
                 let query = LogQuery { audience, subject, after: Position::START, limit: usize::MAX };
-                let log = self.read_log(phone, &query)?;
+                let log = self.read_log(phone, &query, |_| {})??;
                 let told = log.entries.iter().map(|it| (it.position.0, it.device, it.id));
                 let logged =
                     self.checker.entries().filter(|(at, entry)| *at > log.after.0 && is_about(entry, &query));
@@ -35,26 +36,46 @@ impl World {
                 );
 
                 self.diary.count(if log.is_proven_whole { "audit" } else { "audit of a trimmed log" });
+                if log.is_proven_whole && !told.is_empty() {
+                    self.withhold(phone, &query, told[told.len() / 2].0)?;
+                }
             }
         }
         Ok(())
     }
 
-    fn read_log(&mut self, phone: usize, query: &LogQuery) -> Checked<Log> {
+    /// A relay that leaves an entry out of a whole log must be caught.
+    fn withhold(&mut self, phone: usize, query: &LogQuery, position: u64) -> Checked {
+        let log =
+            self.read_log(phone, query, |page| page.entries.retain(|(_, it)| it.position.0 != position))?;
+        let is_caught = log.is_err_and(|error| error.name() == "RelayTampered");
+        ensure!(is_caught, Detection, "d{phone} does not miss position {position} in {query:?}");
+        Ok(())
+    }
+
+    fn read_log(
+        &mut self,
+        phone: usize,
+        query: &LogQuery,
+        edit: impl Fn(&mut AuditPage),
+    ) -> Checked<circlestore::Result<Log>> {
         let (mut audit, relay) =
             (Audit::new(self.phones[phone].device(), query)?, &mut self.relays.running[0]);
         let connection = relay.connect();
         for _ in 0..STEPS {
             if audit.is_done() {
                 relay.disconnect(connection);
-                return Ok(audit.finish()?);
+                return Ok(audit.finish());
             }
             relay.run();
             let Some(bytes) = relay.receive(connection) else {
                 relay.advance(std::time::Duration::from_millis(1));
                 continue;
             };
-            let message = decode(&bytes).map_err(|_| violation!(Soundness, "a relay sends nonsense"))?;
+            let mut message = decode(&bytes).map_err(|_| violation!(Soundness, "a relay sends nonsense"))?;
+            if let ToDevice::Audit(page) = &mut message {
+                edit(page);
+            }
             audit.handle(message)?.into_iter().for_each(|request| relay.send(connection, encode(&request)));
         }
         Err(violation!(Liveness, "d{phone} never ends its audit of {query:?}"))

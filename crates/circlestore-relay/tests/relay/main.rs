@@ -1,6 +1,7 @@
 //! The relay, as devices meet it.
 
 mod admission;
+mod audits;
 mod checkpoints;
 mod churn;
 mod device;

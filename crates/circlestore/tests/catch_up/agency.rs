@@ -58,6 +58,14 @@ impl Agency {
         device
     }
 
+    /// A new user's device, opened with other options.
+    pub fn hire_with(&self, name: &str, change: impl FnOnce(&mut Options)) -> Device {
+        let mut options = options(false);
+        change(&mut options);
+        drop(self.hire(name));
+        Device::open(&self.folder.path().join(name), options).unwrap()
+    }
+
     pub fn team(&self, members: &[&Device]) -> CircleId {
         let circle = self.ada.create_circle("Team").unwrap();
         self.add(circle, members);

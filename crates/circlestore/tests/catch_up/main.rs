@@ -1,6 +1,7 @@
 //! Every route to a position gives the rows that following the log gives.
 
 mod agency;
+mod live;
 
 use agency::{Agency, Watch, run, sync};
 use circlestore::{Audience, Event, ItemState};
