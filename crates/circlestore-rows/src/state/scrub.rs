@@ -13,8 +13,13 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 4] =
-    ["circlestore_conflicts", "circlestore__aside_conflicts", "circlestore__changes", "circlestore__mirrors"];
+const OWN: [&str; 5] = [
+    "circlestore_conflicts",
+    "circlestore__aside_conflicts",
+    "circlestore__changes",
+    "circlestore__lifted",
+    "circlestore__mirrors",
+];
 
 /// A migration may rename the table before it is scrubbed.
 fn lasting_name(table: &Table) -> String {
