@@ -40,6 +40,11 @@ impl Chain {
         Head { length: self.length, hash: prefix(self.hash) }
     }
 
+    /// A hash of all that it holds.
+    pub fn digest(&self) -> Hash {
+        digest("whole chain", self)
+    }
+
     /// The position of the last entry.
     pub fn last(&self) -> Position {
         self.last

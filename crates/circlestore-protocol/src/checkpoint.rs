@@ -97,6 +97,9 @@ pub struct Offer {
     pub cover: Vec<Placed>,
     /// Where the cover leads.
     pub through: Mark,
+    /// The [digest](crate::Chain::digest) of the audience's chain there. A loader takes the chain from the publisher,
+    /// and a false one would make every later write look like tampering.
+    pub chain: Hash,
     /// The relay may no longer have the audience's writes up to here.
     pub trimmed: Position,
     /// No circle's reader will need the store's ledger up to here.

@@ -95,7 +95,7 @@ impl LogState {
             saved_at,
             entry.into_entry(),
         );
-        self.catalogue.apply(&record, &self.rosters);
+        self.catalogue.apply(&record, &self.rosters, &self.chains);
         self.tip = record.tip();
         Ok(record)
     }
@@ -108,7 +108,7 @@ impl LogState {
         }
         let signer = self.rosters.signer(&record.entry);
         signer.and_then(|signer| self.apply(&record.entry.clone().trust(store, signer))).or(Err(damaged))?;
-        self.catalogue.apply(record, &self.rosters);
+        self.catalogue.apply(record, &self.rosters, &self.chains);
         self.tip = record.tip();
         Ok(())
     }

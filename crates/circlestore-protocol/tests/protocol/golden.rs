@@ -88,8 +88,14 @@ fn checkpoint_vectors() -> String {
     let manifest =
         Manifest { from: Some(after), through, length: 7, level: 1, ledger_after: Position(1), runs };
     let terms = Terms { length: 7, ledger_after: after, refused: vec![through] };
-    let offer =
-        Offer { audience, cover: Vec::new(), through: Mark::default(), trimmed: after, horizon: through };
+    let offer = Offer {
+        audience,
+        cover: Vec::new(),
+        through: Mark::default(),
+        chain: Hash::default(),
+        trimmed: after,
+        horizon: through,
+    };
     let kinds = [Kind::Withdrawn, Kind::Pin, Kind::Manifest(manifest.into()), Kind::Dispute(through)];
     let to_relay = [
         ToRelay::Survey { audience, terms },

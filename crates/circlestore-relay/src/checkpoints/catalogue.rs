@@ -9,7 +9,7 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Change, Denial, DeviceId, Entry, Hash, Kind, Manifest, Position, Rosters, message::Mark,
+    Audience, Chain, Change, Denial, DeviceId, Entry, Hash, Kind, Manifest, Position, Rosters, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub(crate) struct Listing {
     pub publisher: DeviceId,
     pub from: Option<Position>,
     pub through: Mark,
+    /// The digest of the audience's chain at the pin.
+    pub chain: Hash,
     pub extent: Extent,
     pub ledger_after: Position,
     pub entry_bytes: u64,
@@ -57,7 +59,7 @@ pub(crate) struct Shelf {
     pub extent: Extent,
     /// In order of `through`.
     pub listings: Vec<Listing>,
-    pins: BTreeMap<DeviceId, (Mark, Extent)>,
+    pins: BTreeMap<DeviceId, (Mark, Extent, Hash)>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -109,8 +111,8 @@ impl Catalogue {
         if holds { Ok(()) } else { Err(Denial::Stale) }
     }
 
-    /// Takes the next record, with rosters that include it.
-    pub fn apply(&mut self, record: &Record, rosters: &Rosters) {
+    /// Takes the next record, with rosters and chains that include it.
+    pub fn apply(&mut self, record: &Record, rosters: &Rosters, chains: &BTreeMap<Audience, Chain>) {
         let Some(write) = record.entry.write() else { return self.void(record, rosters) };
         let (author, position) = (record.entry.author, record.position());
         for part in write.parts() {
@@ -120,7 +122,10 @@ impl Catalogue {
             shelf.extent.sealed_bytes += part.sealed.bytes.len() as u64;
             match &write.kind {
                 Kind::Changes | Kind::Withdrawn => {}
-                Kind::Pin => drop(shelf.pins.insert(author, (record.tip().mark(), shelf.extent))),
+                Kind::Pin => {
+                    let chain = chains.get(&part.audience).map(Chain::digest).unwrap_or_default();
+                    shelf.pins.insert(author, (record.tip().mark(), shelf.extent, chain));
+                }
                 Kind::Manifest(manifest) => {
                     let key = (author, part.audience == Audience::Store);
                     *self.weights.entry(key).or_default() += shelf.list(record, manifest).unwrap_or_default();
@@ -141,7 +146,7 @@ impl Catalogue {
         self.weights.clear();
         for (audience, shelf) in &mut self.shelves {
             let floor = floors.through(*audience);
-            shelf.pins.retain(|_, (mark, _)| mark.position >= floor);
+            shelf.pins.retain(|_, (mark, ..)| mark.position >= floor);
             shelf.listings.retain(|listing| floors.needs(*audience, listing));
             for listing in &shelf.listings {
                 let key = (listing.publisher, *audience == Audience::Store);
@@ -196,14 +201,14 @@ impl Shelf {
         Extent { writes, sealed_bytes: low.sealed_bytes + each.unwrap_or_default() * (writes - low.writes) }
     }
 
-    fn pin_of(&self, author: DeviceId, manifest: &Manifest) -> Option<(Mark, Extent)> {
+    fn pin_of(&self, author: DeviceId, manifest: &Manifest) -> Option<(Mark, Extent, Hash)> {
         let pin = self.pins.get(&author).copied();
-        pin.filter(|(mark, extent)| mark.position == manifest.through && extent.writes == manifest.length)
+        pin.filter(|(mark, extent, _)| mark.position == manifest.through && extent.writes == manifest.length)
     }
 
     /// Returns the listing's weight. A manifest whose pin has since been pruned is of no use, and is not listed.
     fn list(&mut self, record: &Record, manifest: &Manifest) -> Option<usize> {
-        let (through, extent) = self.pin_of(record.entry.author, manifest)?;
+        let (through, extent, chain) = self.pin_of(record.entry.author, manifest)?;
         let chunks: BTreeSet<_> = manifest.chunks().map(|chunk| chunk.hash).collect();
         let (place, weight) =
             (self.listings.len() - self.after(through.position).len(), weight(chunks.len()));
@@ -212,6 +217,7 @@ impl Shelf {
             publisher: record.entry.author,
             from: manifest.from,
             through,
+            chain,
             extent,
             ledger_after: manifest.ledger_after,
             entry_bytes: record.bytes() as u64,

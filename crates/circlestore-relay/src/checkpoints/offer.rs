@@ -1,6 +1,6 @@
 //! Choosing between a cover and a replay for one reader.
 
-use circlestore_protocol::{Audience, Offer, Position, Rosters, Terms, message::Mark};
+use circlestore_protocol::{Audience, Offer, Position, Rosters, Terms};
 
 use super::{
     Listing,
@@ -40,7 +40,7 @@ impl Log {
             let (mut offer, positions) = {
                 let view = self.view();
                 let cover = choose(&view, &asker, &self.site.limits);
-                (view.offer(asker.audience, cover.last().map(|it| it.through)), positions(&cover))
+                (view.offer(asker.audience, cover.last().copied()), positions(&cover))
             };
             for position in positions {
                 let Some(record) = self.record_at(position).await? else {
@@ -63,13 +63,14 @@ impl Log {
 
 impl View {
     /// An offer with no manifests yet.
-    pub fn offer(&self, audience: Audience, through: Option<Mark>) -> Offer {
+    pub fn offer(&self, audience: Audience, last: Option<&Listing>) -> Offer {
         let listings = self.state.catalogue().shelf(Audience::Store).map_or(&[][..], |shelf| &shelf.listings);
         let latest = listings.iter().rfind(|it| it.spoiled.is_none()).map(|it| it.through.position);
         Offer {
             audience,
             cover: Vec::new(),
-            through: through.unwrap_or_default(),
+            through: last.map(|it| it.through).unwrap_or_default(),
+            chain: last.map(|it| it.chain).unwrap_or_default(),
             trimmed: self.floors.trimmed(audience),
             horizon: ledger_limit(&self.state, &self.floors).min(latest.unwrap_or_default()),
         }

@@ -45,6 +45,12 @@ impl Misleader {
         Self { phone, manifests: 4, disputes: 0, falsehoods: &[FALSE_KEY] }
     }
 
+    /// The chain's hash follows the digest and a short length.
+    pub fn of_chains(phone: usize) -> Self {
+        const FALSE_CHAIN: Falsehood = Flipped(DIGEST.end + 4, "false chain");
+        Self { phone, manifests: 4, disputes: 0, falsehoods: &[FALSE_CHAIN] }
+    }
+
     pub fn of_stale_bases(phone: usize) -> Self {
         Self { phone, manifests: 4, disputes: 0, falsehoods: &[Falsehood::Stale] }
     }

@@ -258,3 +258,17 @@ fn a_stale_checkpoint_misleads_a_loader_only_until_a_witness_is_back() {
         });
     }
 }
+
+#[test]
+fn a_checkpoint_with_a_false_chain_is_disputed_and_not_taken_for_tampering() {
+    stage_with_checkpoints(1, SOON, |world, circle| {
+        world.misleader = Some(Misleader::of_chains(FOUNDER));
+        world.fill(circle.into())?;
+        world.insert(FOUNDER, &[circle.into()])?;
+        world.link_to(FOUNDER)?;
+        world
+            .until(|world| world.has_counted("member: false chain") && world.has_counted("dispute: just"))?;
+        world.misleader = None;
+        Ok(())
+    });
+}

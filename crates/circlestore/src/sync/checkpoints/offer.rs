@@ -166,6 +166,9 @@ impl Batch<'_> {
         if reached != offer.through.position {
             return Err(Tampering::Disorder(reached).into());
         }
+        if let Some((manifest, _)) = cover.last().filter(|_| chain.digest() != offer.chain) {
+            return Ok(Err(Unopened::Garbage(*manifest)));
+        }
         let is_jump = start > Position::START;
         let mode = match audience {
             Audience::Circle(_) => ImportMode::Aside,
