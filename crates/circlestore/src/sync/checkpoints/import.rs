@@ -18,7 +18,9 @@ impl Syncer {
             let has_needed =
                 session.downloads.needed.get(audience).is_none_or(|hash| transfer.staged.contains(hash));
             let has_all = || transfer.chunks().all(|chunk| transfer.staged.contains(&chunk.hash));
-            let is_in_order = **audience != Audience::Store || session.passing_over;
+            // A jump ends by purging the circles whose removal it has passed, which takes whole rosters.
+            let is_in_order =
+                **audience != Audience::Store || (session.passing_over && !session.rosters_incomplete);
             is_in_order && transfer.gaps.are_filled() && if transfer.is_jump { has_all() } else { has_needed }
         };
         let Some((&audience, _)) = transfers.iter().find(can_go_on) else {
