@@ -82,10 +82,11 @@ impl<'a> Batch<'a> {
             }
             Action::Offer(offer) => self.read_offer(&offer, &entries),
             Action::Chunk(hash, sealed) => self.read_chunk(hash, sealed.as_deref()),
-            Action::Trimmed(circle) => {
-                self.session.fetching.remove(&circle);
-                self.reload_from_checkpoint(circle)
-            }
+            // Nobody signs this, so it counts only as the answer to a fetch.
+            Action::Trimmed(circle) => match self.session.fetching.remove(&circle) {
+                true => self.reload_from_checkpoint(circle),
+                false => Ok(()),
+            },
         }
     }
 

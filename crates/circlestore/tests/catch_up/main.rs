@@ -4,7 +4,11 @@ mod agency;
 mod live;
 
 use agency::{Agency, Watch, run, sync};
-use circlestore::{Audience, Event, ItemState};
+use circlestore::{Audience, Event, ItemState, Syncer};
+use circlestore_protocol::{
+    Position,
+    message::{Mark, ToDevice, VERSION},
+};
 
 #[test]
 fn a_new_device_loads_the_store_and_replays_only_the_tail() {
@@ -124,4 +128,23 @@ fn a_write_into_a_lost_circle_is_refused_for_that_and_not_for_its_hidden_parent(
     [&agency.ada, &ben].into_iter().for_each(sync);
     let dose = "INSERT INTO dose (circle, medication, due_at) VALUES (?, 'warfarin', '18:00')";
     assert_eq!(ben.execute(dose, &[team.to_string().into()]).unwrap_err().name(), "NotAMember");
+}
+
+#[test]
+fn a_relay_cannot_hide_a_circle_by_saying_unasked_that_it_is_trimmed() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    let team = agency.team(&[&ben]);
+    agency.admit(0..3);
+    agency.prescribe(team, 0..3);
+    agency.assert_agrees(&ben);
+
+    let head = Mark { position: Position(1_000), ..Mark::default() };
+    let messages = vec![
+        ToDevice::Challenge { version: VERSION, nonce: [0; 16] },
+        ToDevice::Welcome { head, heartbeat_ms: 1_000 },
+        ToDevice::Trimmed(team),
+    ];
+    Syncer::new(&ben).unwrap().handle(0, messages).unwrap();
+    assert_eq!(ben.query("SELECT * FROM medication", &[]).unwrap().rows.len(), 3);
 }
