@@ -108,7 +108,7 @@ fn has_the_first_names(catalog: &Catalog) -> bool {
     let has = |table: &str, column: &str| {
         catalog.tables.iter().any(|it| it.name == table && it.columns.iter().any(|it| it.name == column))
     };
-    has("crate", "total") && has("crate", "first_depot") && has("depot", "id")
+    ["total", "first_depot", "first_label"].iter().all(|column| has("crate", column)) && has("depot", "id")
 }
 
 pub fn ready_audiences(world: &World, phone: usize) -> Checked<Vec<Audience>> {
