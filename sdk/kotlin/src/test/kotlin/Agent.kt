@@ -5,6 +5,7 @@ import java.util.Base64
 import kotlin.time.DurationUnit
 import kotlin.time.measureTime
 import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.cancelChildren
 import kotlinx.coroutines.channels.ReceiveChannel
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.produceIn
@@ -95,6 +96,7 @@ suspend fun main(arguments: Array<String>) {
                 println(json(mapOf("error" to error.name, "message" to error.message)))
             }
         }
+        coroutineContext.cancelChildren()
         agent.opened?.close()
     }
 }
