@@ -34,6 +34,7 @@ errors! {
     // Why a write lost. One that cannot hold here fails at once with the same name.
     DuplicateKey UniqueTaken ParentMissing RowStillReferenced CheckFailed DependsOnLostWrite AnotherPartLost
     Malformed ChangedSinceRead AlreadyResolved NotPermitted ParentDeleted RowDeleted
+    TableDropped ColumnDropped
     // Why this device refused a statement or a commit.
     NotAMember CircleReloading StoreReloading ReferenceOutsideAudience KeyIsImmutable WriteTooLarge
     NoSuchConflict CannotRestore CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack
