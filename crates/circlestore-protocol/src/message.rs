@@ -215,6 +215,9 @@ pub enum Refusal {
     },
     /// The operator does not let this device create stores.
     MayNotCreate,
+    /// A reset would spoil the checkpoints that stand in for what the relay has trimmed. It may give up only epochs
+    /// that began after this position.
+    Trimmed(Position),
 }
 
 impl From<Denial> for Refusal {

@@ -78,6 +78,7 @@ impl Metrics {
             Refusal::Denied(Denial::Rejected(rejection)) => rejection.name().into(),
             Refusal::Denied(denial) => format!("{denial:?}"),
             Refusal::Busy { .. } => "Busy".into(),
+            Refusal::Trimmed(_) => "Trimmed".into(),
             other => format!("{other:?}"),
         };
         self.refused.get_or_create(&[("reason", reason)]).inc();

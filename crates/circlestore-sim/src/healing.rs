@@ -134,8 +134,7 @@ impl World {
     /// A false checkpoint that the log was trimmed for is replaced, if any device that may publish still has the rows.
     pub fn replace_false_checkpoints(&mut self) -> Checked<Healed> {
         self.await_routes(|world, phone, audience| {
-            let is_orphaned = world.checker.may_be_stuck(phone, audience) && !world.has_a_publisher(audience);
-            is_orphaned || world.checker.has_lost_its_floor(audience)
+            world.checker.may_be_stuck(phone, audience) && !world.has_a_publisher(audience)
         })?;
         let is_stuck = |phone: &usize| matches!(self.phones[*phone].standing(), Standing::BadCheckpoint(_));
         Ok(if self.present().iter().any(is_stuck) { Healed::BeyondRepair } else { Healed::Fully })

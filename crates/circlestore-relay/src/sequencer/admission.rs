@@ -28,7 +28,7 @@ pub(crate) struct Moment {
 /// Judges requests against a log that includes what it has admitted so far, durable or not.
 pub(crate) struct Admission {
     state: LogState,
-    floors_version: u64,
+    floors: Floors,
     guard_turns: GuardTurns,
     opening_turn: OpeningTurn,
 }
@@ -37,7 +37,7 @@ impl Admission {
     pub fn new(state: LogState) -> Self {
         Self {
             state,
-            floors_version: 0,
+            floors: Floors::default(),
             guard_turns: GuardTurns::default(),
             opening_turn: OpeningTurn::default(),
         }
@@ -49,7 +49,8 @@ impl Admission {
 
     /// Takes note of the floors, if they have risen.
     pub fn prune(&mut self, floors: &Floors) {
-        if std::mem::replace(&mut self.floors_version, floors.version) != floors.version {
+        if self.floors.version != floors.version {
+            self.floors = floors.clone();
             self.state.prune(floors);
         }
     }
@@ -81,7 +82,10 @@ impl Admission {
         self.check_order(&entry)?;
         match (entry.write(), entry.roster()) {
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
-            (_, Some(roster)) => self.check_change(&entry, roster, &wraps, moment.unix_ms)?,
+            (_, Some(roster)) => {
+                self.check_change(&entry, roster, &wraps, moment.unix_ms)?;
+                self.check_reset(roster)?;
+            }
             _ => return Err(Denial::Invalid.into()),
         }
         match chunks {
@@ -144,6 +148,20 @@ impl Admission {
             require(!has_expired, Rejection::InviteEnded.into())?;
         }
         self.rosters().check_wraps(entry.author, roster, wraps)
+    }
+
+    /// Every reader would drop its rows and find no way to load them again.
+    fn check_reset(&self, RosterChange { audience, change, .. }: &RosterChange) -> Result<(), Refusal> {
+        let Change::Open(opening) = change else { return Ok(()) };
+        let earliest =
+            opening.void.iter().min().and_then(|epoch| self.rosters().epochs(*audience)?.get(*epoch));
+        let is_trimmed = self.floors.trimmed(*audience) > Position::START;
+        match (earliest, self.floors.cover(*audience).iter().max()) {
+            (Some(epoch), Some(&manifest)) if is_trimmed && epoch.span.from < manifest => {
+                Err(Refusal::Trimmed(manifest))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn file(

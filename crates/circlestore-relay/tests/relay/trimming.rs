@@ -304,3 +304,19 @@ async fn readers_get_every_saved_write_while_a_relay_trims_under_load_and_restar
     };
     soak.run(restarts).await;
 }
+
+#[test]
+fn a_reset_may_not_give_up_the_checkpoint_that_the_log_was_trimmed_for() {
+    let mut world = World::with(eager());
+    world.write(ADA, &[STORE]);
+    world.open(ADA, STORE);
+    let base = world.base(ADA, STORE);
+    world.outlive_retention();
+    world.open(ADA, STORE);
+
+    world.read(ADA);
+    let reset = world[ADA].change(Intent::Open { audience: STORE, void: vec![Epoch(1), Epoch(2)] });
+    assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
+    world.change(ADA, Intent::Open { audience: STORE, void: vec![Epoch(2)] });
+    assert_eq!(positions(&world.survey(ADA, STORE)), [base.position]);
+}

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use circlestore::{Audience, AudienceState, DeviceId, Epoch, Error, Event};
 use circlestore_protocol::{
-    Change, Chunk, Entry, Hash, Kind, Manifest, Offer, RosterChange, Write, WriteId,
+    Change, Chunk, Entry, Hash, Kind, Manifest, Offer, Write, WriteId,
     message::{ToDevice, ToRelay},
 };
 
@@ -287,17 +287,6 @@ impl Checker {
         let began = self.entries().find(|(_, entry)| opens(entry)).map_or(0, |(position, _)| position);
         let mut since = self.shelves.manifests.range(began..=at);
         since.any(|(position, it)| it.audience == audience && self.was_old(*position, at))
-    }
-
-    /// Whether a reset has given up such an epoch.
-    pub fn has_lost_its_floor(&self, audience: Audience) -> bool {
-        let mut resets = self.entries().filter_map(|(position, entry)| match entry.roster()? {
-            RosterChange { audience: of, change: Change::Open(opening), .. } if *of == audience => {
-                Some((position, *opening.void.iter().min()?))
-            }
-            _ => None,
-        });
-        resets.any(|(position, epoch)| self.rested_on_epoch(audience, epoch, position))
     }
 
     pub(super) fn count_in_mid_load(&self, what: &str, audience: Audience) {

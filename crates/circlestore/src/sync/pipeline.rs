@@ -35,6 +35,8 @@ pub(super) struct Pipeline {
     /// The outbox has been sent up to this item.
     pub sent_seq: i64,
     pub turn: Turn,
+    /// A reset that the relay refused, and the position up to which it must spare epochs.
+    pub refused_reset: Option<(WriteId, Position)>,
     /// Whether this connection has saved an entry.
     pub has_saved: bool,
     flights: VecDeque<Flight>,
@@ -79,6 +81,11 @@ impl Pipeline {
     pub fn room(&self) -> (usize, usize) {
         let bytes = limits::IN_FLIGHT_BYTES.saturating_sub(self.bytes);
         (if bytes == 0 { 0 } else { limits::IN_FLIGHT_ENTRIES.saturating_sub(self.flights.len()) }, bytes)
+    }
+
+    /// A reset may give up only the epochs that began after this.
+    pub fn must_spare(&self, reset: WriteId) -> Position {
+        self.refused_reset.filter(|(id, _)| *id == reset).map_or(Position::START, |(_, through)| through)
     }
 
     pub fn next_stamp(&self, last: Stamp, id: WriteId) -> Stamp {

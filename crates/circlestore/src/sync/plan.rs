@@ -1,6 +1,8 @@
 //! Which items of the outbox may go out now, and in what form. This is where spanning writes are made all or nothing.
 
-use circlestore_protocol::{Audience, DeviceId, Epoch, Head, Intent, Plain, Rejection, Rosters, WriteId};
+use circlestore_protocol::{
+    Audience, DeviceId, Epoch, Head, Intent, Plain, Position, Rejection, Rosters, WriteId,
+};
 use circlestore_rows::{Draft, Loss, Part};
 
 use super::{body::Body, knowledge::Knowledge, pipeline::Pipeline};
@@ -29,7 +31,7 @@ impl Planner<'_> {
         for (index, item) in
             (first..).zip(items.range(first..)).filter(|(_, item)| item.saved.is_none()).take(entries)
         {
-            let Some(plan) = self.plan_item(item, index == 0 && pipeline.is_empty()) else { break };
+            let Some(plan) = self.plan_item(item, index == 0 && pipeline.is_empty(), pipeline) else { break };
             bytes = match &plan {
                 Plan::Write { parts, .. } => {
                     bytes.saturating_sub(parts.iter().map(|part| part.body.len()).sum())
@@ -42,16 +44,16 @@ impl Planner<'_> {
             }
         }
         if plans.is_empty() && pipeline.is_empty() && self.database.progress.missing.is_some() {
-            plans.extend(self.waiting_reset().map(|(id, reset)| (pipeline.sent_seq, id, reset)));
+            plans.extend(self.waiting_reset(pipeline).map(|(id, reset)| (pipeline.sent_seq, id, reset)));
         }
         plans
     }
 
     /// A write that waits for the store's key must not hold up the reset that alone can end the wait.
-    fn waiting_reset(&self) -> Option<(WriteId, Plan)> {
+    fn waiting_reset(&self, pipeline: &Pipeline) -> Option<(WriteId, Plan)> {
         self.database.outbox.items().iter().find_map(|item| match &item.task {
             Task::Change(Intent::Open { audience: Audience::Store, void }) if item.saved.is_none() => {
-                Some((item.id, self.plan_reset(Audience::Store, void)))
+                Some((item.id, self.plan_reset(Audience::Store, void, pipeline.must_spare(item.id))))
             }
             _ => None,
         })
@@ -60,9 +62,10 @@ impl Planner<'_> {
     /// Giving up an epoch spoils every checkpoint made since it began, and what was trimmed has no other copy. So a
     /// reset leaves alone the epochs that this device has got past without their keys, and those that it could not
     /// replay around.
-    fn plan_reset(&self, audience: Audience, lacking: &[Epoch]) -> Plan {
+    fn plan_reset(&self, audience: Audience, lacking: &[Epoch], must_spare: Position) -> Plan {
         let held = audience.circle().and_then(|circle| self.knowledge.held.get(&circle));
-        let trimmed = held.map_or(self.database.progress.shelf.trimmed, |held| held.shelf.trimmed);
+        let trimmed =
+            held.map_or(self.database.progress.shelf.trimmed, |held| held.shelf.trimmed).max(must_spare);
         let epochs = self.knowledge.rosters.epochs(audience);
         let awaited = self.knowledge.missing_keys().find(|(of, _)| *of == audience).map(|(_, epoch)| epoch);
         let first = awaited.or_else(|| epochs?.newest());
@@ -74,9 +77,11 @@ impl Planner<'_> {
     }
 
     /// `first` says that all of the device's earlier writes are decided.
-    fn plan_item(&self, item: &Item, first: bool) -> Option<Plan> {
+    fn plan_item(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Option<Plan> {
         let (draft, doomed) = match &item.task {
-            Task::Change(Intent::Open { audience, void }) => return Some(self.plan_reset(*audience, void)),
+            Task::Change(Intent::Open { audience, void }) => {
+                return Some(self.plan_reset(*audience, void, pipeline.must_spare(item.id)));
+            }
             Task::Change(intent) => return Some(Plan::Change(intent.clone())),
             Task::Migrate(ddl) => {
                 let parts = vec![self.plain(Audience::Store, Body::of_migration(ddl))];

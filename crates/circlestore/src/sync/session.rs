@@ -129,7 +129,10 @@ impl Session {
             (ToDevice::Refused { refusal: Refusal::Denied(Denial::Forked), .. }, true) => {
                 Err(Tampering::Fork.into())
             }
-            (ToDevice::Refused { attempt, refusal, at, .. }, true) => {
+            (ToDevice::Refused { attempt, id, refusal, at }, true) => {
+                if let Refusal::Trimmed(through) = refusal {
+                    self.pipeline.refused_reset = Some((id, through));
+                }
                 if self.pipeline.refused(now_ms, attempt, refusal, at) {
                     self.chores.review();
                 }
