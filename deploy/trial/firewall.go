@@ -27,7 +27,6 @@ var (
 		topology.Etcd:     {topology.EtcdPeers, topology.EtcdGate},
 		topology.Postgres: {topology.PostgresClients, topology.PatroniAPI, topology.PostgresGate, topology.EtcdHTTP},
 	}
-	table = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "circlestore-trial"}
 )
 
 var (
@@ -45,7 +44,7 @@ func cutOff(m *Machine, nodes ...topology.Node) error {
 // dropping silently drops the packets of nodes in one direction. All three machines use the same ports.
 func dropping(name string, hook *nftables.ChainHook, ownPort, otherPort uint32) harm {
 	return func(m *Machine, nodes ...topology.Node) error {
-		return m.changeFirewall(func(firewall *nftables.Conn) {
+		return m.changeFirewall(func(firewall *nftables.Conn, table *nftables.Table) {
 			chain := firewall.AddChain(&nftables.Chain{
 				Name: name, Table: table, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityFilter,
 			})
@@ -73,10 +72,10 @@ func reconnect(m *Machine, _ ...topology.Node) error {
 	if m.place.IsLoopback() {
 		return nil
 	}
-	return m.changeFirewall(func(firewall *nftables.Conn) { firewall.DelTable(table) })
+	return m.changeFirewall(func(firewall *nftables.Conn, table *nftables.Table) { firewall.DelTable(table) })
 }
 
-func (m *Machine) changeFirewall(change func(*nftables.Conn)) error {
+func (m *Machine) changeFirewall(change func(*nftables.Conn, *nftables.Table)) error {
 	firewall := &nftables.Conn{}
 	if m.namespace != "" {
 		namespace, err := os.Open(m.namespace)
@@ -86,7 +85,8 @@ func (m *Machine) changeFirewall(change func(*nftables.Conn)) error {
 		defer namespace.Close()
 		firewall.NetNS = int(namespace.Fd())
 	}
-	firewall.AddTable(table)
-	change(firewall)
+	// Clusters on different ports can share machines.
+	name := "circlestore-trial-" + m.place.PortNumber(0)
+	change(firewall, firewall.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: name}))
 	return firewall.Flush()
 }

@@ -15,7 +15,7 @@ func Scenarios() []Scenario {
 
 // Undisturbed is a load with no fault, or with faults that come from outside.
 func Undisturbed(seconds float64) Scenario {
-	return Scenario{Name: "undisturbed", Steps: []step{at(seconds-4, everything)}}
+	return Scenario{Name: "undisturbed", Steps: []step{at(seconds-4, everything)}, Audit: 30}
 }
 
 // singleFaults are each way to lose one process or one machine.
@@ -138,7 +138,7 @@ func longFaults() []Scenario {
 		}, Recovery: 60},
 		{Name: "overload", Settings: []string{
 			"load.rate = [[0, 400], [2, 60_000], [3, 400]]", "load.full_share = 0.005",
-		}, Steps: []step{at(3, sequencer, kill), at(5, sequencer, start)}, Recovery: 60},
+		}, Steps: []step{at(3, sequencer, kill), at(5, sequencer, start)}, Recovery: 40, Audit: 10},
 	}
 }
 

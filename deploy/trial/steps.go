@@ -14,8 +14,9 @@ type Scenario struct {
 	Name  string
 	Needs Needs
 	Steps []step
-	// Recovery is how many seconds longer than usual the cluster may take to be whole again.
-	Recovery float64
+	// Recovery and Audit are how many seconds longer than usual it may take the cluster to be whole again, and the
+	// fleet to check its history. Only separate machines need to know.
+	Recovery, Audit float64
 	// RelayFlags go to each relay, and Settings to the fleet's workload.
 	RelayFlags, Settings []string
 	// IsControl marks a scenario that the cluster does not claim to survive. It shows that a loss is noticed.

@@ -25,7 +25,7 @@ type slot struct {
 func slotFor(scenario trial.Scenario) slot {
 	const load = 22
 	forget := load + scenario.Seconds() + 14 + scenario.Recovery
-	return slot{roles: load - 1, load: load, forget: forget, end: forget + 8}
+	return slot{roles: load - 1, load: load, forget: forget, end: forget + 8 + scenario.Audit}
 }
 
 func (s slot) at(second float64) time.Time {
