@@ -23,7 +23,7 @@ type slot struct {
 }
 
 func slotFor(scenario trial.Scenario) slot {
-	const load = 22
+	const load = 28
 	forget := load + scenario.Seconds() + 14 + scenario.Recovery
 	return slot{roles: load - 1, load: load, forget: forget, end: forget + 8 + scenario.Audit}
 }
@@ -37,7 +37,7 @@ func (s slot) sleepUntil(ctx context.Context, second float64) error {
 }
 
 // takePart goes on after a trial that fails, since the other machines do.
-func (o options) takePart(ctx context.Context, scenarios []trial.Scenario) (failures error) {
+func (o options) takePart(ctx context.Context, scenarios []trial.Scenario) (failure error) {
 	// Derived from the present, so that it is on the monotonic clock: one scenario moves the other.
 	began := time.Now().Add(time.Until(time.Unix(o.begin, 0)))
 	play := o.serve
@@ -50,11 +50,12 @@ func (o options) takePart(ctx context.Context, scenarios []trial.Scenario) (fail
 		scenario.Settings = append(scenario.Settings, o.settings...)
 		limited, cancel := context.WithDeadline(ctx, slot.at(slot.end))
 		if err := play(limited, scenario, slot); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", scenario.Name, err))
+			fmt.Fprintf(os.Stderr, "FAILED %s: %v\n", scenario.Name, err)
+			failure = errors.New("not every trial passed")
 		}
 		cancel()
 	}
-	return failures
+	return failure
 }
 
 // inOrder stops at the first stage that fails.
