@@ -1,0 +1,42 @@
+# Breaking the whole cluster under devices
+
+**Problem.** The engines had fault tests with bare writers, and the relays had some with eight devices. Nothing judged a fleet's
+history while all nine nodes failed, and nothing could run unchanged on separate machines. These trials were written by someone
+who had written none of the cluster, the fleet or its checker.
+
+## What the checker could have missed
+
+Its rules were sound: each acknowledged or delivered entry must be at its position in the log that is read back at the end. The
+reading was not. It went to relays that had been running all along, which answer from memory, and behind them etcd keeps a minute of
+tail, which is longer than a trial. PostgreSQL could have lost everything unnoticed. Now the tail is kept for one second, and the
+log is read only once etcd is seen to hold no batch and every relay has been killed and started again.
+
+It also had nothing to say about a write that is called saved while there is no quorum, if the write then survived. Scenarios now
+mark such spans. And a run in which nothing was saved passed.
+
+## One timetable, and no coordinator
+
+On separate machines each server goes through the same timetable by its own clock, and harms only its own nodes. That needs no
+remote access, and a partition cannot cut the way to its own repair. The price is slots of fixed length, and my first ones were too
+short: founding a cluster took up to 20 of the 22 s allowed, and a primary that had been cut off for 15 s was whole again 20 s after
+the repair, where I had allowed 18. Patroni noticed only 27 s after the cut that it had been deposed. It commits nothing meanwhile,
+having no standby. Trials that missed their slot gave no verdict, and were run again in longer slots with the same faults and load.
+On one machine a trial waits for conditions, and has no slots.
+
+## What they found
+
+No acknowledged write was lost, and no promise broken. Two nodes failed to come up:
+
+- **A new cluster could stay half founded for good.** For a moment etcd gives its version as `not_decided`. Patroni exits on that,
+  the order to found went with it, and `found` is refused once etcd runs. The first run was abandoned with 7 of its 10
+  clusters stuck so. `./run cluster up` had hidden it by founding each engine separately, again and again; the documented steps for
+  three machines found both at once. PostgreSQL nodes now wait for the version.
+- **A flipped bit in a key of etcd's file passed inspection,** and etcd then panicked on opening it, where nothing can recover. Under
+  a supervisor the node should have been rebuilt after two such starts. Inspection now checks that every key is in order and can be found.
+
+## Stalls
+
+On the shared build machine, at a load of 60 to 140 on 32 cores, single faults stalled writes for up to 15 s. So did the loss of a
+PostgreSQL primary, for up to 7.7 s, which is not on a write's path at all, and the median write took up to a second where it takes
+6 ms. I put that down to the machine, and the same programs on separate machines bore it out. That is why the test command prints
+stalls and asserts none. [The figures](../docs/reliability.md) include those runs.
