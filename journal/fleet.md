@@ -28,7 +28,7 @@ Wrong guesses:
 
 Building goes through the real protocol, a phase at a time against one copy of the rosters. 18,000 devices took 47 s to
 enrol, 8,000 circles 12 s, and 2 million rows 12 s, on that machine. That run was stopped for want of disk, and a second, with fewer
-rows, ran out of time before its report. **No run above 3,000 devices has been checked to its end here.**
+rows, ran out of time before its report. [Later runs](scale.md) went further.
 
 ## A device revoked in mid-jump lost its verdicts
 
