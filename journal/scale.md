@@ -51,7 +51,8 @@ for got no better, and the last fault trials had begun without them. A change to
 
 ## Next, in order
 
-1. Find why `reconnect` does not end at full size, with a profile of a relay and `circlestore_engine_reads_total`.
+1. Find why `reconnect` does not end at full size, nor a peak with `--kill-at` (one run, on the shared machine). Start with
+   a profile of a relay and `circlestore_engine_reads_total`.
 2. The two changes above, measured apart.
 3. Guards. At ten times the circle writes, 749 guards failed in 30 s against about 50 at the peak, on a starved machine.
 4. A device's disk: about 30 kB for each live write ([the fleet's journal](fleet.md)). Nothing was done about it.
