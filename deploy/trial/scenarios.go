@@ -24,14 +24,10 @@ func singleFaults() (scenarios []Scenario) {
 		name string
 		role role
 		// until is late enough for a successor to have taken over.
-		until, recovery float64
+		until float64
 	}{
-		{"primary", primary, 17, 15},
-		{"sequencer", sequencer, 8, 0},
-		{"other-relay", otherRelay, 8, 0},
-		{"etcd-leader", etcdLeader, 8, 0},
-		{"sequencers-machine", machineOf(sequencer), 8, 0},
-		{"etcd-leaders-machine", machineOf(etcdLeader), 8, 0},
+		{"primary", primary, 17}, {"sequencer", sequencer, 8}, {"other-relay", otherRelay, 8}, {"etcd-leader", etcdLeader, 8},
+		{"sequencers-machine", machineOf(sequencer), 8}, {"etcd-leaders-machine", machineOf(etcdLeader), 8},
 	}
 	faults := []struct {
 		name     string
@@ -45,7 +41,7 @@ func singleFaults() (scenarios []Scenario) {
 		for _, fault := range faults {
 			scenarios = append(scenarios, Scenario{Name: victim.name + "-" + fault.name, Needs: fault.needs, Steps: []step{
 				at(2, victim.role, fault.do), at(victim.until, victim.role, fault.undo),
-			}, Recovery: victim.recovery})
+			}})
 		}
 	}
 	return scenarios

@@ -23,7 +23,7 @@ type slot struct {
 }
 
 func slotFor(scenario trial.Scenario) slot {
-	const load = 28
+	const load = 22
 	forget := load + scenario.Seconds() + 14 + scenario.Recovery
 	return slot{roles: load - 1, load: load, forget: forget, end: forget + 8 + scenario.Audit}
 }
