@@ -90,7 +90,7 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | 272855b | the first 15,000 or so of 100,000 | Three failed, from the last two bugs above, and the run was stopped to fix them. |
 | 3e48647 | 100,000, with 5,671,895 writes, 661,988 of them guarded | **Three failed**, from two causes. Seed 35328: a power cut took back a circle that had appeared, and a write to it was refused as `NotAMember`. Seeds 45408 and 71503: a join landed after its device had been told `InviteEnded`. Each cause now has a fix and a staged test, but those seeds mean other runs on later code, and were not replayed with the fixes. |
 | 7639899 | 1,000 to 5,999, with checkpoints | One failed: the reset of the store, above. |
-| e1923fa | 1,500 to 11,499 | **Two failed, and the cause is not fixed.** Seeds 3280 and 7049: a device gave no error when a relay repeated an entry. In 3280 it had jumped to a checkpoint, which does not carry each author's last number ([security](../docs/security.md)). 7049 fails with the same words, and was not traced. |
+| e1923fa | 1,500 to 11,499 | **Two failed.** Seeds 3280 and 7049: a device gave no error when a relay repeated an entry. In 3280 it had jumped to a checkpoint, which did not carry each author's last number. 7049 failed with the same words, and was not traced. [Checkpoints now carry them](authors-numbers.md), with staged tests. |
 
 The run of 100,000 came before checkpoints, merge rules and the later migrations. With those, no run has been longer than 10,000 seeds.
 

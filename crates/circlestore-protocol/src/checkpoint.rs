@@ -100,6 +100,9 @@ pub struct Offer {
     /// The [digest](crate::Chain::digest) of the audience's chain there. A loader takes the chain from the publisher,
     /// and a false one would make every later write look like tampering.
     pub chain: Hash,
+    /// The [digest](crate::Numbers::digest) of the authors' numbers there, which a loader also takes from the publisher.
+    /// One that was too high would make that author's next write look repeated.
+    pub numbers: Hash,
     /// The relay may no longer have the audience's writes up to here.
     pub trimmed: Position,
     /// No circle's reader will need the store's ledger up to here.

@@ -42,6 +42,7 @@ mod key;
 mod keyring;
 pub mod limits;
 pub mod message;
+mod numbers;
 mod roster;
 
 pub use chain::{Chain, Head};
@@ -55,5 +56,6 @@ pub use id::*;
 pub use identity::{Identity, PublicKeys, Signature};
 pub use key::{AudienceKey, Purpose, Sealed, Wrap};
 pub use keyring::Keyring;
+pub use numbers::Numbers;
 pub use rand_core::{self, CryptoRng};
 pub use roster::*;

@@ -93,6 +93,7 @@ fn checkpoint_vectors() -> String {
         cover: Vec::new(),
         through: Mark::default(),
         chain: Hash::default(),
+        numbers: Hash::default(),
         trimmed: after,
         horizon: through,
     };

@@ -9,7 +9,8 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Chain, Change, Denial, DeviceId, Entry, Hash, Kind, Manifest, Position, Rosters, message::Mark,
+    Audience, Chain, Change, Denial, DeviceId, Entry, Hash, Kind, Manifest, Numbers, Position, Rosters,
+    message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,8 @@ pub(crate) struct Listing {
     pub through: Mark,
     /// The digest of the audience's chain at the pin.
     pub chain: Hash,
+    /// The digest of its authors' numbers there.
+    pub numbers: Hash,
     pub extent: Extent,
     pub ledger_after: Position,
     pub entry_bytes: u64,
@@ -59,7 +62,17 @@ pub(crate) struct Shelf {
     pub extent: Extent,
     /// In order of `through`.
     pub listings: Vec<Listing>,
-    pins: BTreeMap<DeviceId, (Mark, Extent, Hash)>,
+    numbers: Numbers,
+    pins: BTreeMap<DeviceId, Pin>,
+}
+
+/// The audience at a publisher's latest pin. The fields are those of [`Listing`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Pin {
+    through: Mark,
+    extent: Extent,
+    chain: Hash,
+    numbers: Hash,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -120,11 +133,13 @@ impl Catalogue {
             let shelf = self.shelves.entry(part.audience).or_insert_with(first);
             shelf.extent.writes += 1;
             shelf.extent.sealed_bytes += part.sealed.bytes.len() as u64;
+            shelf.numbers.note(rosters.enrolment(author), record.entry.stamp.number);
             match &write.kind {
                 Kind::Changes | Kind::Withdrawn => {}
                 Kind::Pin => {
                     let chain = chains.get(&part.audience).map(Chain::digest).unwrap_or_default();
-                    shelf.pins.insert(author, (record.tip().mark(), shelf.extent, chain));
+                    let (through, numbers) = (record.tip().mark(), shelf.numbers.digest());
+                    shelf.pins.insert(author, Pin { through, extent: shelf.extent, chain, numbers });
                 }
                 Kind::Manifest(manifest) => {
                     let key = (author, part.audience == Audience::Store);
@@ -146,7 +161,7 @@ impl Catalogue {
         self.weights.clear();
         for (audience, shelf) in &mut self.shelves {
             let floor = floors.through(*audience);
-            shelf.pins.retain(|_, (mark, ..)| mark.position >= floor);
+            shelf.pins.retain(|_, pin| pin.through.position >= floor);
             shelf.listings.retain(|listing| floors.needs(*audience, listing));
             for listing in &shelf.listings {
                 let key = (listing.publisher, *audience == Audience::Store);
@@ -201,14 +216,14 @@ impl Shelf {
         Extent { writes, sealed_bytes: low.sealed_bytes + each.unwrap_or_default() * (writes - low.writes) }
     }
 
-    fn pin_of(&self, author: DeviceId, manifest: &Manifest) -> Option<(Mark, Extent, Hash)> {
+    fn pin_of(&self, author: DeviceId, manifest: &Manifest) -> Option<Pin> {
         let pin = self.pins.get(&author).copied();
-        pin.filter(|(mark, extent, _)| mark.position == manifest.through && extent.writes == manifest.length)
+        pin.filter(|pin| pin.through.position == manifest.through && pin.extent.writes == manifest.length)
     }
 
     /// Returns the listing's weight. A manifest whose pin has since been pruned is of no use, and is not listed.
     fn list(&mut self, record: &Record, manifest: &Manifest) -> Option<usize> {
-        let (through, extent, chain) = self.pin_of(record.entry.author, manifest)?;
+        let Pin { through, extent, chain, numbers } = self.pin_of(record.entry.author, manifest)?;
         let chunks: BTreeSet<_> = manifest.chunks().map(|chunk| chunk.hash).collect();
         let (place, weight) =
             (self.listings.len() - self.after(through.position).len(), weight(chunks.len()));
@@ -218,6 +233,7 @@ impl Shelf {
             from: manifest.from,
             through,
             chain,
+            numbers,
             extent,
             ledger_after: manifest.ledger_after,
             entry_bytes: record.bytes() as u64,
@@ -237,7 +253,7 @@ impl Listing {
 }
 
 fn weight(chunks: usize) -> usize {
-    160 + 32 * chunks
+    192 + 32 * chunks
 }
 
 /// For a reset, its audience and where the earliest epoch that it gives up began.

@@ -111,6 +111,7 @@ mod tests {
         let through = rng.random_range(1..12);
         Listing {
             chain: Default::default(),
+            numbers: Default::default(),
             position: Position(100),
             publisher: DeviceId::default(),
             from: rng.random_bool(0.8).then(|| Position(rng.random_range(0..through))),

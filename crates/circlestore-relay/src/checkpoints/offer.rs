@@ -71,6 +71,7 @@ impl View {
             cover: Vec::new(),
             through: last.map(|it| it.through).unwrap_or_default(),
             chain: last.map(|it| it.chain).unwrap_or_default(),
+            numbers: last.map(|it| it.numbers).unwrap_or_default(),
             trimmed: self.floors.trimmed(audience),
             horizon: ledger_limit(&self.state, &self.floors).min(latest.unwrap_or_default()),
         }

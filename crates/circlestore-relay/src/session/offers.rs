@@ -47,8 +47,8 @@ pub(super) async fn at_hello(
 /// Answers `Survey`. An outsider learns nothing.
 pub(super) async fn survey(log: &Log, reader: Reader, asker: Asker) -> Result<Offer, Unserved> {
     if !reads(&log.view(), reader.id, asker.audience) {
-        let (cover, through, chain, trimmed, horizon) = Default::default();
-        return Ok(Offer { audience: asker.audience, cover, through, chain, trimmed, horizon });
+        let (cover, through, chain, numbers, trimmed, horizon) = Default::default();
+        return Ok(Offer { audience: asker.audience, cover, through, chain, numbers, trimmed, horizon });
     }
     log.refresh_floors().await?;
     log.offer(asker).await

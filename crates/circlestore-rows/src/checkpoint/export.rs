@@ -188,6 +188,7 @@ impl Run {
             Section::Resolved if self.from.is_none() => Ok(()),
             Section::Resolved => self.write_history(rows, RESOLVED, from, room),
             Section::Lost => self.write_history(rows, LOST, from, room),
+            Section::Numbers => self.write_numbers(rows, from, room),
             Section::Ledger => self.write_history(rows, LEDGER, self.horizon, room),
             Section::Table(id) => {
                 let table = &rows.catalog.schema[id];
@@ -231,9 +232,24 @@ impl Run {
     }
 
     fn write_history(&mut self, rows: &Rows, select: &str, after: Position, room: &mut Room) -> Result<()> {
+        self.write_selected(rows, select, (after, self.through), room)
+    }
+
+    /// Like rows, they are written as they are when their slice is read.
+    fn write_numbers(&mut self, rows: &Rows, changed_after: Position, room: &mut Room) -> Result<()> {
+        self.write_selected(rows, NUMBERS, (Position::START, changed_after), room)
+    }
+
+    fn write_selected(
+        &mut self,
+        rows: &Rows,
+        select: &str,
+        (after, bound): (Position, Position),
+        room: &mut Room,
+    ) -> Result<()> {
         let last = self.last.take().unwrap_or_else(|| vec![sql(after).into(), i64::MAX.into()]);
         let mut select = rows.connection.prepare_cached(select)?;
-        let params = (self.audience.to_string(), &last[0], &last[1], sql(self.through));
+        let params = (self.audience.to_string(), &last[0], &last[1], sql(bound));
         for record in select.query_and_then(params, read_row)? {
             let record = record?;
             room.block.push(false, &record);
@@ -275,7 +291,7 @@ fn push_row(block: &mut BlockWriter, table: &Table, deleted: bool, row: &Row) {
     block.push(deleted, table.sent_columns(LATEST).map(|id| &row[id]));
 }
 
-// Each takes the audience, the position and the ordinal after which to begin, and the last position.
+// Each takes the audience, the position and the ordinal after which to begin, and a bound on positions.
 const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content, parents \
     FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, ordinal";
@@ -284,5 +300,7 @@ const RESOLVED: &str = "SELECT position, resolved \
     ORDER BY position, resolved";
 const LOST: &str = "SELECT position, 0, device, write, loss \
     FROM circlestore__lost WHERE audience = ?1 AND position > ?2 AND position <= ?4 ORDER BY position";
+const NUMBERS: &str = "SELECT author, 0, number \
+    FROM circlestore__numbers WHERE audience = ?1 AND author > ?2 AND position > ?4 ORDER BY author";
 const LEDGER: &str = "SELECT position, ordinal, body \
     FROM circlestore__ledger WHERE (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";

@@ -95,6 +95,9 @@ impl Load {
                 values.insert(0, self.audience.to_string().into());
                 conflicts::insert(&rows.connection, self.place(), &values, rows.digests.of(self.audience))
             }
+            (Section::Numbers, [Integer(number)]) => {
+                rows.load_number(self.audience, position, *number, self.through)
+            }
             (Section::Resolved, []) => {
                 let tables =
                     Tables { connection: &rows.connection, catalog: &rows.catalog, place: self.place() };

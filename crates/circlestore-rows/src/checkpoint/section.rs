@@ -10,8 +10,8 @@ use crate::{
 
 /// The order of the variants is part of the format.
 ///
-/// All but `Table` are histories, which are only appended to. Their records begin with a position and an
-/// ordinal, and those are their key.
+/// All but `Table` and `Numbers` are histories, which are only appended to. Their records, and those of `Numbers`,
+/// begin with a position and an ordinal, and those are their key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Section {
     /// One record, which makes a run a base. Its position and its hash say where the ledger starts.
@@ -24,6 +24,8 @@ pub(super) enum Section {
     Resolved,
     /// A device, a write and a loss.
     Lost,
+    /// The number of an author's latest write. Its position is where the author enrolled.
+    Numbers,
     /// The body of a page.
     Ledger,
     /// A row's stored columns without the audience, as many as the table had when the row was read.
@@ -43,7 +45,8 @@ impl Section {
             Self::Schema => Self::Conflicts,
             Self::Conflicts => Self::Resolved,
             Self::Resolved => Self::Lost,
-            Self::Lost => Self::Ledger,
+            Self::Lost => Self::Numbers,
+            Self::Numbers => Self::Ledger,
             Self::Ledger => Self::Table(TableId(0)),
             Self::Table(id) => Self::Table(TableId(id.0 + 1)),
         }

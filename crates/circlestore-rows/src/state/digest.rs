@@ -1,5 +1,6 @@
 //! An audience's digest: a hash of the set of its confirmed rows, conflicts and lost parts, kept up row by
-//! row. The store's also covers the schema's history and the ledger. That is all that a checkpoint carries.
+//! row. The store's also covers the schema's history and the ledger. Beside that, a checkpoint carries only
+//! the authors' `numbers`.
 //!
 //! It is LtHash (Lewi, Kim, Maykov and Weis, 2019): each element is expanded to 1,024 lanes of 16 bits, and
 //! lanes are added. A plain XOR or sum of 32-byte hashes would let a writer, who chooses rows, craft two

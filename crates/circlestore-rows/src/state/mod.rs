@@ -11,6 +11,7 @@ pub(crate) mod lives;
 pub(crate) mod lost;
 mod migration;
 pub(crate) mod mirror;
+mod numbers;
 mod purge;
 pub(crate) mod remains;
 mod resolved;

@@ -43,6 +43,15 @@ CREATE TABLE IF NOT EXISTS circlestore__lost (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS circlestore__lost_by_write ON circlestore__lost (audience, device, write);
 
+-- Each author's latest write, and a position by which it was made. An author is named by where it enrolled.
+CREATE TABLE IF NOT EXISTS circlestore__numbers (
+  audience TEXT NOT NULL,
+  author   INTEGER NOT NULL,
+  number   INTEGER NOT NULL,
+  position INTEGER NOT NULL,
+  PRIMARY KEY (audience, author)
+) WITHOUT ROWID;
+
 -- When each store value that circles may reference was born and died, as a hash chain of pages.
 CREATE TABLE IF NOT EXISTS circlestore__ledger (
   position INTEGER NOT NULL,

@@ -137,3 +137,27 @@ fn a_transaction_cannot_commit_while_a_shown_circle_lags() {
     assert!(device.rows.commit().is_err());
     assert_eq!(device.rows.query("SELECT count(*) FROM visit", &[]).unwrap().rows, [[Value::Integer(0)]]);
 }
+
+#[test]
+fn a_tier_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
+    let (mut keeper, mut rng) = (larkspur(&[]).0, fastrand::Rng::with_seed(1));
+    let mut everyone: Vec<_> = (1..=30_000).map(|device| Position(2 * device)).collect();
+    let mut publish = |keeper: &mut Device, authors: usize, from| {
+        rng.shuffle(&mut everyone);
+        keeper.position.0 += 100_000;
+        for &author in &everyone[..authors] {
+            let number = keeper.rows.last_number(STORE, author).unwrap() + rng.u64(1..10_000);
+            assert!(keeper.rows.count_write(STORE, author, number, keeper.position).unwrap());
+            assert!(!keeper.rows.count_write(STORE, author, number, keeper.position).unwrap());
+        }
+        let cover = keeper.publish(STORE, from);
+        let bytes: usize = cover.runs.iter().flatten().map(Vec::len).sum();
+        assert!(bytes < 4 * authors + 1000);
+        cover
+    };
+    let base = publish(&mut keeper, 30_000, None);
+    let tier = publish(&mut keeper, 1000, Some(base.through));
+    let mut device = Device::blank(&[]);
+    device.load(&base.then(&tier), ImportMode::Install).unwrap();
+    assert_eq!(device.rows.numbers(STORE).unwrap(), keeper.rows.numbers(STORE).unwrap());
+}

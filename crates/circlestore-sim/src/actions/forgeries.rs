@@ -56,7 +56,8 @@ pub fn forge(world: &mut World) -> Checked {
     world.look_at(phone)
 }
 
-fn delivery(head: Position, entry: Entry) -> Vec<ToDevice> {
+/// The messages that bring an entry as the next after `head`.
+pub fn delivery(head: Position, entry: Entry) -> Vec<ToDevice> {
     let (is_write, entries) = (entry.write().is_some(), vec![Placed { position: head.next(), entry }]);
     let through = Mark { position: head.next(), link: [0; 8] };
     let block = ToDevice::Block(Block { after: head, through, entries: Vec::new() });

@@ -28,10 +28,10 @@ pub struct Misleader {
 enum Falsehood {
     /// This byte of the sealed half is changed.
     Flipped(usize, &'static str),
-    /// The chunks and the digest are those of the audience's first base. A loader holds wrong rows until a witness
-    /// disputes it, so only a staged run has this.
+    /// The chunks and the digest are those of the audience's first base. If the authors' numbers are true, a loader
+    /// holds wrong rows until a witness disputes it, so only a staged run has this.
     #[cfg(test)]
-    Stale,
+    Stale { true_numbers: bool },
 }
 
 /// Only a loader can see through this one.
@@ -52,7 +52,11 @@ impl Misleader {
     }
 
     pub fn of_stale_bases(phone: usize) -> Self {
-        Self { phone, manifests: 4, disputes: 0, falsehoods: &[Falsehood::Stale] }
+        Self { phone, manifests: 4, disputes: 0, falsehoods: &[Falsehood::Stale { true_numbers: true }] }
+    }
+
+    pub fn of_stale_numbers(phone: usize) -> Self {
+        Self { phone, manifests: 4, disputes: 0, falsehoods: &[Falsehood::Stale { true_numbers: false }] }
     }
 }
 
@@ -92,7 +96,7 @@ impl World {
 
     fn falsify(&mut self, write: &mut Write, purpose: Purpose) -> Option<&'static str> {
         let Slot::Shown(part) = write.slots.first_mut()? else { return None };
-        let key = self.checker.keys.get(&(part.audience, part.epoch))?;
+        let key = self.checker.keys.get(&(part.audience, part.epoch))?.clone();
         let mut contents = key.open(purpose, &part.sealed)?;
         let lie = match pick(&mut self.rng, self.misleader.as_ref()?.falsehoods) {
             Flipped(byte, lie) => {
@@ -100,7 +104,7 @@ impl World {
                 lie
             }
             #[cfg(test)]
-            Falsehood::Stale => {
+            Falsehood::Stale { true_numbers } => {
                 let (position, first) =
                     self.checker.shelves.manifests.iter().find(|(_, it)| it.audience == part.audience)?;
                 let (entry, Kind::Manifest(manifest)) =
@@ -112,13 +116,35 @@ impl World {
                     Purpose::Part(entry.author, entry.stamp.id),
                     &entry.write()?.part(part.audience)?.sealed,
                 )?;
+                let closing = std::mem::replace(&mut manifest.runs, first.manifest.runs.clone()).pop()?;
+                if true_numbers {
+                    // Its publisher is the only author, so the true closing run has all the numbers.
+                    let keys = [&contents[CHUNK_KEY], &old[CHUNK_KEY]];
+                    manifest.runs[1] =
+                        closing.iter().map(|it| self.reseal(it, keys)).collect::<Option<_>>()?;
+                }
                 contents[..DIGEST.end].copy_from_slice(&old[..DIGEST.end]);
-                manifest.runs.clone_from(&first.manifest.runs);
                 "stale checkpoint"
             }
         };
         part.sealed = key.seal(purpose, &contents, &mut StdRng::seed_from_u64(self.rng.u64(..)));
         Some(lie)
+    }
+
+    /// Uploads a chunk again, under another key.
+    #[cfg(test)]
+    fn reseal(
+        &mut self,
+        chunk: &circlestore_protocol::Chunk,
+        [from, to]: [&[u8]; 2],
+    ) -> Option<circlestore_protocol::Chunk> {
+        use circlestore_protocol::{AudienceKey, Chunk, codec};
+        let sealed = codec::decode(self.checker.shelves.chunks.get(&chunk.hash)?).ok()?;
+        let plain = AudienceKey::from_slice(from)?.open(Purpose::Chunk, &sealed)?;
+        let sealed = AudienceKey::from_slice(to)?.seal(Purpose::Chunk, &plain, &mut StdRng::seed_from_u64(0));
+        let bytes = codec::encode(&sealed);
+        self.send(self.misleader.as_ref()?.phone, ToRelay::PutChunk(bytes.clone().into()));
+        Some(Chunk::of(&bytes))
     }
 
     /// Turns a pin into a dispute of a recent checkpoint, of the pin's audience or of the store.

@@ -2,7 +2,7 @@
 
 mod checkpoints;
 pub mod faults;
-mod forgeries;
+pub mod forgeries;
 pub mod liar;
 pub mod membership;
 mod migrations;

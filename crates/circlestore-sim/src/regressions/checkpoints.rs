@@ -24,14 +24,14 @@ const GUEST: usize = 3;
 
 impl World {
     /// The founder writes until the audience has a checkpoint of several chunks, and has had time to be trimmed.
-    fn fill(&mut self, audience: Audience) -> Checked {
+    pub(super) fn fill(&mut self, audience: Audience) -> Checked {
         (0..6).try_for_each(|_| self.insert(FOUNDER, &[audience]))?;
         self.settle()?;
         self.let_pass(1_000)
     }
 
     /// A new device of the same user sets out to join.
-    fn link_to(&mut self, phone: usize) -> Checked<usize> {
+    pub(super) fn link_to(&mut self, phone: usize) -> Checked<usize> {
         link_from(self, phone, Invitation::WEEK)?;
         self.settle()?;
         let code = self.codes.remove(0);
@@ -43,12 +43,12 @@ impl World {
         self.relays.engine.damage_chunks(self.store, |_, bytes| Some(bytes.slice(1..)));
     }
 
-    fn set_rules(&mut self, phone: usize, edit: impl FnOnce(&mut CheckpointRules)) {
+    pub(super) fn set_rules(&mut self, phone: usize, edit: impl FnOnce(&mut CheckpointRules)) {
         edit(&mut self.phones[phone].rules);
         self.hang_up(phone);
     }
 
-    fn has_counted(&self, kind: &str) -> bool {
+    pub(super) fn has_counted(&self, kind: &str) -> bool {
         self.diary.counts().contains_key(kind)
     }
 

@@ -1,6 +1,7 @@
 //! The bugs that the simulation has found, each staged by hand so that it stays covered when the seeds change.
 
 mod checkpoints;
+mod jumps;
 mod scene;
 
 use circlestore::{Audience::Store, Device, Invitation, NewStore};

@@ -100,7 +100,7 @@ impl World {
         old.any(|connection| connection.up.queue.iter().any(|(_, message)| message.is_some()))
     }
 
-    pub(super) fn send(&mut self, phone: usize, mut message: ToRelay) {
+    pub fn send(&mut self, phone: usize, mut message: ToRelay) {
         self.let_misleader_edit(phone, &mut message);
         self.let_liar_edit(phone, &mut message);
         self.checker.device_said(phone, &message);

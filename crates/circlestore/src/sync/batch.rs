@@ -1,9 +1,9 @@
 //! One transaction's worth of messages. The app sees all of it or none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Identity, Position, Rejection, UserId, WriteId,
+    Audience, CircleId, Identity, Position, Rejection, UserId, WriteId,
     message::{Mark, Receipt},
 };
 use circlestore_rows::Loss;
@@ -38,7 +38,6 @@ pub(super) struct Unsaved {
     pub users: BTreeSet<UserId>,
     pub members: BTreeSet<CircleId>,
     pub held: BTreeSet<CircleId>,
-    pub numbers: BTreeMap<DeviceId, u64>,
     pub transfers: BTreeSet<Audience>,
     pub purged: BTreeSet<Audience>,
     pub rosters: bool,
@@ -95,7 +94,6 @@ impl<'a> Batch<'a> {
         self.save_transfers()?;
         self.list_disputes();
         self.save_circles()?;
-        self.save_numbers()?;
         if !self.applied.is_empty() {
             self.database.edit_writes(|draft, _| {
                 let named = draft

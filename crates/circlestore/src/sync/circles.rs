@@ -97,13 +97,15 @@ impl Batch<'_> {
         part: &Part,
     ) -> Result<Option<Body>> {
         let body = self.knowledge.open(position, entry, part, &self.knowledge.held[&circle].chain)?;
-        let can_decide = self.knowledge.can_decide(part.audience, part.epoch);
-        if let Some(held) = self.knowledge.held.get_mut(&circle).filter(|_| can_decide) {
-            held.chain.extend(entry, position);
-            held.shelf.schedule.weigh(entry, part);
-            self.unsaved.held.insert(circle);
+        if !self.knowledge.can_decide(part.audience, part.epoch) {
+            return Ok(None);
         }
-        Ok(can_decide.then_some(body))
+        self.count_write(part.audience, position, entry)?;
+        if let Some((shelf, chain)) = self.shelf(part.audience) {
+            chain.extend(entry, position);
+            shelf.schedule.weigh(entry, part);
+        }
+        Ok(Some(body))
     }
 
     pub fn read_history(
@@ -139,7 +141,7 @@ impl Batch<'_> {
                 // It was a dispute of what this load started from.
                 return Ok(());
             }
-            self.count_in_load(circle, position, entry)?;
+            self.edit_load(circle, |load| load.through = position);
         }
         self.edit_load(circle, |load| load.through = through);
         self.report_progress(circle.into(), through);
@@ -188,20 +190,6 @@ impl Batch<'_> {
         self.finish_item(id, ItemState::Saved, None)
     }
 
-    fn count_in_load(&mut self, circle: CircleId, position: Position, entry: &VerifiedEntry) -> Result<()> {
-        let mut earlier = None;
-        self.edit_load(circle, |load| {
-            load.through = position;
-            earlier = load.numbers.insert(entry.author, entry.stamp.number);
-        });
-        match earlier {
-            Some(earlier) if earlier >= entry.stamp.number => {
-                Err(Tampering::Entry(position, Denial::OutOfOrder).into())
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn show(&mut self, circle: CircleId, position: Position) -> Result<()> {
         self.database.rows.swap_in(circle, position)?;
         self.knowledge.loading.remove(&circle);
@@ -216,10 +204,6 @@ impl Batch<'_> {
                 loss.map_or(ItemState::Applied, |_| ItemState::Lost),
                 loss.map(|loss| loss.name()),
             )?;
-        }
-        for (device, number) in load.numbers {
-            let highest = number.max(self.number_of(device)?);
-            self.unsaved.numbers.insert(device, highest);
         }
         self.events.push(Event::Circle { id: circle, state: AudienceState::Ready });
         Ok(())

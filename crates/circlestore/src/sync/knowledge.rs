@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Chain, CircleId, DeviceId, Epoch, Keyring, Position, Rosters, StoreId, WriteId, codec::decode,
+    Audience, Chain, CircleId, Epoch, Keyring, Position, Rosters, StoreId, WriteId, codec::decode,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -39,8 +39,6 @@ pub(super) struct Load {
     pub through: Position,
     /// The key that its next write needs.
     pub missing: Option<Epoch>,
-    /// The number of each device's latest write so far.
-    pub numbers: BTreeMap<DeviceId, u64>,
 }
 
 pub(super) struct Knowledge {

@@ -14,6 +14,7 @@ mod circles;
 mod greeting;
 mod inbound;
 mod knowledge;
+mod numbers;
 mod outbound;
 mod pipeline;
 mod plan;

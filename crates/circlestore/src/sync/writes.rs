@@ -1,7 +1,7 @@
 //! Reading blocks: each write is checked as the relay should have checked it, then opened and folded.
 
 use circlestore_protocol::{
-    Audience, Chain, Denial, DeviceId, Epoch, Kind, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
+    Audience, Chain, Denial, Epoch, Kind, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
     message::{Mark, Receipt},
 };
 use circlestore_rows::Verdicts;
@@ -144,10 +144,7 @@ impl Batch<'_> {
         if write.in_store != write.part(Audience::Store).is_some() {
             return Err(Tampering::Entry(position, Denial::Invalid).into());
         }
-        if self.number_of(entry.author)? >= entry.stamp.number {
-            return Err(Tampering::Entry(position, Denial::OutOfOrder).into());
-        }
-        self.unsaved.numbers.insert(entry.author, entry.stamp.number);
+        self.check_order(position, entry, write)?;
         self.take_writes_off()?;
 
         let opened = self.open_ready_parts(position, entry, write)?;
@@ -184,6 +181,7 @@ impl Batch<'_> {
             let body = match part.audience {
                 Audience::Store => {
                     let body = self.knowledge.open(position, entry, part, &self.database.progress.chain)?;
+                    self.count_write(Audience::Store, position, entry)?;
                     self.database.progress.chain.extend(entry, position);
                     self.database.progress.shelf.schedule.weigh(entry, part);
                     Some(body)
@@ -238,28 +236,11 @@ impl Batch<'_> {
         circles.into_iter().try_for_each(|circle| self.reload(circle, None))?;
         self.database.rows.purge_all()?;
         self.database.clear(&["_authors"])?;
-        self.unsaved.numbers.clear();
         self.take_transfer(Audience::Store)?;
         let progress = &mut self.database.progress;
         progress.shelf = progress.shelf.emptied();
         (progress.data, progress.chain, progress.missing) = Default::default();
         self.session.over = true;
-        Ok(())
-    }
-
-    pub fn number_of(&self, device: DeviceId) -> Result<u64> {
-        if let Some(number) = self.unsaved.numbers.get(&device) {
-            return Ok(*number);
-        }
-        let sql = "SELECT number FROM circlestore__authors WHERE device = ?";
-        Ok(self.database.select(sql, [device.0], |row| row.get(0))?.pop().map_or(0, i64::cast_unsigned))
-    }
-
-    pub fn save_numbers(&self) -> Result<()> {
-        for (device, number) in &self.unsaved.numbers {
-            let row = (device.0, number.cast_signed());
-            self.database.run("INSERT OR REPLACE INTO circlestore__authors VALUES (?, ?)", row)?;
-        }
         Ok(())
     }
 }

@@ -99,6 +99,11 @@ impl Batch<'_> {
     /// The audience is now as the last manifest says.
     fn arrive(&mut self, audience: Audience) -> Result<()> {
         let Some(transfer) = self.knowledge.transfers.get(&audience) else { return Ok(()) };
+        if self.database.rows.numbers(audience)?.digest() != transfer.numbers {
+            return Err(
+                circlestore_rows::Error::BadCheckpoint("its authors' numbers are not the log's").into()
+            );
+        }
         let (through, chain, schedule) =
             (transfer.through, transfer.chain.clone(), transfer.schedule.clone());
         let (manifests, starts_with_base) = (transfer.manifests(), transfer.starts_with_base);

@@ -29,6 +29,8 @@ pub(in crate::sync) struct Transfer {
     pub(super) runs: Vec<Run>,
     pub(super) through: Mark,
     pub(super) chain: Chain,
+    /// What the relay says that the digest of the authors' numbers will be.
+    pub(super) numbers: Hash,
     pub(super) schedule: Schedule,
     pub(super) starts_with_base: bool,
     pub(super) import: Import,
@@ -183,6 +185,7 @@ impl Batch<'_> {
             runs,
             through,
             chain,
+            numbers: offer.numbers,
             schedule,
             starts_with_base,
             import,

@@ -1,0 +1,36 @@
+//! Each device numbers its entries, so a relay can neither play one twice nor turn two around unnoticed.
+//!
+//! Every audience has its own [numbers](circlestore_protocol::Numbers), which its checkpoints carry. They stop a repeat,
+//! by whatever route the audience came. Live writes are also held in order across audiences.
+
+use circlestore_protocol::{Audience, Denial, Position, VerifiedEntry, Write};
+
+use super::batch::Batch;
+use crate::{Result, Tampering};
+
+impl Batch<'_> {
+    /// Takes a write into an audience, unless that has had it, or a later one of its author's.
+    pub fn count_write(&self, audience: Audience, position: Position, entry: &VerifiedEntry) -> Result<()> {
+        let author = self.knowledge.rosters.enrolment(entry.author);
+        in_order(self.database.rows.count_write(audience, author, entry.stamp.number, position)?, position)
+    }
+
+    /// Checks that a live write is later than its author's last in the store, and than the last that was in circles alone.
+    pub fn check_order(&self, position: Position, entry: &VerifiedEntry, write: &Write) -> Result<()> {
+        let (database, row) = (&*self.database, (entry.author.0, entry.stamp.number.cast_signed()));
+        let is_later = if write.in_store {
+            let sql = "SELECT 1 FROM circlestore__authors WHERE device = ? AND number >= ?";
+            database.select(sql, row, |_| Ok(()))?.is_empty()
+        } else {
+            let sql = "INSERT INTO circlestore__authors VALUES (?1, ?2) ON CONFLICT DO UPDATE SET number = ?2 WHERE number < ?2";
+            let author = self.knowledge.rosters.enrolment(entry.author);
+            database.rows.last_number(Audience::Store, author)? < entry.stamp.number
+                && database.run(sql, row)? > 0
+        };
+        in_order(is_later, position)
+    }
+}
+
+fn in_order(is_later: bool, position: Position) -> Result<()> {
+    if is_later { Ok(()) } else { Err(Tampering::Entry(position, Denial::OutOfOrder).into()) }
+}
