@@ -68,7 +68,8 @@ func clusterSettings() settings {
 
 func (n *Node) patroniSettings(program string) settings {
 	id := n.identity
-	callback := func(command string) string { return fmt.Sprintf("%q %s %q", program, command, id.Dir) }
+	// This program's driver would take the service's options for the server's.
+	callback := func(command string) string { return fmt.Sprintf("env -u PGSERVICE %q %s %q", program, command, id.Dir) }
 	login := func(user string) settings {
 		return settings{
 			"username": user, "sslmode": "verify-full",
@@ -117,6 +118,18 @@ hostssl all,replication %[2]s all cert map=nodes
 		return err
 	}
 	return os.WriteFile(n.configFile("ident.conf"), []byte(names.String()), 0o600)
+}
+
+// libpqService makes Patroni and PostgreSQL's tools give up a connection that has been silent for 3 s. Patroni waits
+// for a query for as long as TCP does, and one that began during a cut would end as long after it as the cut lasted.
+const libpqService = `[circlestore]
+tcp_user_timeout=3000
+keepalives_idle=1
+keepalives_interval=1
+`
+
+func (n *Node) writeLibpqService() error {
+	return os.WriteFile(n.configFile("service.conf"), []byte(libpqService), 0o600)
 }
 
 func (n *Node) writePatroniConfig() (path string, err error) {

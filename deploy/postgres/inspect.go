@@ -25,7 +25,7 @@ const answerPatience = 20 * time.Second
 // the history without a new timeline, and nothing would notice.
 func (n *Node) Inspect(ctx context.Context) (gate.Position, error) {
 	dir := n.disk.EngineDir()
-	if err := n.writeAccessRules(); err != nil {
+	if err := errors.Join(n.writeAccessRules(), n.writeLibpqService()); err != nil {
 		return gate.Position{}, err
 	}
 	n.freeLeaderKey(ctx, n.self)

@@ -36,6 +36,7 @@ func (n *Node) command(ctx context.Context, program string, args ...string) (*ex
 	command, err := process.Warded(ctx, n.disk.Lock, locate(program), args...)
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + n.disk.Dir, "LC_ALL=C", "PYTHONUTF8=1",
+		"PGSERVICE=circlestore", "PGSERVICEFILE=" + n.configFile("service.conf"),
 		"PYTHONPATH=" + filepath.Join(process.Prefix(), "patroni"),
 		"LD_LIBRARY_PATH=" + filepath.Join(process.Prefix(), "lib"),
 	}
