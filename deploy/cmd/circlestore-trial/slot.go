@@ -110,17 +110,18 @@ func (o options) runFleet(ctx context.Context, scenario trial.Scenario, s slot) 
 	}
 	t := trial.New(scenario, operator)
 	var fleet *trial.Fleet
+	var spare slack
 	err = inOrder(
 		func() error { return s.sleepUntil(ctx, 2) },
 		func() error { return t.AwaitHealth(ctx) },
 		func() (err error) { fleet, err = t.StartFleet(ctx, lab); return err },
-		func() error { return s.requireBefore(s.load, "the fleet was not ready") },
+		func() error { return s.requireBefore(s.load, &spare.Ready, "the fleet was not ready") },
 		func() error { return s.sleepUntil(ctx, s.roles) },
 		func() error { return t.AssignRoles(ctx) },
 		func() error { return errors.Join(s.sleepUntil(ctx, s.load), fleet.Cue()) },
 		func() error { return t.Perform(ctx, s.at(s.load)) },
 		func() error { return errors.Join(fleet.AwaitPause(), t.AwaitHealth(ctx), t.Forget(ctx)) },
-		func() error { return s.requireBefore(s.forget, "the cluster was not whole") },
+		func() error { return s.requireBefore(s.forget, &spare.Whole, "the cluster was not whole") },
 		func() error { return s.sleepUntil(ctx, s.forget+1) })
 	if err != nil {
 		return err
@@ -129,11 +130,21 @@ func (o options) runFleet(ctx context.Context, scenario trial.Scenario, s slot) 
 	if err == nil {
 		err = fleet.DiscardHistory()
 	}
-	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(result))
+	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(struct {
+		trial.Result
+		slack
+	}{result, spare}))
 }
 
-func (s slot) requireBefore(second float64, complaint string) error {
-	if late := time.Since(s.at(second)); late > 0 {
+// slack is how long before its time the fleet was ready, and the cluster whole again.
+type slack struct {
+	Ready int64 `json:"ready_early_by_ms"`
+	Whole int64 `json:"whole_early_by_ms"`
+}
+
+func (s slot) requireBefore(second float64, earlyByMillis *int64, complaint string) error {
+	late := time.Since(s.at(second))
+	if *earlyByMillis = -late.Milliseconds(); late > 0 {
 		return fmt.Errorf("%s until %v after its time", complaint, late.Round(time.Millisecond))
 	}
 	return nil
