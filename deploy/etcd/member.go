@@ -4,6 +4,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,11 @@ func (m *Member) Copy(context.Context) (bool, error) { return false, nil }
 
 // Run starts etcd, and lets clients in once its keys are seen to match another member's.
 func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error {
+	if founding {
+		if err := m.awaitTurnToFound(ctx); err != nil {
+			return err
+		}
+	}
 	running, err := embed.StartEtcd(m.config(founding))
 	if err != nil {
 		return err
@@ -59,6 +65,20 @@ func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error 
 	m.answering.Store(true)
 	caughtUp()
 	return m.scrub(ctx)
+}
+
+// awaitTurnToFound starts new members one after another. Each first asks the others whether they know it, and would
+// wait a second for any that already listens and is asking the same.
+func (m *Member) awaitTurnToFound(ctx context.Context) error {
+	members := m.identity.Nodes(topology.Etcd)
+	earlier := members[:slices.Index(members, m.self)]
+	isYetToStart := func(report gate.Report) bool { return report.State != gate.Unreachable && report.Position.IsBlank() }
+	for slices.ContainsFunc(m.gates.Reports(ctx, earlier), isYetToStart) {
+		if err := gate.Sleep(ctx, 20*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func awaitFailure(running *embed.Etcd) error {

@@ -7,6 +7,7 @@ import (
 	"path"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -68,7 +69,9 @@ func (n *Node) freeLeaderKey(ctx context.Context, holder topology.Node) {
 	defer cancel()
 	key := path.Join(namespace, scope, "leader")
 	held := clientv3.Compare(clientv3.Value(key), "=", holder.Name)
-	if response, err := client.Txn(ctx).If(held).Then(clientv3.OpDelete(key)).Commit(); err == nil && response.Succeeded {
+	// Without the client's own call options it fails at once when no member listens, as at a founding.
+	impatient := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(client.ActiveConnection()), nil)
+	if response, err := impatient.Txn(ctx).If(held).Then(clientv3.OpDelete(key)).Commit(); err == nil && response.Succeeded {
 		slog.Warn("freed the leader key of a lost primary", "node", holder.Name)
 	}
 }

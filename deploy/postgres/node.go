@@ -50,7 +50,8 @@ func (n *Node) Run(ctx context.Context, _ bool, caughtUp func()) error {
 	if err != nil {
 		return err
 	}
-	go func() { stop(n.watch(ctx, caughtUp)) }()
+	go func() { stop(n.watch(ctx)) }()
+	go n.awaitCatchingUp(ctx, caughtUp)
 	go n.scrub(ctx)
 	go n.hastenFailover(ctx)
 	stop(errors.Join(errors.New("Patroni stopped"), patroni.Run()))

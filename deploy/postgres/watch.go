@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	watchInterval = time.Second
+	catchUpInterval = 200 * time.Millisecond
+	watchInterval   = time.Second
 	// Checks are counted, not timed, so that a pause or a jump of the clock is not taken for being stuck.
 	stuckAfterChecks = 30
 	scrubInterval    = 6 * time.Hour
@@ -24,21 +25,34 @@ const (
 
 var errChecksum = fmt.Errorf("%w: a page does not match its checksum", gate.ErrDamaged)
 
+// awaitCatchingUp calls caughtUp once this node leads, or streams and has all that the primary had at first.
+func (n *Node) awaitCatchingUp(ctx context.Context, caughtUp func()) {
+	var target gate.Position
+	for gate.Sleep(ctx, catchUpInterval) == nil {
+		seen, err := n.observePatiently(ctx)
+		if err != nil {
+			continue
+		}
+		primary, found := n.findPrimary(ctx)
+		// A fixed target, because a busy primary may always be a little ahead.
+		target = cmp.Or(target, primary.Position)
+		if seen.primary || found && seen.sender != "" && seen.position.Compare(target) >= 0 {
+			caughtUp()
+			return
+		}
+	}
+}
+
 // watch ends when the node must go back through the gate: a page is damaged, the disk is full, or the
 // node has stopped getting closer to the primary, as when the WAL that it needs is gone.
-func (n *Node) watch(ctx context.Context, caughtUp func()) error {
-	var reached, target gate.Position
+func (n *Node) watch(ctx context.Context) error {
+	var reached gate.Position
 	for idleChecks := 0; idleChecks < stuckAfterChecks; idleChecks++ {
 		if err := gate.Sleep(ctx, watchInterval); err != nil {
 			return err
 		}
 		primary, _ := n.findPrimary(ctx)
-		// A fixed target, because a busy primary may always be a little ahead.
-		target = cmp.Or(target, primary.Position)
 		seen, err := n.observePatiently(ctx)
-		if err == nil && (seen.primary || primary.Leads() && seen.sender != "" && seen.position.Compare(target) >= 0) {
-			caughtUp()
-		}
 		switch {
 		case seen.checksumFailures:
 			return errChecksum
