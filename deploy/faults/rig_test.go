@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -60,7 +59,10 @@ func onBothEngines(t *testing.T, test func(*rig)) {
 func newRig(t *testing.T, kind topology.Kind, adjustments ...func(*topology.Cluster)) *rig {
 	t.Parallel()
 	r := &rig{T: t, kind: kind}
-	description, root := topology.New(r.claimMachines()), t.TempDir()
+	root := t.TempDir()
+	machines, err := local.ClaimMachines(root)
+	r.must(err)
+	description := topology.New(machines)
 	for _, adjust := range adjustments {
 		adjust(&description)
 	}
@@ -77,19 +79,6 @@ func newRig(t *testing.T, kind topology.Kind, adjustments ...func(*topology.Clus
 	t.Cleanup(r.load.Stop)
 	r.awaitWrites()
 	return r
-}
-
-// claimed keeps tests apart, since a cluster's ports look free while all its nodes are dead.
-var claimed sync.Map
-
-func (r *rig) claimMachines() [3]topology.Machine {
-	for {
-		machines, err := local.FreeMachines()
-		r.must(err)
-		if _, taken := claimed.LoadOrStore(machines, true); !taken {
-			return machines
-		}
-	}
 }
 
 func (r *rig) connect(nodes ...topology.Node) drill.Store {

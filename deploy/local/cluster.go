@@ -10,8 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -74,32 +72,6 @@ func Create(root string, cluster topology.Cluster) error {
 
 func unfoundedFile(root string, kind topology.Kind) string {
 	return filepath.Join(root, "run", string(kind)+".unfounded")
-}
-
-// FreeMachines picks ports that are free now, from below the range that Linux gives to outgoing
-// connections: one of those could take a dead node's port.
-func FreeMachines() (machines [3]topology.Machine, err error) {
-	const lowest, blocks, perMachine = 21000, 380, int(topology.PortCount)
-	for _, block := range rand.Perm(blocks) {
-		for i := range machines {
-			machines[i] = topology.Machine{Host: "127.0.0.1", FirstPort: lowest + (block*len(machines)+i)*perMachine}
-		}
-		if isFree(machines[0]) && isFree(machines[1]) && isFree(machines[2]) {
-			return machines, nil
-		}
-	}
-	return machines, errors.New("found no free ports")
-}
-
-func isFree(machine topology.Machine) bool {
-	for port := range topology.PortCount {
-		listener, err := net.Listen("tcp", machine.Address(port))
-		if err != nil {
-			return false
-		}
-		listener.Close()
-	}
-	return true
 }
 
 // DataDir is a node's disk.

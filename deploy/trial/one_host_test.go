@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"circlestore/deploy/local"
@@ -23,7 +22,9 @@ func newMachines(t *testing.T, root string, needs Needs) (machines []*Machine) {
 	if err != nil && needs&Network != 0 {
 		t.Skipf("cutting a network needs root: %v", err)
 	} else if err != nil {
-		places, namespaces = claimLoopback(t), [3]string{}
+		namespaces = [3]string{}
+		places, err = local.ClaimMachines(root)
+		must(t, err)
 	}
 	config := filepath.Join(root, "config")
 	must(t, topology.Issue(config, topology.New(places)))
@@ -73,19 +74,6 @@ func claimBridge() (bridge, subnet string, err error) {
 		}
 	}
 	return bridge, subnet, err
-}
-
-// claimed keeps trials apart, since a cluster's ports look free until its nodes have started.
-var claimed sync.Map
-
-func claimLoopback(t *testing.T) [3]topology.Machine {
-	for {
-		places, err := local.FreeMachines()
-		must(t, err)
-		if _, taken := claimed.LoadOrStore(places, true); !taken {
-			return places
-		}
-	}
 }
 
 // newRoot is a folder that the user postgres can reach. A trial that fails leaves its logs and history there.

@@ -49,7 +49,7 @@ func upCommand() *cobra.Command {
 		if local.Exists(args[0]) {
 			return nil
 		}
-		machines, err := local.FreeMachines()
+		machines, err := local.ClaimMachines(args[0])
 		if err != nil {
 			return err
 		}
