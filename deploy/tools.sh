@@ -2,27 +2,53 @@
 # Sourced with $root set to the checkout. Progress goes to stderr, so stdout stays the command's own.
 
 tools=$root/.tools
+target=${CARGO_TARGET_DIR:-$root/target}
+
+missing_packages() {
+  local package
+  for package in "$@"; do
+    [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || echo "$package"
+  done
+}
 
 need_packages() {
-  local missing=() package sudo=()
-  for package in "$@"; do
-    [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
-  done
-  ((${#missing[@]})) || return 0
+  [[ -n $(missing_packages "$@") ]] || return 0
   if ! command -v apt-get >/dev/null; then
-    echo "No apt here: assuming that the equivalents of ${missing[*]} are installed." >&2
+    echo "No apt here: assuming that the equivalents of $* are installed." >&2
     return 0
   fi
+  # Stages of the test command run side by side, and apt does not.
+  { flock 9 && install_packages "$@"; } 9<"$root/deploy/tools.sh" >&2
+}
+
+install_packages() {
+  local missing sudo=() said
+  mapfile -t missing < <(missing_packages "$@")
+  ((${#missing[@]})) || return 0
   ((EUID == 0)) || sudo=(sudo)
-  echo "Installing ${missing[*]}" >&2
-  "${sudo[@]}" apt-get -qq update >&2
-  "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get -qq -y -o DPkg::Lock::Timeout=600 install --no-install-recommends "${missing[@]}" >&2
+  if ((EUID != 0)) && ! command -v sudo >/dev/null; then
+    echo "There is no sudo. As root, run: apt-get update && apt-get install --no-install-recommends ${missing[*]}"
+    return 1
+  fi
+  echo "Installing ${missing[*]}"
+  "${sudo[@]}" apt-get -qq update
+  said=$("${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get -qq -y -o DPkg::Lock::Timeout=600 install --no-install-recommends "${missing[@]}" 2>&1 9<&-) && return 0
+  echo "$said"
+  return 1
 }
 
 # SQLite's bindings need libclang, SQLCipher needs OpenSSL, and the etcd client needs protoc.
 need_rust_build() {
   need_packages build-essential pkg-config libclang-dev libssl-dev protobuf-compiler libprotobuf-dev
+}
+
+# Arguments choose among the targets. The packages are always the same, since Cargo would compile what they share anew for
+# each set of them.
+build_release() {
+  need_rust_build
+  cargo build --release --manifest-path "$root/Cargo.toml" \
+    -p circlestore-cli -p circlestore-lab -p circlestore-napi -p circlestore-uniffi "$@"
 }
 
 # Debian's Go is too old for etcd, but it can fetch a newer toolchain, which Go publishes as a module.
@@ -50,18 +76,16 @@ need_node_program() {
 # $CIRCLESTORE names a relay that is already built.
 need_relay_program() {
   [[ -z ${CIRCLESTORE:-} ]] || return 0
-  need_rust_build
-  cargo build --release --manifest-path "$root/Cargo.toml" -p circlestore-cli
-  ln -sf "$(cd "${CARGO_TARGET_DIR:-$root/target}" && pwd)/release/circlestore" "$tools/bin/circlestore"
+  build_release --bin circlestore
+  ln -sf "$(cd "$target" && pwd)/release/circlestore" "$tools/bin/circlestore"
 }
 
 # The fleet, and the program that breaks a cluster under it.
 need_trial_programs() {
   need_go
-  need_rust_build
   (cd "$root/deploy" && CGO_ENABLED=0 go build -buildvcs=false -o "$tools/bin/" ./cmd/circlestore-trial)
-  cargo build --release --manifest-path "$root/Cargo.toml" -p circlestore-cli -p circlestore-lab
-  ln -sf "$(cd "${CARGO_TARGET_DIR:-$root/target}" && pwd)"/release/circlestore{,-lab} "$tools/bin/"
+  build_release --bins
+  ln -sf "$(cd "$target" && pwd)"/release/circlestore{,-lab} "$tools/bin/"
 }
 
 # Patroni comes from PyPI: Debian's is a major version behind the one that the fault tests run.
@@ -70,6 +94,7 @@ need_postgres() {
   need_packages postgresql python3 python3-pip
   cmp -s "$wanted" "$tools/patroni/requirements.txt" && return 0
   echo "Installing Patroni" >&2
+  mkdir -p "$tools"
   staging=$(mktemp -d "$tools/patroni.XXXXXX")
   /usr/bin/python3 -m pip install -q --root-user-action=ignore --target "$staging" -r "$wanted" >&2
   cp "$wanted" "$staging/requirements.txt"

@@ -6,7 +6,6 @@
 #   agent*    a device for the conformance scenario and the benchmark; conformance/README.md says what it speaks
 
 root=$(cd .. && pwd)
-target=${CARGO_TARGET_DIR:-$root/target}
 # shellcheck source=deploy/tools.sh
 source "$root/deploy/tools.sh"
 # shellcheck source=sdk/typescript/tools.sh
@@ -23,4 +22,4 @@ for sdk in "${sdks[@]}"; do
 done
 
 export CIRCLESTORE=${CIRCLESTORE:-$target/release/circlestore}
-[[ -x $CIRCLESTORE ]] || cargo build --release -p circlestore-cli
+[[ -x $CIRCLESTORE ]] || build_release --bin circlestore

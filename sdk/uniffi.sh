@@ -1,14 +1,12 @@
 # What the Kotlin, Swift and Python SDKs build from crates/circlestore-uniffi. Sourced from an SDK's folder.
 
 root=$(cd ../.. && pwd)
-target=${CARGO_TARGET_DIR:-$root/target}
 # shellcheck source=deploy/tools.sh
 source "$root/deploy/tools.sh"
 
-# Sets $library. Built beside the command line, it shares every dependency with it.
+# Sets $library.
 build_library() {
-  need_rust_build
-  cargo build --release --manifest-path "$root/Cargo.toml" -p circlestore-uniffi -p circlestore-cli
+  build_release
   library=$target/release/libcirclestore_uniffi
   [[ -f $library.so ]] && library+=.so || library+=.dylib
 }
@@ -19,13 +17,18 @@ copy_library() {
   strip -S -o "$1/${library##*/}" "$library"
 }
 
-# generate LANGUAGE FOLDER. The tool and the crate must be of one version.
-generate() {
+# The tool and the crate must be of one version.
+need_uniffi_bindgen() {
   local version
   version=$(cargo pkgid --manifest-path "$root/Cargo.toml" uniffi)
   version=${version##*@}
   [[ $("$tools/bin/uniffi-bindgen" --version 2>/dev/null) == "uniffi-bindgen $version" ]] ||
     cargo install uniffi --version "$version" --locked --features cli --debug --bin uniffi-bindgen --root "$tools" >&2
+}
+
+# generate LANGUAGE FOLDER
+generate() {
+  need_uniffi_bindgen
   "$tools/bin/uniffi-bindgen" generate "$library" --language "$1" --out-dir "$2" --no-format
 }
 
