@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Rosters, Span};
 use crate::{
-    Audience, Change, Denial, DeviceId, Epoch, Hash, Opening, Position, Rejection, Role, Sealed,
-    denial::require,
+    Audience, Change, Denial, DeviceId, Epoch, Hash, Opening, Position, Rejection, Role, RosterChange,
+    Sealed, denial::require,
 };
 
 /// A key and its tag.
@@ -101,6 +101,12 @@ impl Epochs {
 }
 
 impl Rosters {
+    /// For a reset: where the earliest epoch that it gives up began.
+    pub fn resets_since(&self, roster: &RosterChange) -> Option<Position> {
+        let Change::Open(opening) = &roster.change else { return None };
+        Some(self.epochs(roster.audience)?.get(*opening.void.iter().min()?)?.span.from)
+    }
+
     /// Only a member touches an audience's keys: nobody outside it, or leaving it, ever mints one.
     pub(super) fn decide_keys(
         &self,
@@ -119,6 +125,8 @@ impl Rosters {
                     Rejection::NotPermitted,
                 )?;
                 require(looks_only_backwards(opening), Denial::Invalid)?;
+                // The store's first key seals the schema, so no reader could go on without it.
+                require(audience != Audience::Store || !opening.void.contains(&Epoch(0)), Denial::Invalid)?;
                 require(opening.epoch == epochs.next(), Denial::Stale)?;
                 require(opening.recipients == self.recipients_digest(audience, position), Denial::Stale)
             }

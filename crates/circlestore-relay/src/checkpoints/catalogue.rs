@@ -9,8 +9,7 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Chain, Change, Denial, DeviceId, Entry, Hash, Kind, Manifest, Numbers, Position, Rosters,
-    message::Mark,
+    Audience, Chain, Denial, DeviceId, Hash, Kind, Manifest, Numbers, Position, Rosters, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -172,28 +171,18 @@ impl Catalogue {
 
     /// A manifest from after an epoch began is sealed with its key, or rests on writes that were.
     fn void(&mut self, record: &Record, rosters: &Rosters) {
-        let Some((audience, earliest)) = earliest_void(&record.entry, rosters) else { return };
-        if audience == Audience::Store {
-            self.doubt_circles(earliest, record.position());
-        }
-        let Some(shelf) = self.shelves.get_mut(&audience) else { return };
-        shelf.pins.clear();
-        for listing in shelf.listings.iter_mut().filter(|listing| listing.position > earliest) {
-            if !matches!(listing.spoiled, Some(Spoiled::Voided(_))) {
-                listing.spoiled = Some(Spoiled::Voided(listing.spoiled_at().unwrap_or(record.position())));
-                self.latest = record.position();
-            }
-        }
-    }
-
-    /// The store's writes that are given up may have cascaded into any circle. Its checkpoints since then still open,
-    /// so like disputed ones they serve a reader who has no other way.
-    fn doubt_circles(&mut self, since: Position, at: Position) {
-        for (_, shelf) in self.shelves.iter_mut().filter(|(audience, _)| **audience != Audience::Store) {
+        let reset = record.entry.roster().and_then(|it| Some((it.audience, rosters.resets_since(it)?)));
+        let Some((audience, earliest)) = reset else { return };
+        // The store's writes that are given up may have cascaded into any circle.
+        let is_hit = |(it, _): &(&Audience, _)| audience == Audience::Store || **it == audience;
+        for (_, shelf) in self.shelves.iter_mut().filter(is_hit) {
             shelf.pins.clear();
-            for listing in shelf.listings.iter_mut().filter(|listing| listing.through.position > since) {
-                listing.spoiled.get_or_insert(Spoiled::Disputed(at));
-                self.latest = at;
+            for listing in shelf.listings.iter_mut().filter(|listing| listing.position > earliest) {
+                if !matches!(listing.spoiled, Some(Spoiled::Voided(_))) {
+                    listing.spoiled =
+                        Some(Spoiled::Voided(listing.spoiled_at().unwrap_or(record.position())));
+                    self.latest = record.position();
+                }
             }
         }
     }
@@ -254,12 +243,4 @@ impl Listing {
 
 fn weight(chunks: usize) -> usize {
     192 + 32 * chunks
-}
-
-/// For a reset, its audience and where the earliest epoch that it gives up began.
-fn earliest_void(entry: &Entry, rosters: &Rosters) -> Option<(Audience, Position)> {
-    let roster = entry.roster()?;
-    let Change::Open(opening) = &roster.change else { return None };
-    let earliest = rosters.epochs(roster.audience)?.get(*opening.void.iter().min()?)?;
-    Some((roster.audience, earliest.span.from))
 }

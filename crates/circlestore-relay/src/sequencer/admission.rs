@@ -15,7 +15,7 @@ use crate::{
     trimming::Floors,
 };
 
-/// When to try a manifest again whose chunks the engine could not hold.
+/// When to try an entry again for which the engine could not hold what it relies on.
 const HOLD_RETRY_MS: u32 = 1000;
 
 /// The time of a request, by both of the host's clocks.
@@ -28,19 +28,15 @@ pub(crate) struct Moment {
 /// Judges requests against a log that includes what it has admitted so far, durable or not.
 pub(crate) struct Admission {
     state: LogState,
-    floors: Floors,
+    /// The version of the floors that it was last pruned by.
+    floors: u64,
     guard_turns: GuardTurns,
     opening_turn: OpeningTurn,
 }
 
 impl Admission {
     pub fn new(state: LogState) -> Self {
-        Self {
-            state,
-            floors: Floors::default(),
-            guard_turns: GuardTurns::default(),
-            opening_turn: OpeningTurn::default(),
-        }
+        Self { state, floors: 0, guard_turns: GuardTurns::default(), opening_turn: OpeningTurn::default() }
     }
 
     pub fn tip(&self) -> Tip {
@@ -49,8 +45,8 @@ impl Admission {
 
     /// Takes note of the floors, if they have risen.
     pub fn prune(&mut self, floors: &Floors) {
-        if self.floors.version != floors.version {
-            self.floors = floors.clone();
+        if self.floors != floors.version {
+            self.floors = floors.version;
             self.state.prune(floors);
         }
     }
@@ -59,8 +55,8 @@ impl Admission {
     pub fn handle(&mut self, request: Request, moment: Moment) -> (Answer, Option<Filing>) {
         match request {
             Request::AskTurn(device) => (self.ask_turn(device, moment.now), None),
-            Request::Submit { signer, submission, chunks } => self
-                .submit(signer, *submission, chunks, moment)
+            Request::Submit { signer, submission, holding } => self
+                .submit(signer, *submission, holding, moment)
                 .unwrap_or_else(|refusal| (Answer::Refused { refusal, at: self.tip().position }, None)),
         }
     }
@@ -69,7 +65,7 @@ impl Admission {
         &mut self,
         signer: PublicKeys,
         Submission { entry, wraps }: Submission,
-        chunks: Holding,
+        holding: Holding,
         moment: Moment,
     ) -> Result<(Answer, Option<Filing>), Refusal> {
         let entry = entry.trust(self.rosters().id(), signer);
@@ -82,15 +78,13 @@ impl Admission {
         self.check_order(&entry)?;
         match (entry.write(), entry.roster()) {
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
-            (_, Some(roster)) => {
-                self.check_change(&entry, roster, &wraps, moment.unix_ms)?;
-                self.check_reset(roster)?;
-            }
+            (_, Some(roster)) => self.check_change(&entry, roster, &wraps, moment.unix_ms)?,
             _ => return Err(Denial::Invalid.into()),
         }
-        match chunks {
+        match holding {
             Holding::Held => {}
             Holding::Missing => return Err(Denial::Stale.into()),
+            Holding::Trimmed(manifest) => return Err(Refusal::Trimmed(manifest)),
             Holding::Unknown => return Err(Refusal::Busy { retry_ms: HOLD_RETRY_MS }),
         }
         let filing = self.file(entry, wraps, moment)?;
@@ -148,20 +142,6 @@ impl Admission {
             require(!has_expired, Rejection::InviteEnded.into())?;
         }
         self.rosters().check_wraps(entry.author, roster, wraps)
-    }
-
-    /// Every reader would drop its rows and find no way to load them again.
-    fn check_reset(&self, RosterChange { audience, change, .. }: &RosterChange) -> Result<(), Refusal> {
-        let Change::Open(opening) = change else { return Ok(()) };
-        let earliest =
-            opening.void.iter().min().and_then(|epoch| self.rosters().epochs(*audience)?.get(*epoch));
-        let is_trimmed = self.floors.trimmed(*audience) > Position::START;
-        match (earliest, self.floors.cover(*audience).iter().max()) {
-            (Some(epoch), Some(&manifest)) if is_trimmed && epoch.span.from < manifest => {
-                Err(Refusal::Trimmed(manifest))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn file(

@@ -30,20 +30,23 @@ pub enum Request {
         signer: PublicKeys,
         /// The entry.
         submission: Box<Submission>,
-        /// What has become of the chunks that it names.
-        chunks: Holding,
+        /// What has become of what it relies on outside the log.
+        holding: Holding,
     },
     /// Let this device open the store's closed epoch.
     AskTurn(DeviceId),
 }
 
-/// Whether the chunks that an entry names are safe from collection. See [`crate::engine::Chunks`].
+/// Whether what an entry relies on is safe from trimming: a manifest's [chunks](crate::engine::Chunks), or the writes
+/// that a reset makes readers replay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
-    /// They are, or it names none.
+    /// It is, or the entry relies on nothing.
     Held,
-    /// One is not there.
+    /// A chunk is not there, or the reset does not fit the rosters.
     Missing,
+    /// The reset would spoil this manifest, which a floor stands on.
+    Trimmed(Position),
     /// The engine did not say.
     Unknown,
 }

@@ -34,6 +34,6 @@ pub(super) async fn enrol(
         None => return refuse(Refusal::MayNotCreate),
     };
     let submission = Submission { entry, wraps }.into();
-    let ticket = store.sequencer.ask(Request::Submit { signer, submission, chunks: Holding::Held }).await;
+    let ticket = store.sequencer.ask(Request::Submit { signer, submission, holding: Holding::Held }).await;
     Ok(reply_to(ticket.await.or(Err(Farewell::Unavailable))?, 0, write))
 }

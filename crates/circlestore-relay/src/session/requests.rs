@@ -20,6 +20,7 @@ use super::{
 use crate::{
     sequencer::{Answer, Holding, Request, Ticket},
     store::Store,
+    trimming::hold_floor,
 };
 
 pub(super) struct Requests {
@@ -117,13 +118,17 @@ impl Requests {
         };
         match verified {
             Ok(entry) => {
-                let chunks = match entry.write().and_then(|write| write.manifest()) {
-                    Some(manifest) => self.desk.hold(manifest, entry.stamp.number).await,
-                    None => Holding::Held,
+                let holding = match (entry.write().and_then(|write| write.manifest()), entry.roster()) {
+                    (Some(manifest), _) => self.desk.hold(manifest, entry.stamp.number).await,
+                    (_, Some(roster)) => hold_floor(log, self.device, roster).await,
+                    _ => Holding::Held,
                 };
                 let submission = Submission { entry: entry.into_entry(), wraps }.into();
                 await_answer(
-                    self.store.sequencer.ask(Request::Submit { signer: self.keys, submission, chunks }).await,
+                    self.store
+                        .sequencer
+                        .ask(Request::Submit { signer: self.keys, submission, holding })
+                        .await,
                     attempt,
                     id,
                 )

@@ -8,6 +8,7 @@ use std::{
 use circlestore_protocol::{Audience, Position, StoreId, message::Mark};
 use serde::{Deserialize, Serialize};
 
+use super::resets::Hold;
 use crate::{
     checked,
     checkpoints::Listing,
@@ -52,6 +53,7 @@ pub(crate) struct Floors {
     /// The position of the anchor.
     pub(super) anchor: Position,
     pub(super) audiences: BTreeMap<Audience, Floor>,
+    pub(super) holds: BTreeMap<Audience, Hold>,
 }
 
 impl Floors {
@@ -77,6 +79,11 @@ impl Floors {
 
     pub fn cover(&self, audience: Audience) -> &[Position] {
         self.audiences.get(&audience).map_or(&[], |floor| &floor.cover)
+    }
+
+    /// The latest manifest that the audience's floor cannot do without.
+    pub(super) fn latest_manifest(&self, audience: Audience) -> Option<Position> {
+        self.audiences.get(&audience)?.cover.iter().copied().max()
     }
 
     pub fn trimmed(&self, audience: Audience) -> Position {

@@ -7,7 +7,8 @@
 mod collection;
 mod floors;
 mod raising;
+mod resets;
 mod rounds;
 mod sweep;
 
-pub(crate) use self::{floors::Floors, rounds::trim_stores};
+pub(crate) use self::{floors::Floors, resets::hold_floor, rounds::trim_stores};

@@ -25,6 +25,7 @@ pub(super) async fn raise(
     if is_swept {
         next.audiences.values_mut().for_each(|floor| floor.swept = floor.trimmed);
     }
+    next.release_holds(log.view().state.rosters());
     let latest = log.view().state.catalogue().latest();
     next.calendar.advance(elapsed, latest, log.site.limits.retention);
     // The store comes last, since its base must suit the circles' floors.
@@ -83,12 +84,13 @@ fn furthest_cover(
     let listings = state.catalogue().shelf(audience).map_or(&[][..], |shelf| &shelf.listings);
     let ledger = if audience == Audience::Store { ledger_limit(state, floors) } else { Rosters::NOW };
     let unsettled = audience.circle().and_then(|_| next_store_epoch(state.rosters(), floors));
-    let asked =
-        earliest_ask(state.rosters(), audience).into_iter().chain(unsettled).min().unwrap_or(Rosters::NOW);
+    let held = floors.holds.get(&audience).map(|hold| hold.since);
+    let resettable = [earliest_ask(state.rosters(), audience), unsettled, held];
+    let resettable = resettable.into_iter().flatten().min().unwrap_or(Rosters::NOW);
     let is_settled = |it: &&Listing| {
         it.position <= floors.calendar.old
             && it.spoiled.is_none()
-            && it.through.position < asked
+            && it.position < resettable
             && (it.from.is_some() || it.ledger_after <= ledger)
             && !unsound.contains(&it.position)
     };

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use circlestore_protocol::{message::*, *};
 use circlestore_relay::{
@@ -48,7 +50,7 @@ fn a_store_keeps_its_age_through_restarts_and_ages_no_faster_with_more_relays() 
             others[passed as usize / 5000 % 2] = Stepped::new(world.engine.clone(), eager(), 3);
         }
         world.pass(100);
-        others.iter_mut().for_each(|relay| relay.advance(std::time::Duration::from_millis(100)));
+        others.iter_mut().for_each(|relay| relay.advance(Duration::from_millis(100)));
         passed += 100;
         assert!(passed < 2 * RETENTION_MS);
     }
@@ -159,7 +161,7 @@ fn a_session_that_is_overtaken_in_mid_read_ends_without_a_gap() {
     let writes = world.writes(ADA, &[STORE], 200);
     world.base(ADA, STORE);
     let mut other = Stepped::new(world.engine.clone(), eager(), 3);
-    other.advance(std::time::Duration::from_millis(2 * RETENTION_MS));
+    other.advance(Duration::from_millis(2 * RETENTION_MS));
     assert!(!world.has(writes[199]));
     assert_eq!(world.answer(slow), bye(Farewell::Unavailable));
     let got: Vec<_> = world[slow].writes.keys().copied().collect();
@@ -319,4 +321,53 @@ fn a_reset_may_not_give_up_the_checkpoint_that_the_log_was_trimmed_for() {
     assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
     world.change(ADA, Intent::Open { audience: STORE, void: vec![Epoch(2)] });
     assert_eq!(positions(&world.survey(ADA, STORE)), [base.position]);
+}
+
+fn reset_of(world: &mut World, epoch: u32) -> Submission {
+    world.read(ADA);
+    world[ADA].change(Intent::Open { audience: STORE, void: vec![Epoch(epoch)] })
+}
+
+#[test]
+fn a_reset_is_refused_under_a_floor_that_its_own_relay_has_not_heard_of() {
+    let mut world = World::with(eager());
+    world.open(ADA, STORE);
+    let base = world.base(ADA, STORE);
+    Stepped::new(world.engine.clone(), eager(), 3).advance(Duration::from_millis(2 * RETENTION_MS));
+    let reset = reset_of(&mut world, 1);
+    assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
+}
+
+#[test]
+fn no_relay_raises_a_floor_over_a_reset_that_is_on_its_way_into_the_log() {
+    for is_saved in [true, false] {
+        let mut world = World::with(eager());
+        let write = world.write(ADA, &[STORE]);
+        world.open(ADA, STORE);
+        world.base(ADA, STORE);
+        let reset = reset_of(&mut world, 1);
+        world.engine.hold_appends(true);
+        world.post(ADA, &reset);
+        assert!(world.engine.has_held_append());
+
+        Stepped::new(world.engine.clone(), eager(), 3).advance(Duration::from_millis(2 * RETENTION_MS));
+        world.engine.hold_appends(false);
+        if is_saved {
+            world.engine.commit()
+        } else {
+            world.engine.discard()
+        }
+        world.outlive_retention();
+        assert!(world.has(write));
+
+        world.reconnect(ADA);
+        world.rewind(ADA);
+        if is_saved {
+            world.base(ADA, STORE);
+        } else {
+            world.open(ADA, STORE);
+        }
+        world.outlive_retention();
+        assert!(!world.has(write), "the hold ends with the next opening");
+    }
 }

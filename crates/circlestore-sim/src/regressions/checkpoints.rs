@@ -5,6 +5,8 @@ use circlestore::{
     CheckpointRules, CircleId, Invitation, Standing,
 };
 
+use circlestore_protocol::message::ToDevice;
+
 use super::{
     LIAR, NURSE,
     scene::{FOUNDER, NEVER, SOON, stage_with_checkpoints},
@@ -180,6 +182,34 @@ fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
         world.settle()?;
         assert!(world.has_counted("reset"));
         Ok(())
+    });
+}
+
+#[test]
+fn a_device_refuses_a_checkpoint_that_a_reset_has_spoiled_although_a_relay_offers_it() {
+    stage_with_checkpoints(4, NEVER, |world, circle| {
+        world.close_epoch(circle, GUEST)?;
+        world.let_the_liar_publish(circle)?;
+        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
+        let guest = world.user(GUEST);
+        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
+        world.take_offline(GUEST);
+        world.let_pass(500)?;
+        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
+        world.send_the_liar_away();
+        world.phones[GUEST].offline_until = 0;
+        let is_offer = |it: &ToDevice| matches!(it, ToDevice::Offer(it) if it.audience == circle.into());
+        let spoiled = world.intercept(GUEST, is_offer)?;
+        world.take_offline(GUEST);
+        world.change(FOUNDER, |device| device.reset(circle.into()))?;
+        world.until(|world| world.has_counted("reset"))?;
+
+        world.phones[GUEST].offline_until = 0;
+        world.intercept(GUEST, is_offer)?;
+        let result = world.hand_over(GUEST, vec![spoiled]);
+        world.go_on(GUEST, result)?;
+        world.settle()?;
+        world.look_at(GUEST)
     });
 }
 

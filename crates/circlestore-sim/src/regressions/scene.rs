@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use circlestore::{Audience, CheckpointRules, CircleId, Code, Device, Invitation, UserId, WriteId};
+use circlestore_protocol::message::ToDevice;
 use circlestore_relay::Limits;
 use fastrand::Rng;
 
@@ -143,12 +144,18 @@ impl World {
         Ok(())
     }
 
+    /// Lets time pass until a message that `fits` is on its way to a device, and takes it off the link.
+    pub fn intercept(&mut self, phone: usize, fits: impl Fn(&ToDevice) -> bool) -> Checked<ToDevice> {
+        let taken = std::cell::Cell::new(None);
+        self.until(|world| {
+            let message = world.connection_of(phone).and_then(|it| it.down.take(&fits));
+            message.map(|message| taken.set(Some(message))).is_some()
+        })?;
+        Ok(taken.into_inner().unwrap())
+    }
+
     /// The relay's next messages for a device arrive up to the last that `is_last` picks, and then the link breaks.
-    pub fn deliver_only(
-        &mut self,
-        phone: usize,
-        is_last: impl Fn(&circlestore_protocol::message::ToDevice) -> bool,
-    ) -> Checked {
+    pub fn deliver_only(&mut self, phone: usize, is_last: impl Fn(&ToDevice) -> bool) -> Checked {
         loop {
             let connection = self.connection_of(phone).unwrap();
             connection.down.stalled_until = 0;

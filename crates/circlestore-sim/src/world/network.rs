@@ -39,6 +39,12 @@ impl<T> Pipe<T> {
         self.queue.pop_front().map(|(_, message)| message)
     }
 
+    #[cfg(test)]
+    pub fn take(&mut self, fits: impl Fn(&T) -> bool) -> Option<T> {
+        let index = self.queue.iter().position(|(_, message)| message.as_ref().is_some_and(&fits))?;
+        self.queue.remove(index)?.1
+    }
+
     pub fn lose_all(&mut self) {
         self.queue.clear();
     }

@@ -68,7 +68,9 @@ impl Planner<'_> {
             held.map_or(self.database.progress.shelf.trimmed, |held| held.shelf.trimmed).max(must_spare);
         let epochs = self.knowledge.rosters.epochs(audience);
         let awaited = self.knowledge.missing_keys().find(|(of, _)| *of == audience).map(|(_, epoch)| epoch);
-        let first = awaited.or_else(|| epochs?.newest());
+        // The store's first key seals the schema, and cannot be given up.
+        let first =
+            awaited.or_else(|| epochs?.newest()).max((audience == Audience::Store).then_some(Epoch(1)));
         let is_untrimmed =
             |epoch| epochs.and_then(|it| it.get(epoch)).is_some_and(|it| it.span.from > trimmed);
         let void =

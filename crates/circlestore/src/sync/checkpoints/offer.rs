@@ -50,10 +50,12 @@ pub(in crate::sync) struct Setback {
     pub is_stuck: bool,
 }
 
-/// Why a manifest does not open.
-enum Unopened {
+/// Why a manifest is of no use.
+enum Unusable {
     NeedsKey(Epoch),
     Garbage(Position),
+    /// A reset has spoiled it. An honest relay can have made its offer just before that.
+    Voided(Position),
 }
 
 impl Transfer {
@@ -110,8 +112,9 @@ impl Batch<'_> {
                     .for_each(|circle| self.edit_load(circle, |load| load.is_surveyed = true));
                 Ok(())
             }
-            Err(Unopened::Garbage(manifest)) => self.give_up_transfer(audience, &[manifest], true),
-            Err(Unopened::NeedsKey(epoch)) => {
+            Err(Unusable::Garbage(manifest)) => self.give_up_transfer(audience, &[manifest], true),
+            Err(Unusable::Voided(manifest)) => self.seek_another_route(audience, &[manifest]),
+            Err(Unusable::NeedsKey(epoch)) => {
                 self.await_key(audience, epoch);
                 Ok(())
             }
@@ -127,13 +130,13 @@ impl Batch<'_> {
         }
     }
 
-    /// The transfer that a cover makes, unless this device cannot open a manifest in it.
+    /// The transfer that a cover makes, unless this device cannot use a manifest in it.
     fn check_cover(
         &self,
         offer: &Offer,
         cover: &[Verified],
         start: Position,
-    ) -> Result<Result<Option<Transfer>, Unopened>> {
+    ) -> Result<Result<Option<Transfer>, Unusable>> {
         let (audience, mut reached) = (offer.audience, start);
         let (mut runs, mut last, mut starts_with_base) = (Vec::new(), None::<Contents>, false);
         for (position, entry) in cover {
@@ -147,12 +150,15 @@ impl Batch<'_> {
                 .rosters
                 .check_part(entry, part, *position)
                 .map_err(|it| Tampering::Entry(*position, it))?;
+            if [manifest.through, *position].into_iter().any(|it| self.knowledge.is_voided(audience, it)) {
+                return Ok(Err(Unusable::Voided(*position)));
+            }
             let Some(mut contents) = self.knowledge.unseal(entry, part).contents().cloned() else {
                 let has_key = self.knowledge.can_decide(audience, part.epoch);
                 return Ok(Err(if has_key {
-                    Unopened::Garbage(*position)
+                    Unusable::Garbage(*position)
                 } else {
-                    Unopened::NeedsKey(part.epoch)
+                    Unusable::NeedsKey(part.epoch)
                 }));
             };
             runs.extend(manifest.runs.iter().map(|run| Run {
@@ -169,7 +175,7 @@ impl Batch<'_> {
             return Err(Tampering::Disorder(reached).into());
         }
         if let Some((manifest, _)) = cover.last().filter(|_| chain.digest() != offer.chain) {
-            return Ok(Err(Unopened::Garbage(*manifest)));
+            return Ok(Err(Unusable::Garbage(*manifest)));
         }
         let is_jump = start > Position::START;
         let mode = match audience {
@@ -203,12 +209,16 @@ impl Batch<'_> {
         certain: bool,
     ) -> Result<()> {
         self.events.push(Event::Trouble(Error::BadCheckpoint(audience).into()));
-        let refused = &mut self.knowledge.setbacks.entry(audience).or_default().refused;
-        refused.extend(manifests);
-        refused.drain(..refused.len().saturating_sub(limits::REFUSED));
         if let Some((shelf, _)) = self.shelf(audience).filter(|_| certain) {
             manifests.iter().for_each(|manifest| shelf.dispute(*manifest));
         }
+        self.seek_another_route(audience, manifests)
+    }
+
+    fn seek_another_route(&mut self, audience: Audience, manifests: &[Position]) -> Result<()> {
+        let refused = &mut self.knowledge.setbacks.entry(audience).or_default().refused;
+        refused.extend(manifests);
+        refused.drain(..refused.len().saturating_sub(limits::REFUSED));
         match audience {
             Audience::Circle(circle) => self.reload(circle, None),
             Audience::Store => {

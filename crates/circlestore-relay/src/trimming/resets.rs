@@ -1,0 +1,59 @@
+//! Keeping a reset and a rising floor from crossing.
+//!
+//! A reset spoils every checkpoint since the earliest epoch that it gives up, and a floor stands on checkpoints. The
+//! log and the floors may be in different engines, so no transaction spans both. A reset is therefore first written
+//! into the floors as a [`Hold`], on the same condition as any raise. Whichever comes second sees the other.
+
+use circlestore_protocol::{Audience, Change, DeviceId, Epoch, Position, RosterChange, Rosters};
+use serde::{Deserialize, Serialize};
+
+use super::Floors;
+use crate::{Unserved, log::Log, sequencer::Holding};
+
+/// A reset that may be on its way into the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Hold {
+    /// The epoch that it opens. Once the log has an opening of that one, the reset is in it or never will be.
+    opens: Epoch,
+    /// No manifest after this may enter the audience's floor.
+    pub since: Position,
+}
+
+/// Makes it safe to admit a roster change, if it is a reset.
+pub(crate) async fn hold_floor(log: &Log, author: DeviceId, roster: &RosterChange) -> Holding {
+    let opening = match &roster.change {
+        Change::Open(opening) if !opening.void.is_empty() => opening,
+        _ => return Holding::Held,
+    };
+    let since = {
+        let view = log.view();
+        let rosters = view.state.rosters();
+        rosters.decide(author, roster, Rosters::NOW).ok().and_then(|()| rosters.resets_since(roster))
+    };
+    let Some(since) = since else { return Holding::Missing };
+    place(log, roster.audience, Hold { opens: opening.epoch, since }).await.unwrap_or(Holding::Unknown)
+}
+
+async fn place(log: &Log, audience: Audience, hold: Hold) -> Result<Holding, Unserved> {
+    let known = log.refresh_floors().await?;
+    if let Some(manifest) = known.latest_manifest(audience).filter(|manifest| hold.since < *manifest) {
+        return Ok(Holding::Trimmed(manifest));
+    }
+    match known.holds.get(&audience) {
+        Some(held) if held.opens > hold.opens => return Ok(Holding::Missing),
+        Some(held) if held.opens == hold.opens && held.since <= hold.since => return Ok(Holding::Held),
+        _ => {}
+    }
+    let mut next = Floors::clone(&known);
+    next.holds.insert(audience, hold);
+    log.site.engine.raise_floors(log.id, known.version, next.encode(), None).await?;
+    Ok(Holding::Held)
+}
+
+impl Floors {
+    /// Lets go of the holds whose resets these rosters have either taken in or ruled out.
+    pub(super) fn release_holds(&mut self, rosters: &Rosters) {
+        self.holds
+            .retain(|audience, hold| rosters.epochs(*audience).is_none_or(|it| it.next() <= hold.opens));
+    }
+}
