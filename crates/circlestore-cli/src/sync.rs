@@ -114,6 +114,10 @@ pub fn hidden(names: &Names, audience: Audience) -> String {
 /// What to do about a loss or a rejection, given its name.
 pub fn advice(name: &str) -> String {
     use {Loss::*, Rejection::*};
+    if name == circlestore::OutboxItem::NO_VERDICT {
+        return "this device lost access before it could learn the verdict; ask a member, and do not write it again"
+            .into();
+    }
     let rejections = [AccessLost, Rejection::NotPermitted, UnknownUser, Superseded, LastAdmin, InviteEnded];
     let rules = [DuplicateKey, UniqueTaken, ParentMissing, RowStillReferenced, CheckFailed];
     let mut losses = rules.into_iter().chain([

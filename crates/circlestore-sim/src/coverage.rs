@@ -149,6 +149,7 @@ pub const REQUIRED: &[&str] = &[
     "route: load of a circle by replay",
     "route: load of the store by a base and tiers",
     "route: load of the store by a base",
+    "saved: NoVerdict",
     "schema refused: HiddenVeto",
     "sealed bytes tried with an outsider's keys",
     "spanning write",

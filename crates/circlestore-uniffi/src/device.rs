@@ -68,7 +68,7 @@ impl Core {
         let events = self.listeners.subscribe();
         loop {
             let item: OutboxItem = self.queue.run(Command::OutboxItem { id: id.clone() }).await?;
-            if !passing.contains(&item.state.as_str()) {
+            if item.error.is_some() || !passing.contains(&item.state.as_str()) {
                 return Ok(item);
             }
             select(pin!(news_of(&id, &events)), pin!(gated(Delay::new(LOOK_AGAIN)))).await;
@@ -119,7 +119,7 @@ impl Core {
         }
     }
 
-    /// Waits until an item is `applied`, `lost` or `rejected`.
+    /// Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`.
     pub async fn verdict(&self, id: String) -> Result<OutboxItem> {
         self.await_item(id, &["pending", "saved"]).await
     }

@@ -40,6 +40,8 @@ errors! {
     NoSuchConflict CannotRestore CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack
     // Why an outbox item never entered the log.
     AccessLost UnknownUser Superseded LastAdmin InviteEnded
+    // Why a saved write has no verdict on this device.
+    NoVerdict
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded

@@ -69,10 +69,16 @@ pub struct OutboxItem {
     pub kind: String,
     /// How far it has come.
     pub state: ItemState,
-    /// The name of the reason why it lost or was rejected.
+    /// The name of the reason why it lost or was rejected, or [`Self::NO_VERDICT`].
     pub error: Option<String>,
     /// What it says, as JSON.
     pub content: String,
+}
+
+impl OutboxItem {
+    /// The error of a `saved` write whose verdict this device cannot learn: it lost access before it could load the
+    /// write's audiences that far. The readers have decided it all the same, so it must not be made again.
+    pub const NO_VERDICT: &str = "NoVerdict";
 }
 
 /// One audience on one device.

@@ -14,6 +14,7 @@ const REASONS: Record<string, string> = {
   AnotherPartLost: "Another part of the same change did not go through.",
   AlreadyResolved: "A colleague has already dealt with it.",
   AccessLost: "You are no longer on that care team.",
+  NoVerdict: "It was saved, but you left that care team before this phone heard how it went.",
   NotPermitted: "Your role does not allow that.",
   Superseded: "Someone removed that person meanwhile.",
   InviteEnded: "That code has been used or has expired. Ask for a new one.",

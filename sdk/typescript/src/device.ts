@@ -189,7 +189,7 @@ export class Device {
     );
   }
 
-  /** Waits until an item is `applied`, `lost` or `rejected`. */
+  /** Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`. */
   verdict(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
     return this.#awaitItem(id, ["pending", "saved"], options.signal);
   }
@@ -271,7 +271,7 @@ export class Device {
         signal?.throwIfAborted();
         const woken = new Promise<void>((resolve) => (wake = resolve));
         const item = await this.#run<T.OutboxItem>("outboxItem", { id });
-        if (!passing.includes(item.state)) return item;
+        if (item.error || !passing.includes(item.state)) return item;
         await woken;
       }
     } finally {

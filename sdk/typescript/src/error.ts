@@ -46,6 +46,9 @@ export type CommitErrorName =
 export type RejectionName =
   "AccessLost" | "NotPermitted" | "UnknownUser" | "Superseded" | "LastAdmin" | "InviteEnded";
 
+/** The error of a `saved` write whose verdict this device cannot learn, having lost access first. Do not make it again. */
+export type NoVerdictName = "NoVerdict";
+
 /** Why syncing failed. */
 export type SyncErrorName =
   | "RelayUnreachable"
@@ -86,7 +89,13 @@ export type DeviceErrorName =
 
 /** The same words as in Rust and on the command line. */
 export type ErrorName =
-  SchemaErrorName | VerdictName | CommitErrorName | RejectionName | SyncErrorName | DeviceErrorName;
+  | SchemaErrorName
+  | VerdictName
+  | NoVerdictName
+  | CommitErrorName
+  | RejectionName
+  | SyncErrorName
+  | DeviceErrorName;
 
 /** Every failure of the SDK. Switch on `name`; `message` says what to do next. */
 export class CirclestoreError extends Error {

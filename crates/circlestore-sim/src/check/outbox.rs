@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Audience, Device, Event, WriteId};
+use circlestore::{Audience, Device, Event, OutboxItem, WriteId};
 use circlestore_protocol::{Change, Entry};
 
 use super::{
@@ -145,13 +145,23 @@ impl Checker {
     }
 
     pub(super) fn check_drained(&self, phone: usize, device: &Device) -> Checked {
-        // A device that loses an audience while it lacks a key of it can never learn the verdict, and says so.
-        match list(device)?.into_iter().find(|listed| listed.is_undecided() && listed.error != "BadKey") {
+        // Only a device that reads none of a write's audiences may be left without its verdict, and it says so.
+        let is_excused = |listed: &Listed| {
+            let reads = |audience| self.members.reads(self.watched[phone].id, audience);
+            listed.error == OutboxItem::NO_VERDICT && !self.audiences_of(phone, listed.id).any(reads)
+        };
+        match list(device)?.into_iter().find(|listed| listed.is_undecided() && !is_excused(listed)) {
             Some(Listed { id, state, .. }) => {
                 Err(violation!(Liveness, "d{phone} ends with {id} still {state}"))
             }
             None => Ok(()),
         }
+    }
+
+    /// The audiences that a write in the log has parts for.
+    fn audiences_of(&self, phone: usize, id: WriteId) -> impl Iterator<Item = Audience> {
+        let write = self.position_of(phone, id).and_then(|at| self.log[at as usize - 1].record.entry.write());
+        write.into_iter().flat_map(|write| write.parts()).map(|part| part.audience)
     }
 
     fn check_state(&mut self, phone: usize, id: WriteId, state: &str, error: &str) -> Checked {
@@ -165,7 +175,16 @@ impl Checker {
             (_, None) => {
                 return Err(violation!(Saved, "d{phone} shows {id} {state}, but it is not in the log"));
             }
-            ("saved", _) => {}
+            ("saved", _) if error.is_empty() => {}
+            ("saved", Some(at)) => {
+                let lost = |audience| self.members.lost_since(self.watched[phone].id, audience, at);
+                let has_cause = error == OutboxItem::NO_VERDICT && self.audiences_of(phone, id).all(lost);
+                ensure!(
+                    has_cause,
+                    Outcome,
+                    "d{phone} shows {id} saved with {error}, and the log shows no cause"
+                );
+            }
             (_, Some(at)) => {
                 let is_change = self.log[at as usize - 1].record.entry.write().is_none();
                 let is_true = if is_change {

@@ -120,7 +120,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/trimming/sweep.rs", "&& !floors.cover(audience).contains(&position)", ""),
     ]},
     Mutant { name: "jump-takes-own-writes-as-applied", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/checkpoints/jump.rs", "match losses.into_iter().flatten()", "match losses.into_iter().flatten().take(0)"),
+        edit("circlestore/src/sync/verdicts.rs", "match losses.into_iter().flatten()", "match losses.into_iter().flatten().take(0)"),
     ]},
     Mutant { name: "one-key-for-all-chunks", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/checkpoints/publish.rs", "AudienceKey::generate(&mut self.device.random())",

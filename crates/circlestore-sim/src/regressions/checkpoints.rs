@@ -4,7 +4,6 @@ use circlestore::{
     Audience::{self, Store},
     CheckpointRules, CircleId, Invitation, Standing,
 };
-
 use circlestore_protocol::message::ToDevice;
 
 use super::{
@@ -159,6 +158,30 @@ fn a_manifest_whose_key_is_missing_is_a_bad_key_and_no_bad_checkpoint() {
         assert!(matches!(world.phones[new].standing(), Standing::BadKey(..)));
         assert!(!world.has_counted("trouble: BadCheckpoint"));
         Ok(())
+    });
+}
+
+#[test]
+fn a_write_with_no_verdict_gets_one_when_its_circle_comes_back_by_a_checkpoint() {
+    stage_with_checkpoints(4, NEVER, |world, circle| {
+        world.close_epoch(circle, GUEST)?;
+        [FOUNDER, NURSE].into_iter().for_each(|phone| world.take_offline(phone));
+        world.insert(NURSE, &[circle.into()])?;
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.change(NURSE, |device| device.leave_circle(circle))?;
+        world.settle()?;
+        assert!(world.has_counted("saved: NoVerdict"));
+
+        world.stop_faults();
+        world.settle()?;
+        (0..3).try_for_each(|_| world.fill(circle.into()))?;
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], false))?;
+        world.settle()?;
+        world.checker.check_healed(NURSE, world.phones[NURSE].device())
     });
 }
 

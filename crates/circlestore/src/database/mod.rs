@@ -1,6 +1,7 @@
 //! A device's one SQLite database. Rows, outbox, keys and cursors change in the same transactions, so a crash at any
 //! point leaves them in step, and a second process sees them in step.
 
+mod awaited;
 mod directory;
 mod keys;
 mod outbox;
@@ -207,7 +208,16 @@ impl Database {
     /// Clears what an enrolment that never finished has left.
     pub fn start_afresh(&mut self, settings: &Settings) -> Result<()> {
         self.rows.purge_all()?;
-        self.clear(&["_queue", "_finished", "_keys", "_rosters", "_roster_changes", "_held", "_authors"])?;
+        self.clear(&[
+            "_queue",
+            "_finished",
+            "_awaited",
+            "_keys",
+            "_rosters",
+            "_roster_changes",
+            "_held",
+            "_authors",
+        ])?;
         self.clear(&["_transfers", "_chunks", "_gaps"])?;
         self.clear_directory()?;
         self.progress = Progress::default();

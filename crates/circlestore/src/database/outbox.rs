@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use circlestore_protocol::{
-    CircleId, Intent, Position, WriteId,
+    Intent, Position, WriteId,
     codec::{decode, encode},
 };
 use circlestore_rows::{Dependencies, Draft};
@@ -187,13 +187,6 @@ impl Database {
             [seq - APPLIED_KEPT],
         )?;
         Ok(Some(event))
-    }
-
-    /// Says why saved writes will get no verdict here: their circle was replaying after a bad key, and is now lost.
-    pub fn give_up_verdicts(&self, circle: CircleId) -> Result<()> {
-        let sql = "UPDATE circlestore__finished SET error = 'BadKey' WHERE state = 'saved' \
-                   AND EXISTS (SELECT 1 FROM json_each(content) WHERE value ->> 'audience' = ?)";
-        self.run(sql, [circle.to_string()]).map(drop)
     }
 
     /// Lets `edit` change each undecided write, and stores those for which it returns true.

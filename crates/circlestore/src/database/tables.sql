@@ -37,6 +37,12 @@ CREATE TABLE circlestore__finished (
   content TEXT NOT NULL
 );
 CREATE INDEX circlestore__finished_by_id ON circlestore__finished (id);
+CREATE TABLE circlestore__awaited (
+  id       TEXT NOT NULL,
+  circle   TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  PRIMARY KEY (id, circle)
+) WITHOUT ROWID;
 CREATE VIEW circlestore_outbox AS
   SELECT seq, id, kind, state, error, content FROM circlestore__finished
   UNION ALL

@@ -17,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub enum Milestone {
     /// It is durable on the relays, or has been rejected.
     Saved,
-    /// It has applied, lost or been rejected.
+    /// It has applied, lost or been rejected, or is saved with [`OutboxItem::NO_VERDICT`].
     Verdict,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Chain, CircleId, Denial, Epoch, Part, Position, Purpose, Rejection, Rosters, VerifiedEntry,
-    WriteId, codec::encode, message::ToRelay,
+    codec::encode, message::ToRelay,
 };
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     knowledge::{Held, Load},
     writes::writes_between,
 };
-use crate::{AudienceState, Event, ItemState, Result, Tampering};
+use crate::{AudienceState, Event, ItemState, OutboxItem, Result, Tampering};
 
 /// How many circles' pages may be on their way at once.
 pub(super) const FETCHES: usize = 32;
@@ -181,30 +181,14 @@ impl Batch<'_> {
         Ok(None)
     }
 
-    /// One of this device's writes is in the log, but none of its circles is in view. It gets its verdict when one
-    /// appears, and must not hold up the writes behind it meanwhile.
-    pub fn await_verdict(&mut self, id: WriteId, position: Position, audiences: &[Audience]) -> Result<()> {
-        for circle in audiences.iter().filter_map(|audience| audience.circle()) {
-            self.edit_load(circle, |load| load.awaited.push((id, position)));
-        }
-        self.finish_item(id, ItemState::Saved, None)
-    }
-
     fn show(&mut self, circle: CircleId, position: Position) -> Result<()> {
         self.database.rows.swap_in(circle, position)?;
         self.knowledge.loading.remove(&circle);
         self.database.rows.track(circle.into(), position)?;
         self.knowledge.is_untidy = true;
         self.session.publisher.consider([circle.into()]);
-        let load = self.knowledge.held.get_mut(&circle).and_then(|held| held.load.take()).unwrap_or_default();
-        for (id, position) in load.awaited {
-            let loss = self.database.rows.verdict_of(circle.into(), self.identity.id(), id, position)?;
-            self.finish_item(
-                id,
-                loss.map_or(ItemState::Applied, |_| ItemState::Lost),
-                loss.map(|loss| loss.name()),
-            )?;
-        }
+        self.knowledge.held.entry(circle).and_modify(|held| held.load = None);
+        self.learn_awaited_verdicts(circle, position)?;
         self.events.push(Event::Circle { id: circle, state: AudienceState::Ready });
         Ok(())
     }
@@ -218,13 +202,8 @@ impl Batch<'_> {
         self.database.rows.purge(circle)?;
         self.drop_work_on(circle)?;
         self.session.chores.review();
-        let Load { awaited, must_survey, .. } = load.unwrap_or_default();
-        self.start_load(
-            circle,
-            since,
-            shelf.emptied(),
-            Load { missing, awaited, must_survey, ..Load::default() },
-        );
+        let Load { must_survey, .. } = load.unwrap_or_default();
+        self.start_load(circle, since, shelf.emptied(), Load { missing, must_survey, ..Load::default() });
         Ok(())
     }
 
@@ -292,10 +271,10 @@ impl Batch<'_> {
         self.database.rows.purge(circle)?;
         self.database.rows.purge_local(circle)?;
         self.database.hide_circle(circle)?;
-        self.database.give_up_verdicts(circle)?;
         self.drop_work_on(circle)?;
         self.knowledge.held.remove(&circle);
         self.knowledge.loading.remove(&circle);
+        self.give_up_verdicts(circle)?;
         self.unsaved.held.insert(circle);
         self.unsaved.purged.insert(circle.into());
         self.events.push(Event::AccessLost(circle.into()));
@@ -325,7 +304,7 @@ impl Batch<'_> {
         circles.into_iter().try_for_each(|circle| self.purge(circle))?;
         while let Some((id, saved)) = self.database.outbox.items().front().map(|item| (item.id, item.saved)) {
             match saved {
-                Some(_) => self.finish_item(id, ItemState::Saved, Some("BadKey"))?,
+                Some(_) => self.finish_item(id, ItemState::Saved, Some(OutboxItem::NO_VERDICT))?,
                 None => self.finish_item(id, ItemState::Rejected, Some(Rejection::AccessLost.name()))?,
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Chain, CircleId, Epoch, Keyring, Position, Rosters, StoreId, WriteId, codec::decode,
+    Audience, Chain, CircleId, Epoch, Keyring, Position, Rosters, StoreId, codec::decode,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -33,8 +33,6 @@ pub(super) struct Load {
     pub is_surveyed: bool,
     /// A replay from the start has been found impossible.
     pub must_survey: bool,
-    /// This device's own writes to it that were read while it was out of view.
-    pub awaited: Vec<(WriteId, Position)>,
     /// Its writes are folded up to here.
     pub through: Position,
     /// The key that its next write needs.

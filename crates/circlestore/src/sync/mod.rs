@@ -21,6 +21,7 @@ mod plan;
 mod rosters;
 mod rotation;
 mod session;
+mod verdicts;
 mod writes;
 
 use circlestore_protocol::{

@@ -9,12 +9,10 @@ use circlestore_protocol::{
     codec::encode,
     message::{Mark, Placed, ToRelay},
 };
-use circlestore_rows::Loss;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Event, ItemState, Result, Tampering,
-    database::Task,
+    Event, Result, Tampering,
     sync::{Syncer, batch::Batch, circles::FETCHES, inbound::Verified, writes::writes_between},
 };
 
@@ -129,7 +127,7 @@ impl Batch<'_> {
         }
         (self.database.progress.data, self.database.progress.missing) = (target, None);
         self.events.push(Event::Jumped { from, to: target.position });
-        self.learn_own_verdicts(target.position)?;
+        self.learn_jumped_verdicts(target.position)?;
         self.report_progress(Audience::Store, target.position);
         self.session.over = true;
         self.settle_circles()
@@ -152,32 +150,5 @@ impl Batch<'_> {
             }
         }
         Ok(self.database.rows.swap_in(circle, target)?)
-    }
-
-    /// This device's writes in the gap are in the checkpoint already. The state says which of them lost.
-    fn learn_own_verdicts(&mut self, target: Position) -> Result<()> {
-        let jumped = self.database.outbox.items().iter().filter_map(|item| {
-            let audiences = match &item.task {
-                Task::Write { draft, .. } => draft.parts.keys().copied().collect(),
-                _ => vec![Audience::Store],
-            };
-            Some((item.id, item.saved.filter(|position| *position <= target)?, audiences))
-        });
-        for (id, position, audiences) in jumped.collect::<Vec<_>>() {
-            let is_ready =
-                |circle| self.holds_at(circle, position) && !self.knowledge.loading.contains(&circle);
-            let (ready, loading): (Vec<_>, Vec<_>) =
-                audiences.into_iter().partition(|it| it.circle().is_none_or(is_ready));
-            let verdict = |audience: &Audience| {
-                self.database.rows.verdict_of(*audience, self.identity.id(), id, position)
-            };
-            let losses = ready.iter().map(verdict).collect::<Result<Vec<_>, _>>()?;
-            match losses.into_iter().flatten().min_by_key(|loss| *loss == Loss::AnotherPartLost) {
-                None if ready.is_empty() => self.await_verdict(id, position, &loading)?,
-                None => self.finish_item(id, ItemState::Applied, None)?,
-                Some(loss) => self.finish_item(id, ItemState::Lost, Some(loss.name()))?,
-            }
-        }
-        Ok(())
     }
 }

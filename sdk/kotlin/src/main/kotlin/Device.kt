@@ -127,7 +127,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Waits until an item is durable on the relays, and throws its reason if it is rejected instead. */
     suspend fun saved(id: String): OutboxItem = dispatched { core.saved(id) }
 
-    /** Waits until an item is `applied`, `lost` or `rejected`. */
+    /** Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`. */
     suspend fun verdict(id: String): OutboxItem = dispatched { core.verdict(id) }
 
     /** Takes a finished item out of the outbox. Returns whether there was one. */

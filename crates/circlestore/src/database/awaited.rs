@@ -1,0 +1,38 @@
+//! Saved writes that have left the queue, and wait for a circle to appear that can tell their verdict.
+
+use circlestore_protocol::{CircleId, Position, WriteId};
+
+use super::{Database, parsed};
+use crate::{Event, ItemState, OutboxItem, Result};
+
+impl Database {
+    pub fn await_verdict(&self, circle: CircleId, id: WriteId, position: Position) -> Result<()> {
+        let row = (id.to_string(), circle.to_string(), position.0.cast_signed());
+        self.run("INSERT OR IGNORE INTO circlestore__awaited VALUES (?, ?, ?)", row).map(drop)
+    }
+
+    pub fn awaited_in(&self, circle: CircleId) -> Result<Vec<(WriteId, Position)>> {
+        let sql = "SELECT id, position FROM circlestore__awaited WHERE circle = ? ORDER BY position";
+        self.select(sql, [circle.to_string()], |row| {
+            Ok((parsed(row, 0)?, Position(row.get::<_, i64>(1)?.cast_unsigned())))
+        })
+    }
+
+    pub fn circles_awaited_for(&self, id: WriteId) -> Result<Vec<CircleId>> {
+        self.select("SELECT circle FROM circlestore__awaited WHERE id = ?", [id.to_string()], |row| {
+            parsed(row, 0)
+        })
+    }
+
+    pub fn stop_awaiting(&self, id: WriteId) -> Result<()> {
+        self.run("DELETE FROM circlestore__awaited WHERE id = ?", [id.to_string()]).map(drop)
+    }
+
+    /// Does nothing to an item that has a verdict.
+    pub fn give_up_verdict(&self, id: WriteId) -> Result<Option<Event>> {
+        let sql =
+            "UPDATE circlestore__finished SET error = ? WHERE id = ? AND state = 'saved' AND error IS NULL";
+        let event = Event::Outbox { id, state: ItemState::Saved, error: Some(OutboxItem::NO_VERDICT) };
+        Ok((self.run(sql, (OutboxItem::NO_VERDICT, id.to_string()))? > 0).then_some(event))
+    }
+}
