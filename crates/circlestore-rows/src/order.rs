@@ -28,6 +28,14 @@ impl SortKey {
         key
     }
 
+    pub(crate) fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self(bytes)
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     /// Values that compare equal to those from which it was made.
     pub(crate) fn values(&self) -> Option<Vec<Value>> {
         let (mut values, mut rest) = (Vec::new(), &self.0[..]);

@@ -67,6 +67,9 @@ impl Purpose {
 /// The values that some of a row's columns had on the writing device, long ones as their hashes. A column that
 /// is left out counts as NULL, so leaving one out escapes no rule. Only a strict write that was made before a
 /// migration has not read the columns that it added: they must still have their defaults.
+///
+/// In a write that is not strict, a `first` column has its version in the place of its value. A strict write has
+/// the row's version under the first column of the primary key.
 pub type Read = Vec<(ColumnId, Value)>;
 
 pub(crate) fn value_read(read: &Read, id: ColumnId) -> Option<&Value> {

@@ -65,7 +65,7 @@ impl Draft {
         }
         let parents = existing_parents(tables, &edit, audience, born)?;
         self.used.extend(parents.into_iter().map(|parent| (audience, parent)));
-        let (part, read) = (self.parts.entry(audience).or_default(), read(tables, &edit, strict));
+        let (part, read) = (self.parts.entry(audience).or_default(), read(tables, audience, &edit, strict)?);
         part.terms.strict |= strict && edit.old.is_some();
         if !read.is_empty() {
             part.terms.reads.resize(part.changes.len(), Read::new());
@@ -112,15 +112,29 @@ fn existing_parents(
     Ok(parents)
 }
 
-/// The old values that the fold will need in order to judge the edit.
-fn read(tables: Tables<'_>, edit: &Edit, strict: bool) -> Read {
-    let (table, Some(old)) = (&tables.catalog.schema[edit.table], &edit.old) else { return Read::new() };
-    let is_needed = |&id: &ColumnId| match &edit.new {
-        _ if strict => !old[id].is_null() || !tables.catalog.defaults(table.id)[id].is_null(),
-        Some(new) => table.columns[id].merge != MergeRule::Later && old[id] != new[id] && !old[id].is_null(),
-        None => false,
-    };
-    table.changeable_columns(LATEST).filter(is_needed).map(|id| (id, brief(&old[id]).into_owned())).collect()
+/// The old values and versions that the fold will need in order to judge the edit.
+fn read(tables: Tables<'_>, audience: Audience, edit: &Edit, strict: bool) -> Result<Read> {
+    let (table, Some(old)) = (&tables.catalog.schema[edit.table], &edit.old) else { return Ok(Read::new()) };
+    let (columns, value) = (table.changeable_columns(LATEST), |id: ColumnId| brief(&old[id]).into_owned());
+    let version = || tables.version(audience, table, old);
+    let mut read = Read::new();
+    if strict {
+        let defaults = tables.catalog.defaults(table.id);
+        read.extend(
+            columns.filter(|&id| !old[id].is_null() || !defaults[id].is_null()).map(|id| (id, value(id))),
+        );
+        read.extend(Some((table.version_column(), version()?.of_row())).filter(|(_, it)| !it.is_null()));
+    } else if let Some(new) = &edit.new {
+        for id in columns.filter(|&id| old[id] != new[id]) {
+            match table.columns[id].merge {
+                MergeRule::Later => {}
+                MergeRule::First => read.push((id, version()?.of_column(id))),
+                MergeRule::Sum => read.push((id, value(id))),
+            }
+        }
+        read.retain(|(_, it)| !it.is_null());
+    }
+    Ok(read)
 }
 
 fn change(table: &Table, edit: Edit) -> Option<Change> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{Audience, Position};
 
-use super::{block::BlockWriter, chunk, section::Section};
+use super::{block::BlockWriter, chunk, section::Section, versions};
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
@@ -15,6 +15,7 @@ use crate::{
         ledger::Ledger,
         sql,
         tables::{Place, read_row},
+        versions::Versioned,
     },
     value::Row,
 };
@@ -47,19 +48,20 @@ struct Run {
     section: Option<Section>,
     /// The key of the section's last record.
     last: Option<Vec<Value>>,
+    last_version: Option<Versioned>,
     rows: u64,
     slice_records: usize,
 }
 
 /// The block being written, and the room that its slice had left when it began.
-struct Room {
-    block: BlockWriter,
+pub(super) struct Room {
+    pub(super) block: BlockWriter,
     bytes: usize,
     records: usize,
 }
 
 impl Room {
-    fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.block.records() >= self.records || self.block.bytes() >= self.bytes
     }
 }
@@ -120,6 +122,7 @@ impl Run {
             changed: BTreeMap::new(),
             section: Some(Section::Base),
             last: None,
+            last_version: None,
             rows: 0,
             slice_records: SLICE_RECORDS,
         }
@@ -190,6 +193,12 @@ impl Run {
             Section::Lost => self.write_history(rows, LOST, from, room),
             Section::Numbers => self.write_numbers(rows, from, room),
             Section::Ledger => self.write_history(rows, LEDGER, self.horizon, room),
+            Section::Versions => match self.from {
+                None => versions::write_all(rows, self.audience, &mut self.last_version, room),
+                Some(_) => {
+                    versions::write_changed(rows, self.audience, &self.changed, &mut self.last_version, room)
+                }
+            },
             Section::Table(id) => {
                 let table = &rows.catalog.schema[id];
                 match self.from {

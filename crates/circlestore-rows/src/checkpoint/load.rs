@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ImportMode,
     section::{Record, Section},
+    versions,
 };
 use crate::{
     Error, Failure, Loss, Result, Rows, Value,
@@ -25,7 +26,7 @@ use crate::{
     value::{Row, pack},
 };
 
-const MISSHAPEN: Error = Error::BadCheckpoint("a record does not have its section's shape");
+pub(super) const MISSHAPEN: Error = Error::BadCheckpoint("a record does not have its section's shape");
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Load {
@@ -52,6 +53,9 @@ impl Load {
     pub(super) fn apply(&mut self, rows: &mut Rows, section: Section, record: Record) -> Result<()> {
         match section {
             Section::Table(id) => self.apply_row(rows, id, record).map_err(blame),
+            Section::Versions => {
+                self.held_through().and_then(|_| versions::apply(rows, self.audience, &record))
+            }
             _ if record.deleted => Err(MISSHAPEN),
             _ => self.apply_history(rows, section, record.values),
         }

@@ -15,6 +15,7 @@
 //! | `block` | the bytes of some records, column by column |
 //! | `chunk` | compression, and the bounds on what a chunk may unpack to |
 //! | `export` | reading records from the tables |
+//! | `versions` | the records of rows' versions, written and loaded |
 //! | `merge` | reading several runs as one |
 //! | `import`, `load` | the steps of a load, and what each record does |
 
@@ -25,6 +26,7 @@ mod import;
 mod load;
 mod merge;
 mod section;
+mod versions;
 
 pub use export::Export;
 pub use import::{Import, ImportMode, Step};

@@ -10,8 +10,8 @@ use crate::{
 
 /// The order of the variants is part of the format.
 ///
-/// All but `Table` and `Numbers` are histories, which are only appended to. Their records, and those of `Numbers`,
-/// begin with a position and an ordinal, and those are their key.
+/// All but `Table`, `Versions` and `Numbers` are histories, which are only appended to. Their records, and those of
+/// `Numbers`, begin with a position and an ordinal, and those are their key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Section {
     /// One record, which makes a run a base. Its position and its hash say where the ledger starts.
@@ -28,6 +28,8 @@ pub(super) enum Section {
     Numbers,
     /// The body of a page.
     Ledger,
+    /// A table, the key of one of its rows, and that row's version.
+    Versions,
     /// A row's stored columns without the audience, as many as the table had when the row was read.
     Table(TableId),
 }
@@ -47,13 +49,14 @@ impl Section {
             Self::Resolved => Self::Lost,
             Self::Lost => Self::Numbers,
             Self::Numbers => Self::Ledger,
-            Self::Ledger => Self::Table(TableId(0)),
+            Self::Ledger => Self::Versions,
+            Self::Versions => Self::Table(TableId(0)),
             Self::Table(id) => Self::Table(TableId(id.0 + 1)),
         }
     }
 }
 
-/// Where the key is among the values of a history's record.
+/// Where the key is among the values of a history's record, or of a version's.
 pub(super) fn history_key() -> Vec<KeyColumn> {
     [0, 1].map(|column| KeyColumn { column, collation: Collation::Binary }).into()
 }

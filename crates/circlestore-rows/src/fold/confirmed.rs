@@ -168,6 +168,9 @@ impl Confirmed<'_> {
         }
         let digest = self.digests.of(audience);
         merged.edits.iter().for_each(|edit| digest.follow(catalog, edit));
+        let revisions =
+            self.fold.tables.revise(audience, (self.origin.position, self.origin.write), &merged.edits)?;
+        revisions.iter().for_each(|revision| digest.follow_version(revision));
         conflicts::record(
             connection,
             place,

@@ -1,7 +1,9 @@
 //! Merge rules and strict writes: what a change does if its row is no longer as its author read it.
 //!
-//! Values are compared, not versions. A column that was changed and changed back is what the author read, so
-//! the write does exactly what it would have done if it had been made now.
+//! A `first` column is judged by its [version](crate::state::versions). A strict write is judged by its rows'
+//! values, and by their versions too where their tables keep them.
+
+use std::borrow::Cow;
 
 use circlestore_protocol::Audience;
 
@@ -45,9 +47,22 @@ impl Merge<'_> {
             let mut nulling = table.references.iter().filter(|it| it.on_delete == OnDelete::SetNull);
             self.bears_store_deletes() && stored[id].is_null() && nulling.any(|it| it.columns.contains(&id))
         };
-        let changed =
-            |&id: &ColumnId| *brief(&stored[id]) != *self.as_read(table, id, read) && !was_nulled(id);
-        insisted.into_iter().find(changed).map_or(Ok(()), |id| Err(changed_since_read(table, id)))
+        if insisted.is_empty() && !self.strict {
+            return Ok(());
+        }
+        let version = self.fold.tables.version(self.audience, table, stored)?;
+        let held =
+            |id: ColumnId| if self.strict { brief(&stored[id]) } else { Cow::Owned(version.of_column(id)) };
+        let changed = |&id: &ColumnId| *held(id) != *self.as_read(table, id, read) && !was_nulled(id);
+        if let Some(id) = insisted.into_iter().find(changed) {
+            return Err(changed_since_read(table, id));
+        }
+        let is_as_read = version.of_row() == *self.as_read(table, table.version_column(), read);
+        match self.strict && !is_as_read && !self.bears_store_deletes() {
+            true => Err(Loss::ChangedSinceRead
+                .because(format!("the row of {} has changed since it was read", table.name))),
+            false => Ok(()),
+        }
     }
 
     /// What a column holds after a write of `written` to it.

@@ -34,7 +34,7 @@ impl Rows {
             let applied = fold.admit(write, audience, part, false).and_then(|part| {
                 match part.after.iter().find(|&&earlier| lost_before(earlier)) {
                     Some(&earlier) => Err(depends_on(earlier)),
-                    None => fold.show(audience, part, &deaths, &mut undo),
+                    None => fold.show(write.id, audience, part, &deaths, &mut undo),
                 }
             });
             match verdict(applied)? {
@@ -46,7 +46,7 @@ impl Rows {
             }
         }
         for circle in fold.circles_reached_by(&deaths)? {
-            fold.show(circle, &Part::default(), &deaths, &mut undo)?;
+            fold.show(write.id, circle, &Part::default(), &deaths, &mut undo)?;
         }
         Ok((Verdicts(parts.into_keys().map(|audience| (audience, None)).collect()), undo))
     }
@@ -60,6 +60,7 @@ impl Rows {
 impl Fold<'_> {
     fn show(
         &self,
+        write: WriteId,
         audience: Audience,
         part: &Part,
         store_deaths: &[Gone],
@@ -67,6 +68,7 @@ impl Fold<'_> {
     ) -> Result<Vec<Gone>> {
         let merged = self.merge(audience, part, store_deaths)?;
         self.tables.remember(&self.tables.write(&merged.edits)?, undo);
+        undo.revisions.extend(self.tables.revise(audience, (self.position, write), &merged.edits)?);
         for &position in part.terms.purpose.resolved() {
             undo.conflicts.extend(self.tables.take_conflicts(audience, position)?);
         }

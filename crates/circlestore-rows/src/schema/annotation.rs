@@ -13,11 +13,12 @@ pub(super) enum Annotation {
     First,
     Sum,
     AdminsWrite,
+    KeepVersions,
 }
 
 impl Annotation {
-    /// `None` for prose. One word after `merge:` or `write:` is meant as a rule, and must not pass for prose
-    /// when it is misspelt.
+    /// `None` for prose. One word after `merge:`, `write:` or `keep:` is meant as a rule, and must not pass for
+    /// prose when it is misspelt.
     pub fn of(comment: &str) -> Option<Result<Self, Problem>> {
         let words = comment.trim_matches(|c: char| c.is_whitespace() || "/*-".contains(c));
         let (label, rule) = words.split_once(':').filter(|(_, rule)| rule.split_whitespace().count() == 1)?;
@@ -25,7 +26,8 @@ impl Annotation {
             ("merge", "first") => Some(Ok(Self::First)),
             ("merge", "sum") => Some(Ok(Self::Sum)),
             ("write", "admins") => Some(Ok(Self::AdminsWrite)),
-            ("merge" | "write", _) => Some(Err(Problem::UnknownRule(words.to_owned()))),
+            ("keep", "versions") => Some(Ok(Self::KeepVersions)),
+            ("merge" | "write" | "keep", _) => Some(Err(Problem::UnknownRule(words.to_owned()))),
             _ => None,
         }
     }
@@ -35,6 +37,7 @@ impl Annotation {
             Self::First => "/* merge: first */",
             Self::Sum => "/* merge: sum */",
             Self::AdminsWrite => "/* write: admins */",
+            Self::KeepVersions => "/* keep: versions */",
         }
     }
 
@@ -42,7 +45,7 @@ impl Annotation {
         match self {
             Self::First => Some(MergeRule::First),
             Self::Sum => Some(MergeRule::Sum),
-            Self::AdminsWrite => None,
+            Self::AdminsWrite | Self::KeepVersions => None,
         }
     }
 }
@@ -63,9 +66,14 @@ impl TableReader<'_> {
         for (at, annotation) in statement.annotations() {
             let column = definitions.iter().position(|definition| definition.span().contains(&at));
             let table = &mut self.draft.table;
+            if matches!(annotation, Annotation::First | Annotation::KeepVersions) {
+                table.versioned_since.get_or_insert(self.position);
+            }
             match (annotation.merge_rule(), column.and_then(|index| table.columns.get_mut(first + index))) {
                 (Some(rule), Some(column)) if column.merge == MergeRule::Later => column.merge = rule,
-                (None, _) if statement.is(0, TK_CREATE) => table.admins_only = true,
+                (None, _) if statement.is(0, TK_CREATE) => {
+                    table.admins_only |= annotation == Annotation::AdminsWrite
+                }
                 _ => self.refuse(at, None, Problem::MisplacedRule),
             }
         }

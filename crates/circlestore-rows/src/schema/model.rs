@@ -39,6 +39,8 @@ pub struct Table {
     pub strict: bool,
     /// Whether only admins may change its rows.
     pub admins_only: bool,
+    /// From where its rows have versions: since it asked for them, or got its first `first` column.
+    pub versioned_since: Option<Position>,
 }
 
 impl Table {
@@ -98,7 +100,7 @@ pub enum MergeRule {
     /// The later write's value stands.
     #[default]
     Later,
-    /// A write loses if the column no longer holds what its author read.
+    /// A write loses if the column has changed since its author read it, even if it was changed back.
     First,
     /// Each write adds the difference that it made on its own device.
     Sum,

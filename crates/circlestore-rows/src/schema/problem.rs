@@ -201,7 +201,7 @@ impl Problem {
             Self::UnknownRule(words) => unsupported(
                 &format!("`{words}` is not a rule"),
                 RULE_IGNORED,
-                "write `merge: first`, `merge: sum` or `write: admins`, or reword the comment",
+                "write `merge: first`, `merge: sum`, `keep: versions` or `write: admins`, or reword the comment",
             ),
             Self::MisplacedRule => unsupported(
                 "this rule belongs to no column or table, or is its column's second",

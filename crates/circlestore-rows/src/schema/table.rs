@@ -48,6 +48,7 @@ impl TableReader<'_> {
             referenced_by: vec![],
             strict: false,
             admins_only: false,
+            versioned_since: None,
         };
         DraftTable {
             at: statement.at(),

@@ -1,6 +1,6 @@
-//! An audience's digest: a hash of the set of its confirmed rows, conflicts and lost parts, kept up row by
-//! row. The store's also covers the schema's history and the ledger. Beside that, a checkpoint carries only
-//! the authors' `numbers`.
+//! An audience's digest: a hash of the set of its confirmed rows, versions, conflicts and lost parts, kept up
+//! row by row. The store's also covers the schema's history and the ledger. Beside that, a checkpoint carries
+//! only the authors' `numbers`.
 //!
 //! It is LtHash (Lewi, Kim, Maykov and Weis, 2019): each element is expanded to 1,024 lanes of 16 bits, and
 //! lanes are added. A plain XOR or sum of 32-byte hashes would let a writer, who chooses rows, craft two
@@ -11,7 +11,15 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, Hash};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{catalog::Catalog, conflicts, edit::Edit, ledger::Ledger, lost::Lost, tables::Place};
+use super::{
+    catalog::Catalog,
+    conflicts,
+    edit::Edit,
+    ledger::Ledger,
+    lost::Lost,
+    tables::Place,
+    versions::{Revision, Versions},
+};
 use crate::{
     Result, Rows,
     schema::TableId,
@@ -38,6 +46,12 @@ impl Sum {
         if let Some(row) = &edit.new {
             self.add_row(catalog, edit.table, row);
         }
+    }
+
+    pub(crate) fn follow_version(&mut self, Revision { row, old, new }: &Revision) {
+        let element = |version| expand(&pack(vec![b'v'], &(row.table, &row.key, version)));
+        old.iter().for_each(|old| self.combine(&element(old), u16::wrapping_sub));
+        new.iter().for_each(|new| self.combine(&element(new), u16::wrapping_add));
     }
 
     /// Takes a row of `circlestore_conflicts`.
@@ -138,6 +152,10 @@ impl Rows {
         for table in self.catalog.schema.tables.iter().filter(|table| table.can_hold(audience)) {
             self.tables(place).scan(table, audience, |row| sum.add_row(&self.catalog, table.id, &row))?;
         }
+        Versions(&self.connection).scan(audience, None, |row, version| {
+            sum.follow_version(&Revision { row, old: None, new: Some(version) });
+            true
+        })?;
         conflicts::scan(&self.connection, place, audience, |row| sum.add_conflict(&row))?;
         Lost(&self.connection).scan(audience, |row| sum.add_lost(&row))?;
         self.conclude(audience, &sum)

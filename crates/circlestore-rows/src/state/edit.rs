@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     conflicts,
     tables::{Tables, primary_key},
+    versions::{Revision, Versions},
 };
 use crate::{
     Error, Failure, Loss, Result, Value,
@@ -62,6 +63,7 @@ pub struct Undo {
     edits: Vec<Edit>,
     /// The rows of the conflicts that it resolves.
     pub(crate) conflicts: Vec<Row>,
+    pub(crate) revisions: Vec<Revision>,
 }
 
 impl Tables<'_> {
@@ -93,6 +95,9 @@ impl Tables<'_> {
             return Err(Error::Damaged("outbox"));
         }
         undo.conflicts.iter().try_for_each(|row| conflicts::store(self.connection, self.place, row))?;
+        for revision in undo.revisions.iter().rev() {
+            Versions(self.connection).set(&revision.row, revision.old.as_ref())?;
+        }
         self.take_back(undo.edits.iter().map(Edit::step))
     }
 

@@ -20,6 +20,7 @@ pub(crate) mod scrub;
 mod statements;
 pub(crate) mod tables;
 mod twins;
+pub(crate) mod versions;
 
 use circlestore_protocol::Position;
 

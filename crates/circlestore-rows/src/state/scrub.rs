@@ -13,12 +13,13 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 5] = [
+const OWN: [&str; 6] = [
     "circlestore_conflicts",
     "circlestore__aside_conflicts",
     "circlestore__changes",
     "circlestore__lifted",
     "circlestore__mirrors",
+    "circlestore__versions",
 ];
 
 /// A migration may rename the table before it is scrubbed.

@@ -52,6 +52,15 @@ CREATE TABLE IF NOT EXISTS circlestore__numbers (
   PRIMARY KEY (audience, author)
 ) WITHOUT ROWID;
 
+-- The version of each row of the tables that keep them, under its key in sorting order.
+CREATE TABLE IF NOT EXISTS circlestore__versions (
+  audience TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  version  BLOB NOT NULL,
+  PRIMARY KEY (audience, table_id, key)
+) WITHOUT ROWID;
+
 -- When each store value that circles may reference was born and died, as a hash chain of pages.
 CREATE TABLE IF NOT EXISTS circlestore__ledger (
   position INTEGER NOT NULL,

@@ -139,7 +139,8 @@ fn a_late_reader_judges_by_the_rules_and_names_of_the_time() {
 #[test]
 fn a_unique_index_that_finds_duplicates_changes_nothing_and_a_jump_passes_over_them() {
     let ddl = "ALTER TABLE client ADD email TEXT; CREATE UNIQUE INDEX one_name ON client (lower(name))";
-    let [(mut member, _), (mut away, _)] = [agency(), agency()];
+    let ((mut member, first), mut away) = (agency(), Device::new(SCHEMA, &[A]));
+    away.fold(&first);
     let duplicate = member.write("INSERT INTO client VALUES ('d', 'ADA', '2')");
     away.fold(&duplicate);
     let (left_at, definitions) = (away.position, member.read("SELECT sql FROM sqlite_schema"));

@@ -22,3 +22,4 @@ mod sandbox;
 mod spanning;
 mod storage;
 mod verdicts;
+mod versions;

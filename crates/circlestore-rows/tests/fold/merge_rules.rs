@@ -21,18 +21,19 @@ fn a_first_column_has_one_winner_even_if_both_write_the_same_value() {
 }
 
 #[test]
-fn first_compares_values_however_long_and_loses_on_a_deleted_row() {
-    let (mut device, _) = larkspur(&[]);
-    let long = |last| format!("UPDATE visit SET carer = '{}{last}'", "x".repeat(500));
-    device.write(&long('a'));
-    let [early, late, last] = [0; 3].map(|_| device.make("UPDATE visit SET carer = 'Bo'"));
-    assert!(early.parts[0].1.as_ref().unwrap().encode().len() < 60);
-    device.write(&long('b'));
-    assert_eq!(device.loss(&early), CHANGED);
-    device.write(&long('a'));
-    assert_eq!(device.loss(&late), None);
-    device.write("DELETE FROM visit");
-    assert_eq!(device.loss(&last), CHANGED);
+fn what_was_read_is_short_however_long_the_value_and_a_deleted_row_has_changed() {
+    for make in [Device::make, Device::make_strict] {
+        let (mut device, _) = larkspur(&[]);
+        let long = |last| format!("UPDATE visit SET carer = '{}{last}'", "x".repeat(500));
+        device.write(&long('a'));
+        let early = make(&mut device, "UPDATE visit SET carer = 'Bo'");
+        assert!(early.parts[0].1.as_ref().unwrap().encode().len() < 120);
+        device.write(&long('b'));
+        assert_eq!(device.loss(&early), CHANGED);
+        let late = make(&mut device, "UPDATE visit SET carer = 'Bo'");
+        device.write("DELETE FROM visit");
+        assert_eq!(device.loss(&late), CHANGED);
+    }
 }
 
 #[test]

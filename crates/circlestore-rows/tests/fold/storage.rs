@@ -7,14 +7,15 @@ use crate::device::{Device, LARKSPUR, larkspur, open};
 
 #[test]
 fn a_full_disk_is_an_error_and_never_a_verdict() {
-    let (mut device, _) = larkspur(&[]);
+    let (mut device, first) = larkspur(&[]);
     let large = device.make("UPDATE patient SET name = hex(zeroblob(500000))");
     device.commit();
     let digest = device.rows.digest(Audience::Store).unwrap();
     let limit = |device: &Device, pages: u32| {
         device.rows.connection().pragma_update(None, "max_page_count", pages).unwrap()
     };
-    let mut reader = larkspur(&[]).0;
+    let mut reader = Device::new(LARKSPUR, &[]);
+    reader.fold(&first);
     reader.commit();
     limit(&reader, 1);
     assert_eq!(reader.rows.fold(reader.position.next(), &large.seen_by(&[])).unwrap_err().name(), "DiskFull");

@@ -14,6 +14,7 @@ use circlestore_rows::{Change, Part, Purpose};
 use super::{
     numbering::{Numbering, Stranded},
     oracle::{Effect, Oracle},
+    versions::Versions,
 };
 use crate::{
     catalog::{Catalog, Row},
@@ -63,6 +64,7 @@ pub struct Expected {
     outsider: Oracle,
     insider: Oracle,
     numbering: Numbering,
+    versions: Versions,
     lost: BTreeSet<(DeviceId, WriteId, Audience)>,
     /// The state after each position that changed it.
     states: BTreeMap<u64, State>,
@@ -80,6 +82,7 @@ impl Expected {
         let states = [(0, State { catalog: outsider.catalog.clone(), rows: Rc::default() })].into();
         Ok(Self {
             numbering: Numbering::new(&outsider.catalog),
+            versions: Versions::default(),
             outsider,
             insider,
             states,
@@ -107,7 +110,7 @@ impl Expected {
                 self.numbering.follow(&self.outsider.catalog);
                 ([(Audience::Store, applies)].into(), Effect::default())
             }
-            None => self.decide_parts(position, &translated)?,
+            None => self.decide_parts(position, &self.without_stale_parts(position, write, &translated))?,
         };
         if verdicts.values().any(|applied| *applied) {
             let mut rows = self.insider.rows()?;
@@ -120,10 +123,24 @@ impl Expected {
         self.follow_resolutions(position, write, &verdicts);
         self.owe_losses(position, write, &verdicts);
         if write.migration.is_none() {
+            let (before, after) = (self.at(position - 1).clone(), self.at(position).clone());
+            self.versions.follow(&self.numbering, write.id, &before, &after);
             self.owe_stranded(position, stranded, &verdicts);
             self.owe_casualties(position, &translated, &verdicts, effect);
         }
         Ok(verdicts)
+    }
+
+    /// A part that insists on what has changed loses, as one that does not open does.
+    fn without_stale_parts(&self, position: u64, write: &Opened, translated: &Opened) -> Opened {
+        let (mut left, now) = (translated.clone(), (&self.numbering, self.at(position)));
+        for (&audience, part) in &write.parts {
+            let is_guarded = write.parts.len() > 1 && audience != Audience::Store;
+            if part.as_ref().is_some_and(|part| self.versions.is_stale(now, audience, part, is_guarded)) {
+                left.parts.insert(audience, None);
+            }
+        }
+        left
     }
 
     fn decide_parts(&self, position: u64, write: &Opened) -> Checked<(Verdicts, Effect)> {

@@ -15,6 +15,7 @@ mod resolutions;
 mod rules;
 mod secrecy;
 mod trimming;
+mod versions;
 mod wire;
 
 use std::{

@@ -11,9 +11,9 @@ use crate::catalog::{Catalog, Column, Table};
 /// Every table that there has been, in order.
 pub struct Numbering(Vec<Numbered>);
 
-struct Numbered {
+pub struct Numbered {
     /// As it was last seen.
-    table: Table,
+    pub table: Table,
     is_dropped: bool,
     /// Every column that it has had, and whether it is dropped.
     columns: Vec<(Column, bool)>,
@@ -43,6 +43,15 @@ impl Numbering {
             let columns = table.columns.iter().map(|column| (column.clone(), false)).collect();
             Numbered { table: table.clone(), is_dropped: false, columns }
         }));
+    }
+
+    /// The table with this number, unless it is dropped.
+    pub fn numbered(&self, number: usize) -> Option<&Numbered> {
+        self.0.get(number).filter(|it| !it.is_dropped)
+    }
+
+    pub fn named(&self, name: &str) -> Option<(usize, &Numbered)> {
+        self.0.iter().enumerate().find(|(_, it)| !it.is_dropped && it.table.name == name)
     }
 
     /// The write in the oracle's numbers, without what has been dropped.
@@ -75,6 +84,15 @@ impl Numbering {
 }
 
 impl Numbered {
+    pub fn has_had_a_first_column(&self) -> bool {
+        self.columns.iter().any(|(column, _)| column.name.starts_with("first_"))
+    }
+
+    /// The columns that are not dropped, with their numbers.
+    pub fn kept_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, it)| !it.1).map(|(number, it)| (number, &it.0))
+    }
+
     fn follow(&mut self, table: &Table) {
         if table.columns.len() < self.table.columns.len() {
             for (column, is_dropped) in &mut self.columns {

@@ -1,7 +1,7 @@
-//! Merge rules, strict writes and tables for admins, which SQLite knows nothing of.
+//! Sums, strict writes and tables for admins, which SQLite knows nothing of. `first` is in [`versions`](super::versions).
 //!
 //! The oracle tells them by their names, so that it does not lean on the reading of a schema's comments: a column
-//! `first_…` is `first`, a column `total…` is `sum`, and a table `admin_…` is for admins.
+//! `total…` is `sum`, and a table `admin_…` is for admins.
 
 use circlestore::{Audience, Value};
 use circlestore_rows::{Change, Part};
@@ -29,8 +29,7 @@ impl Oracle {
             for (number, column) in table.columns.iter().enumerate() {
                 let written = values.iter_mut().find(|(it, _)| *it == number).map(|(_, value)| value);
                 let is_plain = !column.generated && !["audience", "id"].contains(&&*column.name);
-                let insists = is_plain
-                    && (part.terms.strict || (written.is_some() && column.name.starts_with("first_")));
+                let insists = is_plain && part.terms.strict;
                 let amount = written.filter(|_| column.name.starts_with("total"));
                 if !insists && amount.is_none() {
                     continue;

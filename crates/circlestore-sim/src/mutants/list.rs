@@ -99,6 +99,9 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "first-is-later", breaks: Agreement, edits: &[
         edit(READS, "table.columns[id].merge == MergeRule::First", "table.columns[id].generated"),
     ]},
+    Mutant { name: "undone-writes-leave-their-versions", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/state/edit.rs", "undo.revisions.iter().rev()", "undo.revisions.iter().take(0)"),
+    ]},
     Mutant { name: "sums-overwrite", breaks: Agreement, edits: &[
         edit(READS, "column.merge != MergeRule::Sum", "true"),
     ]},

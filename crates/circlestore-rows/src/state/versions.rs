@@ -1,0 +1,177 @@
+//! Which writes have changed a row, so that a value that was changed and changed back does not pass for unchanged.
+//!
+//! Only tables that ask for it have versions. They are made of write ids, not of positions, because a device must
+//! know the version that its own undecided write will leave. They are state like the rows: in the digest, and in
+//! checkpoints.
+
+use circlestore_protocol::{Audience, Position, WriteId};
+use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
+
+use super::{edit::Edit, tables::Tables};
+use crate::{
+    Error, Result, Value,
+    order::SortKey,
+    schema::{ColumnId, MergeRule, Table, TableId},
+    value::{Row, pack},
+};
+
+/// A row's version. It is all zeros for a row that has not changed since its table began to keep them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Version {
+    inserted_by: i64,
+    /// The sum of the writes that have changed the row since.
+    changed_by: i64,
+    /// The last write to change each `first` column, if any has.
+    columns: Vec<(ColumnId, i64)>,
+}
+
+impl Version {
+    pub(crate) fn of_row(&self) -> Value {
+        as_read(self.inserted_by.wrapping_add(self.changed_by))
+    }
+
+    pub(crate) fn of_column(&self, id: ColumnId) -> Value {
+        as_read(self.columns.iter().find(|(column, _)| *column == id).map_or(self.inserted_by, |it| it.1))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    fn after(mut self, table: &Table, edit: &Edit, write: WriteId) -> Option<Self> {
+        let (write, new) = (i64::from_le_bytes(write.0), edit.new.as_ref()?);
+        let Some(old) = &edit.old else { return Some(Self { inserted_by: write, ..Self::default() }) };
+        let is_changed = |id: ColumnId| old.get(id) != new.get(id);
+        let firsts = (0..new.len()).filter(|&id| table.columns[id].merge == MergeRule::First);
+        self.changed_by = self.changed_by.wrapping_add(write);
+        self.columns.retain(|(id, _)| !is_changed(*id));
+        self.columns.extend(firsts.filter(|&id| is_changed(id)).map(|id| (id, write)));
+        Some(self)
+    }
+}
+
+/// A [`Read`](crate::Read) leaves out what is NULL.
+fn as_read(version: i64) -> Value {
+    if version == 0 { Value::Null } else { Value::Integer(version) }
+}
+
+/// Names a row.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Versioned {
+    pub(crate) audience: Audience,
+    pub(crate) table: TableId,
+    pub(crate) key: SortKey,
+}
+
+impl Versioned {
+    pub(crate) fn new(audience: Audience, table: &Table, row: &Row) -> Self {
+        Self { audience, table: table.id, key: SortKey::new(table.sort_columns(), row) }
+    }
+
+    fn params(&self) -> (String, u16, &[u8]) {
+        (self.audience.to_string(), self.table.0, self.key.as_bytes())
+    }
+}
+
+/// One row's version, before and after.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Revision {
+    pub(crate) row: Versioned,
+    pub(crate) old: Option<Version>,
+    pub(crate) new: Option<Version>,
+}
+
+/// The versions of every audience, whether it is shown or aside.
+pub(crate) struct Versions<'a>(pub(crate) &'a Connection);
+
+impl Versions<'_> {
+    pub(crate) fn get(&self, row: &Versioned) -> Result<Option<Version>> {
+        let mut select = self.0.prepare_cached(
+            "SELECT version FROM circlestore__versions WHERE audience = ? AND table_id = ? AND key = ?",
+        )?;
+        let bytes: Option<Vec<u8>> = select.query_row(row.params(), |row| row.get(0)).optional()?;
+        bytes.map(|bytes| Version::decode(&bytes).ok_or(DAMAGED)).transpose()
+    }
+
+    pub(crate) fn set(&self, row: &Versioned, version: Option<&Version>) -> Result<()> {
+        let (audience, table, key) = row.params();
+        match version {
+            Some(version) => self
+                .0
+                .prepare_cached("REPLACE INTO circlestore__versions VALUES (?, ?, ?, ?)")?
+                .execute((audience, table, key, pack(Vec::new(), version)))?,
+            None => self
+                .0
+                .prepare_cached(
+                    "DELETE FROM circlestore__versions WHERE audience = ? AND table_id = ? AND key = ?",
+                )?
+                .execute((audience, table, key))?,
+        };
+        Ok(())
+    }
+
+    /// Visits the audience's versions by table and key, after the row `after`, while `visit` says to go on.
+    pub(crate) fn scan(
+        &self,
+        audience: Audience,
+        after: Option<&Versioned>,
+        mut visit: impl FnMut(Versioned, Version) -> bool,
+    ) -> Result<()> {
+        let mut select = self.0.prepare_cached(
+            "SELECT table_id, key, version FROM circlestore__versions \
+             WHERE audience = ? AND (table_id, key) > (?, ?) ORDER BY table_id, key",
+        )?;
+        let (table, key) = after.map_or((-1, &[][..]), |row| (i32::from(row.table.0), row.key.as_bytes()));
+        let mut rows = select.query((audience.to_string(), table, key))?;
+        while let Some(found) = rows.next()? {
+            let key = SortKey::from_bytes(found.get(1)?);
+            let version = Version::decode(&found.get::<_, Vec<u8>>(2)?).ok_or(DAMAGED)?;
+            if !visit(Versioned { audience, table: TableId(found.get(0)?), key }, version) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+const DAMAGED: Error = Error::Damaged("record of versions");
+
+impl Tables<'_> {
+    pub(crate) fn version(&self, audience: Audience, table: &Table, row: &Row) -> Result<Version> {
+        if table.versioned_since.is_none() {
+            return Ok(Version::default());
+        }
+        Ok(Versions(self.connection).get(&Versioned::new(audience, table, row))?.unwrap_or_default())
+    }
+
+    /// Gives new versions to the rows that the write at `position` has edited.
+    pub(crate) fn revise<'e>(
+        &self,
+        audience: Audience,
+        (position, write): (Position, WriteId),
+        edits: impl IntoIterator<Item = &'e Edit>,
+    ) -> Result<Vec<Revision>> {
+        let (versions, mut revisions) = (Versions(self.connection), Vec::new());
+        for edit in edits {
+            let table = &self.catalog.schema[edit.table];
+            let is_versioned = table.versioned_since.is_some_and(|since| since <= position);
+            let Some(row) = edit.new.as_ref().or(edit.old.as_ref()).filter(|_| is_versioned) else {
+                continue;
+            };
+            let row = Versioned::new(audience, table, row);
+            let old = versions.get(&row)?;
+            let new = old.clone().unwrap_or_default().after(table, edit, write);
+            versions.set(&row, new.as_ref())?;
+            revisions.push(Revision { row, old, new });
+        }
+        Ok(revisions)
+    }
+}
+
+impl Table {
+    /// Where a [`Read`](crate::Read) has the row's version: under a column of the key, which is never read.
+    pub(crate) fn version_column(&self) -> ColumnId {
+        self.primary_key[0].column
+    }
+}
