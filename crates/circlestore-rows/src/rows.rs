@@ -1,6 +1,6 @@
 //! One device's rows, over one SQLite connection, and its transactions.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rusqlite::{Connection, config::DbConfig};
 
@@ -9,6 +9,7 @@ use crate::{
     app::Sandbox,
     fold::Replays,
     local::{LocalTables, Searches},
+    schema::TableId,
     state::{
         self,
         catalog::Catalog,
@@ -41,6 +42,8 @@ pub struct Rows {
     pub(crate) local_tables: LocalTables,
     pub(crate) searches: Searches,
     pub(crate) new_conflicts: Vec<NewConflicts>,
+    /// The tables in which the open transaction has erased something that was dropped.
+    pub(crate) erased: BTreeSet<TableId>,
 }
 
 impl Rows {
@@ -67,6 +70,7 @@ impl Rows {
             local_tables: LocalTables::default(),
             searches: Searches::default(),
             new_conflicts: Vec::new(),
+            erased: BTreeSet::new(),
         };
         rows.refresh_schema()?;
         Ok(rows)
@@ -155,6 +159,7 @@ impl Rows {
         self.replays = Replays::default();
         self.mirrors = Mirrors::default();
         self.new_conflicts.clear();
+        self.erased.clear();
         self.sandbox.stop_recording();
     }
 

@@ -98,7 +98,7 @@ impl Rows {
             return Err(Error::Damaged("record of a loading circle"));
         }
         let mut replay = self.take_replay(circle, Position(position.0 - 1))?;
-        self.follow_deaths(circle, &mut replay, Position(position.0 - 1), usize::MAX)?;
+        self.follow_store(circle, &mut replay, Position(position.0 - 1), usize::MAX)?;
         let mut deaths = Vec::new();
         if self.lives.deaths_after(replay.position).first() == Some(&position) {
             deaths = Ledger(&self.connection).deaths_at(position)?.map(|(_, gone)| gone).unwrap_or_default();
@@ -125,7 +125,7 @@ impl Rows {
         /// About 20 ms of lookups.
         const DEATHS_IN_A_STEP: usize = 2000;
         let mut replay = self.take_replay(circle, position)?;
-        let level = self.follow_deaths(circle, &mut replay, position, DEATHS_IN_A_STEP)?;
+        let level = self.follow_store(circle, &mut replay, position, DEATHS_IN_A_STEP)?;
         self.replays.0.insert(circle, replay);
         Ok(level)
     }
@@ -140,7 +140,7 @@ impl Rows {
     /// Tentative writes must be undone. For a large circle, call [`prepare_swap`](Self::prepare_swap) first.
     pub fn swap_in(&mut self, circle: CircleId, position: Position) -> Result<()> {
         let mut replay = self.take_replay(circle, position)?;
-        self.follow_deaths(circle, &mut replay, position, usize::MAX)?;
+        self.follow_store(circle, &mut replay, position, usize::MAX)?;
         if replay.place == Place::Aside {
             self.reveal(circle)?;
         }
@@ -184,6 +184,23 @@ impl Rows {
         }
         self.prepare_replay(replay.position)?;
         Ok(replay)
+    }
+
+    /// Follows the store's deaths and drops, in their order. True unless `limit` stopped it short of `until`.
+    fn follow_store(
+        &mut self,
+        circle: CircleId,
+        replay: &mut Replay,
+        until: Position,
+        limit: usize,
+    ) -> Result<bool> {
+        for dropped in self.catalog.schema.drops_between(replay.position, until) {
+            if !self.follow_deaths(circle, replay, dropped, limit)? {
+                return Ok(false);
+            }
+            self.erase(replay.place, circle.into(), dropped)?;
+        }
+        self.follow_deaths(circle, replay, until, limit)
     }
 
     /// Follows the deaths of at most `limit` writes. True if that was enough to reach `until`.

@@ -156,6 +156,23 @@ impl Confirmed<'_> {
         Ok(self.remains.as_ref().and_then(|remains| remains.parents(tables, position, keys)))
     }
 
+    /// Brings the digest, the journal of changed keys and the mirrors level with edits that have been written.
+    pub(super) fn account_for(&mut self, audience: Audience, edits: &[Edit]) -> Result<()> {
+        let Tables { connection, catalog, place } = self.fold.tables;
+        let digest = self.digests.of(audience);
+        edits.iter().for_each(|edit| digest.follow(catalog, edit));
+        self.changes.note(connection, catalog, (audience, self.origin.position), edits)?;
+        if place == Place::Shown { self.mirrors.follow(self.fold.tables, edits) } else { Ok(()) }
+    }
+
+    pub(super) fn revise(&mut self, audience: Audience, edits: &[Edit]) -> Result<()> {
+        let Origin { position, write, .. } = self.origin;
+        for revision in self.fold.tables.revise(audience, (position, write), edits)? {
+            self.digests.of(audience).follow_version(&revision);
+        }
+        Ok(())
+    }
+
     fn record(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
         if merged.edits.is_empty() && merged.conflicts.is_empty() {
             return Ok(merged);
@@ -166,23 +183,10 @@ impl Confirmed<'_> {
             let Origin { position, write, .. } = self.origin;
             self.new_conflicts.push(NewConflicts { audience, position, write, rows: merged.conflicts.len() });
         }
-        let digest = self.digests.of(audience);
-        merged.edits.iter().for_each(|edit| digest.follow(catalog, edit));
-        let revisions =
-            self.fold.tables.revise(audience, (self.origin.position, self.origin.write), &merged.edits)?;
-        revisions.iter().for_each(|revision| digest.follow_version(revision));
-        conflicts::record(
-            connection,
-            place,
-            audience,
-            self.origin,
-            (std::mem::take(&mut merged.conflicts), parents),
-            digest,
-        )?;
-        self.changes.note(connection, catalog, (audience, self.origin.position), &merged.edits)?;
-        if place == Place::Shown {
-            self.mirrors.follow(self.fold.tables, &merged.edits)?;
-        }
+        self.account_for(audience, &merged.edits)?;
+        self.revise(audience, &merged.edits)?;
+        let conflicts = (std::mem::take(&mut merged.conflicts), parents);
+        conflicts::record(connection, place, audience, self.origin, conflicts, self.digests.of(audience))?;
         let is_a_lost_parent =
             |edit: &&Edit| edit.new.is_none() && !catalog.referenced_keys(edit.table).is_empty();
         let remains = merged

@@ -14,6 +14,7 @@ mod agenda;
 mod aside;
 mod confirmed;
 mod dropped;
+mod erasure;
 mod merge;
 pub(crate) mod reads;
 mod references;

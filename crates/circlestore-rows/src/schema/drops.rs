@@ -1,7 +1,7 @@
-//! Drops. A dropped table or column leaves the app's sight and takes no more values, but stays on every device.
+//! Drops. A dropped table or column leaves the app's sight and takes no more values, and the fold erases those it has.
 //!
 //! A device that joins a circle later replays its old writes, or loads its old checkpoint, under today's tables.
-//! So whatever can be in a circle keeps its values, and the rules that once judged them.
+//! So the empty table or column stays on every device, with the rules that once judged its values.
 
 use circlestore_protocol::Position;
 use sqlite3_parser::ast::RefAct;

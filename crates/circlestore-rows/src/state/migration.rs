@@ -34,6 +34,9 @@ impl Rows {
             changed => changed.map(Ok)?,
         };
         self.run("RELEASE circlestore_migration")?;
+        if verdict.is_ok() {
+            self.erase_shown(position)?;
+        }
         Ok(verdict)
     }
 
@@ -41,6 +44,10 @@ impl Rows {
     /// that were gone by then: such an index is left plain until [`enforce_uniques`](Self::enforce_uniques).
     pub(crate) fn migrate_ahead_of_rows(&mut self, schema: &Schema, statements: &[String]) -> Result<()> {
         self.schema_version = None;
+        // The checkpoint's rows will overwrite what it drops.
+        let position =
+            schema.history().last().map(|(position, _)| *position).filter(|_| self.catalog.installed);
+        self.erased.extend(position.into_iter().flat_map(|it| schema.cut_at(it)).map(|table| table.id));
         for statement in statements {
             match self.connection.execute_batch(statement) {
                 Err(error) if finds_duplicates(&error) => {

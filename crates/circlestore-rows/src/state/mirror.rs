@@ -126,7 +126,8 @@ impl Rows {
         Ok(last.map_or_else(|| Progress::After(audience.to_string()), |row| Progress::Within(audience, row)))
     }
 
-    fn next_audience(&self, table: &Table, after: &str) -> Result<Option<Audience>> {
+    /// The first audience after this text that has shown rows in the table, if it has an audience column.
+    pub(crate) fn next_audience(&self, table: &Table, after: &str) -> Result<Option<Audience>> {
         let Some(column) = table.audience.map(|it| quote(&table.columns[it.column].name)) else {
             return Ok(None);
         };

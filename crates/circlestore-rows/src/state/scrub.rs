@@ -1,4 +1,4 @@
-//! Leaving no trace of purged rows in the database's pages.
+//! Leaving no trace of purged or erased values in the database's pages.
 //!
 //! `secure_delete` zeroes deleted cells and freed pages. It is not enough: when SQLite rebalances a b-tree, old copies
 //! of the cells that it moved stay in the unused middle of pages that live on. So the tables that held the rows are
@@ -32,10 +32,19 @@ impl Rows {
     pub fn tables_to_scrub(&self, audience: Audience) -> Vec<String> {
         let tables = self.catalog.schema.tables.iter();
         let tables = tables.filter(|table| table.audience.is_some() || audience == Audience::Store);
-        let tables: Vec<_> = tables.collect();
-        let local = self.searches.over(&tables).chain(self.local_tables.with_circles());
+        self.with_their_traces(&tables.collect::<Vec<_>>()).chain(self.local_tables.with_circles()).collect()
+    }
+
+    /// The tables that may have held what the open transaction has erased since the last call, following a drop.
+    pub fn take_erased_tables(&mut self) -> Vec<String> {
+        let erased = std::mem::take(&mut self.erased);
+        let tables: Vec<_> = erased.into_iter().filter_map(|id| self.catalog.schema.table(id)).collect();
+        if tables.is_empty() { Vec::new() } else { self.with_their_traces(&tables).collect() }
+    }
+
+    fn with_their_traces<'a>(&'a self, tables: &'a [&Table]) -> impl Iterator<Item = String> {
         let synced = tables.iter().flat_map(|table| [lasting_name(table), table.aside_name()]);
-        local.chain(synced).chain(OWN.map(String::from)).collect()
+        self.searches.over(tables).chain(synced).chain(OWN.map(String::from))
     }
 
     /// Writes a table and its indexes again, with the same rows, if it still exists.

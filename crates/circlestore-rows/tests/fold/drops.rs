@@ -1,5 +1,7 @@
 //! Renames, drops and unique indexes, as the app, an offline writer and a late reader meet them.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position};
 use circlestore_rows::{Change, ImportMode, Loss, Part, Value, schema::TableId};
 
@@ -58,6 +60,54 @@ fn the_app_neither_sees_nor_fills_a_dropped_column_and_can_use_its_name_again() 
     assert!(device.draft(replaced).unwrap().parts.is_empty());
     let strict = device.make_strict("UPDATE client SET name = 'Bo' WHERE id = 'c'");
     assert_eq!((device.loss(&strict), device.conflicts()), (None, vec![]));
+}
+
+/// Every text in the tables that hold the app's rows, hidden or not.
+fn stored_texts(device: &Device) -> BTreeSet<String> {
+    let tables = device.rows.schema().unwrap().tables.iter();
+    let twins = tables.clone().filter(|table| table.audience.is_some()).map(|table| table.aside_name());
+    let mut texts = BTreeSet::new();
+    for table in tables.map(|table| table.name.clone()).chain(twins) {
+        let mut select = device.rows.connection().prepare(&format!("SELECT * FROM {table}")).unwrap();
+        let (width, mut rows) = (select.column_count(), select.query([]).unwrap());
+        while let Some(row) = rows.next().unwrap() {
+            texts.extend((0..width).filter_map(|index| row.get(index).ok()));
+        }
+    }
+    texts
+}
+
+#[test]
+fn a_drop_erases_its_values_on_a_device_that_follows_jumps_or_joins() {
+    let dropping_tables = "DROP VIEW names; DROP TABLE note; DROP TABLE invoice; DROP TABLE client";
+    for (ddl, left) in [
+        ("ALTER TABLE client DROP phone; ALTER TABLE note DROP mood", &["Ada", "c", "n", "o", "s"][..]),
+        (dropping_tables, &[]),
+    ] {
+        let (mut member, first) = agency();
+        let (left_at, old_base) = (member.position, member.publish(A, None));
+        member.rows.track(Audience::Store, left_at).unwrap();
+        let second = member.write("INSERT INTO note VALUES ($A, 'o', NULL, 'glad', 'c')");
+        member.migrate(ddl);
+
+        let [mut jumper, mut replayer, mut loader] = [&[A][..], &[], &[]].map(|it| Device::new(SCHEMA, it));
+        for device in [&mut jumper, &mut replayer, &mut loader] {
+            device.fold(&first);
+            device.load(&member.publish(Audience::Store, Some(left_at)), ImportMode::Jump(left_at)).unwrap();
+        }
+        jumper.rows.lag(A, left_at).unwrap();
+        fold_aside(&mut replayer, 1, &first);
+        loader.load(&old_base, ImportMode::Aside).unwrap();
+        for device in [&mut jumper, &mut replayer, &mut loader] {
+            fold_aside(device, 2, &second);
+            device.rows.swap_in(A, device.position).unwrap();
+            [Audience::Store, A.into()].iter().for_each(|&audience| device.assert_agrees(&member, audience));
+        }
+        for device in [&mut member, &mut jumper, &mut replayer, &mut loader] {
+            assert!(stored_texts(device).iter().filter(|it| **it != A.to_string()).eq(left), "{ddl}");
+            assert!(!device.rows.take_erased_tables().is_empty());
+        }
+    }
 }
 
 #[test]

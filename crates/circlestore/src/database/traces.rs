@@ -1,4 +1,4 @@
-//! What a purge leaves behind, and wiping it out.
+//! What a purge or a drop leaves behind, and wiping it out.
 //!
 //! The purge itself only hides rows, and is quick. In the same transaction it notes which tables are to be scrubbed.
 //! That follows one table to a transaction, and the WAL goes last, so a crash at any point only puts the rest off.
@@ -20,8 +20,18 @@ impl Database {
     /// Follows a purge, in its transaction.
     pub fn note_purge(&mut self, device: DeviceId, audience: Audience) -> Result<()> {
         self.forget_own_content(device, audience)?;
+        self.owe_scrubbing(self.rows.tables_to_scrub(audience))
+    }
+
+    /// Follows whatever may have passed a migration's drop, in its transaction. Returns whether it did.
+    pub fn note_erasures(&mut self) -> Result<bool> {
+        let tables = self.rows.take_erased_tables();
+        if tables.is_empty() { Ok(false) } else { self.owe_scrubbing(tables).map(|()| true) }
+    }
+
+    fn owe_scrubbing(&mut self, more: Vec<String>) -> Result<()> {
         let mut tables: BTreeSet<String> = self.get(OWED)?.unwrap_or_default();
-        tables.extend(self.rows.tables_to_scrub(audience));
+        tables.extend(more);
         tables.extend(OWN.map(|name| format!("circlestore{name}")));
         self.put(OWED, &tables)
     }

@@ -248,7 +248,9 @@ impl Syncer {
         let events = locked.write(durability, |database| {
             let mut batch = Batch::new(&self.device, database, &mut self.knowledge, &mut self.session);
             work(&mut batch)?;
-            batch.finish()
+            let events = batch.finish()?;
+            self.has_traces |= database.note_erasures()?;
+            Ok(events)
         })?;
         self.ahead_of_disk = false;
         // An app that has been shown a circle must not find its writes to it refused after a power cut.

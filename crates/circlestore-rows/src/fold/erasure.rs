@@ -1,0 +1,122 @@
+//! Erasing what a migration has dropped.
+//!
+//! It is a step in each audience's fold, at the migration's position. A circle that is replayed later still needs the
+//! values for the writes before that position, so it erases them when it gets there. The erasures are edits like any
+//! others, and so reach digests and tiers.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, Position};
+
+use super::confirmed::Confirmed;
+use crate::{
+    Error, Result, Rows, Value,
+    schema::{Schema, Table},
+    state::{
+        catalog::{Catalog, can_cross},
+        conflicts::Origin,
+        edit::Edit,
+        ledger::{Gone, Ledger},
+        tables::Place,
+    },
+    value::Row,
+};
+
+/// How many rows are held in memory at a time.
+const ROWS_IN_A_SLICE: usize = 4096;
+
+impl Schema {
+    /// The migrations after `after` and up to `through` that dropped something.
+    pub(super) fn drops_between(&self, after: Position, through: Position) -> BTreeSet<Position> {
+        let drops = self.tables.iter().flat_map(Table::drops);
+        drops.filter(|&position| after < position && position <= through).collect()
+    }
+
+    /// The tables that were dropped at `position`, or lost a column there.
+    pub(crate) fn cut_at(&self, position: Position) -> impl Iterator<Item = &Table> {
+        self.tables.iter().filter(move |table| table.drops().any(|dropped| dropped == position))
+    }
+}
+
+impl Table {
+    fn drops(&self) -> impl Iterator<Item = Position> {
+        self.columns.iter().map(|column| &column.past).chain([&self.past]).filter_map(|past| past.dropped)
+    }
+}
+
+impl Rows {
+    /// Follows the migration at `position` in every audience that is shown.
+    pub(crate) fn erase_shown(&mut self, position: Position) -> Result<()> {
+        let mut audiences = BTreeSet::from([Audience::Store]);
+        for table in self.catalog.schema.cut_at(position) {
+            let mut last = String::new();
+            while let Some(audience) = self.next_audience(table, &last)? {
+                audiences.insert(audience);
+                last = audience.to_string();
+            }
+        }
+        audiences.into_iter().try_for_each(|audience| self.erase(Place::Shown, audience, position))
+    }
+
+    /// Follows it in one audience, which has been folded up to there.
+    pub(super) fn erase(&mut self, place: Place, audience: Audience, position: Position) -> Result<()> {
+        let (catalog, mut deaths) = (self.catalog.clone(), Vec::new());
+        let origin = Origin { position, write: Default::default(), author: Default::default() };
+        for table in catalog.schema.cut_at(position).filter(|table| table.can_hold(audience)) {
+            if self.confirmed(place, origin, false, false).erase(audience, table, &mut deaths)? {
+                self.erased.insert(table.id);
+            }
+        }
+        Ledger(&self.connection).record(origin, &[], &deaths, std::iter::empty())
+    }
+}
+
+impl Confirmed<'_> {
+    /// Returns whether there was anything to erase.
+    fn erase(&mut self, audience: Audience, table: &Table, deaths: &mut Vec<Gone>) -> Result<bool> {
+        let (tables, position) = (self.fold.tables, self.fold.position);
+        let (mut last, mut has_erased) = (None, false);
+        loop {
+            let mut edits = Vec::new();
+            last = tables.scan_in_order(table, audience, last.as_ref(), |row| {
+                edits.extend(erasure(tables.catalog, table, row, position));
+                Ok(edits.len() < ROWS_IN_A_SLICE)
+            })?;
+            // The schema rules let nothing object to an erasure.
+            super::verdict(tables.write(&edits))?.map_err(|_| Error::Damaged("schema"))?;
+            self.account_for(audience, &edits)?;
+            // A column's erasure is no change that a strict write could have minded.
+            if table.past.is_dropped_at(position) {
+                self.revise(audience, &edits)?;
+                let rows = edits.iter().flat_map(|edit| &edit.old).filter(|_| audience == Audience::Store);
+                rows.for_each(|row| note_deaths(tables.catalog, table, row, deaths));
+            }
+            has_erased |= !edits.is_empty();
+            if last.is_none() {
+                return Ok(has_erased);
+            }
+        }
+    }
+}
+
+/// A column that was added and never written holds only the schema's default, and its row can stay as it is.
+fn erasure(catalog: &Catalog, table: &Table, row: &Row, position: Position) -> Option<Edit> {
+    let mut new = (!table.past.is_dropped_at(position)).then(|| row.clone());
+    for (id, value) in new.iter_mut().flatten().enumerate() {
+        if !table.keeps(id, position) && *value != catalog.defaults(table.id)[id] {
+            *value = Value::Null;
+        }
+    }
+    (new.as_ref() != Some(row)).then(|| Edit { table: table.id, old: Some(row.clone()), new })
+}
+
+/// No reference to a dropped table holds any more. But a circle that is replayed later must learn from the ledger
+/// that the parents of its older rows existed.
+fn note_deaths(catalog: &Catalog, table: &Table, row: &Row, deaths: &mut Vec<Gone>) {
+    for key in catalog.referenced_keys(table.id) {
+        let values: Vec<Value> = key.columns.iter().map(|key| row[key.column].clone()).collect();
+        let crossing = key.references.iter().find(|&&id| can_cross(&catalog.schema, id));
+        let crossing = crossing.filter(|_| !values.iter().any(Value::is_null));
+        deaths.extend(crossing.map(|&reference| Gone { reference, values }));
+    }
+}
