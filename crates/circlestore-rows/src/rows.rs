@@ -9,7 +9,7 @@ use crate::{
     app::Sandbox,
     fold::Replays,
     local::{LocalTables, Searches},
-    schema::TableId,
+    schema::{Checker, TableId},
     state::{
         self,
         catalog::Catalog,
@@ -34,6 +34,7 @@ pub struct Rows {
     pub(crate) catalog: Arc<Catalog>,
     /// SQLite's counter when the catalog was loaded. `None` while a change to the schema is uncommitted.
     pub(crate) schema_version: Option<i64>,
+    pub(crate) checker: Checker,
     pub(crate) digests: Digests,
     pub(crate) changes: Changes,
     pub(crate) replays: Replays,
@@ -62,6 +63,7 @@ impl Rows {
             sandbox,
             catalog: Arc::default(),
             schema_version: None,
+            checker: Checker::default(),
             digests: Digests::default(),
             changes: Changes::default(),
             replays: Replays::default(),

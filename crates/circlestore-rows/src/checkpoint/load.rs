@@ -218,7 +218,7 @@ fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Resu
         Some((latest, _)) if position <= *latest => {
             history.iter().any(|it| it.0 == position && it.1 == definitions)
         }
-        Some(_) => match rows.catalog.schema.migrate(definitions, position) {
+        Some(_) => match rows.catalog.schema.migrate_with(&mut rows.checker, definitions, position) {
             Ok((schema, statements)) => rows.migrate_ahead_of_rows(&schema, &statements).map(|()| true)?,
             Err(_) => false,
         },

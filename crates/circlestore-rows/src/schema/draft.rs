@@ -8,7 +8,7 @@ use sqlite3_parser::{ast::RefAct, lexer::sql::TokenType};
 
 use super::{ColumnId, KeyColumn, Table};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Draft {
     pub tables: Vec<DraftTable>,
     pub views: Vec<View>,
@@ -28,6 +28,7 @@ impl Draft {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Storage {
     pub at: usize,
     /// Its index in [`Draft::tables`].
@@ -37,6 +38,7 @@ pub(super) struct Storage {
     pub alteration: Alteration,
 }
 
+#[derive(Clone)]
 pub(super) enum Alteration {
     Create,
     Rename(String),
@@ -57,6 +59,7 @@ pub(super) enum Alteration {
     DropIndex(String),
 }
 
+#[derive(Clone)]
 pub(super) struct DraftTable {
     pub at: usize,
     /// Its model, whose audience, uniques and references are filled in as the rules are checked.
@@ -96,6 +99,7 @@ impl DraftTable {
 }
 
 /// A CHECK, or the formula of a generated column.
+#[derive(Clone)]
 pub(super) struct Rule {
     pub generates: Option<ColumnId>,
     pub inputs: BTreeSet<ColumnId>,
@@ -103,6 +107,7 @@ pub(super) struct Rule {
     pub needs: BTreeSet<ColumnId>,
 }
 
+#[derive(Clone)]
 pub(super) struct Index {
     pub at: usize,
     pub origin: IndexOrigin,
@@ -132,7 +137,7 @@ impl Index {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) enum IndexOrigin {
     PrimaryKey,
     UniqueConstraint,
@@ -140,6 +145,7 @@ pub(super) enum IndexOrigin {
     Statement(String),
 }
 
+#[derive(Clone)]
 pub(super) struct ForeignKey {
     pub at: usize,
     pub columns: Vec<ColumnId>,
@@ -149,12 +155,14 @@ pub(super) struct ForeignKey {
     pub on_delete: RefAct,
 }
 
+#[derive(Clone)]
 pub(super) struct View {
     pub at: usize,
     pub name: String,
     pub sql: String,
 }
 
+#[derive(Clone)]
 pub(super) struct Trigger {
     pub at: usize,
     pub name: String,

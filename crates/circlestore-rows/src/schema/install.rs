@@ -52,11 +52,7 @@ impl StepKind {
 }
 
 pub(super) fn steps(draft: &Draft) -> Vec<Step> {
-    let mut steps = Vec::new();
-    for storage in &draft.storage {
-        let table = &draft.tables[storage.table];
-        steps.extend(Target::both(table, &storage.name).flat_map(|target| target.alter(storage)));
-    }
+    let mut steps: Vec<Step> = storage_steps(draft, &draft.storage).collect();
     for table in &draft.tables {
         steps.extend(Target::both(table, &table.table.name).flat_map(|target| target.lookups()));
     }
@@ -70,6 +66,12 @@ pub(super) fn steps(draft: &Draft) -> Vec<Step> {
     }));
     steps.extend(statistics(draft).map(|sql| Step { at: 0, sql, kind: StepKind::Statistics, aside: false }));
     steps
+}
+
+pub(super) fn storage_steps(draft: &Draft, storage: &[Storage]) -> impl Iterator<Item = Step> {
+    storage.iter().flat_map(|storage| {
+        Target::both(&draft.tables[storage.table], &storage.name).flat_map(|target| target.alter(storage))
+    })
 }
 
 /// Tells the query planner that an audience has many rows. It otherwise guesses ten, and answers

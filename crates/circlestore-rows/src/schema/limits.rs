@@ -25,7 +25,7 @@ pub(super) fn at_most(limit: usize, used: usize, what: &str) -> Result<(), Probl
 }
 
 /// How much of the limits a schema and all its migrations have used.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Usage {
     definitions: usize,
     bytes: usize,

@@ -19,12 +19,13 @@
 //! assert_eq!((errors.name(), errors.0[0].place.line), ("HiddenVeto", 5));
 //! ```
 //!
-//! A text goes from `source` through `reader` into a `draft`. Then `keys`, `references` and `actions` check
-//! the rules, `install` writes what devices run, and `rehearsal` tries it.
+//! The `checker` takes a text from `source` through `reader` into a `draft`. Then `keys`, `references` and
+//! `actions` check the rules, `install` writes what devices run, and `rehearsal` tries it.
 
 mod actions;
 mod added_column;
 mod annotation;
+mod checker;
 mod draft;
 mod drops;
 pub(crate) mod edition;
@@ -53,15 +54,13 @@ mod unique_constraints;
 
 use std::collections::BTreeSet;
 
+pub(crate) use checker::Checker;
 use circlestore_protocol::Position;
-use draft::IndexOrigin;
 pub use error::*;
 use install::StepKind;
 pub use model::*;
 pub use past::{DROPPED_PREFIX, Past};
-use reader::Reader;
 use serde::{Deserialize, Serialize};
-use source::Source;
 
 /// A schema that keeps every rule. A device stores it serialised, and does not check it again.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +79,7 @@ pub struct Schema {
 impl Schema {
     /// Checks a schema file, and reports every rule that it breaks. Its seed rows are not looked at.
     pub fn check(sql: &str) -> Result<Self, SchemaErrors> {
-        Self::default().extended(sql, Position::START)
+        Checker::default().extend(&Self::default(), sql, Position::START)
     }
 
     /// Splits a schema file into its definitions, which go in the log, and the statements that write its
@@ -94,55 +93,22 @@ impl Schema {
     ///
     /// To check a migration that is not yet in the log, pass any position.
     pub fn migrate(&self, ddl: &str, position: Position) -> Result<(Self, Vec<String>), SchemaErrors> {
+        self.migrate_with(&mut Checker::default(), ddl, position)
+    }
+
+    /// The same, and quicker if the checker has seen the earlier migrations.
+    pub(crate) fn migrate_with(
+        &self,
+        checker: &mut Checker,
+        ddl: &str,
+        position: Position,
+    ) -> Result<(Self, Vec<String>), SchemaErrors> {
         let latest = self.history.last().map_or(Position::START, |(position, _)| *position);
-        let next = self.extended(ddl, position.max(latest.next()))?;
+        let next = checker.extend(self, ddl, position.max(latest.next()))?;
         let drops = self.steps_not_in(&next).into_iter().rev().filter_map(|(_, kind)| kind.undo());
         let statements =
             drops.chain(next.steps_not_in(self).into_iter().map(|(sql, _)| sql.clone())).collect();
         Ok((next, statements))
-    }
-
-    fn extended(&self, sql: &str, position: Position) -> Result<Self, SchemaErrors> {
-        let mut reader = Reader::new();
-        for (position, definitions) in &self.history {
-            reader.read(&Source::new(definitions), *position);
-        }
-        let source = Source::new(sql);
-        let definitions = source.definitions();
-        reader.forget_places(definitions.first().map_or(0, |statement| statement.at()));
-        reader.read(&source, position);
-
-        let Reader { mut draft, mut report, .. } = reader;
-        draft.tables.iter_mut().for_each(|table| keys::check(table, &mut report));
-        let links = references::resolve(&mut draft, self, &mut report);
-        actions::check(&draft, &links, &mut report);
-        draft.tables.iter().for_each(|table| annotation::check(table, &mut report));
-        expansion::check_views_and_triggers(&draft, &mut report);
-        let mut steps = Vec::new();
-        if report.is_clean() {
-            steps = install::steps(&draft);
-            rehearsal::rehearse(&draft, &steps, &mut report);
-        }
-        report.conclude(sql)?;
-
-        let mut history = self.history.clone();
-        history.push((
-            position,
-            definitions.iter().flat_map(|statement| [statement.annotated_text(), ";".to_owned()]).collect(),
-        ));
-        let (install, installs) = steps.into_iter().map(|step| (step.sql, step.kind)).unzip();
-        let uniques = draft.tables.iter().flat_map(|table| &table.indexes).filter(|index| index.unique);
-        let unique_indexes = uniques.filter_map(|index| match &index.origin {
-            IndexOrigin::Statement(name) => Some(name.clone()),
-            _ => None,
-        });
-        Ok(Self {
-            unique_indexes: unique_indexes.collect(),
-            tables: draft.tables.into_iter().map(|draft| draft.table).collect(),
-            install,
-            installs,
-            history,
-        })
     }
 
     /// Both start with the storage steps that they share. A lookup is the same under any names of its columns.

@@ -71,8 +71,21 @@ impl Reader {
         }
     }
 
+    /// Reads a text on top of the others, and then forgets it.
+    pub fn try_out(&mut self, source: &Source, position: Position) -> (Draft, Report) {
+        self.forget_places(source.definitions().first().map_or(0, |statement| statement.at()));
+        let (draft, usage) = (self.draft.clone(), self.usage.clone());
+        let began = self.scratch.begin_trial();
+        self.read(source, position);
+        if let Err(refusal) = began.and_then(|()| self.scratch.end_trial()) {
+            self.report.add(0, refusal.problem);
+        }
+        self.usage = usage;
+        (std::mem::replace(&mut self.draft, draft), std::mem::take(&mut self.report))
+    }
+
     /// Points whatever has been read at `at`, since the next text does not contain it.
-    pub fn forget_places(&mut self, at: usize) {
+    fn forget_places(&mut self, at: usize) {
         let Draft { tables, views, triggers, storage } = &mut self.draft;
         storage.iter_mut().for_each(|storage| storage.at = at);
         for table in tables {

@@ -33,41 +33,68 @@ const SYSTEM_TABLES: [(&str, &str); 7] = [
     ("circlestore_devices", "id, user"),
 ];
 
-pub(super) fn rehearse(draft: &Draft, steps: &[Step], report: &mut Report) {
-    let scratch = Scratch::new();
-    for function in ["uuid7", "circlestore_random_key", "circlestore_in_app"] {
-        scratch.declare_function(function, 0, FunctionFlags::SQLITE_INNOCUOUS);
-    }
-    let mut attempt = |at, outcome: Result<(), Refusal>| {
-        if let Err(refusal) = outcome {
-            report.add(at, refusal.problem);
+/// The databases in which installations are tried. They keep the steps of migrations that have been accepted.
+pub(super) struct Rehearsal {
+    shown: Scratch,
+    /// Apart, so that the app cannot name a twin.
+    twins: Scratch,
+    /// How many steps they keep.
+    kept: Option<usize>,
+}
+
+impl Rehearsal {
+    pub fn new() -> Self {
+        let (shown, twins) = (Scratch::new(), Scratch::new());
+        for function in ["uuid7", "circlestore_random_key", "circlestore_in_app"] {
+            shown.declare_function(function, 0, FunctionFlags::SQLITE_INNOCUOUS);
+            twins.declare_function(function, 0, FunctionFlags::SQLITE_INNOCUOUS);
         }
-    };
-    attempt(0, create_system_tables(&scratch));
-    // In this order each fault is found at its own statement, and a twin cannot be named by the app.
-    let (storage, behaviour): (Vec<_>, Vec<_>) =
-        steps.iter().partition(|step| !step.kind.is_always_rebuilt());
-    for step in storage.iter().filter(|step| !step.aside) {
-        attempt(step.at, scratch.run(&step.sql));
+        Self { shown, twins, kept: None }
     }
-    for table in &draft.tables {
-        attempt(table.at, compile(&scratch, &table.table.name, TK_INSERT));
-        attempt(table.at, check_dropped_columns(&scratch, &table.table));
-    }
-    for step in behaviour.iter().filter(|step| step.kind != StepKind::Statistics) {
-        attempt(step.at, scratch.run(&step.sql));
-    }
-    for view in &draft.views {
-        attempt(view.at, compile(&scratch, &view.name, TK_SELECT));
-    }
-    let mut compiled = BTreeSet::new();
-    for trigger in draft.triggers.iter().rev() {
-        if compiled.insert((trigger.target.to_ascii_lowercase(), trigger.event as u16)) {
-            attempt(trigger.at, compile(&scratch, &trigger.target, trigger.event));
+
+    /// The first `settled` steps are those of the schema being migrated.
+    pub fn run(&mut self, draft: &Draft, steps: &[Step], settled: usize, report: &mut Report) {
+        let mut attempt = |at, outcome: Result<(), Refusal>| {
+            if let Err(refusal) = outcome {
+                report.add(at, refusal.problem);
+            }
+        };
+        let kept = self.kept.replace(settled);
+        if kept.is_none() {
+            attempt(0, create_system_tables(&self.shown));
         }
+        steps[kept.unwrap_or(0)..settled].iter().for_each(|step| attempt(step.at, self.take(step)));
+        attempt(0, self.shown.begin_trial().and_then(|()| self.twins.begin_trial()));
+        self.try_out(draft, &steps[settled..], &mut attempt);
+        attempt(0, self.shown.end_trial().and_then(|()| self.twins.end_trial()));
     }
-    for step in storage.iter().filter(|step| step.aside) {
-        attempt(step.at, scratch.run(&step.sql));
+
+    /// In this order each fault is found at its own statement.
+    fn try_out(&self, draft: &Draft, steps: &[Step], attempt: &mut dyn FnMut(usize, Result<(), Refusal>)) {
+        let (storage, behaviour): (Vec<_>, Vec<_>) =
+            steps.iter().partition(|step| !step.kind.is_always_rebuilt());
+        storage.iter().filter(|step| !step.aside).for_each(|step| attempt(step.at, self.take(step)));
+        for table in &draft.tables {
+            attempt(table.at, compile(&self.shown, &table.table.name, TK_INSERT));
+            attempt(table.at, check_dropped_columns(&self.shown, &table.table));
+        }
+        for step in behaviour.iter().filter(|step| step.kind != StepKind::Statistics) {
+            attempt(step.at, self.take(step));
+        }
+        for view in &draft.views {
+            attempt(view.at, compile(&self.shown, &view.name, TK_SELECT));
+        }
+        let mut compiled = BTreeSet::new();
+        for trigger in draft.triggers.iter().rev() {
+            if compiled.insert((trigger.target.to_ascii_lowercase(), trigger.event as u16)) {
+                attempt(trigger.at, compile(&self.shown, &trigger.target, trigger.event));
+            }
+        }
+        storage.iter().filter(|step| step.aside).for_each(|step| attempt(step.at, self.take(step)));
+    }
+
+    fn take(&self, step: &Step) -> Result<(), Refusal> {
+        if step.aside { self.twins.run(&step.sql) } else { self.shown.run(&step.sql) }
     }
 }
 

@@ -64,6 +64,15 @@ impl Scratch {
         Ok(())
     }
 
+    pub fn begin_trial(&self) -> Result<(), Refusal> {
+        self.run("BEGIN")
+    }
+
+    /// Takes back what has been run since the trial began, unless a failure has done so.
+    pub fn end_trial(&self) -> Result<(), Refusal> {
+        if self.0.is_autocommit() { Ok(()) } else { self.run("ROLLBACK") }
+    }
+
     /// Runs a statement, and says whether it changed the schema, as `IF [NOT] EXISTS` may not.
     pub fn define(&self, sql: &str) -> Result<bool, Refusal> {
         let version = || self.0.pragma_query_value(None, "schema_version", |row| row.get::<_, i64>(0));

@@ -21,7 +21,7 @@ impl Rows {
     /// [`Error::UpdateNeeded`] is no verdict: the device must not read past this position.
     pub fn migrate(&mut self, position: Position, ddl: &str) -> Result<Result<(), SchemaErrors>> {
         edition::require_known(ddl)?;
-        let (schema, statements) = match self.catalog.schema.migrate(ddl, position) {
+        let (schema, statements) = match self.catalog.schema.migrate_with(&mut self.checker, ddl, position) {
             Ok(migrated) => migrated,
             Err(errors) => return Ok(Err(errors)),
         };

@@ -88,7 +88,16 @@ impl History {
                 store_table.columns[rng.usize(2..5)].name
             ),
         };
-        let applied = self.witness.try_migrate(&ddl).is_ok();
+        let afresh = self.witness.rows.schema().unwrap().migrate(&ddl, self.witness.position.next());
+        let verdict = self.witness.try_migrate(&ddl);
+        match afresh {
+            Ok((schema, _)) if verdict.is_ok() => assert_eq!(self.witness.rows.schema(), Some(&schema)),
+            afresh => assert!(
+                afresh.is_err() == verdict.as_ref().is_err_and(|it| it.name() != "UniqueTaken"),
+                "{ddl}"
+            ),
+        }
+        let applied = verdict.is_ok();
         self.log.push(Logged::Migration(ddl, applied));
     }
 

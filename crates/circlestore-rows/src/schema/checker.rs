@@ -1,0 +1,90 @@
+//! Checking a text on top of a schema's history, without reading that history again for each migration.
+//!
+//! Only accepted definitions, as the history holds them, leave anything in the checker. A new text is tried in a
+//! transaction that is rolled back. So a verdict is the same whether or not the checker has been used before.
+
+use circlestore_protocol::Position;
+
+use super::{
+    Schema, SchemaErrors, actions, annotation,
+    draft::{Draft, IndexOrigin},
+    expansion,
+    install::{self, Step},
+    keys,
+    reader::Reader,
+    references,
+    rehearsal::Rehearsal,
+    source::Source,
+};
+
+/// What is worth keeping between one migration and the next.
+#[derive(Default)]
+pub(crate) struct Checker(Option<Box<Progress>>);
+
+struct Progress {
+    /// What the reader has read.
+    history: Vec<(Position, String)>,
+    reader: Reader,
+    rehearsal: Rehearsal,
+}
+
+impl Checker {
+    /// The schema after the text at `position`.
+    pub(super) fn extend(
+        &mut self,
+        schema: &Schema,
+        sql: &str,
+        position: Position,
+    ) -> Result<Schema, SchemaErrors> {
+        let mut progress = self.take_progress(&schema.history);
+        let source = Source::new(sql);
+        let settled = progress.reader.draft.storage.len();
+        let (mut draft, mut report) = progress.reader.try_out(&source, position);
+
+        draft.tables.iter_mut().for_each(|table| keys::check(table, &mut report));
+        let links = references::resolve(&mut draft, schema, &mut report);
+        actions::check(&draft, &links, &mut report);
+        draft.tables.iter().for_each(|table| annotation::check(table, &mut report));
+        expansion::check_views_and_triggers(&draft, &mut report);
+        let mut steps = Vec::new();
+        if report.is_clean() {
+            steps = install::steps(&draft);
+            let settled = install::storage_steps(&draft, &draft.storage[..settled]).count();
+            progress.rehearsal.run(&draft, &steps, settled, &mut report);
+        }
+        // A refused text may have declared functions, which no rollback takes back.
+        report.conclude(sql)?;
+        self.0 = Some(progress);
+
+        let definitions = source.definitions();
+        let definitions = definitions.iter().flat_map(|it| [it.annotated_text(), ";".to_owned()]).collect();
+        Ok(checked(draft, steps, [&schema.history[..], &[(position, definitions)]].concat()))
+    }
+
+    fn take_progress(&mut self, history: &[(Position, String)]) -> Box<Progress> {
+        let afresh = || Progress { history: Vec::new(), reader: Reader::new(), rehearsal: Rehearsal::new() };
+        let kept = self.0.take().filter(|progress| history.starts_with(&progress.history));
+        let mut progress = kept.unwrap_or_else(|| afresh().into());
+        for (position, definitions) in &history[progress.history.len()..] {
+            progress.reader.read(&Source::new(definitions), *position);
+            progress.history.push((*position, definitions.clone()));
+        }
+        progress
+    }
+}
+
+fn checked(draft: Draft, steps: Vec<Step>, history: Vec<(Position, String)>) -> Schema {
+    let (install, installs) = steps.into_iter().map(|step| (step.sql, step.kind)).unzip();
+    let uniques = draft.tables.iter().flat_map(|table| &table.indexes).filter(|index| index.unique);
+    let unique_indexes = uniques.filter_map(|index| match &index.origin {
+        IndexOrigin::Statement(name) => Some(name.clone()),
+        _ => None,
+    });
+    Schema {
+        unique_indexes: unique_indexes.collect(),
+        tables: draft.tables.into_iter().map(|draft| draft.table).collect(),
+        install,
+        installs,
+        history,
+    }
+}
