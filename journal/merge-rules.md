@@ -1,13 +1,24 @@
 # Merge rules, resolving conflicts, moves and permissions
 
-Only one design of each was built. The others below were reasoned about, not measured.
+Unless it says otherwise, only one design of each was built, and the others were reasoned about, not measured.
 
 ## `first`: values or versions
 
-A write must lose if the column changed since its author read it. A **version** for each cell would notice A→B→A. But
-it is new state in every row, digest and checkpoint, and a write on top of its device's own undecided one cannot know
-the position that it will have to name. Comparing **values** needs no state, and a write that passes does just what it
-would have done if it had been made at that moment. I chose values; the guide says what that misses.
+A write must lose if the column changed since its author read it. The first design (up to 7b1b87a) compared **values**.
+That needs no state, but A→B→A passed: a dose that was corrected and corrected back could be overwritten by a write that
+had seen neither. I had two objections to **versions**, and both had an answer.
+
+- *A write on top of its device's undecided one cannot know the position that it will have to name.* So a version is made
+  of write ids. A `first` column's is the last write to change it, or the row's insert. A row's is the sum of all that have
+  changed it: with only the last, a stranger's change just before the device's own undecided one would go unseen.
+  A counter fails too, when the device's own claim loses to an equal one and its release then finds the count that it expects.
+- *It is new state in every row, digest and checkpoint.* It is, in the tables that ask for it. A hidden column would be
+  cheaper than the side table that holds them, but then `INSERT` would have to list its columns.
+
+A version takes the value's place in what the part says was read, so the format of a part did not change.
+
+Strict writes can be made on any table, and to notice an undone change everywhere every update would need a second
+write. So they use versions where a table keeps them, and compare values elsewhere. The guide says so.
 
 - Values over 40 bytes travel as a hash, so a strict edit of a long note does not carry it twice.
 - A read that is left out counts as NULL. The first idea, that no read means no rule, would have let a forged part
@@ -33,7 +44,7 @@ The terms are a suffix of the part, left out when there are none. From the bench
 | circle writes | 165 and 176 | 165 and 176 |
 
 Without rules that is the baseline, which already missed 160 on the way down. A write to a ruled column adds about five
-bytes and the old value.
+bytes and the old value. These figures, and those below, are from before versions.
 
 Wall times were useless on a machine at load 100, so these are instructions under callgrind, in millions, for the
 `fold_speed` example cut to 1,000 writes of each of its five kinds, in the optimised test profile:

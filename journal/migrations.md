@@ -15,9 +15,16 @@ Only the chosen designs were built. The others were dropped on paper, for the re
 | Really drop it, and keep its values in a side table | Every read, write, scan and copy of a row would have to join it. |
 | Put a view under the app's name | Upserts and counts of changed rows do not work through a view. |
 | SQLite's hidden columns | Exactly right, but a compile-time option, and a verdict must not depend on the build. |
-| **Rename it out of the app's sight** | Chosen. No row, digest or checkpoint changes, and it takes no time on a large table. |
+| Rename it out of the app's sight, and keep the values | Built first. No row, digest or checkpoint changed, but whoever dropped a column to be rid of its data was not rid of it. |
+| **Rename it, and erase the values in each audience's fold** | Chosen. |
 
-The price: the values are not erased, and `INSERT` must list its columns afterwards.
+The first design took it that a replay needs the values for ever. It needs them only up to the drop. So the erasure is a
+step of the fold at the drop's position, as a death in the store is, and a late reader takes it when its replay gets
+there. As the erasures are ordinary edits, digests, tiers and mirrors needed no change. The price is a write for each
+row (about 1 s for 200,000, in the test profile on a busy machine), a tier as large, and that `INSERT` must list its columns.
+
+One thing would have gone wrong quietly. A replay asks the ledger whether a parent existed, and with no news there it
+looks in today's table, which a drop has emptied. So dropping a table enters its referenced keys in the ledger as deaths.
 
 NOT NULL has to come off, or nothing could be inserted. The fold then checks it for positions before the drop. It must
 do so for *every* column, ahead of SQLite: a part that breaks both NOT NULL and UNIQUE would otherwise lose by one name
@@ -58,16 +65,21 @@ keeper can therefore make loaders say `UpdateNeeded` where `BadCheckpoint` would
 
 ## What it costs
 
-Each migration is checked by reading the whole history again, and SQLite parses the schema anew for each ALTER TABLE. A new
-device checks every migration in turn. CPU time on Larkspur's schema, one statement in each migration, in the test
-profile on a busy machine, one run:
+At first each migration was checked by reading the whole history again, twice: once into the draft and once in the
+rehearsal. SQLite parses the schema anew for each ALTER TABLE, and a new device checks every migration in turn, so that
+was quadratic. The checker now keeps both databases between migrations, and tries each new text in a transaction that it
+rolls back. It keeps nothing of a text as it was submitted, only as the history holds it, and nothing at all after a refusal,
+since a refused text may have declared functions. The random histories compare it with a fresh checker at each migration.
 
-| | the 1st | the 10th | the 60th | all 60 |
+The `migration_speed` example: Larkspur's schema, one statement in each migration, the test profile, a load of 70 to 90,
+three runs each.
+
+| | the 60th, before | after | all 60, before | after |
 | --- | --- | --- | --- | --- |
-| add a column | 4 ms | 8 ms | 36 ms | 1.4 s |
-| rename a column | 4 ms | 28 ms | 172 ms | 5.2 s |
+| add a column | 38-64 ms | 4-7 ms | 1-2 s | 0.2-0.3 s |
+| rename a column | 153-243 ms | 10-22 ms | 5-7 s | 0.6-0.8 s |
 
-That is quadratic, and not fixed. Keeping the reader's state between migrations would make it linear.
+The first migration after a restart still reads the history once.
 
 ## The simulation
 
