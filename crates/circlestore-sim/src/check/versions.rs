@@ -14,9 +14,12 @@ use super::{
 };
 use crate::catalog::Row;
 
-/// For each row, the writes that have changed it from its insert on, and the columns that each changed.
+/// A write's id, and the columns that it changed.
+type Changed = (i64, Vec<usize>);
+
+/// For each row, the writes that have changed it from its insert on.
 #[derive(Default)]
-pub struct Versions(BTreeMap<(usize, Audience, String), Vec<(i64, Vec<usize>)>>);
+pub struct Versions(BTreeMap<(usize, Audience, String), Vec<Changed>>);
 
 impl Versions {
     pub fn follow(&mut self, numbering: &Numbering, write: WriteId, before: &State, after: &State) {
