@@ -1,45 +1,11 @@
 //! The guides' shell examples do what they say.
 
-use std::{path::Path, process::Command};
+use crate::rig::{Guide, Site};
 
-use crate::rig::{LARKSPUR, Ran, Site, assert_agree};
-
-fn blocks<'g>(guide: &'g str, language: &str) -> impl Iterator<Item = &'g str> {
-    guide
-        .split("```")
-        .skip(1)
-        .step_by(2)
-        .filter_map(move |block| block.strip_prefix(language)?.strip_prefix('\n'))
-}
-
-/// A line that ends in `# → text` must print that text. It may fail, and any other line must succeed.
-fn checked(line: &str) -> String {
-    match line.split_once("# → ") {
-        Some((command, text)) => {
-            format!(r#"said=$({command} 2>&1 || true); grep -qF -- '{text}' <<< "$said""#)
-        }
-        None => line.to_owned(),
-    }
-}
-
-/// Every guide starts with the admin Ada and with Ben in the circle `$team`, and Cleo outside it. The schema is
-/// Larkspur's, with the guide's `sql` blocks added.
-fn follow(guide: &str) {
-    let site = Site::new();
+fn follow(guide: &'static str) {
+    let (site, guide) = (Site::new(), Guide(guide));
     let relay = site.relay();
-    let ada = site.store(&relay.url, &[LARKSPUR].into_iter().chain(blocks(guide, "sql")).collect::<String>());
-    let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
-    let team = ada.circle("team", &["ben"]);
-    assert_agree(&[&ada, &ben, &cleo]);
-
-    let script: Vec<_> = blocks(guide, "sh").flat_map(str::lines).map(checked).collect();
-    let binaries = Path::new(env!("CARGO_BIN_EXE_circlestore")).parent().unwrap();
-    let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
-    let mut shell = Command::new("bash");
-    shell.args(["-exc", &script.join("\n")]).current_dir(site.path("")).env("PATH", path).env("team", team);
-    let ran = Ran::of(&mut shell);
-    assert!(ran.status.success() && !script.is_empty(), "{}", ran.stderr);
-    assert_agree(&[&ada, &ben, &cleo]);
+    guide.follow(&site.store(&relay.url, &guide.schema()));
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod kills;
 mod live;
 mod local;
 mod membership;
+mod rust_guides;
 mod shell;
 mod sql;
 

@@ -141,6 +141,24 @@ impl Device {
         device
     }
 
+    /// Makes each device try another of their relays first.
+    #[track_caller]
+    pub fn spread(devices: &[&Self]) {
+        let mut urls: Vec<String> =
+            serde_json::from_value(devices[0].ok(&["relays"])["relays"].take()).unwrap();
+        for device in devices {
+            device.ok(&["relays"].into_iter().chain(urls.iter().map(String::as_str)).collect::<Vec<_>>());
+            urls.rotate_left(1);
+        }
+    }
+
+    /// Whether any file in the folder has this text.
+    pub fn has_on_disk(&self, text: &str) -> bool {
+        let files =
+            std::fs::read_dir(&self.folder).unwrap().filter_map(|it| std::fs::read(it.unwrap().path()).ok());
+        files.into_iter().any(|bytes| bytes.windows(text.len()).any(|window| window == text.as_bytes()))
+    }
+
     /// `sync --follow`, connected. Its events are on its stderr.
     #[track_caller]
     pub fn follow(&self) -> Process {

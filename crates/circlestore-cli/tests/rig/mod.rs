@@ -7,6 +7,7 @@
 #![allow(dead_code, unused_imports, reason = "each test program uses some of it")]
 
 mod device;
+mod guide;
 mod process;
 mod relay;
 
@@ -19,8 +20,9 @@ use tempfile::TempDir;
 
 pub use self::{
     device::{Device, assert_agree},
-    process::{Process, Ran, circlestore},
-    relay::Relay,
+    guide::Guide,
+    process::{Process, Ran, circlestore, program},
+    relay::{Relay, get, metric},
 };
 
 pub const LARKSPUR: &str = include_str!("../../../../examples/larkspur/schema.sql");

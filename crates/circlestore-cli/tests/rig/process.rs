@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     os::unix::fs::FileExt,
+    path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
 };
 
@@ -11,9 +12,14 @@ use serde_json::Value;
 
 use super::eventually;
 
-/// The binary under test, with these arguments.
+/// The binary under test.
+pub fn program() -> PathBuf {
+    std::env::var_os("CIRCLESTORE_PROGRAM").map_or(env!("CARGO_BIN_EXE_circlestore").into(), PathBuf::from)
+}
+
+/// That binary, with these arguments.
 pub fn circlestore(words: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_circlestore"));
+    let mut command = Command::new(program());
     command.args(words).stdin(Stdio::null()).env("NO_COLOR", "1");
     for name in ["CIRCLESTORE_TOKEN", "CIRCLESTORE_KEY", "CIRCLESTORE_KEY_FILE"] {
         command.env_remove(name);
@@ -78,6 +84,15 @@ impl Process {
                 self.command
             );
             printed.contains(text)
+        });
+    }
+
+    /// Waits until this holds of its stdout.
+    #[track_caller]
+    pub fn await_where(&mut self, holds: impl Fn(&str) -> bool) {
+        eventually(&format!("{} prints what is awaited", self.command), || {
+            assert!(!self.has_ended(), "{} has ended", self.command);
+            holds(&self.stdout())
         });
     }
 

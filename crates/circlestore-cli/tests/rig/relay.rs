@@ -1,9 +1,11 @@
 //! A relay process that can be killed, and started again at the same address.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    io::{Read, Write},
+    net::{Ipv4Addr, SocketAddr, TcpStream},
     path::PathBuf,
     process::Command,
+    time::Duration,
 };
 
 use rustix::process::Signal;
@@ -74,4 +76,21 @@ impl Relay {
     pub fn stop(&mut self) {
         self.process.take().unwrap().stop(Signal::TERM).ok();
     }
+}
+
+/// One of a relay's metrics, or 0 if it does not answer.
+pub fn metric(relay: SocketAddr, name: &str) -> u64 {
+    let (metrics, name) = (get(relay, "/metrics"), format!("circlestore_{name} "));
+    metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).unwrap_or(0)
+}
+
+/// A relay's whole answer over HTTP, or nothing.
+pub fn get(relay: SocketAddr, path: &str) -> String {
+    let mut answer = String::new();
+    let _ = TcpStream::connect(relay).and_then(|mut socket| {
+        socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+        socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())?;
+        socket.read_to_string(&mut answer)
+    });
+    answer
 }
