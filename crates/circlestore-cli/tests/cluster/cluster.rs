@@ -1,17 +1,13 @@
 //! Three relays, each with a cable to every etcd member and one from the other relays.
 
-use std::{
-    io::{Read, Write},
-    net::{TcpListener, TcpStream},
-    time::Duration,
-};
+use std::net::TcpListener;
 
 use rustix::process::Signal;
 
 use crate::{
     cable::{Cable, Cut},
     nodes::Nodes,
-    rig::{Relay, Site, eventually},
+    rig::{Relay, Site, eventually, get, metric},
 };
 
 pub struct Member {
@@ -99,22 +95,11 @@ impl Member {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.get("/readyz").starts_with("HTTP/1.1 200")
+        get(self.relay.address, "/readyz").starts_with("HTTP/1.1 200")
     }
 
     /// 0 if it does not answer.
     pub fn metric(&self, name: &str) -> u64 {
-        let (metrics, name) = (self.get("/metrics"), format!("circlestore_{name} "));
-        metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).unwrap_or(0)
-    }
-
-    fn get(&self, path: &str) -> String {
-        let mut answer = String::new();
-        let _ = TcpStream::connect(self.relay.address).and_then(|mut socket| {
-            socket.set_read_timeout(Some(Duration::from_secs(5)))?;
-            socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())?;
-            socket.read_to_string(&mut answer)
-        });
-        answer
+        metric(self.relay.address, name)
     }
 }

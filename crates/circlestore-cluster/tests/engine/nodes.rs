@@ -18,22 +18,37 @@ static TURN: Mutex<()> = Mutex::new(());
 pub struct Nodes {
     folder: TempDir,
     summary: Value,
+    /// The program of its relays, if it has its own.
+    relay: Option<PathBuf>,
     _turn: MutexGuard<'static, ()>,
 }
 
 impl Nodes {
     pub fn start() -> Self {
+        Self::bring_up(None)
+    }
+
+    /// The whole cluster, as an operator gets it.
+    pub fn start_with_relays(program: &Path) -> Self {
+        Self::bring_up(Some(program.into()))
+    }
+
+    fn bring_up(relay: Option<PathBuf>) -> Self {
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut nodes = Self { folder: tempfile::tempdir().unwrap(), summary: Value::Null, _turn };
+        let mut nodes = Self { folder: tempfile::tempdir().unwrap(), summary: Value::Null, relay, _turn };
         // Only this way in installs what is missing.
         nodes.summary =
-            serde_json::from_str(&nodes.run(&checkout().join("run"), "up", &["--no-relays"])).unwrap();
+            serde_json::from_str(&nodes.run(&checkout().join("run"), "up", nodes.up_flags())).unwrap();
         nodes
     }
 
     /// Starts whatever is dead, and waits until all serve.
     pub fn up(&self) {
-        self.tell("up", &["--no-relays"]);
+        self.tell("up", self.up_flags());
+    }
+
+    fn up_flags(&self) -> &'static [&'static str] {
+        if self.relay.is_some() { &[] } else { &["--no-relays"] }
     }
 
     /// `kill`, `pause`, `resume`, `stop` or `start`.
@@ -48,7 +63,7 @@ impl Nodes {
         text(&leader.expect("a leader")["name"])
     }
 
-    /// One field of each of the `etcd` or `postgres` nodes.
+    /// One field of each of the `etcd` or `postgres` nodes, or of the `relays`.
     pub fn each(&self, kind: &str, field: &str) -> Vec<String> {
         self.summary[kind].as_array().unwrap().iter().map(|node| text(&node[field])).collect()
     }
@@ -86,7 +101,7 @@ impl Nodes {
     fn run(&self, program: &Path, verb: &str, rest: &[impl AsRef<str>]) -> String {
         let mut command = Command::new(program);
         command.args(["cluster", verb]).arg(self.folder()).args(rest.iter().map(AsRef::as_ref));
-        let output = command.output().unwrap();
+        let output = command.envs(self.relay.iter().map(|relay| ("CIRCLESTORE", relay))).output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() || std::thread::panicking(), "cluster {verb}: {complaint}");
         String::from_utf8_lossy(&output.stdout).lines().last().unwrap_or_default().into()
@@ -95,7 +110,7 @@ impl Nodes {
 
 impl Drop for Nodes {
     fn drop(&mut self) {
-        let kinds = ["postgres", "etcd"];
+        let kinds = ["relay", "postgres", "etcd"];
         self.tell("kill", &kinds.map(|kind| [1, 2, 3].map(|number| format!("{kind}-{number}"))).concat());
         if std::thread::panicking() {
             self.folder.disable_cleanup(true);

@@ -1,0 +1,47 @@
+//! Every feature, from the command line, on a cluster: the one that `./run cluster up` starts, or one of your own.
+//!
+//! | variable | |
+//! | --- | --- |
+//! | `CIRCLESTORE_RELAYS` | your relays' URLs, separated by commas. They are used as they are, and never killed. |
+//! | `SSL_CERT_FILE` | the authority that signed their certificates |
+//! | `CIRCLESTORE_TOKEN` | their token for creating stores |
+//! | `CIRCLESTORE_RACE_SECONDS` | how long the migrations go on racing, so that you can break things meanwhile |
+//! | `CIRCLESTORE_PROGRAM` | the `circlestore` to test, where this program was built on another machine |
+
+#[path = "../../../circlestore-cluster/tests/engine/nodes.rs"]
+mod nodes;
+#[path = "../rig/mod.rs"]
+mod rig;
+
+mod race;
+mod relays;
+
+use relays::Relays;
+use rig::{Guide, Site};
+
+macro_rules! guides {
+    ($($name:literal),*) => { [$(($name, Guide(include_str!(concat!("../../../../docs/", $name, ".md"))))),*] };
+}
+
+/// It is one test because a cluster takes longer to start than any of its parts takes to run.
+#[test]
+fn every_feature_works_on_a_cluster() {
+    let relays = Relays::given_or_started();
+    race::migrations_race_offline_writes(&relays);
+    let guides = guides![
+        "live-queries",
+        "merge-rules",
+        "conflicts",
+        "moving-rows",
+        "migrations",
+        "permissions",
+        "encryption",
+        "local-tables",
+        "audits"
+    ];
+    for (name, guide) in guides {
+        let site = Site::new();
+        guide.follow(&relays.found(&site, &guide.schema()));
+        println!("docs/{name}.md is true");
+    }
+}
