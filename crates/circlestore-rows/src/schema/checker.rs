@@ -6,7 +6,7 @@
 use circlestore_protocol::Position;
 
 use super::{
-    Schema, SchemaErrors, actions, annotation,
+    Schema, SchemaErrors, actions, annotation, confinement,
     draft::{Draft, IndexOrigin},
     expansion,
     install::{self, Step},
@@ -46,8 +46,9 @@ impl Checker {
         actions::check(&draft, &links, &mut report);
         draft.tables.iter().for_each(|table| annotation::check(table, &mut report));
         expansion::check_views_and_triggers(&draft, &mut report);
-        let mut steps = Vec::new();
+        let (mut steps, mut private_names) = (Vec::new(), schema.private_names.clone());
         if report.is_clean() {
+            confinement::check(&draft, position, &mut private_names, &mut report);
             steps = install::steps(&draft);
             let settled = install::storage_steps(&draft, &draft.storage[..settled]).count();
             progress.rehearsal.run(&draft, &steps, settled, &mut report);
@@ -58,7 +59,8 @@ impl Checker {
 
         let definitions = source.definitions();
         let definitions = definitions.iter().flat_map(|it| [it.annotated_text(), ";".to_owned()]).collect();
-        Ok(checked(draft, steps, [&schema.history[..], &[(position, definitions)]].concat()))
+        let history = [&schema.history[..], &[(position, definitions)]].concat();
+        Ok(Schema { private_names, history, ..checked(draft, steps) })
     }
 
     fn take_progress(&mut self, history: &[(Position, String)]) -> Box<Progress> {
@@ -73,7 +75,7 @@ impl Checker {
     }
 }
 
-fn checked(draft: Draft, steps: Vec<Step>, history: Vec<(Position, String)>) -> Schema {
+fn checked(draft: Draft, steps: Vec<Step>) -> Schema {
     let (install, installs) = steps.into_iter().map(|step| (step.sql, step.kind)).unzip();
     let uniques = draft.tables.iter().flat_map(|table| &table.indexes).filter(|index| index.unique);
     let unique_indexes = uniques.filter_map(|index| match &index.origin {
@@ -85,6 +87,6 @@ fn checked(draft: Draft, steps: Vec<Step>, history: Vec<(Position, String)>) -> 
         tables: draft.tables.into_iter().map(|draft| draft.table).collect(),
         install,
         installs,
-        history,
+        ..Schema::default()
     }
 }

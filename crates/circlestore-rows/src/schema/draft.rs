@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use circlestore_protocol::Position;
 use sqlite3_parser::{ast::RefAct, lexer::sql::TokenType};
 
 use super::{ColumnId, KeyColumn, Table};
@@ -158,6 +159,7 @@ pub(super) struct ForeignKey {
 #[derive(Clone)]
 pub(super) struct View {
     pub at: usize,
+    pub since: Position,
     pub name: String,
     pub sql: String,
 }
@@ -165,6 +167,7 @@ pub(super) struct View {
 #[derive(Clone)]
 pub(super) struct Trigger {
     pub at: usize,
+    pub since: Position,
     pub name: String,
     /// The table or view that it is on.
     pub target: String,

@@ -19,13 +19,14 @@
 //! assert_eq!((errors.name(), errors.0[0].place.line), ("HiddenVeto", 5));
 //! ```
 //!
-//! The `checker` takes a text from `source` through `reader` into a `draft`. Then `keys`, `references` and
-//! `actions` check the rules, `install` writes what devices run, and `rehearsal` tries it.
+//! The `checker` takes a text from `source` through `reader` into a `draft`. Then `keys`, `references`,
+//! `actions` and `confinement` check the rules, `install` writes what devices run, and `rehearsal` tries it.
 
 mod actions;
 mod added_column;
 mod annotation;
 mod checker;
+mod confinement;
 mod draft;
 mod drops;
 pub(crate) mod edition;
@@ -72,6 +73,8 @@ pub struct Schema {
     installs: Vec<StepKind>,
     /// The names of the indexes that CREATE UNIQUE INDEX made.
     unique_indexes: Vec<String>,
+    /// The names, past and present, under which apps write circles' rows.
+    private_names: Vec<confinement::PrivateName>,
     /// The definitions of the schema file and of each migration. The next migration is read on top of them.
     history: Vec<(Position, String)>,
 }

@@ -73,6 +73,9 @@ pub(super) enum Problem {
     BadAddedColumn(&'static str),
     IndexCouldFail,
     DropsRule,
+    /// The older table or view.
+    ReachesIntoCircles(String),
+    TakesPrivateName,
     ReferencesMutable {
         parent: String,
     },
@@ -304,6 +307,20 @@ impl Problem {
                 &format!("this index could fail on rows that `{subject}` already has"),
                 UNSEEN_ROWS,
                 "index plain columns, use UNIQUE only in a table of the store's, or create the index with a new table",
+            ),
+            Self::ReachesIntoCircles(name) => unsupported(
+                &format!(
+                    "with this, a trigger that writes would reach `{name}`, which is older and holds circles' rows"
+                ),
+                "it would run on members' devices, and could copy or delete what its author may not read",
+                "let the app make that write, or create the trigger together with a new table",
+            ),
+            Self::TakesPrivateName => unsupported(
+                &format!(
+                    "apps write circles' rows to `{subject}`, and its audience column would not be the same"
+                ),
+                "their statements would go on working, and put those rows where others can read them",
+                "choose another name, or keep the audience column's name and place",
             ),
             Self::DropsRule => unsupported(
                 &format!("`{subject}` can make a circle's write lose, so it cannot be dropped"),

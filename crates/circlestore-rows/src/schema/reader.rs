@@ -117,10 +117,15 @@ impl Reader {
             (TK_DROP, _) => self.drop_object(statement.at(), head, position)?,
             (_, TK_VIEW) => {
                 let sql = statement.text().to_owned();
-                self.draft.views.push(View { at: statement.at(), name: head.name.clone(), sql });
+                self.draft.views.push(View {
+                    at: statement.at(),
+                    since: position,
+                    name: head.name.clone(),
+                    sql,
+                });
             }
             (_, TK_TRIGGER) => {
-                self.draft.triggers.push(trigger::read(statement, head.name.clone())?);
+                self.draft.triggers.push(trigger::read(statement, head.name.clone(), position)?);
                 limits::at_most(limits::TRIGGERS, self.draft.triggers.len(), "triggers")?;
             }
             _ => self.read_storage(statement, head, position)?,

@@ -62,7 +62,7 @@ impl Reader {
         }
         for old in &mut self.draft.triggers {
             let source = Source::new(&self.scratch.definition("trigger", &old.name)?);
-            let new = trigger::read(source.whole(), old.name.clone())?;
+            let new = trigger::read(source.whole(), old.name.clone(), old.since)?;
             (old.target, old.sql) = (new.target, new.sql);
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! Makes a trigger fire for the app's own SQL only. What it does there travels as row changes.
 
+use circlestore_protocol::Position;
 use sqlite3_parser::lexer::sql::TokenType::*;
 
 use super::{draft::Trigger, problem::Problem, source::Statement};
 
 /// Reads a CREATE TRIGGER that SQLite has accepted.
-pub(super) fn read(statement: Statement, name: String) -> Result<Trigger, Problem> {
+pub(super) fn read(statement: Statement, name: String, since: Position) -> Result<Trigger, Problem> {
     let on = statement.find(TK_ON).ok_or(Problem::Unreadable)?;
     let mut kinds = statement.tokens.iter().map(|token| token.kind);
     let event =
@@ -31,5 +32,5 @@ pub(super) fn read(statement: Statement, name: String) -> Result<Trigger, Proble
         // Unlike AND, CASE promises not to evaluate the app's condition, which could raise an error.
         condition => format!("{header} WHEN CASE WHEN circlestore_in_app() THEN ({condition}) END {body}"),
     };
-    Ok(Trigger { at: statement.at(), name, target: statement.name(target), event, sql })
+    Ok(Trigger { at: statement.at(), since, name, target: statement.name(target), event, sql })
 }

@@ -168,7 +168,7 @@ fn a_late_reader_judges_by_the_rules_and_names_of_the_time() {
 
     let ddl =
         "ALTER TABLE note RENAME slug TO label; ALTER TABLE note DROP mood; ALTER TABLE note RENAME TO memo;
-               DROP TABLE memo; CREATE TABLE note (id TEXT PRIMARY KEY)";
+               DROP TABLE memo; CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles)";
     member.migrate(ddl);
     for from in [0, checkpoint.through.0] {
         let mut joiner = Device::new(SCHEMA, &[]);

@@ -69,7 +69,7 @@ const SAMPLE: &str = "
     CREATE UNIQUE INDEX i ON t ( c , lower ( a ) DESC ) WHERE b IS NOT NULL ;
     ALTER TABLE t ADD COLUMN x INT NOT NULL DEFAULT 0 ;
     CREATE VIEW v AS WITH w ( a ) AS ( SELECT a FROM p ) SELECT * FROM w ;
-    CREATE TRIGGER r AFTER UPDATE OF a ON p WHEN new . a BEGIN DELETE FROM t ; END ;
+    CREATE TRIGGER r AFTER UPDATE OF a ON p WHEN new . a BEGIN DELETE FROM p ; END ;
     INSERT INTO p ( id ) VALUES ( 1 ) ;";
 
 const ODDITIES: &str = "' \" ` [ ] [] \"\" '' /* */ -- \n \0 \u{feff} é \u{1b} ? $a( x' x'0 0x 1e+ 1_ . .5 ; ( ) , main. temp. \

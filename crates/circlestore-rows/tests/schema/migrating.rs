@@ -23,7 +23,8 @@ const STEPS: [&str; 6] = [
     "ALTER TABLE note RENAME TO swapped; ALTER TABLE visit RENAME TO note; ALTER TABLE note RENAME id TO number;
      ALTER TABLE swapped RENAME COLUMN circle TO team; ALTER TABLE swapped RENAME TO visit;
      ALTER TABLE visit RENAME TO remark; ALTER TABLE note RENAME TO visit; ALTER TABLE remark RENAME TO note",
-    "DROP TABLE photo; CREATE TABLE photo (id TEXT PRIMARY KEY); ALTER TABLE note DROP body; ALTER TABLE task DROP visit;
+    "DROP TABLE photo; CREATE TABLE photo (circle TEXT PRIMARY KEY REFERENCES circlestore_circles);
+     ALTER TABLE note DROP body; ALTER TABLE task DROP visit;
      CREATE UNIQUE INDEX one_name ON patient (name); DROP INDEX one_name",
 ];
 

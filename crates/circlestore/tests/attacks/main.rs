@@ -1,0 +1,4 @@
+//! Attacks on the promises of `docs/security.md`, each against real devices and a real relay.
+
+mod admin;
+mod stage;

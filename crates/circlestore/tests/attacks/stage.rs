@@ -1,0 +1,140 @@
+//! A store with one relay, driven step by step. Ada founded it.
+
+use std::{sync::Arc, time::Duration};
+
+use circlestore::{
+    CheckpointRules, CircleId, Device, Entropy, Error, Invitation, NewStore, Result, Standing, Syncer,
+    SystemEntropy, Value,
+};
+use circlestore_protocol::{
+    codec::{decode, encode},
+    limits::MESSAGE_BYTES,
+    message::ToRelay,
+};
+use circlestore_relay::{ConnectionId, Limits, Stepped, engine::Memory};
+use rusqlite::Connection;
+
+const SCHEMA: &str = "
+    CREATE TABLE notice (id TEXT PRIMARY KEY, body TEXT UNIQUE);
+    CREATE TABLE price (/* write: admins */ id TEXT PRIMARY KEY, cents INTEGER);
+    CREATE TABLE note (
+        audience TEXT NOT NULL DEFAULT 'store' REFERENCES circlestore_audiences,
+        id TEXT NOT NULL DEFAULT (uuid7()),
+        body TEXT,
+        PRIMARY KEY (audience, id));";
+const STEP_MS: u64 = 20;
+/// An honest sync takes a few dozen steps.
+const STEPS: u64 = 3000;
+
+pub struct Stage {
+    pub engine: Memory,
+    pub relay: Stepped,
+    pub ada: Device,
+    pub rules: CheckpointRules,
+}
+
+impl Stage {
+    pub fn new() -> Self {
+        Self::with_schema(SCHEMA)
+    }
+
+    pub fn with_schema(schema: &str) -> Self {
+        let new = NewStore { relays: Vec::new(), schema: schema.into(), user: "Ada".into(), token: None };
+        let ada = Device::create_in(in_memory(), Arc::new(SystemEntropy), &new).unwrap();
+        let limits = Limits { write_cost_bytes: 1 << 20, least_saving_bytes: 0, ..Limits::default() };
+        let engine = Memory::default();
+        let rules = CheckpointRules { first_weight: u64::MAX, ..CheckpointRules::default() };
+        let mut stage = Self { relay: Stepped::new(engine.clone(), limits, 1), engine, ada, rules };
+        stage.sync(&[&stage.ada.clone()]);
+        stage
+    }
+
+    pub fn hire(&mut self, name: &str) -> Device {
+        self.hire_with(name, Arc::new(SystemEntropy))
+    }
+
+    pub fn hire_with(&mut self, name: &str, entropy: Arc<dyn Entropy>) -> Device {
+        let ada = self.ada.clone();
+        let code = ada.invite(name, false, Invitation::WEEK).unwrap().code;
+        self.sync(&[&ada]);
+        let device = Device::join_in(in_memory(), entropy, &code).unwrap();
+        self.sync(&[&device, &ada]);
+        device
+    }
+
+    /// Another device of the same user, yet to connect.
+    pub fn link(&mut self, device: &Device) -> Device {
+        let code = device.link(Invitation::WEEK).unwrap().code;
+        self.sync(&[device]);
+        Device::join_in(in_memory(), Arc::new(SystemEntropy), &code).unwrap()
+    }
+
+    /// The members have not yet heard of it.
+    pub fn circle(&mut self, manager: &Device, members: &[&Device]) -> CircleId {
+        let circle = manager.create_circle("Team").unwrap();
+        let users: Vec<_> = members.iter().map(|member| member.user().unwrap()).collect();
+        manager.add_members(circle, &users, false).unwrap();
+        self.sync(&[manager]);
+        circle
+    }
+
+    /// Brings each device up to date, in turn.
+    #[track_caller]
+    pub fn sync(&mut self, devices: &[&Device]) {
+        for device in devices {
+            assert_eq!(self.sync_with(device, |_, _| {}).unwrap(), Standing::Current);
+        }
+    }
+
+    /// Syncs for as long as there is work. `meddle` has each step's messages before the relay does.
+    pub fn sync_with(
+        &mut self,
+        device: &Device,
+        mut meddle: impl FnMut(&mut Self, &mut Vec<ToRelay>),
+    ) -> Result<Standing> {
+        let (mut syncer, mut connection) = (Syncer::new(device)?, self.relay.connect());
+        syncer.set_checkpoint_rules(self.rules);
+        syncer.confirm();
+        for now in (0..STEPS).map(|step| step * STEP_MS) {
+            self.deliver(connection, &mut syncer, now)?;
+            let mut messages = syncer.poll(now)?;
+            meddle(self, &mut messages);
+            messages.iter().for_each(|message| self.relay.send(connection, encode(message)));
+            match syncer.standing() {
+                Standing::Greeting | Standing::Working => self.relay.advance(Duration::from_millis(STEP_MS)),
+                Standing::Reconnect => {
+                    self.relay.disconnect(connection);
+                    connection = self.relay.connect();
+                    syncer.connected()?;
+                }
+                standing => {
+                    self.relay.disconnect(connection);
+                    return Ok(standing);
+                }
+            }
+        }
+        Err(Error::SyncTimeout)
+    }
+
+    fn deliver(&mut self, connection: ConnectionId, syncer: &mut Syncer, now: u64) -> Result<()> {
+        let frames: Vec<_> = std::iter::from_fn(|| self.relay.receive(connection)).collect();
+        if frames.iter().any(|frame| frame.len() > MESSAGE_BYTES) {
+            return Err(Error::RelayUnreachable("a message is too large".into()));
+        }
+        syncer.handle(now, frames.iter().map(|frame| decode(frame).unwrap()).collect())
+    }
+}
+
+fn in_memory() -> Connection {
+    Connection::open_in_memory().unwrap()
+}
+
+#[track_caller]
+pub fn run(device: &Device, sql: &str) {
+    device.execute(sql, &[]).unwrap();
+}
+
+#[track_caller]
+pub fn column(device: &Device, sql: &str) -> Vec<Value> {
+    device.query(sql, &[]).unwrap().rows.concat()
+}
