@@ -45,7 +45,7 @@ pub struct Manifest {
     pub level: u8,
     /// The store's ledger that it carries starts after this position.
     pub ledger_after: Position,
-    /// Its chunks, run by run.
+    /// Its chunks, in one run or two.
     pub runs: Vec<Vec<Chunk>>,
 }
 
@@ -69,7 +69,7 @@ impl Manifest {
         let holds = self.from.is_none_or(|from| from < self.through)
             && self.ledger_after <= self.from.unwrap_or(self.through)
             && self.level < limits::LEVELS
-            && self.runs.len() <= 2
+            && (1..=2).contains(&self.runs.len())
             && self.chunks().count() <= limits::CHUNKS
             && self.chunks().all(|chunk| chunk.bytes as usize <= limits::CHUNK_BYTES);
         require(holds, Denial::Invalid)

@@ -1,4 +1,6 @@
 //! Attacks on the promises of `docs/security.md`, each against real devices and a real relay.
 
 mod admin;
+mod checkpoints;
+mod mallory;
 mod stage;

@@ -218,7 +218,11 @@ impl Batch<'_> {
     fn seek_another_route(&mut self, audience: Audience, manifests: &[Position]) -> Result<()> {
         let refused = &mut self.knowledge.setbacks.entry(audience).or_default().refused;
         refused.extend(manifests);
-        refused.drain(..refused.len().saturating_sub(limits::REFUSED));
+        // One that it can no longer refuse would be offered again, and so on without end.
+        let forgotten: Vec<_> = refused.drain(..refused.len().saturating_sub(limits::REFUSED)).collect();
+        if let Some((shelf, _)) = self.shelf(audience) {
+            forgotten.into_iter().for_each(|manifest| shelf.dispute(manifest));
+        }
         match audience {
             Audience::Circle(circle) => self.reload(circle, None),
             Audience::Store => {

@@ -12,7 +12,7 @@ use circlestore_rows::Export;
 
 use super::shelf::{Contents, Due, Shelf};
 use crate::{
-    Result,
+    Error, Event, Result,
     entropy::Random,
     sync::{Syncer, batch::Batch, body::Body},
 };
@@ -282,11 +282,8 @@ impl Batch<'_> {
             }
         };
         let slice = match rows.export_slice(&mut export) {
-            Err(circlestore_rows::Error::ExportOvertaken) => {
-                self.session.publisher.start_again(audience);
-                return Ok(());
-            }
-            slice => slice?,
+            Err(error) => return self.give_up_export(audience, error),
+            Ok(slice) => slice,
         };
         publication.stage = match slice {
             // A slice that only sorted keys has nothing to send.
@@ -297,6 +294,19 @@ impl Batch<'_> {
             }
             None => Stage::Pinning(export, Sending::default()),
         };
+        Ok(())
+    }
+
+    /// Any writer can make a row too large for a checkpoint. That stops the audience's checkpoints, and nothing else.
+    fn give_up_export(&mut self, audience: Audience, error: circlestore_rows::Error) -> Result<()> {
+        match error {
+            circlestore_rows::Error::ExportOvertaken => self.session.publisher.start_again(audience),
+            circlestore_rows::Error::BadCheckpoint(_) => {
+                self.session.publisher.calm_down(audience);
+                self.events.push(Event::Trouble(Error::from(error).into()));
+            }
+            _ => return Err(error.into()),
+        }
         Ok(())
     }
 
@@ -321,11 +331,8 @@ impl Batch<'_> {
             return Ok(());
         };
         let (patch, rows) = match self.database.rows.export_patch(export, through) {
-            Err(circlestore_rows::Error::ExportOvertaken) => {
-                self.session.publisher.start_again(audience);
-                return Ok(());
-            }
-            patch => (patch?, export.rows()),
+            Err(error) => return self.give_up_export(audience, error),
+            Ok(patch) => (patch, export.rows()),
         };
         publication.runs.push(Vec::new());
         for plain in patch {

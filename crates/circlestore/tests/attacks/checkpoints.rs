@@ -1,0 +1,110 @@
+//! A member who publishes checkpoints that state the true digest, which is all that witnesses check.
+
+use circlestore::{CheckpointRules, CircleId, Device, Standing};
+use circlestore_protocol::{Body, Kind, Manifest, Write, message::ToRelay};
+
+use crate::{
+    mallory::Mallory,
+    stage::{Stage, column, run},
+};
+
+const EAGER: CheckpointRules = CheckpointRules {
+    load: true,
+    keeper: false,
+    first_weight: 1,
+    tier_weight: 1,
+    stale_after: u64::MAX,
+    spread_ms: 1,
+    slice_records: 8192,
+};
+
+fn add_notes(device: &Device, circle: CircleId, count: usize) {
+    let numbers = format!("WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})");
+    run(device, &format!("{numbers} INSERT INTO note (audience) SELECT '{circle}' FROM n"));
+}
+
+/// Mallory's device publishes what is due, and she alters each manifest on its way out.
+fn publish(stage: &mut Stage, mallory: &Mallory, alter: impl Fn(&mut Manifest)) {
+    let quiet = std::mem::replace(&mut stage.rules, EAGER);
+    let meddle = |_: &mut Stage, messages: &mut Vec<ToRelay>| {
+        for message in messages {
+            if let ToRelay::Submit { submission, .. } = message
+                && let Body::Write(Write { kind: Kind::Manifest(manifest), .. }) = &mut submission.entry.body
+            {
+                alter(manifest);
+                mallory.sign(&mut submission.entry);
+            }
+        }
+    };
+    assert_eq!(stage.sync_with(&mallory.device, meddle).unwrap(), Standing::Current);
+    stage.rules = quiet;
+}
+
+fn assert_a_newcomer_loads(stage: &mut Stage, circle: CircleId, notes: i64) {
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    ada.add_members(circle, &[ben.user().unwrap()], false).unwrap();
+    stage.sync(&[&ada, &ben]);
+    assert_eq!(column(&ben, "SELECT count(*) FROM note"), [notes.into()]);
+}
+
+fn circle_with_mallory() -> (Stage, Mallory, CircleId) {
+    let mut stage = Stage::new();
+    let (mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
+    let circle = stage.circle(&ada, &[&mallory.device]);
+    add_notes(&ada, circle, 1000);
+    stage.sync(&[&ada, &mallory.device]);
+    (stage, mallory, circle)
+}
+
+#[test]
+fn a_base_with_no_runs_does_not_keep_a_newcomer_loading_for_ever() {
+    let (mut stage, mallory, circle) = circle_with_mallory();
+    publish(&mut stage, &mallory, |manifest| manifest.runs.clear());
+    assert_a_newcomer_loads(&mut stage, circle, 1000);
+}
+
+#[test]
+fn more_empty_tiers_than_a_loader_can_refuse_do_not_keep_it_loading_for_ever() {
+    let (mut stage, mallory, circle) = circle_with_mallory();
+    publish(&mut stage, &mallory, |_| {});
+    let base = stage.engine.filings(stage.ada.store()).len() as u64 - 1;
+    for _ in 0..70 {
+        add_notes(&mallory.device, circle, 1);
+        publish(&mut stage, &mallory, |manifest| {
+            manifest.runs.iter_mut().for_each(Vec::clear);
+            manifest.from = Some(circlestore::Position(base));
+            manifest.ledger_after = Default::default();
+        });
+    }
+    assert_a_newcomer_loads(&mut stage, circle, 1070);
+}
+
+#[test]
+fn a_row_too_large_for_a_checkpoint_stops_nobodys_sync() {
+    let columns: Vec<_> = (0..8).map(|number| format!("c{number}")).collect();
+    let mut stage = Stage::with_schema(&format!(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE form (circle TEXT NOT NULL REFERENCES circlestore_circles,
+             patient TEXT REFERENCES patient ON DELETE CASCADE, {}, PRIMARY KEY (circle, patient));",
+        columns.join(", ")
+    ));
+    let (mallory, ada) = (stage.hire("Mallory"), stage.ada.clone());
+    let circle = stage.circle(&mallory, &[&ada]);
+    run(
+        &mallory,
+        &format!(
+            "INSERT INTO patient VALUES ('p'); INSERT INTO form (circle, patient) VALUES ('{circle}', 'p')"
+        ),
+    );
+    // Each of these characters takes six bytes in the conflict that the delete leaves.
+    for column in columns {
+        mallory
+            .execute(&format!("UPDATE form SET {column} = ?"), &["\u{1}".repeat(1_500_000).into()])
+            .unwrap();
+    }
+    run(&mallory, "DELETE FROM patient");
+    stage.sync(&[&mallory]);
+
+    stage.rules = EAGER;
+    stage.sync(&[&ada]);
+}

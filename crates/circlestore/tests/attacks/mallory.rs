@@ -1,0 +1,127 @@
+//! A member who has an ordinary device, and also signs whatever she likes with its keys.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use circlestore::{Audience, Device, Entropy, Position, SystemEntropy, WriteId};
+use circlestore_protocol::{
+    Composer, Entry, Identity, Intent, Keyring, Plain, Rosters, Stamp, Submission,
+    codec::{decode, encode},
+    message::{Hello, Mark, Refusal, ToDevice, ToRelay},
+};
+use rand::rng;
+
+use crate::stage::Stage;
+
+/// Randomness that gives away every key made from it.
+#[derive(Default)]
+struct Leaky(Mutex<Vec<[u8; 32]>>);
+
+impl Entropy for Leaky {
+    fn fill(&self, bytes: &mut [u8]) {
+        SystemEntropy.fill(bytes);
+        self.0.lock().unwrap().extend(<[u8; 32]>::try_from(&*bytes));
+    }
+
+    fn unix_ms(&self) -> u64 {
+        SystemEntropy.unix_ms()
+    }
+}
+
+pub struct Mallory {
+    pub device: Device,
+    identity: Identity,
+    rosters: Rosters,
+    keyring: Keyring,
+    last: Stamp,
+    read: Mark,
+}
+
+impl Mallory {
+    pub fn hired(stage: &mut Stage) -> Self {
+        let leaky = Arc::new(Leaky::default());
+        let device = stage.hire_with("Mallory", leaky.clone());
+        let seeds = leaky.0.lock().unwrap().clone();
+        let identity = seeds.into_iter().map(Identity::from_seed).find(|it| it.id() == device.id()).unwrap();
+        let (rosters, (keyring, last, read)) = (Rosters::new(device.store()), Default::default());
+        Self { device, identity, rosters, keyring, last, read }
+    }
+
+    /// The rosters as they are now.
+    pub fn rosters(&mut self, stage: &Stage) -> &Rosters {
+        for filing in &stage.engine.filings(self.device.store())[self.read.position.0 as usize..] {
+            let (entry, position) = (&filing.record.entry, filing.record.position());
+            if entry.roster().is_some() {
+                let signer = self.rosters.signer(entry).unwrap();
+                self.rosters.apply(&entry.clone().trust(self.rosters.id(), signer), position).unwrap();
+            }
+            for filed in filing.wraps.iter().filter(|filed| filed.wrap.recipient == self.identity.id()) {
+                self.keyring.accept(&self.identity, &self.rosters, &filed.wrap);
+            }
+            if entry.author == self.identity.id() {
+                self.last = entry.stamp;
+            }
+            self.read = filing.record.tip().mark();
+        }
+        &self.rosters
+    }
+
+    /// What an honest device would send for a change.
+    pub fn change(&mut self, stage: &Stage, intent: &Intent) -> Submission {
+        self.rosters(stage);
+        self.composer().change(self.last.followed_by(WriteId(rand::random())), intent, &mut rng()).unwrap()
+    }
+
+    /// A write with an id and parts of her choosing.
+    pub fn write(&mut self, stage: &Stage, id: WriteId, parts: BTreeMap<Audience, Vec<u8>>) -> Submission {
+        self.rosters(stage);
+        let plain = |(audience, body)| Plain { audience, guard: None, seen: Default::default(), body };
+        let parts: Vec<_> = parts.into_iter().map(plain).collect();
+        self.composer().write(self.last.followed_by(id), false, &parts, &mut rng()).unwrap()
+    }
+
+    /// Signs an entry of hers that has been altered.
+    pub fn sign(&self, entry: &mut Entry) {
+        *entry = Entry::sign(self.device.store(), &self.identity, entry.stamp, entry.body.clone());
+    }
+
+    /// Has the relay judge an entry, over a connection of its own.
+    pub fn submit(&mut self, stage: &mut Stage, mut submission: Submission) -> Result<Position, Refusal> {
+        self.sign(&mut submission.entry);
+        let (relay, store) = (&mut stage.relay, self.device.store());
+        let connection = relay.connect();
+        let Ok(ToDevice::Challenge { nonce, .. }) = decode(&relay.receive(connection).unwrap()) else {
+            panic!("a relay speaks first");
+        };
+        let (keys, signature) = (self.identity.keys(), self.identity.sign(Hello::proof(store, &nonce)));
+        let hello =
+            Hello { store, keys, signature, roster: self.read, data: self.read, cadence_ms: 0, terms: None };
+        relay.send(connection, encode(&ToRelay::Hello(hello.into())));
+        relay.send(connection, encode(&ToRelay::Submit { attempt: 0, submission }));
+        let answer = std::iter::from_fn(|| relay.receive(connection)).find_map(|it| match decode(&it) {
+            Ok(ToDevice::Saved(receipt)) => Some(Ok(receipt.position)),
+            Ok(ToDevice::Refused { refusal, .. }) => Some(Err(refusal)),
+            _ => None,
+        });
+        relay.disconnect(connection);
+        answer.expect("the relay answers")
+    }
+
+    /// Makes a change as an honest device would, but at once.
+    pub fn make(&mut self, stage: &mut Stage, intent: &Intent) {
+        let submission = self.change(stage, intent);
+        self.submit(stage, submission).unwrap();
+    }
+
+    /// Whether she is still in the store.
+    pub fn is_in(&mut self, stage: &Stage) -> bool {
+        let id = self.identity.id();
+        self.rosters(stage).access(id, Audience::Store, Rosters::NOW).is_some()
+    }
+
+    fn composer(&self) -> Composer<'_> {
+        Composer { identity: &self.identity, rosters: &self.rosters, keyring: &self.keyring }
+    }
+}
