@@ -118,7 +118,15 @@ pub fn advice(name: &str) -> String {
         return "this device lost access before it could learn the verdict; ask a member, and do not write it again"
             .into();
     }
-    let rejections = [AccessLost, Rejection::NotPermitted, UnknownUser, Superseded, LastAdmin, InviteEnded];
+    let rejections = [
+        AccessLost,
+        Rejection::NotPermitted,
+        UnknownUser,
+        Superseded,
+        LastAdmin,
+        InviteEnded,
+        TooManyDevices,
+    ];
     let rules = [DuplicateKey, UniqueTaken, ParentMissing, RowStillReferenced, CheckFailed];
     let mut losses = rules.into_iter().chain([
         DependsOnLostWrite,

@@ -1,5 +1,7 @@
 //! The entries that change a roster. Relays read them, so they hold only opaque ids, and names are sealed.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -120,6 +122,8 @@ pub enum Change {
         commitment: Hash,
         /// The circle's name.
         name: Sealed,
+        /// As in [`Opening`]: the author's devices.
+        recipients: Hash,
     },
     /// Adds users to a circle, or gives members another role. A manager who is added as a member stays a manager.
     Add {
@@ -129,6 +133,8 @@ pub enum Change {
         role: Role,
         /// How far the author had seen the rosters when the user asked for this.
         decided_at: Position,
+        /// As in [`Opening`]: those users' devices. A revocation that is put before the add closes no epoch for it.
+        recipients: Hash,
     },
     /// Removes users from a circle. To leave is to remove oneself.
     Remove {
@@ -163,6 +169,20 @@ impl Change {
         match self {
             Self::Found { keys, .. } | Self::Join { keys, .. } => Some(*keys),
             _ => None,
+        }
+    }
+
+    /// Whether none of its lists repeats itself. Each mention costs every reader work, and some a wrap.
+    pub(crate) fn names_each_once(&self) -> bool {
+        fn are_distinct(items: &[impl Ord]) -> bool {
+            items.iter().collect::<BTreeSet<_>>().len() == items.len()
+        }
+        match self {
+            Self::Revoke { users, devices } => are_distinct(users) && are_distinct(devices),
+            Self::Add { users, .. } | Self::Remove { users, .. } => are_distinct(users),
+            Self::Open(opening) => are_distinct(&opening.void),
+            Self::Rewrap(_, devices) => are_distinct(devices),
+            _ => true,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Sealing late: an intent becomes an entry only when it is sent, against the rosters and keys of that moment.
 
+use std::collections::BTreeSet;
+
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -155,18 +157,24 @@ impl Composer<'_> {
             Intent::Join { invite, proof } => {
                 (store, Change::Join { invite, keys: self.identity.keys(), proof })
             }
-            Intent::Revoke { users, devices } => (store, Change::Revoke { users, devices }),
+            Intent::Revoke { users, devices } => {
+                (store, Change::Revoke { users: distinct(users), devices: distinct(devices) })
+            }
             Intent::Keeper { user, trusted } => (store, Change::Keeper { user, trusted }),
             Intent::Create { name } => {
                 let circle = CircleId::created_by(self.identity.id(), stamp.id).into();
                 let name = minted.seal(Purpose::Name, name.as_bytes(), rng);
-                (circle, Change::Create { commitment: minted.commitment(circle, Epoch(0)), name })
+                let user = self.rosters.store().acting_user(self.identity.id(), Rosters::NOW);
+                let recipients = self.rosters.holders_digest(&[user.map_err(Denial::from)?], Rosters::NOW);
+                (circle, Change::Create { commitment: minted.commitment(circle, Epoch(0)), name, recipients })
             }
             Intent::Add { circle, users, role, decided_at } => {
-                (circle.into(), Change::Add { users, role, decided_at })
+                let users = distinct(users);
+                let recipients = self.rosters.holders_digest(&users, Rosters::NOW);
+                (circle.into(), Change::Add { users, role, decided_at, recipients })
             }
             Intent::Remove { circle, users, decided_at } => {
-                (circle.into(), Change::Remove { users, decided_at })
+                (circle.into(), Change::Remove { users: distinct(users), decided_at })
             }
             Intent::Open { audience, void } => {
                 (audience, Change::Open(self.opening(audience, void, minted, rng)))
@@ -203,4 +211,11 @@ impl Composer<'_> {
     fn sign(&self, stamp: Stamp, body: Body, wraps: Vec<Wrap>) -> Submission {
         Submission { entry: Entry::sign(self.rosters.id(), self.identity, stamp, body), wraps }
     }
+}
+
+/// An app may name someone twice, and an entry may not.
+fn distinct<T: Ord + Copy>(mut items: Vec<T>) -> Vec<T> {
+    let mut seen = BTreeSet::new();
+    items.retain(|item| seen.insert(*item));
+    items
 }

@@ -23,6 +23,9 @@ pub enum Rejection {
     /// The code was used, cancelled or has expired, or its maker was revoked.
     #[error("the code was used, cancelled or has expired; ask for a new one")]
     InviteEnded,
+    /// The user has [`crate::limits::USER_HOLDERS`] devices and unused links.
+    #[error("you have as many devices and unused links as a user may; revoke one first")]
+    TooManyDevices,
 }
 
 impl Rejection {
@@ -35,6 +38,7 @@ impl Rejection {
             Self::Superseded => "Superseded",
             Self::LastAdmin => "LastAdmin",
             Self::InviteEnded => "InviteEnded",
+            Self::TooManyDevices => "TooManyDevices",
         }
     }
 }

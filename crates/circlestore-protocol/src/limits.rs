@@ -15,6 +15,9 @@ pub const PARTS: usize = 256;
 /// The most bytes in the name of a user or a circle.
 pub const NAME_BYTES: usize = 256;
 
+/// The most devices and unused links that one user may have. Every new epoch is wrapped for each, in one message.
+pub const USER_HOLDERS: usize = 100;
+
 /// The most entries that a device may have sent without an answer.
 pub const IN_FLIGHT_ENTRIES: usize = 512;
 

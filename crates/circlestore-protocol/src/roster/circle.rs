@@ -140,7 +140,7 @@ impl CircleRoster {
             })
         };
         match change {
-            Change::Add { users, role, decided_at } => {
+            Change::Add { users, role, decided_at, .. } => {
                 require(*role != Role::Admin, Denial::Invalid)?;
                 require(role_since(*decided_at)? == Role::Manager, Rejection::NotPermitted)?;
                 require(*role != Role::ReadOnly || !users.contains(&actor), Rejection::NotPermitted)?;

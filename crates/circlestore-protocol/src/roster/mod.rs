@@ -161,21 +161,23 @@ impl Rosters {
     /// Whether `author` may make a change at `position`, which is after all of that roster's changes.
     pub fn decide(&self, author: DeviceId, roster: &RosterChange, position: Position) -> Result<(), Denial> {
         let RosterChange { audience, change, .. } = roster;
+        require(change.names_each_once(), Denial::Invalid)?;
         match (audience.circle(), change) {
             (_, Change::Open(_) | Change::AskKey(_) | Change::Rewrap(..)) => {
                 self.decide_keys(author, *audience, change, position)
             }
             (None, _) => self.store.decide(self.id, author, change),
-            (Some(circle), Change::Create { name, .. }) => {
-                self.store.acting_user(author, position)?;
-                require(!self.circles.contains_key(&circle) && store::is_name(name), Denial::Invalid)
+            (Some(circle), Change::Create { name, recipients, .. }) => {
+                let user = self.store.acting_user(author, position)?;
+                require(!self.circles.contains_key(&circle) && store::is_name(name), Denial::Invalid)?;
+                require(*recipients == self.holders_digest(&[user], position), Denial::Stale)
             }
-            (Some(circle), _) => self.circle(circle).ok_or(Rejection::AccessLost)?.decide(
-                &self.store,
-                author,
-                change,
-                position,
-            ),
+            (Some(circle), _) => {
+                let circle = self.circle(circle).ok_or(Rejection::AccessLost)?;
+                circle.decide(&self.store, author, change, position)?;
+                let Change::Add { users, recipients, .. } = change else { return Ok(()) };
+                require(*recipients == self.holders_digest(users, position), Denial::Stale)
+            }
         }
     }
 

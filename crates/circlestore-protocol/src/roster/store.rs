@@ -152,7 +152,12 @@ impl StoreRoster {
             Change::Invite { keys, invitee, .. } => {
                 let user = acting_user()?;
                 require(is_new(keys), Denial::Invalid)?;
-                let Invitee::NewUser { epoch, name, .. } = invitee else { return Ok(()) };
+                let Invitee::NewUser { epoch, name, .. } = invitee else {
+                    return require(
+                        self.live_holders(user) < limits::USER_HOLDERS,
+                        Rejection::TooManyDevices,
+                    );
+                };
                 require(self.is_admin(user), Rejection::NotPermitted)?;
                 require(is_name(name), Denial::Invalid)?;
                 require(
@@ -206,6 +211,11 @@ impl StoreRoster {
         }
         ending.retain(|id| self.holder(*id).is_some_and(|holder| holder.span.until.is_none()));
         ending
+    }
+
+    fn live_holders(&self, user: UserId) -> usize {
+        let holders = self.user(user).into_iter().flat_map(|user| &user.holders);
+        holders.filter(|id| self.holders[id].span.until.is_none()).count()
     }
 
     fn is_live_device(&self, id: DeviceId) -> bool {

@@ -42,6 +42,11 @@ impl Rosters {
         digest("recipients", &self.recipients(audience, position))
     }
 
+    /// What a change that lets these users into a circle says of the devices that it wrapped the key for.
+    pub fn holders_digest(&self, users: &[UserId], position: Position) -> Hash {
+        digest("recipients", &self.holders_of(users.iter().copied(), position))
+    }
+
     /// The wraps that a change, which [`Self::decide`] allows, must come with now.
     pub fn required_wraps(&self, author: DeviceId, roster: &RosterChange) -> Vec<RequiredWrap> {
         let audience = roster.audience;

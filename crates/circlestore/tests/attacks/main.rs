@@ -3,4 +3,5 @@
 mod admin;
 mod checkpoints;
 mod mallory;
+mod relay;
 mod stage;
