@@ -78,10 +78,12 @@ impl Rows {
         Ok(resolving(draft, &kept, Purpose::Restore))
     }
 
+    /// A writer chooses her ids, so a later write may have taken this one's to be restored with it. Only the first counts.
     fn kept(&self, write: WriteId, audience: Option<Audience>) -> Result<Vec<Kept>> {
         let mut select = self.connection.prepare_cached(
             "SELECT audience, position, table_name, change, error = 'ParentDeleted', content, parents, \
-             error = 'ColumnDropped' FROM circlestore_conflicts WHERE write = ?1 AND audience = coalesce(?2, audience)",
+             error = 'ColumnDropped' FROM circlestore_conflicts WHERE write = ?1 AND audience = coalesce(?2, audience) \
+             AND position = (SELECT min(position) FROM circlestore_conflicts WHERE write = ?1)",
         )?;
         let read = |row: &rusqlite::Row<'_>| {
             Ok(Kept {
