@@ -125,8 +125,11 @@ impl<'a> Batch<'a> {
 
     /// Notes that one of this device's entries is in the log.
     pub fn note_own(&mut self, receipt: Receipt) -> Result<()> {
-        if receipt.stamp.number > self.database.progress.last.number {
-            self.events.extend(self.database.mark_saved(receipt.stamp.id, receipt.position)?);
+        if receipt.stamp.number > self.database.progress.last.number
+            && let Some(saved) = self.database.mark_saved(receipt.stamp.id, receipt.position)?
+        {
+            self.events.push(saved);
+            self.session.pipeline.setbacks = 0;
         }
         self.session.pipeline.saved(receipt, &mut self.database.progress.last);
         Ok(())

@@ -19,6 +19,8 @@ pub(super) struct Chores {
     /// When to answer each ask. It outlasts the list, so that a busy roster does not put the answer off for ever.
     answer_at: BTreeMap<(Audience, Epoch), u64>,
     rotation: Option<Audience>,
+    /// Whether a chore has gone out since the outbox last had a turn.
+    went_last: bool,
 }
 
 impl Chores {
@@ -32,16 +34,21 @@ impl Chores {
 }
 
 impl Syncer {
-    pub(super) fn next_chore(&mut self, now_ms: u64) -> Option<Intent> {
+    /// Other members can cause chores without end, so they take turns with an outbox that has something to send.
+    pub(super) fn next_chore(&mut self, now_ms: u64, outbox_waits: bool) -> Option<Intent> {
         if let Some(audience) = self.session.chores.rotation.take() {
             return Some(Intent::Open { audience, void: Vec::new() });
+        }
+        if outbox_waits && std::mem::take(&mut self.session.chores.went_last) {
+            self.session.wake_by(now_ms);
+            return None;
         }
         let mut list = self.session.chores.list.take().unwrap_or_else(|| self.list_chores(now_ms));
         let hurried = self.session.is_awaited;
         let chore =
             list.iter().position(|(due, _)| hurried || *due <= now_ms).map(|index| list.remove(index).1);
         list.iter().for_each(|(due, _)| self.session.wake_by(*due));
-        self.session.chores.list = Some(list);
+        (self.session.chores.list, self.session.chores.went_last) = (Some(list), chore.is_some());
         chore
     }
 

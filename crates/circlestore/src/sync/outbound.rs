@@ -59,7 +59,7 @@ impl Syncer {
         })?;
         let Some((basis, plans)) = planned else { return Ok(false) };
 
-        while let Some(chore) = self.next_chore(now_ms) {
+        while let Some(chore) = self.next_chore(now_ms, !plans.is_empty()) {
             if self.send_change(basis, self.new_id(), &chore).is_ok() {
                 return Ok(false);
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Position, Stamp, WriteId, limits,
+    Denial, Position, Stamp, WriteId, limits,
     message::{Receipt, Refusal},
 };
 
@@ -12,6 +12,8 @@ const PATIENCE_MS: u64 = 10_000;
 const SLOWEST_BYTES_A_MS: u64 = 8;
 /// The longest that a relay can make a device wait.
 const LONGEST_PAUSE_MS: u64 = 30_000;
+/// So many stale entries and refused turns, with no item saved between them, are somebody's doing.
+const SETBACKS_OF_A_STALL: u32 = 16;
 
 struct Flight {
     stamp: Stamp,
@@ -39,6 +41,8 @@ pub(super) struct Pipeline {
     pub refused_reset: Option<(WriteId, Position)>,
     /// Whether this connection has saved an entry.
     pub has_saved: bool,
+    /// How often the epochs have held it up since an outbox item was last saved.
+    pub setbacks: u32,
     flights: VecDeque<Flight>,
     bytes: usize,
     /// The roster cursor when the oldest flight was built.
@@ -70,6 +74,11 @@ impl Pipeline {
         }
         let changing = self.flights.back().is_some_and(|flight| flight.changes_roster);
         self.hold == Default::default() && !changing && self.ahead.is_empty() && self.room().0 > 0
+    }
+
+    /// Whether epochs keep ending before anything can be sent in them.
+    pub fn is_stalled(&self) -> bool {
+        self.setbacks >= SETBACKS_OF_A_STALL
     }
 
     /// When a pause ends.
@@ -143,6 +152,7 @@ impl Pipeline {
         if attempt != self.attempt {
             return false;
         }
+        self.setbacks = self.setbacks.saturating_add((refusal == Denial::Stale.into()).into());
         let pause = match refusal {
             Refusal::Busy { retry_ms } => u64::from(retry_ms).clamp(1, LONGEST_PAUSE_MS),
             _ if at > self.built_at => 0,
@@ -160,6 +170,7 @@ impl Pipeline {
     pub fn turn(&mut self, now_ms: u64, retry_ms: u32) {
         let again_at = now_ms + u64::from(retry_ms).min(LONGEST_PAUSE_MS);
         if self.turn == Turn::Asked {
+            self.setbacks = self.setbacks.saturating_add((retry_ms > 0).into());
             self.turn = if retry_ms == 0 { Turn::Ours } else { Turn::AskAgainAt(again_at) };
         }
     }

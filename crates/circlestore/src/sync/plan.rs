@@ -1,7 +1,7 @@
 //! Which items of the outbox may go out now, and in what form. This is where spanning writes are made all or nothing.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Epoch, Head, Intent, Plain, Position, Rejection, Rosters, WriteId,
+    Audience, DeviceId, Epoch, Head, Intent, Plain, Position, Rejection, Rosters, UserId, WriteId,
 };
 use circlestore_rows::{Draft, Loss, Part};
 
@@ -24,6 +24,12 @@ pub(super) struct Planner<'a> {
 impl Planner<'_> {
     /// Plans the next items, in order, as far as the pipeline has room and none has to wait.
     pub fn plan(&self, pipeline: &Pipeline) -> Vec<(i64, WriteId, Plan)> {
+        if pipeline.is_stalled()
+            && pipeline.is_empty()
+            && let Some((id, removal)) = self.waiting_removal()
+        {
+            return vec![(pipeline.sent_seq, id, Plan::Change(removal.clone()))];
+        }
         let items = self.database.outbox.items();
         let first = items.partition_point(|item| item.seq <= pipeline.sent_seq);
         let (entries, mut bytes) = pipeline.room();
@@ -47,6 +53,32 @@ impl Planner<'_> {
             plans.extend(self.waiting_reset(pipeline).map(|(id, reset)| (pipeline.sent_seq, id, reset)));
         }
         plans
+    }
+
+    /// A member who keeps ending epochs holds up every write and add. Her removal needs no epoch, and must not wait
+    /// behind them. It does not pass an add of the same user, and this device never puts its own end first.
+    fn waiting_removal(&self) -> Option<(WriteId, &Intent)> {
+        let (rosters, mut added) = (&self.knowledge.rosters, Vec::<UserId>::new());
+        self.database.outbox.items().iter().filter(|item| item.saved.is_none()).find_map(|item| {
+            let Task::Change(intent) = &item.task else { return None };
+            let (audience, users, devices) = match intent {
+                Intent::Revoke { users, devices } => (Audience::Store, users, &devices[..]),
+                Intent::Remove { circle, users, .. } => ((*circle).into(), users, &[][..]),
+                Intent::Add { users, .. } => {
+                    added.extend(users);
+                    return None;
+                }
+                _ => return None,
+            };
+            let is_other_user = |user: &UserId| {
+                let is_ours = Some(*user) == self.database.progress.user || added.contains(user);
+                !is_ours && rosters.role(*user, audience, Rosters::NOW).is_some()
+            };
+            let is_other_device =
+                |device: &DeviceId| *device != self.me && rosters.store().holder(*device).is_some();
+            (users.iter().all(is_other_user) && devices.iter().all(is_other_device))
+                .then_some((item.id, intent))
+        })
     }
 
     /// A write that waits for the store's key must not hold up the reset that alone can end the wait.

@@ -3,5 +3,6 @@
 mod admin;
 mod checkpoints;
 mod mallory;
+mod member;
 mod relay;
 mod stage;
