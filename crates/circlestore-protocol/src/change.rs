@@ -69,8 +69,9 @@ pub struct Opening {
     pub epoch: Epoch,
     /// The commitment to its key.
     pub commitment: Hash,
-    /// The back chain: the latest earlier key that the author holds, sealed with the new one.
-    pub back: Option<(Epoch, Sealed)>,
+    /// The back chain: earlier keys, latest first, each sealed with the new one. It has the latest that the author
+    /// holds, and any other of the author's that a dishonest member has cut off from that one.
+    pub back: Vec<(Epoch, Sealed)>,
     /// The digest of the devices that the key was wrapped for. Readers see no wraps but their own, and check this.
     pub recipients: Hash,
     /// A reset: epochs whose keys nobody honest holds. Their parts lose as `Malformed` on every reader.

@@ -45,7 +45,8 @@ pub struct Plain {
 /// Why an entry cannot be built now.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Unready {
-    /// The audience's newest epoch is closed, or this device lacks its key. An [`Intent::Open`] cures both.
+    /// The audience's newest epoch is closed, this device lacks its key, or that key would not give a newcomer all the
+    /// earlier ones. An [`Intent::Open`] cures each.
     #[error("the audience {0} needs a new epoch first")]
     NeedsEpoch(Audience),
     /// The rosters would deny it.
@@ -117,18 +118,34 @@ impl Composer<'_> {
         let roster = RosterChange { audience, seen, change };
         self.rosters.decide(author, &roster, Rosters::NOW)?;
 
+        let required = self.rosters.required_wraps(author, &roster);
+        if matches!(intent, Intent::Invite { .. } | Intent::Link { .. } | Intent::Add { .. }) {
+            self.check_back_chains(&required)?;
+        }
         let mints = matches!(intent, Intent::Found { .. } | Intent::Create { .. } | Intent::Open { .. });
         let mut wraps = Vec::new();
-        for RequiredWrap { audience, epoch, recipient, keys } in self.rosters.required_wraps(author, &roster)
-        {
+        for RequiredWrap { audience, epoch, recipient, keys } in required {
             wraps.push(match if mints { Some(&minted) } else { self.keyring.get(audience, epoch) } {
                 Some(key) => key.wrap(audience, epoch, &keys, rng),
-                None if matches!(intent, Intent::Add { .. }) => return Err(Unready::NeedsEpoch(audience)),
+                None if matches!(
+                    (intent, audience),
+                    (Intent::Add { .. }, _) | (Intent::Link { .. }, Audience::Store)
+                ) =>
+                {
+                    return Err(Unready::NeedsEpoch(audience));
+                }
                 // One circle's bad key must not keep a new device out of the rest. It will ask for that key.
                 None => Wrap { audience, epoch, recipient, bytes: Default::default() },
             });
         }
         Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
+    }
+
+    /// A newcomer gets one key of each audience, and must not need anyone's help for the others that this device has.
+    fn check_back_chains(&self, wraps: &[RequiredWrap]) -> Result<(), Unready> {
+        let mut audiences = wraps.chunk_by(|a, b| a.audience == b.audience).map(|wraps| wraps[0].audience);
+        let broken = audiences.find(|audience| self.keyring.loose_ends(*audience, self.rosters).len() > 1);
+        broken.map_or(Ok(()), |audience| Err(Unready::NeedsEpoch(audience)))
     }
 
     fn word(
@@ -192,11 +209,13 @@ impl Composer<'_> {
         rng: &mut impl CryptoRng,
     ) -> Opening {
         let epoch = self.rosters.epochs(audience).map(|epochs| epochs.next()).unwrap_or_default();
-        let latest = self.keyring.latest(audience);
+        let ends = self.keyring.loose_ends(audience, self.rosters).into_iter();
         Opening {
             epoch,
             commitment: key.commitment(audience, epoch),
-            back: latest.map(|(earlier, held)| (earlier, key.seal(Purpose::BackChain, held.as_bytes(), rng))),
+            back: ends
+                .map(|(earlier, held)| (earlier, key.seal(Purpose::BackChain, held.as_bytes(), rng)))
+                .collect(),
             recipients: self.rosters.recipients_digest(audience, Rosters::NOW),
             void,
         }

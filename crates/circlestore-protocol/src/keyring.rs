@@ -1,8 +1,8 @@
 //! The epoch keys that one device holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Audience, AudienceKey, Epoch, Identity, Purpose, Rosters, Sealed, Wrap};
+use crate::{Audience, AudienceKey, Epoch, EpochRecord, Identity, Purpose, Rosters, Sealed, Wrap};
 
 /// Keys that have passed their commitments.
 #[derive(Debug, Clone, Default)]
@@ -16,8 +16,27 @@ impl Keyring {
 
     /// The latest key held for an audience.
     pub fn latest(&self, audience: Audience) -> Option<(Epoch, &AudienceKey)> {
-        let mut held = self.0.range((audience, Epoch(0))..=(audience, Epoch(u32::MAX)));
-        held.next_back().map(|((_, epoch), key)| (*epoch, key))
+        self.latest_first(audience).next()
+    }
+
+    /// The audience's keys that no later one here leads back to, latest first. Among honest members there is one.
+    pub fn loose_ends(&self, audience: Audience, rosters: &Rosters) -> Vec<(Epoch, &AudienceKey)> {
+        let (mut ends, mut reached) = (Vec::new(), BTreeSet::new());
+        for (epoch, key) in self.latest_first(audience) {
+            if !reached.contains(&epoch) {
+                ends.push((epoch, key));
+            }
+            let links = rosters.epochs(audience).and_then(|it| it.get(epoch)).into_iter();
+            let links = links.flat_map(|record| earlier_keys(record, key));
+            let true_links = links.filter(|(earlier, found)| self.get(audience, *earlier) == Some(found));
+            reached.extend(true_links.map(|(earlier, _)| earlier));
+        }
+        ends
+    }
+
+    fn latest_first(&self, audience: Audience) -> impl Iterator<Item = (Epoch, &AudienceKey)> {
+        let held = self.0.range((audience, Epoch(0))..=(audience, Epoch(u32::MAX)));
+        held.rev().map(|((_, epoch), key)| (*epoch, key))
     }
 
     /// Every key held.
@@ -39,15 +58,15 @@ impl Keyring {
     pub fn accept(&mut self, identity: &Identity, rosters: &Rosters, wrap: &Wrap) -> Vec<Epoch> {
         let audience = wrap.audience;
         let mut gained = Vec::new();
-        let mut next = wrap.open(identity).map(|key| (wrap.epoch, key));
-        while let Some((epoch, key)) = next.take() {
-            let Some(record) = rosters.epochs(audience).and_then(|epochs| epochs.get(epoch)) else { break };
+        let mut next = Vec::from_iter(wrap.open(identity).map(|key| (wrap.epoch, key)));
+        while let Some((epoch, key)) = next.pop() {
+            let Some(record) = rosters.epochs(audience).and_then(|epochs| epochs.get(epoch)) else {
+                continue;
+            };
             if self.get(audience, epoch).is_some() || key.commitment(audience, epoch) != record.commitment {
-                break;
+                continue;
             }
-            next = record.back.as_ref().and_then(|(earlier, sealed)| {
-                Some((*earlier, AudienceKey::from_slice(&key.open(Purpose::BackChain, sealed)?)?))
-            });
+            next.extend(earlier_keys(record, &key));
             self.restore(audience, epoch, key);
             gained.push(epoch);
         }
@@ -64,4 +83,11 @@ impl Keyring {
     ) -> Option<String> {
         String::from_utf8(self.get(audience, epoch)?.open(purpose, sealed)?).ok()
     }
+}
+
+/// What an epoch's key opens of the back chain, as yet unchecked.
+fn earlier_keys(record: &EpochRecord, key: &AudienceKey) -> impl Iterator<Item = (Epoch, AudienceKey)> {
+    record.back.iter().filter_map(|(earlier, sealed)| {
+        Some((*earlier, AudienceKey::from_slice(&key.open(Purpose::BackChain, sealed)?)?))
+    })
 }

@@ -20,8 +20,8 @@ pub struct EpochRecord {
     pub span: Span,
     /// The commitment to its key.
     pub commitment: Hash,
-    /// An earlier key, sealed with this one.
-    pub back: Option<(Epoch, Sealed)>,
+    /// Earlier keys, sealed with this one.
+    pub back: Vec<(Epoch, Sealed)>,
     /// Where a reset first gave it up.
     pub voided_at: Option<Position>,
 }
@@ -73,7 +73,7 @@ impl Epochs {
     pub(super) fn enact(&mut self, author: DeviceId, change: &Change, position: Position) {
         match change {
             Change::Found { commitment, .. } | Change::Create { commitment, .. } => {
-                self.open(*commitment, None, position);
+                self.open(*commitment, Vec::new(), position);
             }
             Change::Open(opening) => {
                 for epoch in &opening.void {
@@ -94,7 +94,7 @@ impl Epochs {
         }
     }
 
-    fn open(&mut self, commitment: Hash, back: Option<(Epoch, Sealed)>, position: Position) {
+    fn open(&mut self, commitment: Hash, back: Vec<(Epoch, Sealed)>, position: Position) {
         self.close(position);
         self.records.push(EpochRecord { span: Span::starting(position), commitment, back, voided_at: None });
     }
@@ -144,6 +144,7 @@ impl Rosters {
 }
 
 fn looks_only_backwards(Opening { epoch, back, void, .. }: &Opening) -> bool {
-    back.as_ref().is_none_or(|(earlier, sealed)| earlier < epoch && sealed.bytes.len() == SEALED_KEY_BYTES)
+    back.iter().all(|(earlier, sealed)| earlier < epoch && sealed.bytes.len() == SEALED_KEY_BYTES)
+        && back.is_sorted_by(|a, b| a.0 > b.0)
         && void.iter().all(|void| void < epoch)
 }

@@ -64,7 +64,7 @@ impl World {
             }
             Body::Roster(roster) => {
                 if let Change::Open(opening) = &mut roster.change
-                    && let Some((_, back)) = opening.back.as_mut().filter(|_| rng.u8(..8) < liar.keys)
+                    && let Some((_, back)) = opening.back.first_mut().filter(|_| rng.u8(..8) < liar.keys)
                 {
                     back.nonce[0] ^= 1;
                     lies.push("bad back chain");

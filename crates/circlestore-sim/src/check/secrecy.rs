@@ -102,10 +102,10 @@ impl Checker {
 
     fn with_back_chains<'a>(&self, held: impl Iterator<Item = &'a Held>) -> Vec<AudienceKey> {
         let links = self.entries().filter_map(|(_, entry)| match &entry.roster()?.change {
-            Change::Open(opening) => opening.back.as_ref().map(|(_, sealed)| sealed),
+            Change::Open(opening) => Some(opening.back.iter().map(|(_, sealed)| sealed)),
             _ => None,
         });
-        let links: Vec<_> = links.collect();
+        let links: Vec<_> = links.flatten().collect();
         let (mut keys, mut fresh) = (Vec::new(), held.map(|(_, key)| key.clone()).collect::<Vec<_>>());
         while let Some(key) = fresh.pop() {
             if !keys.contains(&key) {
@@ -122,13 +122,12 @@ impl Checker {
 fn sealed_for(audience: Audience, entry: &Entry) -> Vec<(Purpose, &Sealed)> {
     let part = entry.write().and_then(|write| write.part(audience));
     let part = part.map(|part| (Purpose::Part(entry.author, entry.stamp.id), &part.sealed));
-    let change =
-        entry.roster().filter(|roster| roster.audience == audience).and_then(|roster| match &roster.change {
-            Change::Create { name, .. } | Change::Invite { invitee: Invitee::NewUser { name, .. }, .. } => {
-                Some((Purpose::Name, name))
-            }
-            Change::Open(opening) => opening.back.as_ref().map(|(_, sealed)| (Purpose::BackChain, sealed)),
-            _ => None,
-        });
+    let change = match entry.roster().filter(|roster| roster.audience == audience).map(|it| &it.change) {
+        Some(Change::Create { name, .. } | Change::Invite { invitee: Invitee::NewUser { name, .. }, .. }) => {
+            vec![(Purpose::Name, name)]
+        }
+        Some(Change::Open(it)) => it.back.iter().map(|(_, sealed)| (Purpose::BackChain, sealed)).collect(),
+        _ => Vec::new(),
+    };
     part.into_iter().chain(change).collect()
 }

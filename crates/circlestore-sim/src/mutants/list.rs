@@ -48,7 +48,8 @@ pub const MUTANTS: &[Mutant] = &[
         edit(CIRCLE, "store.last_loss > opened", "false"),
     ]},
     Mutant { name: "no-back-chain", breaks: Saved, edits: &[
-        edit(COMPOSE, "back: latest.map(", "back: latest.filter(|_| false).map("),
+        edit(COMPOSE, "self.rosters).into_iter();", "self.rosters).into_iter().take(0);"),
+        edit(COMPOSE, ".len() > 1);", ".len() > 1 && false);"),
     ]},
     Mutant { name: "remover-mints-the-next-key", breaks: Secrecy, edits: &[
         edit(EPOCHS, "self.role(user, audience, position).ok_or(Rejection::AccessLost)?",

@@ -185,6 +185,26 @@ fn a_new_device_keeps_the_keys_of_its_code_that_no_back_chain_leads_to() {
 }
 
 #[test]
+fn an_invite_mends_a_broken_back_chain_so_that_the_stores_first_key_outlives_its_holders() {
+    stage(3, |world, _| {
+        let nurse = world.user(NURSE);
+        world.change(NURSE, |device| device.revoke(&[nurse], &[]))?;
+        world.settle()?;
+        liar::turn(world, LIAR, 0, 8);
+        world.insert(LIAR, &[Store])?;
+        world.until(|world| world.diary.counts().contains_key("member: bad back chain"))?;
+        world.liar = None;
+        world.settle()?;
+
+        let code = world.code()?;
+        [FOUNDER, LIAR].into_iter().for_each(|phone| world.take_offline(phone));
+        join_with(world, &code)?;
+        world.settle()?;
+        world.checker.check_healed(3, world.phones[3].device())
+    });
+}
+
+#[test]
 fn a_write_that_reappears_after_a_kill_survives_a_power_cut() {
     for step in 0..16 {
         stage(1, |world, _| {
