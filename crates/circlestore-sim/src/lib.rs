@@ -26,6 +26,7 @@ mod mix;
 mod mutants;
 #[cfg(test)]
 mod regressions;
+mod remedies;
 mod story;
 mod sweep;
 mod violation;

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use circlestore::{Device, Invitation, NewStore, Standing};
+use circlestore::{Device, Invitation, NewStore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -10,7 +10,6 @@ use crate::{
     actions::{faults, membership},
     deceit::deceive,
     diary::{Counts, Diary},
-    healing::Healed,
     mix::pick,
     violation::{Checked, violation},
     world::World,
@@ -62,12 +61,11 @@ fn play(world: &mut World) -> Checked {
         let pause = world.rng.u64(..=longest);
         world.let_pass(pause)?;
     }
-    if world.heal()? == Healed::Fully && conclude(world).and_then(|()| join_alone(world))? == Healed::Fully {
-        return deceive(world);
-    }
-    world.diary.count("run that ends beyond repair");
-    world.present().into_iter().try_for_each(|phone| world.look_at(phone))?;
-    world.checker.check_secrets()
+    world.heal()?;
+    conclude(world)?;
+    join_alone(world)?;
+    // A relay's slow lies need victims that are current in every audience.
+    if world.checker.beyond_repair.is_empty() { deceive(world) } else { Ok(()) }
 }
 
 pub(crate) fn found(world: &mut World) -> Checked {
@@ -91,6 +89,7 @@ fn populate(world: &mut World) -> Checked {
     world.settle()?;
     std::mem::take(&mut world.codes).iter().try_for_each(|code| membership::join_with(world, code))?;
     bring_up(world)?;
+    name_keepers(world)?;
     (0..world.mix.circles).try_for_each(|_| membership::create_circle(world))?;
     world.settle()?;
     for circle in world.checker.members.circles.keys().copied().collect::<Vec<_>>() {
@@ -99,6 +98,16 @@ fn populate(world: &mut World) -> Checked {
         membership::add_to(world, circle, &users)?;
     }
     world.settle()
+}
+
+/// Where several admins keep the store, half of the runs name them, so that relays trim on no one keeper's word.
+fn name_keepers(world: &mut World) -> Checked {
+    if world.mix.keepers < 2 || world.rng.bool() {
+        return Ok(());
+    }
+    world.checker.members.admins.clone().into_iter().try_for_each(|user| {
+        membership::queue(world, 0, "name a keeper", true, |device| device.trust_keeper(user, true))
+    })
 }
 
 /// Lets new devices enrol, on a rough start with an accident at any step of that.
@@ -119,10 +128,10 @@ fn bring_up(world: &mut World) -> Checked {
 }
 
 /// A user links a new device, which gets all of their audiences while every other device is offline.
-fn join_alone(world: &mut World) -> Checked<Healed> {
+fn join_alone(world: &mut World) -> Checked {
     // A key that a liar withheld comes only from a member who is online.
     let Some(phone) = world.any_usable_phone().filter(|_| !world.checker.has_a_liar()) else {
-        return Ok(Healed::Fully);
+        return Ok(());
     };
     world.codes.clear();
     membership::link_from(world, phone, Invitation::WEEK)?;
@@ -134,18 +143,16 @@ fn join_alone(world: &mut World) -> Checked<Healed> {
     std::mem::take(&mut world.codes).iter().try_for_each(|code| membership::join_with(world, code))?;
     world.await_routes(|world, phone, audience| world.checker.may_be_stuck(phone, audience))?;
     let joiner = world.phones.len() - 1;
-    if matches!(world.phones[joiner].standing(), Standing::BadCheckpoint(_)) {
+    if world.without_a_route().iter().any(|(phone, _)| *phone == joiner) {
         world.diary.count("join that waits for a false checkpoint to be replaced");
         world.stop_faults();
-        if world.replace_false_checkpoints()? == Healed::BeyondRepair {
-            return Ok(Healed::BeyondRepair);
-        }
+        world.repair()?;
     } else {
         world.diary.count("join with no other member online");
     }
     world.checker.check_healed(joiner, world.phones[joiner].device())?;
     world.stop_faults();
-    Ok(Healed::Fully)
+    Ok(())
 }
 
 pub(crate) fn conclude(world: &mut World) -> Checked {

@@ -30,7 +30,12 @@ pub struct User {
 impl User {
     /// Whether their devices may publish the store's checkpoints at a position.
     pub fn may_keep(&self, position: Position) -> bool {
-        self.admin || self.keeper.iter().rfind(|(at, _)| *at <= position).is_some_and(|(_, trusted)| *trusted)
+        self.admin || self.is_keeper(position)
+    }
+
+    /// Whether an admin had named them a keeper at a position.
+    pub fn is_keeper(&self, position: Position) -> bool {
+        self.keeper.iter().rfind(|(at, _)| *at <= position).is_some_and(|(_, trusted)| *trusted)
     }
 
     /// Their role in the store.

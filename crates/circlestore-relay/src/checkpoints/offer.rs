@@ -98,7 +98,7 @@ fn positions(cover: &[&Listing]) -> Vec<Position> {
 fn choose<'a>(view: &'a View, asker: &Asker, limits: &Limits) -> Vec<&'a Listing> {
     let Some(shelf) = view.state.catalogue().shelf(asker.audience) else { return Vec::new() };
     let choice = Choice::new(view, shelf, asker, limits);
-    let is_settled = |listing: &Listing| view.floors.cover(asker.audience).contains(&listing.position);
+    let is_settled = |listing: &Listing| view.floors.stands_on(asker.audience, listing.position);
     // What was trimmed on the strength of a cover cannot be replayed, so a doubtful cover is better than none.
     let last_resort = |listing: &Listing| match listing.spoiled {
         Some(Spoiled::Disputed(_)) => is_settled(listing),

@@ -24,6 +24,8 @@ pub(super) struct Floor {
     pub through: Mark,
     /// The positions of its manifests.
     pub cover: Vec<Position>,
+    /// The position of another user's later base, which is kept in case they are false. A reset may spoil it.
+    pub second: Option<Position>,
     /// Its writes up to here may be gone. This is never past the store's floor.
     pub trimmed: Position,
     /// Up to here, all that can go has gone.
@@ -77,8 +79,11 @@ impl Floors {
         self.audiences.get(&audience).map(|floor| floor.through).unwrap_or_default()
     }
 
-    pub fn cover(&self, audience: Audience) -> &[Position] {
-        self.audiences.get(&audience).map_or(&[], |floor| &floor.cover)
+    /// Whether the audience's floor stands on a manifest.
+    pub fn stands_on(&self, audience: Audience, manifest: Position) -> bool {
+        self.audiences
+            .get(&audience)
+            .is_some_and(|it| it.cover.contains(&manifest) || it.second == Some(manifest))
     }
 
     /// The latest manifest that the audience's floor cannot do without.
@@ -105,7 +110,7 @@ impl Floors {
         let may_become_the_floor =
             through > floor || through == floor && listing.position > self.calendar.old;
         let is_long_spoiled = listing.spoiled_at().is_some_and(|at| at <= self.calendar.old);
-        may_become_the_floor && !is_long_spoiled || self.cover(audience).contains(&listing.position)
+        may_become_the_floor && !is_long_spoiled || self.stands_on(audience, listing.position)
     }
 
     /// The same floors for a copy of the log, which may hold records that the original has since lost.

@@ -6,6 +6,7 @@
 
 mod collection;
 mod floors;
+mod footing;
 mod raising;
 mod resets;
 mod rounds;

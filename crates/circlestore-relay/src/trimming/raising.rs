@@ -2,15 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use circlestore_protocol::{Audience, Epoch, Position, Rosters};
+use circlestore_protocol::{Audience, Position};
 
-use super::{Floors, floors::Floor};
-use crate::{
-    Unserved,
-    checkpoints::{Listing, covers, ledger_limit},
-    log::Log,
-    state::LogState,
-};
+use super::{Floors, floors::Floor, footing::Footing};
+use crate::{Unserved, checkpoints::Listing, log::Log, state::LogState};
 
 /// Raises the floors from `known`, which have stood for `elapsed`, and returns those that now stand.
 ///
@@ -55,62 +50,27 @@ pub(super) async fn raise(
 async fn raise_one(log: &Log, floors: &mut Floors, audience: Audience) -> Result<(), Unserved> {
     let mut unsound = Vec::new();
     'choice: loop {
-        let cover = furthest_cover(&log.view().state, floors, audience, &unsound);
-        let Some(last) = cover.last().filter(|last| last.through.position >= floors.through(audience)) else {
+        let footing = Footing::best(&log.view().state, floors, audience, &unsound);
+        let footing = footing.and_then(|footing| Some((footing.cover.last()?.through, footing)));
+        let Some((through, footing)) = footing.filter(|(it, _)| it.position >= floors.through(audience))
+        else {
             return Ok(());
         };
-        for listing in cover.iter().filter(|it| !floors.cover(audience).contains(&it.position)) {
+        for listing in footing.listings().filter(|it| !floors.stands_on(audience, it.position)) {
             if !is_sound(log, listing).await? {
                 unsound.push(listing.position);
                 continue 'choice;
             }
         }
         let floor = floors.audiences.entry(audience).or_default();
-        let cover: Vec<_> = cover.iter().map(|listing| listing.position).collect();
+        let cover: Vec<_> = footing.cover.iter().map(|listing| listing.position).collect();
         // The manifests that it lets go may be in a stretch that was swept while they were kept.
         let released = floor.cover.iter().filter(|it| !cover.contains(it)).map(|it| Position(it.0 - 1));
         let swept = released.fold(floor.swept, Position::min);
-        *floor = Floor { through: last.through, cover, swept, trimmed: floor.trimmed };
+        let second = footing.second.map(|listing| listing.position);
+        *floor = Floor { through, cover, second, swept, trimmed: floor.trimmed };
         return Ok(());
     }
-}
-
-fn furthest_cover(
-    state: &LogState,
-    floors: &Floors,
-    audience: Audience,
-    unsound: &[Position],
-) -> Vec<Listing> {
-    let listings = state.catalogue().shelf(audience).map_or(&[][..], |shelf| &shelf.listings);
-    let ledger = if audience == Audience::Store { ledger_limit(state, floors) } else { Rosters::NOW };
-    let unsettled = audience.circle().and_then(|_| next_store_epoch(state.rosters(), floors));
-    let held = floors.holds.get(&audience).map(|hold| hold.since);
-    let resettable = [earliest_ask(state.rosters(), audience), unsettled, held];
-    let resettable = resettable.into_iter().flatten().min().unwrap_or(Rosters::NOW);
-    let is_settled = |it: &&Listing| {
-        it.position <= floors.calendar.old
-            && it.spoiled.is_none()
-            && it.position < resettable
-            && (it.from.is_some() || it.ledger_after <= ledger)
-            && !unsound.contains(&it.position)
-    };
-    let covers = covers(listings.iter().filter(is_settled), Position::START);
-    covers.iter().next_back().iter().flat_map(|cover| cover.listings()).cloned().collect()
-}
-
-/// Where the earliest epoch began whose key a member still waits for. It may yet be reset, and then be replayed around.
-fn earliest_ask(rosters: &Rosters, audience: Audience) -> Option<Position> {
-    let epochs = rosters.epochs(audience)?;
-    let mut asks = epochs.asks().iter();
-    let (epoch, _) = asks.find(|(_, device)| rosters.access(*device, audience, Rosters::NOW).is_some())?;
-    Some(epochs.get(*epoch)?.span.from)
-}
-
-/// Where the store's first epoch after its floor began. A reset may yet undo what that has cascaded into any circle.
-fn next_store_epoch(rosters: &Rosters, floors: &Floors) -> Option<Position> {
-    let epochs = rosters.epochs(Audience::Store)?;
-    let starts = (1..epochs.next().0).rev().filter_map(|epoch| Some(epochs.get(Epoch(epoch))?.span.from));
-    starts.take_while(|start| *start > floors.through(Audience::Store)).last()
 }
 
 async fn is_sound(log: &Log, listing: &Listing) -> Result<bool, Unserved> {

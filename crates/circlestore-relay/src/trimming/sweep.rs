@@ -33,8 +33,7 @@ pub(super) async fn sweep(log: &Log, floors: &Floors) -> Result<(), Unserved> {
 
 fn can_go(floors: &Floors, record: &Record) -> bool {
     let position = record.position();
-    let is_covered =
-        |audience| position <= floors.trimmed(audience) && !floors.cover(audience).contains(&position);
+    let is_covered = |audience| position <= floors.trimmed(audience) && !floors.stands_on(audience, position);
     record.entry.write().is_some_and(|write| write.parts().all(|part| is_covered(part.audience)))
 }
 

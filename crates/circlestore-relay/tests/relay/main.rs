@@ -7,6 +7,7 @@ mod churn;
 mod device;
 mod durability;
 mod engines;
+mod floors;
 mod publishing;
 mod server;
 mod sessions;

@@ -64,6 +64,7 @@ fn a_write_stays_until_all_its_audiences_and_the_store_are_covered() {
     let (in_ward, in_store) = (world.write(bob, &[ward]), world.write(bob, &[STORE]));
     let spanning = world.write(bob, &[STORE, home]);
     let wards = world.base(bob, ward);
+    world.base(cy, ward);
     world.outlive_retention();
     assert!(world.has(in_ward), "blocks from the store's floor on are whole");
     world.base(ADA, STORE);
@@ -83,6 +84,7 @@ fn a_write_stays_until_all_its_audiences_and_the_store_are_covered() {
     assert_eq!(world.survey(ADA, STORE).horizon, Position(spanning.0 - 1));
 
     world.base(bob, home);
+    world.base(cy, home);
     world.outlive_retention();
     assert!(!world.has(spanning));
     assert_eq!(world.survey(ADA, STORE).horizon, wards.through);
@@ -90,10 +92,10 @@ fn a_write_stays_until_all_its_audiences_and_the_store_are_covered() {
 
 #[test]
 fn a_store_that_is_written_and_checkpointed_for_ever_stops_growing() {
-    let (mut world, bob, _, circle) = World::with_circle(eager());
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
     let mut sizes = Vec::new();
-    for _ in 0..12 {
-        for (who, audience) in [(bob, circle.into()), (ADA, STORE)] {
+    for publisher in [bob, cy].repeat(6) {
+        for (who, audience) in [(publisher, circle.into()), (ADA, STORE)] {
             let mut latest = world.base(who, audience);
             for _ in 0..3 {
                 world.writes(bob, &[STORE, circle.into()], 5);
@@ -229,19 +231,25 @@ fn nothing_is_trimmed_for_a_disputed_or_damaged_checkpoint_or_past_an_unanswered
 fn a_disputed_floor_is_offered_until_there_is_another_way() {
     let (mut world, bob, cy, circle) = World::with_circle(eager());
     let ward = circle.into();
-    let old = world.base(bob, ward);
+    let (old, second) = (world.base(cy, ward), world.base(bob, ward));
     world.base(ADA, STORE);
     world.outlive_retention();
-    world.log(cy, ward, Kind::Dispute(old.position)).unwrap();
+    for manifest in [old.position, second.position] {
+        world.log(cy, ward, Kind::Dispute(manifest)).unwrap();
+    }
     world.outlive_retention();
-    assert_eq!(positions(&world.survey(cy, ward)), [old.position]);
+    for (refused, offered) in [(old, second), (second, old)] {
+        let terms = Terms { refused: vec![refused.position], ..Terms::default() };
+        assert_eq!(positions(&world.survey_on(cy, ward, terms)), [offered.position]);
+    }
     assert!(world.get(cy, ward, old.chunk).is_some());
     let manifest = world.prepare(cy, ward, None, 1 << 20);
     let new = world.finish(cy, ward, manifest);
     assert!(world.survey(bob, ward).cover.is_empty(), "its unread blocks have held this session back");
     assert_eq!(positions(&world.survey(bob, ward)), [new.position]);
+    world.base(bob, ward);
     world.outlive_retention();
-    assert!(!world.has_chunk(old.chunk));
+    assert!(!world.has_chunk(old.chunk) && !world.has_chunk(second.chunk));
 }
 
 #[tokio::test]
@@ -305,69 +313,4 @@ async fn readers_get_every_saved_write_while_a_relay_trims_under_load_and_restar
         soak.progress().await;
     };
     soak.run(restarts).await;
-}
-
-#[test]
-fn a_reset_may_not_give_up_the_checkpoint_that_the_log_was_trimmed_for() {
-    let mut world = World::with(eager());
-    world.write(ADA, &[STORE]);
-    world.open(ADA, STORE);
-    let base = world.base(ADA, STORE);
-    world.outlive_retention();
-    world.open(ADA, STORE);
-
-    world.read(ADA);
-    let reset = world[ADA].change(Intent::Open { audience: STORE, void: vec![Epoch(1), Epoch(2)] });
-    assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
-    world.change(ADA, Intent::Open { audience: STORE, void: vec![Epoch(2)] });
-    assert_eq!(positions(&world.survey(ADA, STORE)), [base.position]);
-}
-
-fn reset_of(world: &mut World, epoch: u32) -> Submission {
-    world.read(ADA);
-    world[ADA].change(Intent::Open { audience: STORE, void: vec![Epoch(epoch)] })
-}
-
-#[test]
-fn a_reset_is_refused_under_a_floor_that_its_own_relay_has_not_heard_of() {
-    let mut world = World::with(eager());
-    world.open(ADA, STORE);
-    let base = world.base(ADA, STORE);
-    Stepped::new(world.engine.clone(), eager(), 3).advance(Duration::from_millis(2 * RETENTION_MS));
-    let reset = reset_of(&mut world, 1);
-    assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
-}
-
-#[test]
-fn no_relay_raises_a_floor_over_a_reset_that_is_on_its_way_into_the_log() {
-    for is_saved in [true, false] {
-        let mut world = World::with(eager());
-        let write = world.write(ADA, &[STORE]);
-        world.open(ADA, STORE);
-        world.base(ADA, STORE);
-        let reset = reset_of(&mut world, 1);
-        world.engine.hold_appends(true);
-        world.post(ADA, &reset);
-        assert!(world.engine.has_held_append());
-
-        Stepped::new(world.engine.clone(), eager(), 3).advance(Duration::from_millis(2 * RETENTION_MS));
-        world.engine.hold_appends(false);
-        if is_saved {
-            world.engine.commit()
-        } else {
-            world.engine.discard()
-        }
-        world.outlive_retention();
-        assert!(world.has(write));
-
-        world.reconnect(ADA);
-        world.rewind(ADA);
-        if is_saved {
-            world.base(ADA, STORE);
-        } else {
-            world.open(ADA, STORE);
-        }
-        world.outlive_retention();
-        assert!(!world.has(write), "the hold ends with the next opening");
-    }
 }

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use circlestore::{Audience, AudienceState, DeviceId, Epoch, Error, Event};
+use circlestore::{Audience, AudienceState, DeviceId, Epoch, Error, Event, UserId};
 use circlestore_protocol::{
-    Change, Chunk, Entry, Hash, Kind, Manifest, Offer, Write, WriteId,
+    Change, Chunk, Entry, Hash, Kind, Manifest, Offer, RosterChange, Write, WriteId,
     message::{ToDevice, ToRelay},
 };
 
@@ -22,6 +22,12 @@ pub struct Shelved {
     /// Its publisher altered it.
     pub is_false: bool,
     pub disputed_at: Option<u64>,
+    pub publisher: UserId,
+    pub epoch: Epoch,
+    /// At some time since, nobody could have seconded it.
+    pub stood_alone: bool,
+    /// A reset has spoiled it.
+    pub is_void: bool,
 }
 
 #[derive(Default)]
@@ -125,8 +131,18 @@ impl Checker {
         match &write.kind {
             Kind::Manifest(manifest) => {
                 self.count_manifest(audience, manifest, is_false);
-                let shelved =
-                    Shelved { audience, manifest: (**manifest).clone(), is_false, disputed_at: None };
+                let publisher = self.members.devices[&entry.author];
+                let stood_alone = self.members.has_no_second(audience, publisher);
+                let shelved = Shelved {
+                    audience,
+                    manifest: (**manifest).clone(),
+                    is_false,
+                    disputed_at: None,
+                    publisher,
+                    epoch: part.epoch,
+                    stood_alone,
+                    is_void: false,
+                };
                 self.shelves.manifests.insert(position, shelved);
                 self.index_of(entry.author)
                     .into_iter()
@@ -277,16 +293,24 @@ impl Checker {
         manifests.any(|(position, it)| self.is_old(*position) && (it.is_false || was_let_down))
     }
 
-    /// Whether, by position `at`, a relay may have trimmed the log on the strength of a checkpoint made since this epoch began.
-    pub fn rested_on_epoch(&self, audience: Audience, epoch: Epoch, at: u64) -> bool {
+    /// Takes in what a roster change means for the checkpoints so far.
+    pub(super) fn review_shelves(&mut self, RosterChange { audience, change, .. }: &RosterChange) {
+        let void = if let Change::Open(opening) = change { opening.void.iter().min() } else { None };
+        let since = void.map_or(u64::MAX, |epoch| self.opening_of(*audience, *epoch));
+        for (position, it) in &mut self.shelves.manifests {
+            it.stood_alone |= self.members.has_no_second(it.audience, it.publisher);
+            it.is_void |= *position > since && [it.audience, Audience::Store].contains(audience);
+        }
+    }
+
+    /// Where an epoch began, or 0 for the first.
+    pub(super) fn opening_of(&self, audience: Audience, epoch: Epoch) -> u64 {
         let opens = |entry: &Entry| {
             let change =
                 entry.roster().filter(|roster| roster.audience == audience).map(|roster| &roster.change);
             matches!(change, Some(Change::Open(opening)) if opening.epoch == epoch)
         };
-        let began = self.entries().find(|(_, entry)| opens(entry)).map_or(0, |(position, _)| position);
-        let mut since = self.shelves.manifests.range(began..=at);
-        since.any(|(position, it)| it.audience == audience && self.was_old(*position, at))
+        self.entries().find(|(_, entry)| opens(entry)).map_or(0, |(position, _)| position)
     }
 
     pub(super) fn count_in_mid_load(&self, what: &str, audience: Audience) {

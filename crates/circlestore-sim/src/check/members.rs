@@ -24,6 +24,8 @@ pub struct Members {
     /// The devices that have not been revoked.
     pub devices: BTreeMap<DeviceId, UserId>,
     pub admins: BTreeSet<UserId>,
+    /// The users whom an admin has named as keepers.
+    keepers: BTreeSet<UserId>,
     /// Each circle's members, longest-standing first, and whether they manage it.
     pub circles: BTreeMap<CircleId, Vec<(UserId, bool)>>,
     /// The members who may not write.
@@ -86,7 +88,9 @@ impl Members {
     fn allows(&self, author: DeviceId, RosterChange { audience, change, .. }: &RosterChange) -> bool {
         match (change, audience.circle()) {
             (Change::Found { .. } | Change::Join { .. }, _) => true,
-            (Change::Invite { invitee: Invitee::NewUser { .. }, .. }, _) => self.is_admin(author),
+            (Change::Invite { invitee: Invitee::NewUser { .. }, .. } | Change::Keeper { .. }, _) => {
+                self.is_admin(author)
+            }
             (Change::Add { .. }, Some(circle)) => self.manages(author, circle),
             (Change::Remove { users, .. }, Some(circle)) => self.may_remove(author, circle, users),
             (Change::Revoke { users, devices }, _) => {
@@ -120,6 +124,8 @@ impl Members {
                 self.devices.retain(|id, user| stays(id, user));
                 self.codes.retain(|id, code| stays(id, &code.user) && self.devices.contains_key(&code.maker));
             }
+            Change::Keeper { user, trusted: true } => self.keepers.extend([*user]),
+            Change::Keeper { user, trusted: false } => self.keepers.retain(|keeper| keeper != user),
             _ => {}
         }
         Ok(())
@@ -194,6 +200,21 @@ impl Members {
 
     pub fn is_admin(&self, device: DeviceId) -> bool {
         self.devices.get(&device).is_some_and(|user| self.admins.contains(user))
+    }
+
+    pub fn may_keep(&self, device: DeviceId) -> bool {
+        self.is_admin(device) || self.devices.get(&device).is_some_and(|user| self.keepers.contains(user))
+    }
+
+    /// Whether nobody is there to second this user's checkpoints: no other writer, or in the store no two keepers.
+    pub fn has_no_second(&self, audience: Audience, publisher: UserId) -> bool {
+        let Some(circle) = audience.circle() else {
+            return self.keepers.iter().filter(|it| self.devices.values().any(|user| user == *it)).count()
+                < 2;
+        };
+        self.circles[&circle]
+            .iter()
+            .all(|(user, _)| *user == publisher || self.read_only.contains(&(circle, *user)))
     }
 
     pub fn is_read_only(&self, device: DeviceId, audience: Audience) -> bool {

@@ -79,6 +79,8 @@ pub struct Checker {
     pub resolving: BTreeSet<(usize, u64)>,
     pub shelves: checkpoints::Shelves,
     trimmed: trimming::Trimmed,
+    /// The audiences whose rows are on no reader's device and cannot be had from the engine. Only they need not load.
+    pub beyond_repair: BTreeSet<Audience>,
     /// A device that a test has misled on purpose, and whose rows it judges by itself.
     misled: Option<usize>,
 }
@@ -134,6 +136,9 @@ impl Checker {
     pub fn check_healed(&mut self, phone: usize, device: &Device) -> Checked {
         self.watched[phone].sight = readers::Sight::default();
         self.look_at(phone, device)?;
+        if self.beyond_repair.contains(&Audience::Store) {
+            return Ok(());
+        }
         self.check_drained(phone, device)?;
         self.watched[phone].user.map_or(Ok(()), |_| self.check_arrived(phone, device))
     }

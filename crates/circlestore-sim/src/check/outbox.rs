@@ -145,10 +145,14 @@ impl Checker {
     }
 
     pub(super) fn check_drained(&self, phone: usize, device: &Device) -> Checked {
-        // Only a device that reads none of a write's audiences may be left without its verdict, and it says so.
+        // A write may lack a verdict only if its device can load none of its audiences. If it has lost them all, it says so.
         let is_excused = |listed: &Listed| {
-            let reads = |audience| self.members.reads(self.watched[phone].id, audience);
-            listed.error == OutboxItem::NO_VERDICT && !self.audiences_of(phone, listed.id).any(reads)
+            let mut read = self
+                .audiences_of(phone, listed.id)
+                .filter(|it| self.members.reads(self.watched[phone].id, *it))
+                .peekable();
+            (listed.error == OutboxItem::NO_VERDICT || read.peek().is_some())
+                && read.all(|it| self.beyond_repair.contains(&it))
         };
         match list(device)?.into_iter().find(|listed| listed.is_undecided() && !is_excused(listed)) {
             Some(Listed { id, state, .. }) => {

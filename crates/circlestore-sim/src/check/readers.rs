@@ -206,7 +206,7 @@ impl Checker {
         let (id, sight) = (self.watched[phone].id, &self.watched[phone].sight);
         let due = self.members.audiences_of(id);
         ensure!(
-            sight.ready == due && sight.listed == due,
+            sight.ready == &due - &self.beyond_repair && sight.listed == due,
             Liveness,
             "d{phone} ends with {:?}, not {due:?}",
             sight.ready

@@ -5,11 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use circlestore::Audience;
+use circlestore::{Audience, Epoch};
 use circlestore_protocol::{Hash, Position};
 use circlestore_relay::record::Filing;
 
-use super::Checker;
+use super::{Checker, checkpoints::Shelved};
 use crate::violation::{Checked, ensure, violation};
 
 #[derive(Default)]
@@ -57,43 +57,79 @@ impl Checker {
         Ok(())
     }
 
-    /// Each audience has a base, and tiers after it, that reach all that has gone. `chunks` are those in the engine.
+    /// Checkpoints reach all that has gone, and not on the word of one user, unless nobody could second it. `chunks`
+    /// are those in the engine.
     pub fn check_covered(&self, chunks: &BTreeSet<Hash>) -> Checked {
         for (&audience, &gone) in self.trimmed.latest.iter().filter(|_| self.is_watching) {
-            let whole = self.shelves.manifests.iter().filter(|(position, it)| {
-                let is_whole = it.manifest.chunks().all(|chunk| chunks.contains(&chunk.hash));
-                it.audience == audience
-                    && self.is_old(**position)
-                    && !self.trimmed.gone.contains(position)
-                    && is_whole
-            });
-            let mut manifests: Vec<_> = whole.map(|(_, it)| &it.manifest).collect();
-            manifests.sort_by_key(|manifest| manifest.through);
-            let reach = manifests.iter().fold(Position::START, |reach, manifest| match manifest.from {
-                Some(from) if reach < from || reach == Position::START => reach,
-                _ => manifest.through,
-            });
+            let kept = self.kept(audience, chunks).filter(|(position, _)| self.is_old(*position));
+            let kept: Vec<_> = kept.map(|(_, it)| it).collect();
+            let furthest = reach(kept.iter().copied());
             ensure!(
-                gone <= reach.0,
+                gone <= furthest,
                 Saved,
-                "{audience} is trimmed to {gone}, and checkpoints cover it to {reach}"
+                "{audience} is trimmed to {gone}, and checkpoints cover it to {furthest}"
+            );
+            let without =
+                |user| reach(kept.iter().copied().filter(|it| it.stood_alone || it.publisher != user));
+            let relied_on = kept.iter().map(|it| it.publisher).find(|user| without(*user) < gone);
+            ensure!(
+                relied_on.is_none(),
+                Saved,
+                "{audience} is trimmed to {gone} on the word of {relied_on:?} alone"
             );
         }
         Ok(())
+    }
+
+    /// Whether what the engine still has leads to an audience's true rows, for readers who hold these epochs' keys.
+    ///
+    /// A reset can give up any other epoch, but then the checkpoints since it began are spoiled.
+    pub fn has_a_true_route(
+        &self,
+        audience: Audience,
+        held: &BTreeSet<Epoch>,
+        chunks: &BTreeSet<Hash>,
+    ) -> bool {
+        let is_lost = |epoch: &Epoch| !held.contains(epoch) && !self.void.contains(&(audience, *epoch));
+        let parts = self.entries().filter_map(|(at, entry)| Some((at, entry.write()?.part(audience)?.epoch)));
+        let unreadable: Vec<_> = parts.filter(|(_, epoch)| is_lost(epoch)).collect();
+        let leads_to = |goal: u64, before: u64| {
+            let is_good = |(at, it): &(u64, &Shelved)| {
+                *at < before && !it.is_false && !it.is_void && !is_lost(&it.epoch)
+            };
+            reach(self.kept(audience, chunks).filter(is_good).map(|(_, it)| it)) >= goal
+        };
+        let gone = self.trimmed.latest(audience);
+        leads_to(unreadable.last().map_or(gone, |(at, _)| gone.max(*at)), u64::MAX)
+            || unreadable.first().is_some_and(|(_, epoch)| leads_to(gone, self.opening_of(audience, *epoch)))
+    }
+
+    /// The audience's checkpoints that the engine still has whole.
+    fn kept(&self, audience: Audience, chunks: &BTreeSet<Hash>) -> impl Iterator<Item = (u64, &Shelved)> {
+        self.shelves.manifests.iter().map(|(position, it)| (*position, it)).filter(move |(position, it)| {
+            it.audience == audience
+                && !self.trimmed.gone.contains(position)
+                && it.manifest.chunks().all(|chunk| chunks.contains(&chunk.hash))
+        })
     }
 
     pub(super) fn note_logged(&mut self) {
         self.trimmed.logged_at.push(self.diary.now());
     }
 
-    /// Whether an entry had been in the log for the retention when a later one came.
-    pub(super) fn was_old(&self, position: u64, later: u64) -> bool {
-        let logged_at = |position: u64| self.trimmed.logged_at[position as usize - 1];
-        logged_at(later) - logged_at(position) >= self.trimmed.retention_ms
-    }
-
     /// Whether an entry has been in the log for the retention.
     pub(super) fn is_old(&self, position: u64) -> bool {
         self.diary.now() - self.trimmed.logged_at[position as usize - 1] >= self.trimmed.retention_ms
     }
+}
+
+/// How far a base, and tiers after it, lead.
+fn reach<'a>(checkpoints: impl Iterator<Item = &'a Shelved>) -> u64 {
+    let mut manifests: Vec<_> = checkpoints.map(|it| &it.manifest).collect();
+    manifests.sort_by_key(|manifest| manifest.through);
+    let reach = manifests.iter().fold(Position::START, |reach, manifest| match manifest.from {
+        Some(from) if reach < from || reach == Position::START => reach,
+        _ => manifest.through,
+    });
+    reach.0
 }

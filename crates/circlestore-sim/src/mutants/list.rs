@@ -121,10 +121,13 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
 
     Mutant { name: "trimming-takes-the-manifests-too", breaks: Saved, edits: &[
-        edit("circlestore-relay/src/trimming/sweep.rs", "&& !floors.cover(audience).contains(&position)", ""),
+        edit("circlestore-relay/src/trimming/sweep.rs", "&& !floors.stands_on(audience, position)", ""),
     ]},
     Mutant { name: "jump-takes-own-writes-as-applied", breaks: Outcome, edits: &[
         edit("circlestore/src/sync/verdicts.rs", "match losses.into_iter().flatten()", "match losses.into_iter().flatten().take(0)"),
+    ]},
+    Mutant { name: "a-user-seconds-her-own-base", breaks: Saved, edits: &[
+        edit("circlestore-relay/src/trimming/footing.rs", "user_of(base, rosters) != user_of(second, rosters)", "user_of(base, rosters).is_some()"),
     ]},
     Mutant { name: "one-key-for-all-chunks", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/checkpoints/publish.rs", "AudienceKey::generate(&mut self.device.random())",

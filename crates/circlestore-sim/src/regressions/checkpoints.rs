@@ -312,6 +312,38 @@ fn a_stale_checkpoint_misleads_a_loader_only_until_a_witness_is_back() {
     }
 }
 
+/// Only a loader can see through them, and none comes within the retention. Then no device with the rows is online.
+#[test]
+fn a_members_false_checkpoints_do_not_cost_a_circle_its_history() {
+    for nurse_publishes in [false, true] {
+        stage_with_checkpoints(3, SOON, |world, circle| {
+            world.take_offline(FOUNDER);
+            world.take_offline(NURSE);
+            world.misleader = Some(Misleader::of_chunk_keys(LIAR));
+            for _ in 0..3 {
+                (0..6).try_for_each(|_| world.insert(LIAR, &[circle.into()]))?;
+                world.let_pass(500)?;
+                if nurse_publishes {
+                    world.take_offline(LIAR);
+                    (world.phones[NURSE].offline_until, world.phones[NURSE].rules.load) = (0, false);
+                    (0..12).try_for_each(|_| world.insert(NURSE, &[circle.into()]))?;
+                    world.let_pass(500)?;
+                    world.take_offline(NURSE);
+                    world.phones[LIAR].offline_until = 0;
+                }
+            }
+            world.misleader = None;
+            world.set_rules(FOUNDER, |rules| rules.first_weight = u64::MAX);
+            world.phones[FOUNDER].offline_until = 0;
+            world.fill(Store)?;
+            let (new, gone) = (world.link_to(FOUNDER)?, [FOUNDER, NURSE, LIAR]);
+            gone.into_iter().for_each(|phone| world.take_offline(phone));
+            world.await_routes(|_, _, _| false)?;
+            world.checker.check_healed(new, world.phones[new].device())
+        });
+    }
+}
+
 #[test]
 fn a_checkpoint_with_a_false_chain_is_disputed_and_not_taken_for_tampering() {
     stage_with_checkpoints(1, SOON, |world, circle| {

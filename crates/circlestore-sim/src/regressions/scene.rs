@@ -13,7 +13,6 @@ use crate::{
         writes::committed,
     },
     diary::Diary,
-    healing::Healed,
     mix::Mix,
     story::{conclude, found},
     violation::Checked,
@@ -64,7 +63,8 @@ fn play(mix: Mix, users: usize, act: impl FnOnce(&mut World, CircleId) -> Checke
         (1..users).try_for_each(|_| world.hire().map(drop))?;
         let circle = world.team(FOUNDER)?;
         act(&mut world, circle)?;
-        assert_eq!(world.heal()?, Healed::Fully);
+        world.heal()?;
+        assert_eq!(world.checker.beyond_repair, [].into());
         conclude(&mut world)
     };
     if let Err(violation) = play() {

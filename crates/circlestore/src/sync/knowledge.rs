@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, Chain, CircleId, Epoch, Keyring, Position, Rosters, StoreId, codec::decode,
+    Audience, Chain, CircleId, DeviceId, Epoch, Keyring, Position, Rosters, StoreId, UserId, codec::decode,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -104,6 +104,10 @@ impl Knowledge {
     /// Whether the relay has neither good checkpoints of an audience nor the writes to replay.
     pub fn is_stuck(&self, audience: Audience) -> bool {
         self.setbacks.get(&audience).is_some_and(|setback| setback.is_stuck)
+    }
+
+    pub fn user_of(&self, device: DeviceId) -> Option<UserId> {
+        self.rosters.store().holder(device).map(|holder| holder.user)
     }
 
     /// The keys that audiences are waiting for.

@@ -197,10 +197,11 @@ impl Syncer {
             let now = database.progress.data.position;
             let tracked = database.rows.tracked_since(audience)?.unwrap_or(now);
             Ok(match held {
-                Some(held) => held.shelf.schedule.due(&rules, rules.first_weight, now, tracked),
+                Some(held) => held.shelf.schedule.due(&rules, rules.first_weight, user, now, tracked),
                 None => database.progress.shelf.schedule.due(
                     &rules,
                     1,
+                    user,
                     now,
                     tracked.max(database.rows.ledger_start()?),
                 ),

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Chain, DeviceId, Entry, Hash, Manifest, Part, Position, Write, codec::digest};
+use circlestore_protocol::{
+    Chain, DeviceId, Entry, Hash, Manifest, Part, Position, UserId, Write, codec::digest,
+};
 use serde::{Deserialize, Serialize};
 
 /// Each level of tiers spans this many of the level below.
@@ -59,6 +61,9 @@ pub(crate) struct Schedule {
     weight: u64,
     /// The latest base, and its number of rows.
     base: Option<(Reach, u64)>,
+    /// Who published that base, and whether another user published the one before.
+    base_by: Option<UserId>,
+    is_seconded: bool,
     levels: [Reach; LEVELS],
 }
 
@@ -129,12 +134,14 @@ impl Schedule {
         }
     }
 
-    pub fn note(&mut self, manifest: &Manifest, contents: &Contents) {
+    pub fn note(&mut self, manifest: &Manifest, contents: &Contents, publisher: Option<UserId>) {
         let reach = Reach { through: manifest.through, weight: contents.schedule.weight.min(self.weight) };
         if manifest.from.is_some() {
             self.levels.get_mut(usize::from(manifest.level)).into_iter().for_each(|level| *level = reach);
             return;
         }
+        self.is_seconded = self.base_by.is_some() && self.base_by != publisher;
+        self.base_by = publisher;
         // Tiers run on across a base, for readers who are only a little behind it, but not across two.
         let earlier =
             self.base.replace((reach, contents.rows)).map_or(reach.through, |(base, _)| base.through);
@@ -151,11 +158,12 @@ impl Schedule {
         self.levels.iter().map(|level| level.through).min().unwrap_or_default()
     }
 
-    /// What is due at `now`, from a publisher who knows what has changed since `tracked`.
+    /// What is due at `now`, from a `user` whose device knows what has changed since `tracked`.
     pub fn due(
         &self,
         rules: &CheckpointRules,
         first_weight: u64,
+        user: Option<UserId>,
         now: Position,
         tracked: Position,
     ) -> Option<Due> {
@@ -181,7 +189,14 @@ impl Schedule {
             Some(level) => {
                 Some(Due { from: Some(self.levels[level].through.max(tracked)), level: level as u8 })
             }
-            None => base.filter(|_| since(last_base) >= rows.max(rules.first_weight)),
+            None => {
+                // Relays trim only under the bases of two users, so the busiest device must not publish them all.
+                let seconds = !self.is_seconded && self.base_by != user;
+                let (weight, age) = (rows.max(rules.first_weight), rules.stale_after);
+                let (weight, age) =
+                    if seconds { (weight.div_ceil(2), age / 2) } else { (weight, age.saturating_mul(FAN)) };
+                base.filter(|_| since(last_base) >= weight || now.0.saturating_sub(last_base.through.0) > age)
+            }
         }
     }
 }

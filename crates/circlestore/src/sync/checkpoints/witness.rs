@@ -83,6 +83,7 @@ impl Batch<'_> {
             let (through, is_base, bytes) = (manifest.through, manifest.from.is_none(), manifest.bytes());
             self.events.push(Event::Published { audience, through, is_base, bytes });
         }
+        let user = self.knowledge.user_of(author);
         let is_voided = self.knowledge.is_voided(audience, position);
         let Some((shelf, _)) = self.shelf(audience).filter(|_| !is_voided) else { return Ok(()) };
         let own =
@@ -97,7 +98,7 @@ impl Batch<'_> {
             ));
             return Ok(());
         };
-        shelf.schedule.note(manifest, contents);
+        shelf.schedule.note(manifest, contents, user);
         let oldest_start = shelf.schedule.oldest_start();
         self.database.rows.forget_changes(audience, oldest_start)?;
         if audience == Audience::Store {

@@ -1,0 +1,108 @@
+//! Choosing the checkpoints that a floor stands on.
+//!
+//! A relay cannot tell a true checkpoint from a false one, and no reader may look within the retention. So a floor
+//! stands on the bases of two different users: whichever of them lies, the other's base and the log after it still
+//! lead to the true rows. One user's word is enough only where nobody else could give theirs.
+
+use circlestore_protocol::{Audience, Epoch, Position, Role, Rosters, UserId};
+
+use super::Floors;
+use crate::{
+    checkpoints::{Listing, covers, ledger_limit},
+    state::LogState,
+};
+
+/// Checkpoints that may stand in for an audience's writes.
+pub(super) struct Footing {
+    /// A chain from nothing. The floor is where it leads.
+    pub cover: Vec<Listing>,
+    /// Another user's base, which leads further.
+    pub second: Option<Listing>,
+}
+
+impl Footing {
+    /// The one that leads furthest, without the manifests that are `unsound`.
+    pub fn best(state: &LogState, floors: &Floors, audience: Audience, unsound: &[Position]) -> Option<Self> {
+        let mut settled = settled(state, floors, audience);
+        settled.retain(|listing| !unsound.contains(&listing.position));
+        let rosters = state.rosters();
+        let both = [Self::unseconded(&settled, rosters, audience), Self::seconded(&settled, rosters)];
+        both.into_iter().flatten().max_by_key(|footing| footing.cover.last().map(|it| it.through.position))
+    }
+
+    pub fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.cover.iter().chain(&self.second)
+    }
+
+    /// The latest base, and the latest before it by another user.
+    fn seconded(settled: &[&Listing], rosters: &Rosters) -> Option<Self> {
+        let mut bases = settled.iter().rev().filter(|listing| listing.from.is_none());
+        let second = *bases.next()?;
+        let first = *bases.find(|base| user_of(base, rosters) != user_of(second, rosters))?;
+        Some(Self { cover: vec![first.clone()], second: Some(second.clone()) })
+    }
+
+    /// The furthest chain that nobody could second: a circle's only writer made it, or the store has no second keeper.
+    fn unseconded(settled: &[&Listing], rosters: &Rosters, audience: Audience) -> Option<Self> {
+        let publishers = publishers(rosters, audience);
+        let stands_alone = |listing: &&Listing| match audience {
+            Audience::Store => publishers.len() < 2,
+            Audience::Circle(_) => publishers.iter().all(|user| Some(*user) == user_of(listing, rosters)),
+        };
+        let covers = covers(settled.iter().copied().filter(stands_alone), Position::START);
+        let cover = covers.iter().next_back()?.listings().into_iter().cloned().collect();
+        Some(Self { cover, second: None })
+    }
+}
+
+/// The users who are counted on for an audience's checkpoints. An admin is only if she has been named a keeper.
+fn publishers(rosters: &Rosters, audience: Audience) -> Vec<UserId> {
+    let store = rosters.store();
+    let Some(circle) = audience.circle() else {
+        let keepers = store.users().filter(|(_, it)| it.span.until.is_none() && it.is_keeper(Rosters::NOW));
+        return keepers.map(|(user, _)| user).collect();
+    };
+    let roles = rosters.circle(circle).into_iter().flat_map(|roster| roster.roles(store, Rosters::NOW));
+    roles.filter(|(_, role)| *role != Role::ReadOnly).map(|(user, _)| user).collect()
+}
+
+fn user_of(listing: &Listing, rosters: &Rosters) -> Option<UserId> {
+    rosters.store().holder(listing.publisher).map(|holder| holder.user)
+}
+
+/// The listings that have stood for the retention and that no foreseeable reset would spoil, in order of `through`.
+fn settled<'a>(state: &'a LogState, floors: &Floors, audience: Audience) -> Vec<&'a Listing> {
+    // A floor bars resets, so a circle gets none while the store's keeps all its writes from being trimmed.
+    let shelf = state.catalogue().shelf(audience);
+    let shelf = shelf.filter(|it| audience == Audience::Store || floors.through(Audience::Store) > it.start);
+    let listings = shelf.map_or(&[][..], |shelf| &shelf.listings);
+    let ledger = if audience == Audience::Store { ledger_limit(state, floors) } else { Rosters::NOW };
+    let resettable = [
+        earliest_ask(state.rosters(), audience),
+        audience.circle().and_then(|_| next_store_epoch(state.rosters(), floors)),
+        floors.holds.get(&audience).map(|hold| hold.since),
+    ];
+    let resettable = resettable.into_iter().flatten().min().unwrap_or(Rosters::NOW);
+    let is_settled = |it: &&Listing| {
+        it.position <= floors.calendar.old
+            && it.position < resettable
+            && it.spoiled.is_none()
+            && (it.from.is_some() || it.ledger_after <= ledger)
+    };
+    listings.iter().filter(is_settled).collect()
+}
+
+/// Where the earliest epoch began whose key a member still waits for. It may yet be reset, and then be replayed around.
+fn earliest_ask(rosters: &Rosters, audience: Audience) -> Option<Position> {
+    let epochs = rosters.epochs(audience)?;
+    let mut asks = epochs.asks().iter();
+    let (epoch, _) = asks.find(|(_, device)| rosters.access(*device, audience, Rosters::NOW).is_some())?;
+    Some(epochs.get(*epoch)?.span.from)
+}
+
+/// Where the store's first epoch after its floor began. A reset may yet undo what that has cascaded into any circle.
+fn next_store_epoch(rosters: &Rosters, floors: &Floors) -> Option<Position> {
+    let epochs = rosters.epochs(Audience::Store)?;
+    let starts = (1..epochs.next().0).rev().filter_map(|epoch| Some(epochs.get(Epoch(epoch))?.span.from));
+    starts.take_while(|start| *start > floors.through(Audience::Store)).last()
+}

@@ -1,0 +1,136 @@
+//! What a floor may stand on, and how it keeps out of the way of resets.
+
+use std::time::Duration;
+
+use circlestore_protocol::{message::*, *};
+use circlestore_relay::Stepped;
+
+use crate::{publishing::*, world::*};
+
+#[test]
+fn a_circle_is_trimmed_only_up_to_a_base_that_another_user_has_seconded_and_both_are_kept() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let code = world.code(bob, |keys| Intent::Link { keys, expires: u64::MAX });
+    let (ward, bobs_tablet) = (circle.into(), world.join(&code));
+    let covered = world.write(bob, &[ward]);
+    world.base(bob, ward);
+    let first = world.base(bobs_tablet, ward);
+    world.tier(cy, ward, first);
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    assert!(world.has(covered));
+
+    let between = world.write(bob, &[ward]);
+    let second = world.base(cy, ward);
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    assert!(!world.has(covered) && world.has(between));
+    assert!(world.has_chunk(first.chunk) && world.has_chunk(second.chunk));
+}
+
+#[test]
+fn a_circles_only_writer_needs_no_second_but_one_who_has_gone_does() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let (ward, write) = (circle.into(), world.write(cy, &[circle.into()]));
+    world.base(cy, ward);
+    let (users, decided_at) = (vec![world[cy].user()], world.head());
+    world.change(bob, Intent::Add { circle, users, role: Role::ReadOnly, decided_at });
+    world.open(bob, ward);
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    assert!(world.has(write));
+
+    let own = world.base(bob, ward);
+    world.base(ADA, STORE);
+    world.outlive_retention();
+    assert!(!world.has(write) && !world.has(own.through));
+}
+
+#[test]
+fn a_store_with_two_named_keepers_is_trimmed_on_the_word_of_neither_alone() {
+    let (mut world, bob, cy, _) = World::with_circle(eager());
+    for keeper in [bob, cy] {
+        world.change(ADA, Intent::Keeper { user: world[keeper].user(), trusted: true });
+    }
+    let write = world.write(ADA, &[STORE]);
+    world.base(bob, STORE);
+    world.outlive_retention();
+    assert!(world.has(write));
+    world.base(cy, STORE);
+    world.outlive_retention();
+    assert!(!world.has(write));
+}
+
+#[test]
+fn a_reset_may_not_give_up_the_checkpoint_that_the_log_was_trimmed_for() {
+    let mut world = World::with(eager());
+    world.write(ADA, &[STORE]);
+    world.open(ADA, STORE);
+    let base = world.base(ADA, STORE);
+    world.outlive_retention();
+    world.open(ADA, STORE);
+
+    world.read(ADA);
+    let reset = world[ADA].change(Intent::Open { audience: STORE, void: vec![Epoch(1), Epoch(2)] });
+    assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
+    world.change(ADA, Intent::Open { audience: STORE, void: vec![Epoch(2)] });
+    assert_eq!(positions(&world.survey(ADA, STORE)), [base.position]);
+}
+
+fn reset_of(world: &mut World, epoch: u32) -> Submission {
+    world.read(ADA);
+    world[ADA].change(Intent::Open { audience: STORE, void: vec![Epoch(epoch)] })
+}
+
+#[test]
+fn a_reset_is_refused_under_a_floor_that_its_own_relay_has_not_heard_of() {
+    let mut world = World::with(eager());
+    world.open(ADA, STORE);
+    let base = world.base(ADA, STORE);
+    Stepped::new(world.engine.clone(), eager(), 3).advance(Duration::from_millis(2 * RETENTION_MS));
+    let reset = reset_of(&mut world, 1);
+    assert_eq!(world.submit(ADA, &reset), Err(Refusal::Trimmed(base.position)));
+}
+
+#[test]
+fn no_relay_raises_a_floor_over_a_reset_that_is_on_its_way_into_the_log() {
+    for is_saved in [true, false] {
+        let mut world = World::with(eager());
+        let write = world.write(ADA, &[STORE]);
+        world.open(ADA, STORE);
+        world.base(ADA, STORE);
+        let reset = reset_of(&mut world, 1);
+        world.engine.hold_appends(true);
+        world.post(ADA, &reset);
+        assert!(world.engine.has_held_append());
+
+        Stepped::new(world.engine.clone(), eager(), 3).advance(Duration::from_millis(2 * RETENTION_MS));
+        world.engine.hold_appends(false);
+        if is_saved {
+            world.engine.commit()
+        } else {
+            world.engine.discard()
+        }
+        world.outlive_retention();
+        assert!(world.has(write));
+
+        world.reconnect(ADA);
+        world.rewind(ADA);
+        if is_saved {
+            world.base(ADA, STORE);
+        } else {
+            world.open(ADA, STORE);
+        }
+        world.outlive_retention();
+        assert!(!world.has(write), "the hold ends with the next opening");
+    }
+}
+
+#[test]
+fn a_circle_can_be_reset_under_an_old_checkpoint_while_none_of_its_writes_is_trimmed() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    world.base(cy, circle.into());
+    world.base(bob, circle.into());
+    world.outlive_retention();
+    world.change(bob, Intent::Open { audience: circle.into(), void: vec![Epoch(0)] });
+}

@@ -1,0 +1,164 @@
+//! What people do about a device that still lacks a key or a route once the faults have stopped, as the guides tell
+//! them to. An audience is beyond repair only if no remedy could exist.
+
+use std::collections::BTreeSet;
+
+use circlestore::{Audience, AudienceState, Epoch, Standing};
+
+use crate::{
+    actions::membership::{queue, reset_from},
+    healing::{PATIENCE_MS, STEP_MS},
+    violation::{Checked, ensure, violation},
+    world::World,
+};
+
+/// How long members have to answer an ask for a key, or to replace a false checkpoint.
+const HELP_PATIENCE_MS: u64 = 5_000;
+const ROUNDS: usize = 16;
+
+impl World {
+    /// Goes on until every device has each of its audiences that is not beyond repair.
+    pub fn repair(&mut self) -> Checked {
+        for _ in 0..ROUNDS {
+            if self.lacking().is_empty() && self.without_a_route().is_empty() {
+                return Ok(());
+            }
+            self.let_pass(HELP_PATIENCE_MS)?;
+            self.settle()?;
+            // A device that lacks the store can do little else, so the store comes first.
+            let troubles = self.lacking().into_iter().map(|it| (it, false));
+            let troubles = troubles.chain(self.without_a_route().into_iter().map(|it| (it, true)));
+            match troubles.min_by_key(|((_, audience), _)| *audience) {
+                Some(((_, audience), _)) if self.is_beyond_repair(audience)? => self.write_off(audience),
+                Some(((_, audience), true)) => self.appoint_a_publisher(audience)?,
+                Some(((phone, audience), false)) => self.give_up_key(phone, audience)?,
+                None => {}
+            }
+            self.settle()?;
+        }
+        let (keys, routes) = (self.lacking(), self.without_a_route());
+        Err(violation!(Liveness, "nothing helps: {keys:?} lack a key, and {routes:?} a route"))
+    }
+
+    /// Waits until no device is without a route to an audience, but those that are excused.
+    pub fn await_routes(&mut self, is_excused: impl Fn(&Self, usize, Audience) -> bool) -> Checked {
+        let deadline = self.now() + PATIENCE_MS;
+        self.settle()?;
+        while let Some((phone, audience)) =
+            self.without_a_route().into_iter().find(|(phone, audience)| !is_excused(self, *phone, *audience))
+        {
+            ensure!(self.now() < deadline, Liveness, "d{phone} finds no route to {audience}");
+            self.let_pass(10 * STEP_MS)?;
+            self.settle()?;
+        }
+        Ok(())
+    }
+
+    /// The devices that are waiting for a key.
+    pub fn lacking(&self) -> Vec<(usize, Audience)> {
+        self.waiting(true)
+    }
+
+    pub fn without_a_route(&self) -> Vec<(usize, Audience)> {
+        self.waiting(false)
+    }
+
+    /// The devices at rest that lack an audience, for want of a key or else of a route.
+    fn waiting(&self, for_a_key: bool) -> Vec<(usize, Audience)> {
+        let lacks = |phone: usize| match self.phones[phone].standing() {
+            Standing::BadKey(Audience::Store, _) => Vec::from_iter(for_a_key.then_some(Audience::Store)),
+            Standing::BadCheckpoint(Audience::Store) => {
+                Vec::from_iter((!for_a_key).then_some(Audience::Store))
+            }
+            Standing::BadKey(..) | Standing::BadCheckpoint(_) => {
+                let audiences = self.phones[phone].device().status().into_iter().flat_map(|it| it.audiences);
+                let hidden = audiences.filter(|(_, it)| it.state == AudienceState::Reloading);
+                hidden.filter(|(_, it)| it.error.is_some() == for_a_key).map(|(circle, _)| circle).collect()
+            }
+            _ => Vec::new(),
+        };
+        let all =
+            self.present().into_iter().flat_map(|phone| lacks(phone).into_iter().map(move |it| (phone, it)));
+        all.filter(|(_, audience)| !self.checker.beyond_repair.contains(audience)).collect()
+    }
+
+    fn has_rows(&self, phone: usize, audience: Audience) -> bool {
+        let phone = &self.phones[phone];
+        let is_behind = matches!(
+            phone.standing(),
+            Standing::BadCheckpoint(Audience::Store) | Standing::BadKey(Audience::Store, _)
+        );
+        let status = phone.device().status().ok().and_then(|mut status| status.audiences.remove(&audience));
+        !is_behind && status.is_some_and(|it| it.state == AudienceState::Ready)
+    }
+
+    /// No reader's device has the rows, and the engine no route to them that any reader could open.
+    fn is_beyond_repair(&mut self, audience: Audience) -> Checked<bool> {
+        let (held, chunks) = (self.epochs_held(audience)?, self.relays.chunks(self.store));
+        Ok(!self.present().into_iter().any(|phone| self.has_rows(phone, audience))
+            && !self.checker.has_a_true_route(audience, &held, &chunks))
+    }
+
+    fn write_off(&mut self, audience: Audience) {
+        self.diary.note(|| format!("{audience} is beyond repair"));
+        self.diary.count(if audience == Audience::Store {
+            "beyond repair: the store"
+        } else {
+            "beyond repair: a circle"
+        });
+        self.checker.beyond_repair.insert(audience);
+        if audience == Audience::Store {
+            self.checker
+                .beyond_repair
+                .extend(self.checker.members.circles.keys().map(|it| Audience::from(*it)));
+        }
+    }
+
+    /// If none of the devices that have the rows may publish them, one is given the right.
+    fn appoint_a_publisher(&mut self, audience: Audience) -> Checked {
+        let holders: Vec<_> = self.present().into_iter().filter(|it| self.has_rows(*it, audience)).collect();
+        let publishes = |phone: &usize| {
+            let (members, phone) = (&self.checker.members, &self.phones[*phone]);
+            match audience {
+                Audience::Store => phone.rules.keeper && members.may_keep(phone.device().id()),
+                Audience::Circle(_) => !members.is_read_only(phone.device().id(), audience),
+            }
+        };
+        let Some(&phone) = holders.first().filter(|_| !holders.iter().any(publishes)) else { return Ok(()) };
+        self.diary.count("publisher appointed");
+        self.phones[phone].rules.keeper |= audience == Audience::Store;
+        self.hang_up(phone);
+        let (manager, user) = (self.manager_of(audience)?, self.phones[phone].device().user()?);
+        queue(self, manager, &format!("let d{phone} publish {audience}"), true, |device| match audience {
+            Audience::Store => device.trust_keeper(user, true),
+            Audience::Circle(circle) => device.add_members(circle, &[user], false),
+        })
+    }
+
+    /// A reset is only for a key that no member could have given again.
+    fn give_up_key(&mut self, needy: usize, audience: Audience) -> Checked {
+        if let Standing::BadKey(of, epoch) = self.phones[needy].standing() {
+            let is_held = self.epochs_held(of)?.contains(&epoch);
+            ensure!(!is_held, Liveness, "d{needy} waits for epoch {} of {of}, which a member holds", epoch.0);
+        }
+        let manager = self.manager_of(audience)?;
+        reset_from(self, manager, audience)
+    }
+
+    fn epochs_held(&mut self, audience: Audience) -> Checked<BTreeSet<Epoch>> {
+        let mut held = BTreeSet::new();
+        for phone in self.present() {
+            let keys = self.phones[phone].keys_on_disk()?.into_iter();
+            held.extend(keys.filter(|(of, ..)| *of == audience).map(|(_, epoch, _)| epoch));
+        }
+        Ok(held)
+    }
+
+    fn manager_of(&mut self, audience: Audience) -> Checked<usize> {
+        let may = |world: &World, phone: usize| {
+            let (members, id) = (&world.checker.members, world.phones[phone].device().id());
+            audience.circle().map_or(members.is_admin(id), |circle| members.manages(id, circle))
+        };
+        self.any_phone(may).ok_or_else(|| violation!(Liveness, "{audience} has nobody to manage it"))
+    }
+}
