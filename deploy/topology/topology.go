@@ -4,6 +4,7 @@ package topology
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -43,6 +44,8 @@ type Machine struct {
 // Cluster is the contents of cluster.json, the same on every machine.
 type Cluster struct {
 	Machines [3]Machine `json:"machines"`
+	// FurtherRelays are machines that run a relay and nothing else.
+	FurtherRelays []Machine `json:"further_relays,omitempty"`
 	// ElectionMillis is how long etcd's followers wait for a silent leader, at least; at most twice that.
 	ElectionMillis uint `json:"election_ms"`
 	// EtcdQuotaBytes is the size of etcd's file at which it refuses writes until the tail is trimmed.
@@ -65,14 +68,18 @@ type Node struct {
 func (c Cluster) Nodes(kinds ...Kind) []Node {
 	var nodes []Node
 	for _, kind := range kinds {
-		for i, machine := range c.Machines {
+		machines := c.Machines[:]
+		if kind == Relay {
+			machines = slices.Concat(machines, c.FurtherRelays)
+		}
+		for i, machine := range machines {
 			nodes = append(nodes, Node{fmt.Sprintf("%s-%d", kind, i+1), kind, machine})
 		}
 	}
 	return nodes
 }
 
-// AllNodes lists the nine nodes, each kind after those it depends on.
+// AllNodes lists every node, each kind after those it depends on.
 func (c Cluster) AllNodes() []Node { return c.Nodes(Etcd, Postgres, Relay) }
 
 // Node finds a node by name.
@@ -82,7 +89,7 @@ func (c Cluster) Node(name string) (Node, error) {
 			return node, nil
 		}
 	}
-	return Node{}, fmt.Errorf("no node is named %q: names are etcd-N, postgres-N and relay-N, with N from 1 to 3", name)
+	return Node{}, fmt.Errorf("no node is named %q: names are etcd-N, postgres-N and relay-N, with N from 1", name)
 }
 
 // Named finds several nodes by name.

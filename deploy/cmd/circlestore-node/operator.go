@@ -20,9 +20,9 @@ const defaultFirstPort = 7400
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		{
-			Use:   "issue DIR HOST[:FIRST-PORT] HOST[:FIRST-PORT] HOST[:FIRST-PORT]",
+			Use:   "issue DIR HOST[:FIRST-PORT] HOST[:FIRST-PORT] HOST[:FIRST-PORT] [RELAY-HOST[:FIRST-PORT]...]",
 			Short: "Write an identity folder for each node and for the operator; run again to renew them",
-			Args:  cobra.ExactArgs(4),
+			Args:  cobra.MinimumNArgs(4),
 			RunE:  func(_ *cobra.Command, args []string) error { return issue(args[0], args[1:]) },
 		},
 		asOperator("status OPERATOR", "Show each etcd and PostgreSQL node; fails unless all serve", cobra.ExactArgs(1), status),
@@ -49,7 +49,7 @@ func asOperator(use, short string, expected cobra.PositionalArgs, run operation)
 }
 
 func issue(dir string, addresses []string) (err error) {
-	var machines [3]topology.Machine
+	machines := make([]topology.Machine, len(addresses))
 	for i, address := range addresses {
 		host, port, hasPort := strings.Cut(address, ":")
 		machines[i] = topology.Machine{Host: host, FirstPort: defaultFirstPort}
@@ -59,7 +59,9 @@ func issue(dir string, addresses []string) (err error) {
 			}
 		}
 	}
-	return topology.Issue(dir, topology.New(machines))
+	cluster := topology.New([3]topology.Machine(machines))
+	cluster.FurtherRelays = machines[3:]
+	return topology.Issue(dir, cluster)
 }
 
 func status(ctx context.Context, operator *topology.Identity, _ []string) (err error) {
