@@ -38,6 +38,10 @@ use crate::{
     output::Output,
 };
 
+/// The C library's allocator took a sixth of a relay's time while devices were connecting.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     signals::survive_file_size_limit();
     // A line that does not parse must still fail as JSON.

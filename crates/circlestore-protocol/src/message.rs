@@ -329,4 +329,6 @@ pub enum ToDevice {
     },
     /// Answers `Audit`.
     Audit(AuditPage),
+    /// Says only that the relay is working through a queue, in which this device has a place. It may come at any time.
+    Wait,
 }

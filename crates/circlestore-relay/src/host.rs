@@ -18,6 +18,16 @@ pub trait Host: Send + Sync + 'static {
     /// Runs a task beside the others.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
+    /// Runs a task that takes turns with the sessions, if they have threads of their own.
+    fn spawn_among_sessions(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
+    /// How many sessions can run at one moment.
+    fn session_threads(&self) -> usize {
+        1
+    }
+
     /// Bytes that no device can predict.
     fn nonce(&self) -> [u8; 16];
 }

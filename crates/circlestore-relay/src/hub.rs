@@ -21,14 +21,18 @@ use crate::{
     checkpoints::ChunkCache,
     engine::{Engine, EngineError},
     metrics::{Counted, Metrics},
+    read_queue::ReadQueue,
     sequencer::{Router, Sequencer},
     session,
     store::Store,
     trimming::trim_stores,
+    turnstile::{Order, Turnstile},
 };
 
 /// A store that nobody has used for one to two times this long is closed.
 const IDLE: Duration = Duration::from_secs(300);
+/// For each thread. Between two waves of live sessions, those that are catching up get about two thirds of the time.
+const PAGES_A_ROUND: usize = 8;
 const READY_WITHIN: Duration = Duration::from_secs(2);
 
 /// What all of a relay's stores share.
@@ -39,6 +43,8 @@ pub(crate) struct Site {
     pub limits: Limits,
     pub metrics: Metrics,
     pub chunks: ChunkCache,
+    pub reads: ReadQueue,
+    pub catching_up: Turnstile,
     alarms: Mutex<BTreeMap<StoreId, Alarm>>,
     draining: AtomicBool,
 }
@@ -79,7 +85,7 @@ impl Hub {
         limits: Limits,
         creation: Creation,
     ) -> Arc<Self> {
-        let (chunks, alarms, draining, slots) = Default::default();
+        let (chunks, reads, alarms, draining, slots) = Default::default();
         let site = Arc::new(Site {
             engine,
             router,
@@ -87,6 +93,8 @@ impl Hub {
             limits,
             metrics: Metrics::new(),
             chunks,
+            reads,
+            catching_up: Turnstile::new(PAGES_A_ROUND * host.session_threads(), Order::OldestFirst),
             alarms,
             draining,
         });

@@ -29,6 +29,7 @@ mod hub;
 mod limits;
 mod log;
 mod metrics;
+mod read_queue;
 pub mod record;
 pub mod sequencer;
 mod server;
@@ -37,6 +38,7 @@ mod state;
 mod stepped;
 mod store;
 mod trimming;
+mod turnstile;
 
 pub use alarm::{Alarm, Unserved};
 pub use creation::Creation;

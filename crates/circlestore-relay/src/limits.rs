@@ -33,7 +33,7 @@ pub struct Limits {
     /// The size of a page of catch-up
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().page_bytes))]
     pub page_bytes: usize,
-    /// How much of each open store's log is served from memory
+    /// How much memory the open stores share for the latest of their logs
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().tail_bytes))]
     pub tail_bytes: usize,
     /// How much log passes between snapshots, unless twice the last snapshot's size is more
@@ -72,7 +72,7 @@ impl Default for Limits {
             blocks_per_second: 70_000 * cores,
             heartbeat_ms: 500,
             page_bytes: 256 << 10,
-            tail_bytes: 16 << 20,
+            tail_bytes: 128 << 20,
             snapshot_bytes: 16 << 20,
             retention: Duration::from_secs(7 * 24 * 3600),
             upload_bytes: 1 << 30,

@@ -25,17 +25,19 @@ pub(crate) struct Store {
     pub sequencer: Arc<dyn Sequencer>,
     local: Arc<Local>,
     allowances: Mutex<BTreeMap<DeviceId, Arc<Allowance>>>,
-    tasks: AbortHandle,
+    tasks: [AbortHandle; 2],
     _counted: Counted,
 }
 
 impl Store {
     pub async fn open(site: Arc<Site>, id: StoreId) -> Result<Arc<Self>, Unserved> {
-        let follower = Follower::open(site.clone(), id).await?;
+        let (follower, heads) = Follower::open(site.clone(), id).await?;
         let log = follower.log().clone();
-        let (following, tasks) =
-            abortable(join3(follower.run(), log.clone().make_waves(), log.clone().heed_router()));
+        let (following, upkeep) = abortable(join3(follower.run(), heads.run(), log.clone().heed_router()));
+        let (waking, waves) = abortable(log.clone().make_waves());
         site.host.spawn(following.map(drop).boxed());
+        site.host.spawn_among_sessions(waking.map(drop).boxed());
+        let tasks = [upkeep, waves];
         let local = Arc::new(Local::start(log.clone()));
         let sequencer = site.router.route(id, local.clone());
         let _counted = Counted::new(&site.metrics.open_stores);
@@ -57,6 +59,6 @@ impl Sequencer for Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.tasks.abort();
+        self.tasks.iter().for_each(AbortHandle::abort);
     }
 }

@@ -16,6 +16,7 @@ use std::{
 use circlestore_protocol::StoreId;
 use circlestore_relay::sequencer::{Router, Sequencer};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio_rustls::TlsConnector;
 
 use self::route::Route;
@@ -29,16 +30,19 @@ pub(crate) struct ByLease {
     holder: Arc<Holder>,
     tls: Option<TlsConnector>,
     routes: Mutex<BTreeMap<StoreId, Weak<Route>>>,
+    /// A session opens a store, but its route must not run among the sessions.
+    upkeep: Handle,
 }
 
 impl ByLease {
     pub fn new(holder: Arc<Holder>, tls: Option<TlsConnector>) -> Self {
-        Self { holder, tls, routes: Mutex::default() }
+        Self { holder, tls, routes: Mutex::default(), upkeep: Handle::current() }
     }
 }
 
 impl Router for ByLease {
     fn route(&self, store: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
+        let _threads = self.upkeep.enter();
         let route = Arc::new(Route::start(store, local, self.holder.clone(), self.tls.clone()));
         let mut routes = self.routes.lock();
         routes.retain(|_, route| route.strong_count() > 0);

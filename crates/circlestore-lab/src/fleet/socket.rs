@@ -123,9 +123,12 @@ impl Socket {
     }
 
     pub async fn receive(&mut self) -> Result<ToDevice> {
-        match decode(&self.receive_bytes().await?)? {
-            ToDevice::Bye(farewell) => bail!("the relay said {farewell:?}"),
-            message => Ok(message),
+        loop {
+            match decode(&self.receive_bytes().await?)? {
+                ToDevice::Wait => {}
+                ToDevice::Bye(farewell) => bail!("the relay said {farewell:?}"),
+                message => return Ok(message),
+            }
         }
     }
 }

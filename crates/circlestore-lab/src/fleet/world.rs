@@ -21,6 +21,7 @@ pub struct World {
     pub data: Data,
     pub population: Population,
     pub dialer: Dialer,
+    pub first_relay: Option<usize>,
     pub clock: Clock,
 }
 

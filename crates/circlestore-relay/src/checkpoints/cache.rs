@@ -56,7 +56,7 @@ impl Log {
     /// A chunk that a manifest names, from the engine. One that is lost or damaged does not stop the store.
     pub async fn chunk(&self, publisher: DeviceId, hash: Hash) -> Result<Option<Bytes>, Unserved> {
         self.site.metrics.chunk_reads.inc();
-        let found = match self.site.engine.chunk(self.id, publisher, hash).await {
+        let found = match self.site.in_turn(self.site.engine.chunk(self.id, publisher, hash)).await {
             Err(EngineError::Corrupt(_)) => None,
             found => found?,
         };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     Audience, Position,
     codec::encode,
-    message::{Block, Mark, ToDevice},
+    message::{self, Mark, ToDevice},
 };
 use parking_lot::RwLock;
 
@@ -22,6 +22,13 @@ pub(crate) struct Shown {
     bytes: Box<[u8]>,
 }
 
+/// An encoded [`ToDevice::Block`].
+#[derive(Debug, Clone)]
+pub(crate) struct Block {
+    pub message: Bytes,
+    pub has_writes: bool,
+}
+
 impl Shown {
     /// The store parts of those records that have one.
     pub fn of<'a>(records: impl Iterator<Item = &'a Record>) -> Self {
@@ -34,32 +41,33 @@ impl Shown {
         Self { count, bytes: bytes.into() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
-    }
-
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }
 }
 
-/// The encoding of a [`ToDevice::Block`] of these entries, without encoding them again.
-pub(crate) fn encode_block(after: Position, through: Mark, entries: &[&Shown]) -> Bytes {
+/// A block of these entries, without encoding them again.
+pub(crate) fn encode_block<'a>(
+    after: Position,
+    through: Mark,
+    entries: impl Iterator<Item = &'a Shown> + Clone,
+) -> Block {
     // The entries come last, as their count and then each in turn.
-    let mut message = encode(&ToDevice::Block(Block { after, through, entries: Vec::new() }));
+    let mut message = encode(&ToDevice::Block(message::Block { after, through, entries: Vec::new() }));
     message.pop();
-    message.extend(encode(&entries.iter().map(|shown| shown.count).sum::<usize>()));
-    message.reserve_exact(entries.iter().map(|shown| shown.bytes()).sum());
-    entries.iter().for_each(|shown| message.extend_from_slice(&shown.bytes));
-    message.into()
+    let count: usize = entries.clone().map(|shown| shown.count).sum();
+    message.extend(encode(&count));
+    message.reserve_exact(entries.clone().map(|shown| shown.bytes()).sum());
+    entries.for_each(|shown| message.extend_from_slice(&shown.bytes));
+    Block { message: message.into(), has_writes: count > 0 }
 }
 
 /// The latest live blocks. Two positions decide a block's bytes, whoever it is for.
 #[derive(Default)]
-pub(crate) struct SharedBlocks(RwLock<VecDeque<((Position, Position), Bytes)>>);
+pub(crate) struct SharedBlocks(RwLock<VecDeque<((Position, Position), Block)>>);
 
 impl SharedBlocks {
-    pub fn get_or_encode(&self, after: Position, through: Position, encode: impl FnOnce() -> Bytes) -> Bytes {
+    pub fn get_or_encode(&self, after: Position, through: Position, encode: impl FnOnce() -> Block) -> Block {
         if let Some((_, block)) = self.0.read().iter().find(|(ends, _)| *ends == (after, through)) {
             return block.clone();
         }

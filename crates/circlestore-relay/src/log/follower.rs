@@ -8,7 +8,7 @@ use circlestore_protocol::{Audience, StoreId};
 use futures_util::StreamExt;
 
 use super::{
-    Log, OUT_OF_TOUCH, Tick, View,
+    Heads, Kept, Log, OUT_OF_TOUCH, View,
     rebuilding::{Rebuilt, rebuild},
 };
 use crate::{Alarm, Unserved, engine::Batch, hub::Site};
@@ -19,16 +19,21 @@ pub(crate) struct Follower {
     in_touch: Duration,
     unsnapshotted_bytes: usize,
     snapshot_bytes: usize,
+    /// Its part of what all the tails are counted to take.
+    tail_weight: usize,
 }
 
 impl Follower {
     /// Rebuilds a store's state from its snapshot and the records since.
-    pub async fn open(site: Arc<Site>, store: StoreId) -> Result<Self, Unserved> {
+    pub async fn open(site: Arc<Site>, store: StoreId) -> Result<(Self, Heads), Unserved> {
         let Rebuilt { state, floors, snapshot_bytes, replayed_bytes } = rebuild(&site, store).await?;
         tracing::info!(%store, head = %state.tip().position, replayed_bytes, "store opened");
-        let (in_touch, view) = (site.host.now(), View::new(&site, state, floors));
-        let log = Arc::new(Log::new(site, view));
-        Ok(Self { log, in_touch, unsnapshotted_bytes: replayed_bytes, snapshot_bytes })
+        let (in_touch, view) = (site.host.now(), View::new(state, floors));
+        let (log, heads) = Heads::new(|askers| Log::new(site, view, askers));
+        Ok((
+            Self { log, in_touch, unsnapshotted_bytes: replayed_bytes, snapshot_bytes, tail_weight: 0 },
+            heads,
+        ))
     }
 
     pub fn log(&self) -> &Arc<Log> {
@@ -86,7 +91,7 @@ impl Follower {
             site.host.sleep((site.host.now() - self.in_touch).min(OUT_OF_TOUCH) / 2).await;
             return Err(Unserved::Closed);
         }
-        let head = site.host.within(OUT_OF_TOUCH, self.log.true_head()).await.ok_or(Unserved::Closed)??;
+        let head = site.host.within(OUT_OF_TOUCH, self.log.read_head()).await.ok_or(Unserved::Closed)??;
         Ok(head.position > self.log.head().position)
     }
 
@@ -100,7 +105,7 @@ impl Follower {
     async fn start_over(&mut self) -> Result<(), Unserved> {
         let site = &self.log.site;
         let Rebuilt { state, floors, .. } = rebuild(site, self.log.id).await?;
-        *self.log.view.write() = View::new(site, state, floors);
+        *self.log.view.write() = View::new(state, floors);
         self.beat();
         Ok(())
     }
@@ -126,15 +131,15 @@ impl Follower {
         if let Some(damaged) = filings.iter().find(|it| !it.wraps.iter().all(|wrap| wrap.is_intact())) {
             return Err(Alarm::Damaged(damaged.record.position()));
         }
-        let mut tick = Tick::new(filings, bytes);
+        let records: Vec<_> = filings.into_iter().map(Kept::new).collect();
         let mut view = self.log.view.write();
-        if let Err(alarm) = tick.records().try_for_each(|record| view.state.follow(record)) {
+        if let Err(alarm) = records.iter().try_for_each(|kept| view.state.follow(kept.record())) {
             // The state is now ahead of the tail, so the store stops before anyone can look.
             self.log.note(alarm.clone().into());
             return Err(alarm);
         }
-        tick.address(view.state.rosters());
-        view.tail.push(tick);
+        let View { state, tail, .. } = &mut *view;
+        tail.extend(records, state.rosters());
         self.unsnapshotted_bytes += bytes;
         self.log.site.metrics.ticks.inc();
         Ok(())
@@ -142,7 +147,22 @@ impl Follower {
 
     fn beat(&mut self) {
         self.in_touch = self.log.site.host.now();
+        self.fit_tail();
         self.log.beat();
+    }
+
+    /// A tail may use whatever memory the others leave, and has an equal share when there is none to spare.
+    fn fit_tail(&mut self) {
+        let Site { limits, metrics, .. } = &*self.log.site;
+        let others = (metrics.tail_bytes.get() as usize).saturating_sub(self.tail_weight);
+        let share = limits.tail_bytes / metrics.open_stores.get().max(1) as usize;
+        let (most, weight) =
+            (share.max(limits.tail_bytes.saturating_sub(others)), self.log.view().tail.weight());
+        if weight > most {
+            self.log.view.write().tail.shrink_to(most);
+        }
+        let weight = self.log.view().tail.weight();
+        metrics.tail_bytes.inc_by(weight as i64 - std::mem::replace(&mut self.tail_weight, weight) as i64);
     }
 
     /// Waiting for twice a snapshot's size of log keeps the work of snapshots in proportion to that of appends.
@@ -158,5 +178,11 @@ impl Follower {
                 tracing::warn!(store = %log.id, %error, "a snapshot was not kept");
             }
         }));
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.log.site.metrics.tail_bytes.dec_by(self.tail_weight as i64);
     }
 }

@@ -2,11 +2,11 @@
 
 mod blocks;
 mod follower;
+mod heads;
 mod reading;
 mod rebuilding;
 mod remains;
 mod tail;
-mod tick;
 mod waves;
 
 use std::{sync::Arc, time::Duration};
@@ -15,12 +15,12 @@ use circlestore_protocol::{Position, StoreId};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use self::{blocks::SharedBlocks, waves::Waves};
+use self::{blocks::SharedBlocks, heads::Askers, waves::Waves};
 pub(crate) use self::{
-    blocks::{Shown, encode_block},
+    blocks::{Block, Shown, encode_block},
     follower::Follower,
-    tail::Tail,
-    tick::Tick,
+    heads::Heads,
+    tail::{Kept, Tail},
 };
 use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState, trimming::Floors};
 
@@ -44,8 +44,8 @@ pub(crate) struct View {
 }
 
 impl View {
-    fn new(site: &Site, state: LogState, floors: Floors) -> Self {
-        Self { tail: Tail::new(state.tip(), site.limits.tail_bytes), state, floors: floors.into() }
+    fn new(state: LogState, floors: Floors) -> Self {
+        Self { tail: Tail::new(state.tip()), state, floors: floors.into() }
     }
 }
 
@@ -55,12 +55,13 @@ pub(crate) struct Log {
     pub waves: Waves,
     pub blocks: SharedBlocks,
     view: RwLock<View>,
+    head_askers: Askers,
     pulse: watch::Sender<Pulse>,
     alarm: std::sync::OnceLock<Alarm>,
 }
 
 impl Log {
-    fn new(site: Arc<Site>, view: View) -> Self {
+    fn new(site: Arc<Site>, view: View, head_askers: Askers) -> Self {
         let pulse = Pulse { head: view.state.tip().position, at: site.host.now(), is_serving: true };
         let id = view.state.rosters().id();
         Self {
@@ -69,6 +70,7 @@ impl Log {
             waves: Waves::new(pulse),
             blocks: SharedBlocks::default(),
             view: view.into(),
+            head_askers,
             pulse: watch::Sender::new(pulse),
             alarm: Default::default(),
         }
@@ -107,8 +109,8 @@ impl Log {
         }
     }
 
-    /// The end of the log, at or after everything that any relay had saved before the call.
-    pub async fn true_head(&self) -> Result<Tip, Unserved> {
+    /// As [`Self::true_head`], with a read of its own.
+    async fn read_head(&self) -> Result<Tip, Unserved> {
         self.check_serving()?;
         let seen = self.head();
         let head = self.site.engine.head(self.id).await.map_err(|error| self.note(error.into()))?;

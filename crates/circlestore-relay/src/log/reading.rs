@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, DeviceId, Position, message::Mark};
 
-use super::{Log, Tick};
+use super::Log;
 use crate::{
     Alarm, Unserved,
     engine::{Page, Stretch},
@@ -22,22 +22,14 @@ impl Log {
             let with_ends = stretches.iter().map(|stretch| (*stretch, view.state.end_of(stretch.stream)));
             with_ends.filter(|(stretch, end)| stretch.after < stretch.through.min(*end)).unzip()
         };
-        let Some(start) = stretches.iter().map(|stretch| stretch.after).min() else {
-            return Ok(Page { items: Vec::new(), is_last: true });
-        };
-        let only_rosters = stretches.iter().all(|stretch| matches!(stretch.stream, Stream::Roster(_)));
-        let wanted = |tick: &Tick| !only_rosters || !tick.rosters.is_empty();
-        if let Some(filings) = self.view().tail.filings_after(start, wanted) {
-            return Ok(Page::of_records(filings.map(|filing| &filing.record), &stretches, page_bytes));
+        if let Some(page) = self.view().tail.read(&stretches, page_bytes) {
+            return Ok(page);
         }
+        let only_rosters = stretches.iter().all(|stretch| matches!(stretch.stream, Stream::Roster(_)));
         check_whole(&self.floors(), &stretches)?;
         self.site.metrics.engine_reads.inc();
-        let page = self
-            .site
-            .engine
-            .read(self.id, &stretches, page_bytes)
-            .await
-            .map_err(|error| self.note(error.into()))?;
+        let page = self.site.in_turn(self.site.engine.read(self.id, &stretches, page_bytes)).await;
+        let page = page.map_err(|error| self.note(error.into()))?;
         if !only_rosters {
             // Another relay may have trimmed them while they were being read.
             check_whole(&*self.refresh_floors().await?, &stretches)?;
@@ -54,12 +46,12 @@ impl Log {
         through: Position,
     ) -> Result<Page<FiledWrap>, Unserved> {
         let page_bytes = self.site.limits.page();
-        if let Some(filings) = self.view().tail.filings_after(after, |tick| !tick.rosters.is_empty()) {
-            let filings = filings.take_while(|filing| filing.record.position() <= through);
-            return Ok(Page::of_wraps(filings.flat_map(|filing| filing.wraps_for(recipient)), page_bytes));
+        if let Some(wraps) = self.view().tail.wraps(recipient, after, through) {
+            return Ok(Page::of_wraps(wraps, page_bytes));
         }
         self.site.metrics.engine_reads.inc();
-        let page = self.site.engine.wraps(self.id, recipient, after, through, page_bytes).await;
+        let page =
+            self.site.in_turn(self.site.engine.wraps(self.id, recipient, after, through, page_bytes)).await;
         let page = page.map_err(|error| self.note(error.into()))?;
         let is_sound = |filed: &&FiledWrap| {
             filed.is_intact()

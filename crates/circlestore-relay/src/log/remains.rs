@@ -16,7 +16,7 @@ impl Log {
     /// Floors that are at least as high as any by which records were deleted before the call.
     pub async fn refresh_floors(&self) -> Result<Arc<Floors>, Unserved> {
         let known = self.floors().version;
-        let later = Floors::read(&*self.site.engine, self.id, known).await;
+        let later = self.site.in_turn(Floors::read(&*self.site.engine, self.id, known)).await;
         if let Some(later) = later.map_err(|error| self.note(error.into()))? {
             self.adopt_floors(later.into());
         }
@@ -39,7 +39,8 @@ impl Log {
     pub async fn remains(&self, stretch: Stretch) -> Result<Page<Record>, Unserved> {
         self.check_serving()?;
         self.site.metrics.engine_reads.inc();
-        let page = self.site.engine.read(self.id, &[stretch], self.site.limits.page()).await;
+        let page =
+            self.site.in_turn(self.site.engine.read(self.id, &[stretch], self.site.limits.page())).await;
         let page = page.map_err(|error| self.note(error.into()))?;
         let is_asked_for = |it: &Record| {
             stretch.covers(it.position()) && it.streams().any(|(stream, _)| stream == stretch.stream)
@@ -53,8 +54,10 @@ impl Log {
     /// The record at a position of the view, unless it has been trimmed.
     pub async fn record_at(&self, position: Position) -> Result<Option<Record>, Unserved> {
         let after = Position(position.0.saturating_sub(1));
-        if let Some(mut filings) = self.view().tail.filings_after(after, |_| true) {
-            return Ok(filings.next().map(|filing| filing.record.clone()));
+        if let view = self.view()
+            && view.tail.reaches_back_to(after)
+        {
+            return Ok(view.tail.record_at(position).cloned());
         }
         let found =
             self.remains(Stretch { stream: Stream::Log, after, through: position }).await?.items.pop();
@@ -83,7 +86,7 @@ impl Log {
         let mut receipts: Vec<_> = page.items.iter().map(Record::receipt).collect();
         if !is_whole {
             // A receipt is filed before its record goes, so reading in this order misses none.
-            receipts.extend(self.site.engine.receipts(self.id, device, after, end).await?);
+            receipts.extend(self.site.in_turn(self.site.engine.receipts(self.id, device, after, end)).await?);
             receipts.sort_by_key(|receipt| receipt.position);
             receipts.dedup();
         }

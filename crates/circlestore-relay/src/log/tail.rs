@@ -1,61 +1,229 @@
-//! The latest ticks of a log, which serve live sessions and short gaps without a read from the engine.
+//! The latest stretch of a log, indexed, which serves live sessions and returning ones without a read from the engine.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    sync::Arc,
+};
 
-use circlestore_protocol::{Position, message::Mark};
+use circlestore_protocol::{Audience, CircleId, DeviceId, Position, Rosters, UserId, message::Mark};
+use itertools::Itertools;
 
-use super::Tick;
-use crate::record::{Filing, Tip};
+use super::Shown;
+use crate::{
+    engine::{Page, Stretch},
+    record::{FiledWrap, Filing, Record, Stream, Tip},
+};
+
+/// What a record and a wrap take in memory beside their encodings, with their places in the indexes.
+const RECORD_WEIGHT: usize = 560;
+const WRAP_WEIGHT: usize = 120;
 
 pub(crate) struct Tail {
-    /// Where the oldest tick starts.
+    /// The position before the oldest record.
     start: Mark,
-    ticks: VecDeque<Tick>,
+    kept: VecDeque<Kept>,
+    index: HashMap<Key, VecDeque<Position>>,
     weight: usize,
-    most_weight: usize,
+    /// At or after the latest write and roster change in any circle of each user's, and the latest in any roster.
+    news: HashMap<UserId, News>,
+    any_roster: Position,
+}
+
+/// A record, prepared once so that each session has almost nothing left to do.
+pub(crate) struct Kept {
+    filing: Arc<Filing>,
+    shown: Shown,
+    bytes: usize,
+    /// Of all the records that this tail has had, up to and including this one.
+    total_bytes: usize,
+    weight: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Key {
+    Stream(Stream),
+    Recipient(DeviceId),
+}
+
+/// Nothing in a user's circles comes after these.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct News {
+    pub write: Position,
+    pub roster: Position,
+}
+
+impl Kept {
+    pub fn new(filing: Arc<Filing>) -> Self {
+        let (shown, bytes) = (Shown::of([&filing.record].into_iter()), filing.record.bytes());
+        let weight = RECORD_WEIGHT + filing.bytes() + shown.bytes() + WRAP_WEIGHT * filing.wraps.len();
+        Self { filing, shown, bytes, total_bytes: 0, weight }
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.filing.record
+    }
+
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        let recipients = self.filing.wraps.chunk_by(|one, next| one.wrap.recipient == next.wrap.recipient);
+        let recipients = recipients.map(|wraps| Key::Recipient(wraps[0].wrap.recipient));
+        Stream::of(&self.record().entry).map(Key::Stream).chain(recipients)
+    }
 }
 
 impl Tail {
-    pub fn new(start: Tip, most_weight: usize) -> Self {
-        Self { start: start.mark(), ticks: VecDeque::new(), weight: 0, most_weight }
+    pub fn new(start: Tip) -> Self {
+        let (kept, index, news) = Default::default();
+        Self { start: start.mark(), kept, index, weight: 0, news, any_roster: Position::START }
     }
 
-    pub fn push(&mut self, tick: Tick) {
-        self.weight += tick.weight();
-        self.ticks.push_back(tick);
-        while self.weight > self.most_weight
-            && let Some(oldest) = self.ticks.pop_front()
-        {
-            self.weight -= oldest.weight();
-            self.start = oldest.through;
+    /// About how much memory its records take.
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Adds the next records, which the rosters include already.
+    pub fn extend(&mut self, records: Vec<Kept>, rosters: &Rosters) {
+        self.tell_readers(&records, rosters);
+        for mut kept in records {
+            let position = kept.record().position();
+            kept.keys().for_each(|key| self.index.entry(key).or_default().push_back(position));
+            kept.total_bytes = self.kept.back().map_or(0, |last| last.total_bytes) + kept.bytes;
+            self.weight += kept.weight;
+            self.kept.push_back(kept);
         }
     }
 
-    /// The ticks with anything after a position, unless some of that is no longer here.
-    pub fn ticks_after(&self, position: Position) -> Option<impl Iterator<Item = &Tick>> {
-        let first = match self.ticks.back() {
-            Some(latest) if latest.after == position => self.ticks.len() - 1,
-            _ => self.ticks.partition_point(|tick| tick.through.position <= position),
-        };
-        (position >= self.start.position).then(|| self.ticks.range(first..))
+    /// Lets the oldest records go.
+    pub fn shrink_to(&mut self, weight: usize) {
+        while self.weight > weight
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            for key in oldest.keys() {
+                let positions = self.index.entry(key).or_default();
+                positions.pop_front();
+                if positions.is_empty() {
+                    self.index.remove(&key);
+                }
+            }
+            self.weight -= oldest.weight;
+            self.start = oldest.record().tip().mark();
+        }
     }
 
-    /// The filings after a position, in those ticks that are `wanted`.
-    pub fn filings_after(
-        &self,
-        position: Position,
-        wanted: impl Fn(&Tick) -> bool,
-    ) -> Option<impl Iterator<Item = &Filing>> {
-        let filings =
-            self.ticks_after(position)?.filter(move |tick| wanted(tick)).flat_map(|tick| &tick.filings);
-        Some(filings.map(|filing| &**filing).skip_while(move |filing| filing.record.position() <= position))
+    /// Whether it has every record after a position.
+    pub fn reaches_back_to(&self, position: Position) -> bool {
+        position >= self.start.position
+    }
+
+    pub fn record_at(&self, position: Position) -> Option<&Record> {
+        self.get(position).map(Kept::record)
     }
 
     pub fn mark_at(&self, position: Position) -> Option<Mark> {
-        if position == self.start.position {
-            return Some(self.start);
+        let kept = self.record_at(position).map(|record| record.tip().mark());
+        kept.or(Some(self.start).filter(|start| start.position == position))
+    }
+
+    /// Valid for any position that it reaches back to. An admin sees every roster.
+    pub fn news_for(&self, user: UserId, is_admin: bool) -> News {
+        let news = self.news.get(&user).copied().unwrap_or_default();
+        if is_admin { News { roster: self.any_roster, ..news } } else { news }
+    }
+
+    /// As far towards `end` as one page of the whole log goes, from a position that it reaches back to.
+    pub fn page_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
+        let (Some(first), Some(last)) = (self.get(after.next()), self.get(end)) else { return after };
+        let full = first.total_bytes - first.bytes + page_bytes;
+        if last.total_bytes <= full {
+            return end.max(after);
         }
-        let mut filings = self.filings_after(Position(position.0.checked_sub(1)?), |_| true)?;
-        filings.next().map(|filing| filing.record.tip().mark())
+        let short_of_full = self.kept.partition_point(|kept| kept.total_bytes < full);
+        self.kept[short_of_full].record().position()
+    }
+
+    /// The store's writes between two positions that it has.
+    pub fn shown(&self, after: Position, through: Position) -> impl Iterator<Item = &Shown> + Clone {
+        let offset = |position: Position| (position.0 - self.start.position.0) as usize;
+        self.kept.range(offset(after)..offset(through)).map(|kept| &kept.shown)
+    }
+
+    /// Whatever it has of these stretches, in order.
+    pub fn records(&self, stretches: impl Iterator<Item = Stretch>) -> impl Iterator<Item = &Record> {
+        let positions: BTreeSet<_> = stretches.flat_map(|it| self.positions(it)).collect();
+        positions.into_iter().filter_map(|position| self.record_at(position))
+    }
+
+    /// A page of stretches whose streams each have a record after their start, unless it lacks some of that.
+    pub fn read(&self, stretches: &[Stretch], page_bytes: usize) -> Option<Page<Record>> {
+        stretches.iter().all(|stretch| self.has_all_of(stretch)).then(|| {
+            let positions = stretches.iter().map(|stretch| self.positions(*stretch)).kmerge().dedup();
+            let found = positions.filter_map(|position| self.get(position));
+            Page::fill(found.map(|it| (it.record().clone(), it.record().position(), it.bytes)), page_bytes)
+        })
+    }
+
+    /// One recipient's wraps, unless it does not reach back that far.
+    pub fn wraps(
+        &self,
+        recipient: DeviceId,
+        after: Position,
+        through: Position,
+    ) -> Option<impl Iterator<Item = &FiledWrap>> {
+        let filed = self.indexed(Key::Recipient(recipient), after, through).filter_map(|it| self.get(it));
+        self.reaches_back_to(after).then(|| filed.flat_map(move |kept| kept.filing.wraps_for(recipient)))
+    }
+
+    fn get(&self, position: Position) -> Option<&Kept> {
+        self.kept.get(usize::try_from(position.0.checked_sub(self.start.position.0 + 1)?).ok()?)
+    }
+
+    /// A stream that was quiet before the tail began is here whole from further back.
+    fn has_all_of(&self, &Stretch { stream, after, .. }: &Stretch) -> bool {
+        let prior = || {
+            let oldest = self.record_at(*self.index.get(&Key::Stream(stream))?.front()?)?;
+            oldest.streams().find(|(it, _)| *it == stream).map(|(_, prior)| prior)
+        };
+        self.reaches_back_to(after) || prior().is_some_and(|prior| prior <= after)
+    }
+
+    fn positions(&self, Stretch { stream, after, through }: Stretch) -> impl Iterator<Item = Position> {
+        let last = through.0.min(self.start.position.0 + self.kept.len() as u64);
+        let every = (stream == Stream::Log).then_some(after.0 + 1..=last).into_iter().flatten();
+        every.map(Position).chain(self.indexed(Key::Stream(stream), after, through))
+    }
+
+    fn indexed(&self, key: Key, after: Position, through: Position) -> impl Iterator<Item = Position> {
+        let later = self.index.get(&key).map(|all| all.range(all.partition_point(|it| *it <= after)..));
+        later.into_iter().flatten().copied().take_while(move |position| *position <= through)
+    }
+
+    /// Only a change to its own roster lets anyone into a circle, so these are all who can read any of the records.
+    fn tell_readers(&mut self, records: &[Kept], rosters: &Rosters) {
+        let (Some(first), Some(last)) = (records.first(), records.last()) else { return };
+        let (before, end) = (first.record().previous.position, last.record().position());
+        let (mut written, mut changed) = (BTreeSet::new(), BTreeSet::new());
+        let mut moments = BTreeSet::<(CircleId, Position)>::new();
+        for record in records.iter().map(Kept::record) {
+            for stream in Stream::of(&record.entry) {
+                match stream {
+                    Stream::Writes(Audience::Circle(circle)) => drop(written.insert(circle)),
+                    Stream::Roster(Audience::Circle(circle)) => {
+                        changed.insert(circle);
+                        moments.insert((circle, record.position()));
+                        self.any_roster = end;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        moments.extend(written.union(&changed).map(|circle| (*circle, before)));
+        for (circle, at) in moments {
+            let (has_write, has_change) = (written.contains(&circle), changed.contains(&circle));
+            for user in rosters.circle(circle).into_iter().flat_map(|it| it.members(rosters.store(), at)) {
+                let news = self.news.entry(user).or_default();
+                news.write = if has_write { end } else { news.write };
+                news.roster = if has_change { end } else { news.roster };
+            }
+        }
     }
 }

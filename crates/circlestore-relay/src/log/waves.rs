@@ -45,6 +45,8 @@ impl Waves {
                     if due > now + TIMER_STEP {
                         site.host.sleep_until(due - TIMER_STEP).await;
                     }
+                    // Threads that are behind the pace finish one group before the next is woken.
+                    tokio::task::yield_now().await;
                 }
             }
         }

@@ -10,7 +10,7 @@ use std::{
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
-        ServerConfig,
+        CipherSuite, ServerConfig,
         crypto::aws_lc_rs,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     },
@@ -90,9 +90,15 @@ fn read_token(path: &Path) -> io::Result<String> {
 
 fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Box<dyn std::error::Error + Send + Sync>> {
     let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<_, _>>()?;
-    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+    // SHA-256 has instructions of its own, and SHA-384, which clients prefer, took a tenth of a handshake.
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;
+    config.ignore_client_order = true;
+    // A ticket would be good at this relay alone, for as long as a small cache kept it.
+    config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
 }

@@ -5,8 +5,9 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use futures_util::{SinkExt, StreamExt};
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, Interest},
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
     sync::Semaphore,
     time::{sleep, timeout},
 };
@@ -14,10 +15,15 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{http, intake::LargeMessages, socket::Socket, tokio_host::TokioHost};
-use crate::Hub;
+use crate::{
+    Host, Hub,
+    turnstile::{Order, Turnstile},
+};
 
 /// Connections that the kernel holds until they are accepted, if its own limit allows: a fleet can return at once.
 const BACKLOG: u32 = 16_384;
+/// For each thread. A device that has no relay is worse off than one whose wave is late, so these get most of the time.
+const ARRIVALS_A_ROUND: usize = 16;
 /// The kernel drops a peer that has taken nothing for this long.
 #[cfg(target_os = "linux")]
 const STALLED: Duration = Duration::from_secs(60);
@@ -27,7 +33,8 @@ const UNSENT_BYTES: u32 = 128 << 10;
 /// How long a device has to close its side. Closing ours first could destroy a farewell that it has yet to read.
 const LINGER: Duration = Duration::from_secs(2);
 
-pub(super) fn bind(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+pub(super) fn bind(address: SocketAddr, threads: &Handle) -> io::Result<(TcpListener, SocketAddr)> {
+    let _whose_driver_watches_it = threads.enter();
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -40,6 +47,7 @@ pub(super) struct Listener {
     host: Arc<TokioHost>,
     tls: Option<TlsAcceptor>,
     large: LargeMessages,
+    arrivals: Turnstile,
     pub serving: TaskTracker,
     pub closing: CancellationToken,
 }
@@ -47,7 +55,8 @@ pub(super) struct Listener {
 impl Listener {
     pub fn new(hub: Arc<Hub>, host: Arc<TokioHost>, tls: Option<TlsAcceptor>) -> Arc<Self> {
         let (large, serving, closing) = Default::default();
-        Arc::new(Self { hub, host, tls, large, serving, closing })
+        let arrivals = Turnstile::new(ARRIVALS_A_ROUND * host.session_threads(), Order::NewestFirst);
+        Arc::new(Self { hub, host, tls, large, arrivals, serving, closing })
     }
 
     pub async fn accept(self: Arc<Self>, port: TcpListener) {
@@ -57,7 +66,7 @@ impl Listener {
             match (accepted, places.clone().try_acquire_owned()) {
                 (Ok((stream, peer)), Ok(place)) => {
                     let listener = self.clone();
-                    self.host.run(async move {
+                    self.host.run_among_sessions(async move {
                         if let Err(error) = listener.secure(stream).await {
                             tracing::debug!(%peer, %error, "a connection failed before its session");
                         }
@@ -75,9 +84,18 @@ impl Listener {
 
     async fn secure(&self, stream: TcpStream) -> io::Result<()> {
         tune(SockRef::from(&stream))?;
+        Box::pin(timeout(self.hub.site.limits.handshake(), self.await_turn(&stream))).await??;
         let Some(tls) = &self.tls else { return Box::pin(self.serve(stream)).await };
         let stream = Box::pin(timeout(self.hub.site.limits.handshake(), tls.accept(stream))).await??;
         Box::pin(self.serve(Box::new(stream))).await
+    }
+
+    /// No handshake is spent on a device that gave up while it waited.
+    async fn await_turn(&self, stream: &TcpStream) -> io::Result<()> {
+        stream.readable().await?;
+        self.arrivals.pass().await;
+        let has_left = stream.ready(Interest::READABLE).await?.is_read_closed();
+        if has_left && self.tls.is_some() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
     }
 
     async fn serve(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {

@@ -16,7 +16,10 @@ use std::{
 };
 
 pub use self::config::{AllowCreate, Config};
-use self::{listener::Listener, tokio_host::TokioHost};
+use self::{
+    listener::Listener,
+    tokio_host::{SessionThreads, TokioHost},
+};
 use crate::{
     Hub,
     engine::{Embedded, Engine, OpenError},
@@ -67,6 +70,7 @@ pub struct Relay {
     serving: tokio_util::task::TaskTracker,
     closing: tokio_util::sync::CancellationToken,
     embedded: Option<Embedded>,
+    _threads: SessionThreads,
 }
 
 impl Relay {
@@ -85,16 +89,17 @@ impl Relay {
         router: Arc<dyn Router>,
     ) -> Result<Self, StartError> {
         let (tls, creation) = (config.tls()?, config.creation()?);
-        let (port, address) =
-            listener::bind(config.listen).map_err(|error| StartError::Listen(config.listen, error))?;
-        let host = Arc::new(TokioHost::new());
+        let cannot_listen = |error| StartError::Listen(config.listen, error);
+        let (host, _threads) = TokioHost::new().map_err(cannot_listen)?;
+        let (port, address) = listener::bind(config.listen, &host.sessions).map_err(cannot_listen)?;
+        let host = Arc::new(host);
         let hub = Hub::new(engine, router, host.clone(), config.limits, creation);
         let is_tls = tls.is_some();
         let listener = Listener::new(hub.clone(), host.clone(), tls);
         let (serving, closing) = (listener.serving.clone(), listener.closing.clone());
-        host.run(listener.accept(port));
+        host.run_among_sessions(listener.accept(port));
         tracing::info!(%address, tls = is_tls, "listening");
-        Ok(Self { hub, host, address, is_tls, serving, closing, embedded: None })
+        Ok(Self { hub, host, address, is_tls, serving, closing, embedded: None, _threads })
     }
 
     /// The address that it listens on, with the port that it was given if it asked for 0.

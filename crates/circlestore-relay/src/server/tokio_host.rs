@@ -1,17 +1,32 @@
-//! Real time, and tasks that can all be ended at once.
+//! Real time, two sets of threads, and tasks that can all be ended at once.
+//!
+//! Sessions have threads of their own. Whatever they have to do, the sequencer, the follower and an engine's leases wait
+//! for none of it: a relay that is late with those takes itself for cut off, and sends all its devices away.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    io,
+    time::{Duration, SystemTime},
+};
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::{task::JoinSet, time::Instant};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    task::JoinSet,
+    time::Instant,
+};
 
 use crate::Host;
 
 pub(super) struct TokioHost {
     started: Instant,
     tasks: Mutex<Tasks>,
+    upkeep: Handle,
+    pub sessions: Handle,
 }
+
+/// They end, without waiting for anything, when this is dropped.
+pub(super) struct SessionThreads(Option<Runtime>);
 
 #[derive(Default)]
 struct Tasks {
@@ -20,15 +35,30 @@ struct Tasks {
 }
 
 impl TokioHost {
-    pub fn new() -> Self {
-        Self { started: Instant::now(), tasks: Mutex::default() }
+    /// Sessions get as many threads as the caller's runtime has, and all else runs on that.
+    pub fn new() -> io::Result<(Self, SessionThreads)> {
+        let upkeep = Handle::current();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(upkeep.metrics().num_workers())
+            .thread_name("sessions")
+            .enable_all()
+            .build()?;
+        let sessions = runtime.handle().clone();
+        Ok((
+            Self { started: Instant::now(), tasks: Mutex::default(), upkeep, sessions },
+            SessionThreads(Some(runtime)),
+        ))
     }
 
-    pub fn run(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn run_among_sessions(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.run_on(&self.sessions, task);
+    }
+
+    fn run_on(&self, threads: &Handle, task: impl Future<Output = ()> + Send + 'static) {
         let mut tasks = self.tasks.lock();
         while tasks.running.try_join_next().is_some() {}
         if !tasks.is_stopped {
-            tasks.running.spawn(task);
+            tasks.running.spawn_on(task, threads);
         }
     }
 
@@ -42,6 +72,12 @@ impl TokioHost {
     pub async fn stopped(&self) {
         let mut running = std::mem::take(&mut self.tasks.lock().running);
         running.shutdown().await;
+    }
+}
+
+impl Drop for SessionThreads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -59,7 +95,15 @@ impl Host for TokioHost {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.run(task);
+        self.run_on(&self.upkeep, task);
+    }
+
+    fn spawn_among_sessions(&self, task: BoxFuture<'static, ()>) {
+        self.run_among_sessions(task);
+    }
+
+    fn session_threads(&self) -> usize {
+        self.sessions.metrics().num_workers()
     }
 
     fn nonce(&self) -> [u8; 16] {

@@ -5,6 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use circlestore_protocol::{
     Position,
+    codec::encode,
     message::{Farewell, Mark, ToDevice},
 };
 use futures_util::{FutureExt, Sink};
@@ -89,7 +90,7 @@ impl Feed {
             let chunk = replies.chunks.next().now_or_never().flatten().transpose()?;
             let has_more = has_more || chunk.is_some();
             if let Some(chunk) = chunk {
-                outlet.send_encoded(chunk).await?;
+                Box::pin(outlet.send_missed(chunk)).await?;
             }
             outlet.flush().await?;
             if has_more {
@@ -103,7 +104,7 @@ impl Feed {
                 Some(reply) = replies.answers.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
                 () = self.log.reach(self.owed), if self.is_owed() => self.log.pulse(),
                 _ = waves.changed() => *waves.borrow_and_update(),
-                Some(chunk) = replies.chunks.next() => outlet.send_encoded(chunk?).await.map(|()| self.log.pulse())?,
+                Some(chunk) = replies.chunks.next() => Box::pin(outlet.send_missed(chunk?)).await.map(|()| self.log.pulse())?,
             };
         }
     }
@@ -132,24 +133,9 @@ impl Feed {
         reply: Reply,
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
     ) -> Result<(), End> {
-        let message = match reply {
-            Reply::Send(message) => message,
-            Reply::Fetch { circle, after, through } => {
-                let through = through.unwrap_or(self.data.sent);
-                match Box::pin(history(&self.log, self.reader, circle, after, through)).await {
-                    Err(Unserved::Trimmed) => ToDevice::Trimmed(circle).into(),
-                    page => ToDevice::History(page?).into(),
-                }
-            }
-            Reply::Audit { trail, after, through } => {
-                ToDevice::Audit(Box::pin(audit::page(&self.log, self.reader, trail, after, through)).await?)
-                    .into()
-            }
-            Reply::Survey(audience, terms) => {
-                let purpose = Purpose::Load(self.data.sent);
-                let asker = Asker { audience, purpose, terms: *terms, roster: self.roster };
-                ToDevice::Offer(Box::pin(survey(&self.log, self.reader, asker)).await?.into()).into()
-            }
+        let Reply::Send(message) = reply else {
+            let answer = Box::pin(outlet.await_read(self.look_up(reply))).await?;
+            return Box::pin(outlet.send_missed(encode(&answer).into())).await;
         };
         self.owed = self.owed.max(match *message {
             ToDevice::Saved(receipt) => receipt.position,
@@ -158,6 +144,27 @@ impl Feed {
             _ => Position::START,
         });
         outlet.send(&message).await
+    }
+
+    async fn look_up(&self, reply: Reply) -> Result<ToDevice, Unserved> {
+        Ok(match reply {
+            Reply::Send(message) => *message,
+            Reply::Fetch { circle, after, through } => {
+                let through = through.unwrap_or(self.data.sent);
+                match history(&self.log, self.reader, circle, after, through).await {
+                    Err(Unserved::Trimmed) => ToDevice::Trimmed(circle),
+                    page => ToDevice::History(page?),
+                }
+            }
+            Reply::Audit { trail, after, through } => {
+                ToDevice::Audit(audit::page(&self.log, self.reader, trail, after, through).await?)
+            }
+            Reply::Survey(audience, terms) => {
+                let purpose = Purpose::Load(self.data.sent);
+                let asker = Asker { audience, purpose, terms: *terms, roster: self.roster };
+                ToDevice::Offer(survey(&self.log, self.reader, asker).await?.into())
+            }
+        })
     }
 
     /// Sends at most one block, and returns whether another may be due at once.
@@ -173,9 +180,11 @@ impl Feed {
             }
             self.owed = pulse.head;
         }
-        let delivery = match Delivery::from_ticks(&self.log, self.reader, self.data, pulse.head) {
+        let delivery = match Delivery::from_tail(&self.log, self.reader, self.data, pulse.head) {
             Some(delivery) => delivery,
-            None => Box::pin(Delivery::from_records(&self.log, self.reader, self.data)).await?,
+            None => {
+                Box::pin(outlet.await_read(Delivery::from_records(&self.log, self.reader, self.data))).await?
+            }
         };
         self.data.scanned = delivery.through;
         let through = delivery.through.position;
@@ -183,14 +192,17 @@ impl Feed {
             && Box::pin(send_rosters(&self.log, self.reader, self.roster, through, outlet)).await?;
         self.roster = self.roster.max(through);
 
-        let has_news = has_rosters || delivery.has_store_writes || !delivery.private.is_empty();
+        let has_news = has_rosters || delivery.block.has_writes || !delivery.private.is_empty();
         let is_owed = self.is_owed() && self.data.sent < through;
         if has_news || is_owed || silence >= self.log.site.limits.beat() * 3 / 2 {
             if !delivery.private.is_empty() {
                 outlet.send(&ToDevice::Private(delivery.private)).await?;
             }
-            outlet.send_encoded(delivery.block).await?;
             (self.data.sent, self.sent_at) = (through, Some(self.log.site.host.now()));
+            match through < pulse.head {
+                true => Box::pin(outlet.send_missed(delivery.block.message)).await?,
+                false => outlet.send_encoded(delivery.block.message).await?,
+            }
         }
         if delivery.may_have_rosters {
             self.check_not_revoked()?;

@@ -32,17 +32,21 @@ pub(super) async fn greet(
         return Err(Farewell::RolledBack.into());
     }
     let identified = identify(log, &hello);
-    check_mark(log, hello.roster).await?;
+    check_mark(log, hello.roster, outlet).await?;
     if hello.data != hello.roster {
-        check_mark(log, hello.data).await?;
+        check_mark(log, hello.data, outlet).await?;
     }
     let Identified { reader, is_device, head } = identified?;
     let allowance = store.allowance(reader.id);
-    let head = log.mark_at(head).await?;
+    let head = outlet.await_read(log.mark_at(head)).await?;
 
     send_rosters(log, reader, hello.roster.position, head.position, outlet).await?;
     send_own(log, reader, hello.data.position, head.position, outlet).await?;
-    let offer = if is_device { offers::at_hello(log, reader, &hello, head.position).await? } else { None };
+    let offer = if is_device {
+        outlet.await_read(offers::at_hello(log, reader, &hello, head.position)).await?
+    } else {
+        None
+    };
     let data = if offer.is_some() { head } else { hello.data };
     if let Some(offer) = offer {
         outlet.send(&ToDevice::Offer(offer.into())).await?;
@@ -76,11 +80,18 @@ fn identify(log: &Log, hello: &Hello) -> Result<Identified, Farewell> {
 }
 
 /// A mark whose record has been trimmed passes unchecked.
-async fn check_mark(log: &Log, mark: Mark) -> Result<(), End> {
-    let is_on_this_log = match log.mark_at(mark.position).await {
-        Err(Unserved::Trimmed) => true,
-        found => found? == mark,
+async fn check_mark(
+    log: &Log,
+    mark: Mark,
+    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+) -> Result<(), End> {
+    let compare = async {
+        match log.mark_at(mark.position).await {
+            Err(Unserved::Trimmed) => Ok(true),
+            found => Ok(found? == mark),
+        }
     };
+    let is_on_this_log = outlet.await_read(compare).await?;
     if is_on_this_log { Ok(()) } else { Err(Farewell::RolledBack.into()) }
 }
 
@@ -92,7 +103,7 @@ async fn send_own(
     outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
 ) -> Result<(), End> {
     while after < through {
-        let (receipts, end) = log.receipts(reader.id, after, through).await?;
+        let (receipts, end) = outlet.await_read(log.receipts(reader.id, after, through)).await?;
         if !receipts.is_empty() {
             outlet.send(&ToDevice::Own(receipts)).await?;
         }

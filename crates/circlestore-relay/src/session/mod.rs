@@ -63,7 +63,7 @@ pub(crate) async fn serve(
     outgoing: impl Sink<Bytes> + Unpin,
 ) {
     let site = &hub.site;
-    let mut outlet = Outlet::new(outgoing, &site.metrics);
+    let mut outlet = Outlet::new(outgoing, site);
     let end = converse(hub, incoming, &mut outlet).await.err().unwrap_or(End::Silent);
     let last_words = async {
         if let End::Bye(farewell) = end {

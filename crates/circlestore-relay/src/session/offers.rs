@@ -27,7 +27,7 @@ pub(super) async fn at_hello(
     if data >= head {
         return Ok(None);
     }
-    if log.view().tail.ticks_after(data).is_none() {
+    if !log.view().tail.reaches_back_to(data) {
         log.refresh_floors().await?;
     }
     let is_trimmed = data < log.floors().trimmed(audience);

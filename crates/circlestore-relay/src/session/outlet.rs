@@ -1,24 +1,30 @@
 //! The sending half of a connection. Sending waits while the device does not read.
 
+use std::convert::Infallible;
+
 use bytes::Bytes;
 use circlestore_protocol::{codec::encode, message::ToDevice};
 use futures_util::{Sink, SinkExt};
 
 use super::End;
-use crate::metrics::Metrics;
+use crate::{Unserved, hub::Site};
 
 /// The shared counter of bytes is touched only this often, as every core would otherwise contend for it.
 const COUNT_EVERY: usize = 16 << 10;
+/// Finding something to send costs about as much as sending this many bytes.
+const LEAST_SPENT: usize = 4 << 10;
 
 pub(super) struct Outlet<'a, S> {
     sink: S,
-    metrics: &'a Metrics,
+    site: &'a Site,
     uncounted: usize,
+    /// Bytes of catching up since its last turn.
+    spent: usize,
 }
 
 impl<'a, S: Sink<Bytes> + Unpin> Outlet<'a, S> {
-    pub fn new(sink: S, metrics: &'a Metrics) -> Self {
-        Self { sink, metrics, uncounted: 0 }
+    pub fn new(sink: S, site: &'a Site) -> Self {
+        Self { sink, site, uncounted: 0, spent: 0 }
     }
 
     pub fn send(&mut self, message: &ToDevice) -> impl Future<Output = Result<(), End>> + use<'_, 'a, S> {
@@ -28,18 +34,58 @@ impl<'a, S: Sink<Bytes> + Unpin> Outlet<'a, S> {
     pub async fn send_encoded(&mut self, message: Bytes) -> Result<(), End> {
         self.uncounted += message.len();
         if self.uncounted >= COUNT_EVERY {
-            self.metrics.sent_bytes.inc_by(std::mem::take(&mut self.uncounted) as u64);
+            self.site.metrics.sent_bytes.inc_by(std::mem::take(&mut self.uncounted) as u64);
         }
         self.sink.feed(message).await.or(Err(End::Silent))
+    }
+
+    /// Sends some of what a device has missed. After each page's worth, the others that are catching up get a turn.
+    pub async fn send_missed(&mut self, message: Bytes) -> Result<(), End> {
+        self.spent += message.len().max(LEAST_SPENT);
+        self.send_encoded(message).await?;
+        if self.spent >= self.site.limits.page() {
+            self.spent = 0;
+            self.flush().await?;
+            Box::pin(self.keep_device_for(self.site.catching_up.pass(), |_| true)).await?;
+        }
+        Ok(())
+    }
+
+    /// Awaits work that may have to queue for the engine.
+    pub async fn await_read<T>(&mut self, read: impl Future<Output = Result<T, Unserved>>) -> Result<T, End> {
+        Ok(self.keep_device_for(read, Site::reads_are_moving).await??)
     }
 
     pub async fn flush(&mut self) -> Result<(), End> {
         self.sink.flush().await.or(Err(End::Silent))
     }
+
+    /// A device that heard nothing would start again elsewhere, at the back of another queue.
+    async fn keep_device_for<T>(
+        &mut self,
+        work: impl Future<Output = T>,
+        is_moving: fn(&Site) -> bool,
+    ) -> Result<T, End> {
+        tokio::select! {
+            biased;
+            done = work => Ok(done),
+            Err(end) = self.say_wait(is_moving) => Err(end),
+        }
+    }
+
+    async fn say_wait(&mut self, is_moving: fn(&Site) -> bool) -> Result<Infallible, End> {
+        loop {
+            self.flush().await?;
+            self.site.host.sleep(2 * self.site.limits.beat()).await;
+            if is_moving(self.site) {
+                self.send(&ToDevice::Wait).await?;
+            }
+        }
+    }
 }
 
 impl<S> Drop for Outlet<'_, S> {
     fn drop(&mut self) {
-        self.metrics.sent_bytes.inc_by(self.uncounted as u64);
+        self.site.metrics.sent_bytes.inc_by(self.uncounted as u64);
     }
 }

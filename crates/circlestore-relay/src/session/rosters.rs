@@ -1,7 +1,7 @@
 //! Moving a device's roster cursor, at `Hello` and while live alike.
 
 use bytes::Bytes;
-use circlestore_protocol::{Audience, CircleId, Epoch, Position, Rosters, message::ToDevice};
+use circlestore_protocol::{Audience, CircleId, Epoch, Position, Rosters, codec::encode, message::ToDevice};
 use futures_util::Sink;
 
 use super::{End, Outlet, Reader};
@@ -19,27 +19,28 @@ pub(super) async fn send_rosters(
         return Ok(false);
     }
     let mut stretches = visible(log.view().state.rosters(), reader, cursor, head);
-    let (mut entries, mut has_news) = (Vec::new(), false);
+    let (mut entries, mut first) = (Vec::new(), None);
     loop {
-        let page = log.read(&stretches).await?;
+        let page = outlet.await_read(log.read(&stretches)).await?;
         let Some(last) = page.items.last().map(|record| record.position()) else { break };
-        has_news = true;
+        first = first.or(page.items.first().map(|record| record.previous.position));
         entries = page.items.into_iter().map(|record| record.showing(|_| true)).collect();
         if page.is_last {
             break;
         }
-        outlet.send(&ToDevice::Rosters { entries: std::mem::take(&mut entries), wraps: Vec::new() }).await?;
+        let page = ToDevice::Rosters { entries: std::mem::take(&mut entries), wraps: Vec::new() };
+        outlet.send_missed(encode(&page).into()).await?;
         stretches.iter_mut().for_each(|stretch| stretch.after = stretch.after.max(last));
     }
     // A wrap only ever comes with a change that its recipient sees.
-    let mut wraps_after = Some(cursor).filter(|_| has_news);
+    let mut wraps_after = first.map(|before| before.max(cursor));
     while let Some(after) = wraps_after {
-        let page = log.wraps(reader.id, after, head).await?;
+        let page = outlet.await_read(log.wraps(reader.id, after, head)).await?;
         wraps_after = page.items.last().map(|filed| filed.position).filter(|_| !page.is_last);
         let wraps = page.items.into_iter().map(|filed| filed.wrap).collect();
         outlet.send(&ToDevice::Rosters { entries: std::mem::take(&mut entries), wraps }).await?;
     }
-    Ok(has_news)
+    Ok(first.is_some())
 }
 
 fn visible(rosters: &Rosters, reader: Reader, cursor: Position, head: Position) -> Vec<Stretch> {

@@ -1,6 +1,5 @@
 //! Which writes a reader is shown, and with which parts.
 
-use bytes::Bytes;
 use circlestore_protocol::{
     Audience, CircleId, Position, Rosters,
     message::{History, Mark, Placed},
@@ -10,7 +9,7 @@ use super::{Reader, rosters::before_creation};
 use crate::{
     Unserved,
     engine::Stretch,
-    log::{Log, Shown, encode_block},
+    log::{Block, Log, Shown, encode_block},
     record::{Record, Stream},
 };
 
@@ -26,50 +25,46 @@ pub(super) struct Cursor {
 /// The next page of the log, as one reader may see it.
 pub(super) struct Delivery {
     pub through: Mark,
-    /// The encoded block, from the end of the last.
-    pub block: Bytes,
-    pub has_store_writes: bool,
+    /// The block, from the end of the last.
+    pub block: Block,
     pub private: Vec<Placed>,
     /// If not, it is certain that the page changes no roster that the reader sees.
     pub may_have_rosters: bool,
 }
 
 impl Delivery {
-    /// The ticks from the cursor to `head`, unless it is not at the start of one, or one of them revokes the reader.
-    pub fn from_ticks(log: &Log, reader: Reader, cursor: Cursor, head: Position) -> Option<Self> {
-        let (mut through, mut bytes) = (cursor.scanned, 0);
-        let (mut shown, mut private, mut may_have_rosters) = (Vec::new(), Vec::new(), false);
-        let view = log.view();
-        let (rosters, mut ticks) = (view.state.rosters(), view.tail.ticks_after(through.position));
-        while through.position < head && bytes < log.site.limits.page() {
-            let tick = ticks.as_mut()?.next().filter(|tick| tick.after == through.position)?;
-            (through, bytes) = (tick.through, bytes + tick.bytes);
-            let changes_store = tick.rosters.contains(&Audience::Store);
-            if changes_store && revocation(rosters, reader).is_some_and(|at| at <= through.position) {
-                return None;
-            }
-            shown.extend(Some(&tick.shown).filter(|shown| !shown.is_empty()));
-            let writes = tick.circle_writes_for(reader.user);
-            private.extend(writes.filter_map(|record| private_copy(rosters, reader, record)));
-            may_have_rosters |= tick.has_rosters_for(reader.user, reader.is_admin);
+    /// A page from the cursor towards `head`, if the tail reaches back that far.
+    pub fn from_tail(log: &Log, reader: Reader, cursor: Cursor, head: Position) -> Option<Self> {
+        let (view, after) = (log.view(), cursor.scanned.position);
+        let (rosters, tail) = (view.state.rosters(), &view.tail);
+        if !tail.reaches_back_to(after) {
+            return None;
         }
-        let block = log
-            .blocks
-            .get_or_encode(cursor.sent, through.position, || encode_block(cursor.sent, through, &shown));
-        Some(Self { through, block, has_store_writes: !shown.is_empty(), private, may_have_rosters })
+        let changes_store = view.state.end_of(Stream::Roster(Audience::Store)) > after;
+        let end =
+            changes_store.then(|| revocation(rosters, reader)).flatten().map_or(head, |it| it.min(head));
+        let through = tail.mark_at(tail.page_end(after, end, log.site.limits.page()))?;
+        let (news, mut private) = (tail.news_for(reader.user, reader.is_admin), Vec::new());
+        if news.write > after {
+            let writes = tail.records(circles_writes(rosters, reader, after, through.position));
+            private.extend(writes.filter_map(|record| private_copy(rosters, reader, record)));
+        }
+        let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));
+        let block = log.blocks.get_or_encode(cursor.sent, through.position, encode);
+        Some(Self { through, block, private, may_have_rosters: changes_store || news.roster > after })
     }
 
-    /// A page after `cursor`, from anywhere in the log. The last ends where a tick does, or at the reader's revocation.
+    /// A page after `cursor`, from anywhere in the log. The last ends where the view does, or at the reader's revocation.
     pub async fn from_records(log: &Log, reader: Reader, cursor: Cursor) -> Result<Self, Unserved> {
         let (sent, cursor) = (cursor.sent, cursor.scanned.position);
         let (stretches, end) = {
             let view = log.view();
             let end = revocation(view.state.rosters(), reader).unwrap_or(view.state.tip().position);
-            let audiences =
-                view.state.rosters().circles_between(reader.user, cursor, end).map(Audience::Circle);
-            let stretch =
-                |audience| Stretch { stream: Stream::Writes(audience), after: cursor, through: end };
-            (audiences.chain([Audience::Store]).map(stretch).collect::<Vec<_>>(), end)
+            let store = Stretch { stream: Stream::Writes(Audience::Store), after: cursor, through: end };
+            (
+                circles_writes(view.state.rosters(), reader, cursor, end).chain([store]).collect::<Vec<_>>(),
+                end,
+            )
         };
         let page = log.read(&stretches).await?;
         let through = match page.items.last() {
@@ -80,9 +75,19 @@ impl Delivery {
         let view = log.view();
         let private =
             page.items.iter().filter_map(|it| private_copy(view.state.rosters(), reader, it)).collect();
-        let (block, has_store_writes) = (encode_block(sent, through, &[&shown]), !shown.is_empty());
-        Ok(Self { through, block, has_store_writes, private, may_have_rosters: true })
+        let block = encode_block(sent, through, [&shown].into_iter());
+        Ok(Self { through, block, private, may_have_rosters: true })
     }
+}
+
+fn circles_writes(
+    rosters: &Rosters,
+    reader: Reader,
+    after: Position,
+    through: Position,
+) -> impl Iterator<Item = Stretch> {
+    let circles = rosters.circles_between(reader.user, after, through);
+    circles.map(move |circle| Stretch { stream: Stream::Writes(circle.into()), after, through })
 }
 
 /// Where a reader's log ends, if it has been revoked.

@@ -58,7 +58,7 @@ impl Greeting {
 impl Syncer {
     /// Deals with a message if it belongs to the greeting, and otherwise hands it back.
     pub(super) fn greet(&mut self, message: ToDevice) -> Result<Option<ToDevice>> {
-        if self.session.over {
+        if self.session.over || matches!(message, ToDevice::Wait) {
             return Ok(None);
         }
         match (message, &mut self.greeting.role, self.greeting.challenged) {

@@ -53,6 +53,7 @@ impl Light {
                 self.move_roster(head);
                 return Ok(Heard::Welcome { heartbeat_ms });
             }
+            ToDevice::Wait => {}
             ToDevice::Bye(Farewell::Unavailable) => return Ok(Heard::Bye),
             ToDevice::Bye(Farewell::Revoked) => return Ok(Heard::Revoked),
             other => bail!("the relay said {other:?}"),

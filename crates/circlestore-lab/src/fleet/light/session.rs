@@ -43,7 +43,7 @@ enum Break {
 impl Light {
     pub async fn live(mut self, mut orders: Orders) -> history::Device {
         let relays = self.shared.world.dialer.relays();
-        let (mut relay, mut failures) = (rand::random_range(0..relays), 0);
+        let (mut relay, mut failures) = (self.shared.world.first_relay.unwrap_or(rand::random_range(0..relays)), 0);
         let mut next = if self.record.is_live() { Break::Opened } else { Break::Closed { silently: false } };
         loop {
             let rounds = (failures / relays as u32).min(7);
