@@ -62,7 +62,14 @@ impl<'a> Run<'a> {
             settings.events.iter().map(|event| (event.at, format!("{:?}", event.happening))).collect();
         let conditions =
             Conditions { shards: shards.count, relays: relays.urls.clone(), events, ..Default::default() };
-        let world = Arc::new(World { settings, data, population, dialer, first_relay: arguments.first_relay, clock: shards.clock });
+        let world = Arc::new(World {
+            settings,
+            data,
+            population,
+            dialer,
+            first_relay: arguments.first_relay,
+            clock: shards.clock,
+        });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(Self { arguments, folder, shards, servers, relays, world, runtime, conditions })
     }

@@ -24,8 +24,8 @@ pub(crate) struct Tail {
     kept: VecDeque<Kept>,
     index: HashMap<Key, VecDeque<Position>>,
     weight: usize,
-    /// At or after the latest write and roster change in any circle of each user's, and the latest in any roster.
     news: HashMap<UserId, News>,
+    /// No circle's roster changes after this.
     any_roster: Position,
 }
 
@@ -45,11 +45,12 @@ enum Key {
     Recipient(DeviceId),
 }
 
-/// Nothing in a user's circles comes after these.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct News {
-    pub write: Position,
-    pub roster: Position,
+/// Nothing in a user's circles comes after these positions.
+#[derive(Debug, Default)]
+struct News {
+    /// For each circle, the latest last.
+    writes: Vec<(CircleId, Position)>,
+    roster: Position,
 }
 
 impl Kept {
@@ -124,10 +125,18 @@ impl Tail {
         kept.or(Some(self.start).filter(|start| start.position == position))
     }
 
-    /// Valid for any position that it reaches back to. An admin sees every roster.
-    pub fn news_for(&self, user: UserId, is_admin: bool) -> News {
-        let news = self.news.get(&user).copied().unwrap_or_default();
-        if is_admin { News { roster: self.any_roster, ..news } } else { news }
+    /// Whether a circle's roster that the user sees may have changed since a position that it reaches back to.
+    pub fn may_have_rosters_for(&self, user: UserId, is_admin: bool, after: Position) -> bool {
+        self.any_roster > after && (is_admin || self.news.get(&user).is_some_and(|news| news.roster > after))
+    }
+
+    /// In order, every write between two positions with a circle part that the user may read, and perhaps a few more.
+    pub fn circle_writes_for(&self, user: UserId, after: Position, through: Position) -> impl Iterator<Item = &Record> {
+        let circles = self.news.get(&user).into_iter().flat_map(|news| news.writes.iter().rev());
+        let written = circles.take_while(|(_, latest)| *latest > after);
+        let keys = written.map(|(circle, _)| Key::Stream(Stream::Writes((*circle).into())));
+        let positions: BTreeSet<_> = keys.flat_map(|key| self.indexed(key, after, through)).collect();
+        positions.into_iter().filter_map(|position| self.record_at(position))
     }
 
     /// As far towards `end` as one page of the whole log goes, from a position that it reaches back to.
@@ -145,12 +154,6 @@ impl Tail {
     pub fn shown(&self, after: Position, through: Position) -> impl Iterator<Item = &Shown> + Clone {
         let offset = |position: Position| (position.0 - self.start.position.0) as usize;
         self.kept.range(offset(after)..offset(through)).map(|kept| &kept.shown)
-    }
-
-    /// Whatever it has of these stretches, in order.
-    pub fn records(&self, stretches: impl Iterator<Item = Stretch>) -> impl Iterator<Item = &Record> {
-        let positions: BTreeSet<_> = stretches.flat_map(|it| self.positions(it)).collect();
-        positions.into_iter().filter_map(|position| self.record_at(position))
     }
 
     /// A page of stretches whose streams each have a record after their start, unless it lacks some of that.
@@ -221,8 +224,13 @@ impl Tail {
             let (has_write, has_change) = (written.contains(&circle), changed.contains(&circle));
             for user in rosters.circle(circle).into_iter().flat_map(|it| it.members(rosters.store(), at)) {
                 let news = self.news.entry(user).or_default();
-                news.write = if has_write { end } else { news.write };
                 news.roster = if has_change { end } else { news.roster };
+                if has_write {
+                    if let Some(earlier) = news.writes.iter().rposition(|(it, _)| *it == circle) {
+                        news.writes.remove(earlier);
+                    }
+                    news.writes.push((circle, end));
+                }
             }
         }
     }

@@ -44,14 +44,12 @@ impl Delivery {
         let end =
             changes_store.then(|| revocation(rosters, reader)).flatten().map_or(head, |it| it.min(head));
         let through = tail.mark_at(tail.page_end(after, end, log.site.limits.page()))?;
-        let (news, mut private) = (tail.news_for(reader.user, reader.is_admin), Vec::new());
-        if news.write > after {
-            let writes = tail.records(circles_writes(rosters, reader, after, through.position));
-            private.extend(writes.filter_map(|record| private_copy(rosters, reader, record)));
-        }
+        let writes = tail.circle_writes_for(reader.user, after, through.position);
+        let private = writes.filter_map(|record| private_copy(rosters, reader, record)).collect();
+        let may_have_rosters = changes_store || tail.may_have_rosters_for(reader.user, reader.is_admin, after);
         let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));
         let block = log.blocks.get_or_encode(cursor.sent, through.position, encode);
-        Some(Self { through, block, private, may_have_rosters: changes_store || news.roster > after })
+        Some(Self { through, block, private, may_have_rosters })
     }
 
     /// A page after `cursor`, from anywhere in the log. The last ends where the view does, or at the reader's revocation.
@@ -60,11 +58,11 @@ impl Delivery {
         let (stretches, end) = {
             let view = log.view();
             let end = revocation(view.state.rosters(), reader).unwrap_or(view.state.tip().position);
-            let store = Stretch { stream: Stream::Writes(Audience::Store), after: cursor, through: end };
-            (
-                circles_writes(view.state.rosters(), reader, cursor, end).chain([store]).collect::<Vec<_>>(),
-                end,
-            )
+            let audiences =
+                view.state.rosters().circles_between(reader.user, cursor, end).map(Audience::Circle);
+            let stretch =
+                |audience| Stretch { stream: Stream::Writes(audience), after: cursor, through: end };
+            (audiences.chain([Audience::Store]).map(stretch).collect::<Vec<_>>(), end)
         };
         let page = log.read(&stretches).await?;
         let through = match page.items.last() {
@@ -78,16 +76,6 @@ impl Delivery {
         let block = encode_block(sent, through, [&shown].into_iter());
         Ok(Self { through, block, private, may_have_rosters: true })
     }
-}
-
-fn circles_writes(
-    rosters: &Rosters,
-    reader: Reader,
-    after: Position,
-    through: Position,
-) -> impl Iterator<Item = Stretch> {
-    let circles = rosters.circles_between(reader.user, after, through);
-    circles.map(move |circle| Stretch { stream: Stream::Writes(circle.into()), after, through })
 }
 
 /// Where a reader's log ends, if it has been revoked.

@@ -9,6 +9,7 @@ mod durability;
 mod engines;
 mod floors;
 mod publishing;
+mod returning;
 mod server;
 mod sessions;
 mod soak;

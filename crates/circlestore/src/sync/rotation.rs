@@ -18,8 +18,8 @@ const RECONNECTS_AT_ONCE: u32 = 16;
 #[derive(Debug)]
 pub struct Rotation {
     device: Device,
-    relays: usize,
-    relay: usize,
+    /// The first is the one whose turn it is.
+    order: Vec<usize>,
     /// Connections in a row that came to nothing.
     failures: usize,
     reconnects: u32,
@@ -33,15 +33,20 @@ impl Rotation {
     /// How long a sync waits for another member to give a key again, or to publish a checkpoint.
     pub const HELP_PATIENCE: Duration = Duration::from_secs(2);
 
-    /// Starts at a random one of this many relays, so that devices spread over them.
+    /// Takes this many relays in an order of its own, so that devices spread over them, and those of one that fails
+    /// spread over all the others.
     pub fn new(device: &Device, relays: usize) -> Self {
-        let relay = device.random().below(relays as u64) as usize;
-        Self { device: device.clone(), relays: relays.max(1), relay, failures: 0, reconnects: 0 }
+        let mut order: Vec<_> = (0..relays.max(1)).collect();
+        for place in 0..order.len() {
+            let drawn = place + device.random().below((order.len() - place) as u64) as usize;
+            order.swap(place, drawn);
+        }
+        Self { device: device.clone(), order, failures: 0, reconnects: 0 }
     }
 
     /// The index of the relay whose turn it is.
     pub fn relay(&self) -> usize {
-        self.relay
+        self.order[0]
     }
 
     /// How long that relay may take to accept a connection, and over each step of the greeting.
@@ -73,17 +78,17 @@ impl Rotation {
 
     /// Whether every other relay has failed since one last worked.
     pub fn has_tried_all(&self) -> bool {
-        self.failures + 1 >= self.relays
+        self.failures + 1 >= self.order.len()
     }
 
     /// Gives up the relay, and returns the pause before the next: short until all have failed, then longer and longer.
     pub fn move_on(&mut self) -> Duration {
-        self.relay = (self.relay + 1) % self.relays;
+        self.order.rotate_left(1);
         self.failures += 1;
         Duration::from_millis(self.device.random().below(LONGEST_PAUSE_MS.min(50 << self.rounds())))
     }
 
     fn rounds(&self) -> usize {
-        (self.failures / self.relays).min(7)
+        (self.failures / self.order.len()).min(7)
     }
 }

@@ -4,6 +4,7 @@ use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
 use anyhow::Result;
 use circlestore_protocol::Terms;
+use rand::seq::SliceRandom;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{Instant, sleep, sleep_until, timeout},
@@ -22,6 +23,8 @@ use crate::{
 const MISSED_HEARTBEATS: u32 = 3;
 const GREETING: Duration = Duration::from_millis(1500);
 const LONGEST_BACK_OFF_MS: u64 = 5_000;
+/// The fleet gathers over some seconds before the load. Returning all at once is an event of a workload.
+const BETWEEN_FIRST_CONNECTIONS: Duration = Duration::from_micros(250);
 /// How long a relay may leave entries unanswered.
 const UNANSWERED: Duration = Duration::from_secs(10);
 /// How long a socket that was dropped in silence stays open, with nobody reading it.
@@ -42,15 +45,17 @@ enum Break {
 
 impl Light {
     pub async fn live(mut self, mut orders: Orders) -> history::Device {
-        let relays = self.shared.world.dialer.relays();
-        let (mut relay, mut failures) = (self.shared.world.first_relay.unwrap_or(rand::random_range(0..relays)), 0);
+        let (mut order, mut failures) = (self.order_of_relays(), 0);
         let mut next = if self.record.is_live() { Break::Opened } else { Break::Closed { silently: false } };
+        let devices = self.shared.world.population.devices();
+        sleep(BETWEEN_FIRST_CONNECTIONS * rand::random_range(0..devices)).await;
         loop {
-            let rounds = (failures / relays as u32).min(7);
+            let rounds = (failures / order.len() as u32).min(7);
             next = match next {
-                Break::Opened => Box::pin(self.connection(relay, rounds, &mut orders, &mut failures)).await,
+                Break::Opened => Box::pin(self.connection(order[0], rounds, &mut orders, &mut failures)).await,
                 Break::Failed => {
-                    (relay, failures) = (relay + 1, failures + 1);
+                    order.rotate_left(1);
+failures += 1;
                     let pause =
                         Duration::from_millis(rand::random_range(0..LONGEST_BACK_OFF_MS.min(50 << rounds)));
                     self.meanwhile(sleep(pause), &mut orders).await.err().unwrap_or(Break::Opened)
@@ -64,6 +69,14 @@ impl Light {
                 Break::RunOver => return self.into_record(),
             };
         }
+    }
+
+    fn order_of_relays(&self) -> Vec<usize> {
+        let world = &self.shared.world;
+        let mut order: Vec<_> = (0..world.dialer.relays()).collect();
+        order.shuffle(&mut rand::rng());
+        order.sort_by_key(|relay| Some(*relay) != world.first_relay);
+        order
     }
 
     async fn stay_revoked(mut self, mut orders: Orders) -> history::Device {

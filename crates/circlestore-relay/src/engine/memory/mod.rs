@@ -70,6 +70,7 @@ struct Disk {
     holding: bool,
     held: VecDeque<HeldAppend>,
     unreachable: bool,
+    reads_left: Option<usize>,
 }
 
 /// Logs in memory, for simulations. Clones share them, as relays share a cluster or a restarted one its disk.
@@ -107,6 +108,12 @@ impl Memory {
         self.changed.send_replace(());
     }
 
+    /// Answers only so many more reads of records. The others wait for the next call.
+    pub fn allow_reads(&self, reads: usize) {
+        self.disk.lock().reads_left = Some(reads);
+        self.changed.send_replace(());
+    }
+
     /// A separate engine with a copy of all that is durable.
     pub fn backup(&self) -> Self {
         let disk = Disk { stores: self.disk.lock().stores.clone(), ..Disk::default() };
@@ -127,6 +134,11 @@ impl Memory {
         self.disk.lock().stores.entry(store).or_default().append(batch)?;
         self.changed.send_replace(());
         Ok(())
+    }
+
+    fn may_read(&self) -> bool {
+        let mut disk = self.disk.lock();
+        disk.reads_left.as_mut().is_none_or(|left| std::mem::replace(left, left.saturating_sub(1)) > 0)
     }
 
     fn reach(&self) -> Result<(), EngineError> {
@@ -188,6 +200,10 @@ impl Engine for Memory {
         stretches: &[Stretch],
         page_bytes: usize,
     ) -> Result<Page<Record>, EngineError> {
+        let mut changed = self.changed.subscribe();
+        while !self.may_read() {
+            let _ = changed.changed().await;
+        }
         let start = stretches.iter().map(|stretch| stretch.after).min().unwrap_or_default();
         self.look(store, |kept| {
             Page::of_records(kept.after(start).iter().map(|filing| &filing.record), stretches, page_bytes)

@@ -1,0 +1,77 @@
+//! Many devices come back at once, and what each costs decides whether any gets through.
+
+use circlestore_protocol::{codec::encode, message::*};
+use circlestore_relay::{ConnectionId, Limits};
+
+use crate::{device::Device, world::*};
+
+#[test]
+fn a_device_that_missed_writes_changes_and_a_new_key_is_served_from_memory() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits { page_bytes: 1000, ..Limits::default() });
+    let leaver = world.user();
+    world.disconnect(cy);
+    let mut missed: Vec<_> = (0..30).map(|_| world.write(bob, &[STORE, circle.into()])).collect();
+    world.revoke(leaver);
+    world.open(ADA, STORE);
+    missed.push(world.write(bob, &[STORE, circle.into()]));
+
+    let reads = world.metric("engine_reads_total");
+    world.reconnect(cy);
+    assert!(missed.iter().all(|at| world[cy].shown(*at) == [STORE, circle.into()]));
+    world.write(cy, &[STORE]);
+    assert_eq!(world.metric("engine_reads_total"), reads);
+}
+
+#[test]
+fn a_busy_store_has_the_memory_that_others_leave_and_gives_back_their_share() {
+    const MEMORY: u64 = 60_000;
+    let mut world = World::with(Limits { tail_bytes: MEMORY as usize, ..Limits::default() });
+    let (second, found) = Device::founder();
+    world.enrol(second.store(), found);
+    let second = world.adopt(second);
+    for writer in [ADA, second] {
+        (0..200).for_each(|_| _ = world.write(writer, &[STORE]));
+        world.pass(1000);
+        assert!((MEMORY * 9 / 10..=MEMORY).contains(&world.metric("tail_bytes")));
+    }
+    world.disconnect(second);
+    let reads = world.metric("engine_reads_total");
+    let away = world[second].clone();
+    world.reconnect(second);
+    (0..10).for_each(|_| _ = world.write(second, &[STORE]));
+    world.greet(&mut away.clone());
+    assert_eq!(world.metric("engine_reads_total"), reads, "the second store has a tail too");
+}
+
+#[test]
+fn a_device_is_asked_to_wait_while_the_engine_answers_others_and_not_when_it_answers_nobody() {
+    let mut world = World::with(Limits { tail_bytes: 0, ..Limits::default() });
+    let users = [world.user(), world.user()];
+    users.iter().for_each(|who| world.disconnect(*who));
+    world.write(ADA, &[STORE]);
+    world.pass(5000);
+
+    world.engine.allow_reads(0);
+    let [_, queued] = users.map(|who| say_hello(&mut world, who));
+    world.pass(2000);
+    assert_eq!(world.receive(queued), None);
+
+    world.engine.allow_reads(1);
+    world.pass(600);
+    assert_eq!(world.receive(queued), Some(ToDevice::Wait));
+    world.pass(1000);
+    while world.receive(queued).is_some() {}
+    world.pass(2000);
+    assert_eq!(world.receive(queued), None);
+
+    world.engine.allow_reads(usize::MAX);
+    let mut rest = std::iter::from_fn(|| world.receive(queued));
+    assert!(rest.any(|message| matches!(message, ToDevice::Welcome { .. })));
+}
+
+fn say_hello(world: &mut World, who: usize) -> ConnectionId {
+    let (connection, nonce) = world.challenged();
+    let hello = encode(&world[who].hello(&nonce));
+    world.relay.send(connection, hello);
+    connection
+}
