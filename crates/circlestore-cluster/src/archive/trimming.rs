@@ -24,6 +24,7 @@ const FORGET: &str = "DELETE FROM receipts WHERE ctid = ANY(ARRAY(
         SELECT ctid FROM receipts WHERE store = $1 AND device = forgotten.device AND number <= through OFFSET 0) AS old))";
 const FILED: &str = "SELECT receipt FROM receipts WHERE store = $1 AND device = $2 AND position > $3 AND position <= $4 ORDER BY number";
 const TRIM_RECORDS: &str = "DELETE FROM records WHERE store = $1 AND position = ANY($2)";
+const DROP_WRAPS: &str = "DELETE FROM wraps WHERE store = $1 AND position = $2 AND recipient = ANY($3)";
 /// Row by row through the index, whatever the statistics say: a store's index can have a billion rows.
 const TRIM_STREAMS: &str = "DELETE FROM streams WHERE ctid = ANY(ARRAY(
     SELECT old.ctid FROM unnest($2::bytea[], $3::bigint[]) AS gone (stream, position), LATERAL (
@@ -98,6 +99,19 @@ impl Archive {
         let change = |node: Connection| async move {
             node.query(TRIM_RECORDS, &[&&store.0[..], positions]).await?;
             node.query(TRIM_STREAMS, &[&&store.0[..], streams, in_streams]).await.map(drop)
+        };
+        self.edit(store, change).await
+    }
+
+    pub async fn drop_wraps(
+        &self,
+        store: StoreId,
+        position: Position,
+        recipients: &[DeviceId],
+    ) -> Result<((), Edition), Fault> {
+        let recipients: &Vec<_> = &recipients.iter().map(|recipient| &recipient.0[..]).collect();
+        let change = |node: Connection| async move {
+            node.query(DROP_WRAPS, &[&&store.0[..], &number(position), recipients]).await.map(drop)
         };
         self.edit(store, change).await
     }

@@ -133,6 +133,16 @@ impl Trimming for Clustered {
         self.logs.announce(store, self.logs.archive.trim(store, records).await?).await
     }
 
+    async fn drop_wraps(
+        &self,
+        store: StoreId,
+        position: Position,
+        recipients: &[DeviceId],
+    ) -> Result<(), EngineError> {
+        self.logs.drop_tail(store, position.min(self.logs.tail.head(store).await?.position)).await?;
+        self.logs.announce(store, self.logs.archive.drop_wraps(store, position, recipients).await?).await
+    }
+
     /// The tail never has a gap, so these records go straight to the archive.
     async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
         let (Some(first), Some(last)) = (batch.first(), batch.last()) else { return Ok(()) };

@@ -157,6 +157,10 @@ impl Trimming for Archiving {
         self.engine.trim(store, records).await
     }
 
+    async fn drop_wraps(&self, store: StoreId, position: Position, recipients: &[DeviceId]) -> Result<()> {
+        self.engine.drop_wraps(store, position, recipients).await
+    }
+
     async fn import(&self, store: StoreId, batch: Batch) -> Result<()> {
         self.engine.import(store, batch).await
     }

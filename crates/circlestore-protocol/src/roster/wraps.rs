@@ -89,6 +89,32 @@ impl Rosters {
         require(required.eq(wraps.iter().map(|it| (it.audience, it.epoch, it.recipient))), Denial::Stale)
     }
 
+    /// The epochs whose successors opened after `after` and up to `through`, lead back to them, and have not been given up.
+    pub fn superseded_epochs(&self, after: Position, through: Position) -> Vec<(Audience, Epoch)> {
+        let mut superseded = Vec::new();
+        for audience in self.circles().map(|(circle, _)| circle.into()).chain([Audience::Store]) {
+            let Some(epochs) = self.epochs(audience) else { continue };
+            let successors =
+                (1..epochs.next().0).rev().filter_map(|it| Some((Epoch(it - 1), epochs.get(Epoch(it))?)));
+            for (epoch, next) in successors.take_while(|(_, next)| next.span.from > after) {
+                let leads_back = next.back.iter().any(|(earlier, _)| *earlier == epoch);
+                if next.span.from <= through && leads_back && next.voided_at.is_none() {
+                    superseded.push((audience, epoch));
+                }
+            }
+        }
+        superseded
+    }
+
+    /// Where an epoch opened, and who among those that got its key there got the next epoch's too.
+    pub fn spare_wraps(&self, audience: Audience, epoch: Epoch) -> Option<(Position, Vec<DeviceId>)> {
+        let opened = |epoch| Some(self.epochs(audience)?.get(epoch)?.span.from);
+        let (position, later) = (opened(epoch)?, self.recipients(audience, opened(Epoch(epoch.0 + 1))?));
+        let mut spare = self.recipients(audience, position);
+        spare.retain(|recipient| later.binary_search(recipient).is_ok());
+        Some((position, spare))
+    }
+
     /// The newest key of the store and of each of a user's circles, for one new holder.
     fn all_keys(&self, user: Option<UserId>, keys: PublicKeys) -> Vec<RequiredWrap> {
         let circles =

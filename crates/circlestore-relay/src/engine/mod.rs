@@ -82,7 +82,7 @@ pub trait Engine: Chunks + Trimming {
 
     /// Every record after `after`, in order, then each new one as it becomes durable, in batches of bounded size.
     ///
-    /// The wraps of a code that has since ended may be missing. After an error, or if it falls silent while
+    /// Wraps that were dropped, or whose code has ended, may be missing. After an error, or if it falls silent while
     /// [`Self::head`] moves, the caller drops the stream and follows again.
     fn follow(&self, store: StoreId, after: Position) -> BoxStream<'static, Result<Batch, EngineError>>;
 

@@ -55,6 +55,14 @@ pub trait Trimming: Send + Sync + 'static {
     /// None is the log's last record or has wraps. Some may be gone already.
     async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError>;
 
+    /// Deletes these recipients' wraps from one record, a thousand at most. Some may be gone already.
+    async fn drop_wraps(
+        &self,
+        store: StoreId,
+        position: Position,
+        recipients: &[DeviceId],
+    ) -> Result<(), EngineError>;
+
     /// As `append`, for copying a trimmed log that no relay serves yet: there may be gaps before and between the
     /// records. The only condition is that the first is after the head.
     async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError>;

@@ -54,6 +54,8 @@ pub(crate) struct Floors {
     pub(super) calendar: Calendar,
     /// The position of the anchor.
     pub(super) anchor: Position,
+    /// The epochs that opened up to here have had the spare wraps of their predecessors deleted.
+    pub(super) wraps_swept: Position,
     pub(super) audiences: BTreeMap<Audience, Floor>,
     pub(super) holds: BTreeMap<Audience, Hold>,
 }
@@ -116,6 +118,7 @@ impl Floors {
     /// The same floors for a copy of the log, which may hold records that the original has since lost.
     pub fn unswept(mut self) -> Self {
         self.audiences.values_mut().for_each(|floor| floor.swept = Position::START);
+        self.wraps_swept = Position::START;
         self
     }
 }

@@ -11,5 +11,6 @@ mod raising;
 mod resets;
 mod rounds;
 mod sweep;
+mod wraps;
 
 pub(crate) use self::{floors::Floors, resets::hold_floor, rounds::trim_stores};

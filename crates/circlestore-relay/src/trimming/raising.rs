@@ -19,6 +19,7 @@ pub(super) async fn raise(
     let mut next = Floors::clone(known);
     if is_swept {
         next.audiences.values_mut().for_each(|floor| floor.swept = floor.trimmed);
+        next.wraps_swept = next.trimmed(Audience::Store);
     }
     next.release_holds(log.view().state.rosters());
     let latest = log.view().state.catalogue().latest();

@@ -11,7 +11,7 @@ use std::{
 
 use circlestore_protocol::StoreId;
 
-use super::{collection::collect, raising::raise, sweep::sweep};
+use super::{collection::collect, raising::raise, sweep::sweep, wraps::sweep_wraps};
 use crate::{Host, Hub, Unserved, engine::EngineError, hub::Site, record::Tip};
 
 /// What a relay remembers of a store between rounds.
@@ -81,6 +81,7 @@ async fn trim(hub: &Hub, id: StoreId, seen: &mut Seen) -> Result<(), Unserved> {
     let floors = raise(log, &known, elapsed.min(2 * site.limits.trim_round()), seen.is_swept).await?;
     *seen = Seen::now(site, floors.version);
     sweep(log, &floors).await?;
+    sweep_wraps(log, &floors).await?;
     seen.is_swept = true;
     let has_orphans = collect(log).await?;
     seen.idle_at = (floors == known && floors.calendar.is_idle() && !has_orphans).then_some(head);

@@ -314,3 +314,29 @@ async fn readers_get_every_saved_write_while_a_relay_trims_under_load_and_restar
     };
     soak.run(restarts).await;
 }
+
+#[test]
+fn a_wrap_goes_once_the_next_epochs_is_under_the_floor_and_a_leaver_keeps_its_last() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let (store, ward) = (world.devices[ADA].0.store(), Audience::from(circle));
+    let epochs_of = |world: &World, who: usize, audience: Audience| -> Vec<u32> {
+        let filings = world.engine.filings(store);
+        let wraps = filings.iter().flat_map(|filing| filing.wraps_for(world.devices[who].0.id()));
+        wraps.filter(|it| it.wrap.audience == audience).map(|it| it.wrap.epoch.0).collect()
+    };
+    for _ in 0..3 {
+        world.open(bob, ward);
+        world.open(ADA, STORE);
+    }
+    world.remove(bob, circle, cy);
+    world.open(bob, ward);
+    world.write(ADA, &[STORE]);
+    world.base(ADA, STORE);
+    world.open(ADA, STORE);
+    assert_eq!(epochs_of(&world, bob, ward), [0, 1, 2, 3, 4]);
+
+    world.outlive_retention();
+    assert_eq!(epochs_of(&world, bob, ward), [4]);
+    assert_eq!(epochs_of(&world, cy, ward), [0, 3], "the wrap that added it, and its last");
+    assert_eq!(epochs_of(&world, ADA, STORE), [3, 4]);
+}

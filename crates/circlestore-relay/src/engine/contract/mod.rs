@@ -47,6 +47,7 @@ pub async fn check(engine: &dyn Engine) {
     shelf::a_chunk_held_or_uploaded_since_it_was_listed_is_not_dropped(sample(13)).await;
     shelf::one_of_many_racing_floors_wins(sample(14)).await;
     shelf::each_device_keeps_its_latest_receipts(sample(15)).await;
+    shelf::dropped_wraps_leave_the_others(sample(18)).await;
     shelf::trimmed_records_are_passed_over(sample(16)).await;
     shelf::an_imported_log_has_gaps_and_goes_on(sample(17)).await;
 }

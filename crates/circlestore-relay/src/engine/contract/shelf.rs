@@ -136,3 +136,14 @@ pub(super) async fn an_imported_log_has_gaps_and_goes_on(mut log: Sample<'_>) {
     assert_eq!(log.followed(0).await, [0, 3, 7, 8, 9].map(|index| log.filings[index].clone()));
     assert_eq!(log.wraps(ANN, 0, 10, ALL).await, first.wraps);
 }
+
+pub(super) async fn dropped_wraps_leave_the_others(mut log: Sample<'_>) {
+    let [first, second] = [(); 2].map(|()| log.change(STORE, &[ANN, BOB], Vec::new()));
+    log.append(log.filings.clone()).await;
+    for _ in 0..2 {
+        log.engine.drop_wraps(log.store, Position(1), &[ANN]).await.expect("they are dropped");
+    }
+    assert_eq!(log.wraps(ANN, 0, 2, ALL).await, second.wraps[..1]);
+    assert_eq!(log.wraps(BOB, 0, 2, ALL).await, [&first.wraps[1..], &second.wraps[1..]].concat());
+    assert_eq!(log.positions(&[(Stream::Log, 0, 2)]).await, [1, 2]);
+}

@@ -282,6 +282,15 @@ impl Trimming for Embedded {
         self.edit(store, Edit::Trim(records.to_vec())).await
     }
 
+    async fn drop_wraps(
+        &self,
+        store: StoreId,
+        position: Position,
+        recipients: &[DeviceId],
+    ) -> Result<(), EngineError> {
+        self.edit(store, Edit::DropWraps(position, recipients.to_vec())).await
+    }
+
     async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
         self.edit(store, Edit::Import(batch)).await
     }

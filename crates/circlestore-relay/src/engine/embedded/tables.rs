@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use circlestore_protocol::{Position, StoreId, codec::encode};
+use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 
 use crate::{
@@ -139,4 +139,14 @@ pub(super) fn delete(connection: &Connection, kept: Kept, gone: &[Record]) -> Re
         }
     }
     Ok(())
+}
+
+pub(super) fn delete_wraps(
+    connection: &Connection,
+    key: i64,
+    recipients: &[DeviceId],
+) -> Result<(), EngineError> {
+    let mut wraps = connection
+        .prepare_cached("DELETE FROM wraps INDEXED BY wraps_by_recipient WHERE recipient = ? AND key = ?")?;
+    Ok(recipients.iter().try_for_each(|recipient| wraps.execute(params![recipient.0, key]).map(drop))?)
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use circlestore_protocol::StoreId;
+use circlestore_protocol::{DeviceId, Position, StoreId};
 use parking_lot::Mutex;
 use rusqlite::{Connection, TransactionBehavior};
 use tokio::sync::{mpsc, oneshot};
@@ -23,6 +23,7 @@ pub(super) enum Edit {
     Append(Batch),
     Import(Batch),
     Trim(Vec<Record>),
+    DropWraps(Position, Vec<DeviceId>),
 }
 
 impl Edit {
@@ -31,6 +32,7 @@ impl Edit {
             Self::Append(batch) => batch.first().is_some_and(|first| first.record.previous == tip),
             Self::Import(batch) => batch.first().is_some_and(|first| first.record.position() > tip.position),
             Self::Trim(records) => records.iter().all(|record| record.position() < tip.position),
+            Self::DropWraps(position, _) => *position <= tip.position,
         }
     }
 }
@@ -109,6 +111,9 @@ impl Writer {
                     *kept = tables::insert(&transaction, *store, *kept, batch)?;
                 }
                 Edit::Trim(records) => tables::delete(&transaction, *kept, records)?,
+                Edit::DropWraps(position, recipients) => {
+                    tables::delete_wraps(&transaction, kept.key(*position), recipients)?
+                }
             }
             rows.push(holds.then_some(*kept));
         }

@@ -140,6 +140,21 @@ impl Trimming for Memory {
         self.change(store, |kept| kept.filings.retain(|filing| !gone.contains(&filing.record.position())))
     }
 
+    async fn drop_wraps(
+        &self,
+        store: StoreId,
+        position: Position,
+        recipients: &[DeviceId],
+    ) -> Result<(), EngineError> {
+        self.change(store, |kept| {
+            if let Some(filing) = kept.filings.iter_mut().find(|it| it.record.position() == position) {
+                std::sync::Arc::make_mut(filing)
+                    .wraps
+                    .retain(|filed| !recipients.contains(&filed.wrap.recipient));
+            }
+        })
+    }
+
     async fn import(&self, store: StoreId, batch: Batch) -> Result<(), EngineError> {
         self.change(store, |kept| {
             if batch.first().is_some_and(|first| first.record.position() <= kept.head().position) {
