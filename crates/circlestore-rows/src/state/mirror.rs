@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     edit::Edit,
-    tables::{Place, Tables, primary_key},
+    tables::{Place, Tables, primary_key, read_row},
     twins::Whose,
 };
 use crate::{
@@ -76,6 +76,7 @@ impl Rows {
         let mut select =
             self.connection.prepare_cached("SELECT progress FROM circlestore__mirrors WHERE id = ?")?;
         let saved: Option<Vec<u8>> = select.query_row([id.0], |row| row.get(0)).optional()?;
+        drop(select);
         let saved = saved.map(|bytes| postcard::from_bytes(&bytes).map_err(|_| Error::Damaged("mirror")));
         let mut progress = saved.transpose()?.unwrap_or(Progress::After(String::new()));
         if matches!(progress, Progress::Complete) {
@@ -84,14 +85,36 @@ impl Rows {
         while budget > 0 && !matches!(progress, Progress::Complete) {
             progress = self.copy_some(&self.catalog.schema[id], progress, &mut budget)?;
         }
-        let save = "REPLACE INTO circlestore__mirrors VALUES (?, ?)";
-        self.connection.execute(save, (id.0, pack(Vec::new(), &progress)))?;
-        self.mirrors = Mirrors::default();
-        Ok(false)
+        self.save_mirror(id, &progress).map(|()| false)
     }
 
-    /// For when the twin has taken the table's place.
-    pub(super) fn end_mirror(&mut self, table: TableId) -> Result<()> {
+    /// Notes that the twin may lack any of the shown rows.
+    pub(super) fn restart_mirror(&mut self, table: TableId) -> Result<()> {
+        self.save_mirror(table, &Progress::After(String::new()))
+    }
+
+    /// Deletes up to `budget` copies, and ends the mirror with the last. No circle may be loading.
+    pub(super) fn shrink_mirror(&mut self, id: TableId, budget: i64) -> Result<()> {
+        let (twin, table) = (self.tables(Place::Aside), &self.catalog.schema[id]);
+        let select = format!("{} LIMIT ?", twin.statements(table).select_all);
+        let copies: Vec<Row> = self
+            .connection
+            .prepare_cached(&select)?
+            .query_and_then([budget], read_row)?
+            .collect::<Result<_>>()?;
+        for row in &copies {
+            twin.execute(&twin.statements(table).delete, primary_key(table, row))?;
+        }
+        if (copies.len() as i64) < budget { self.end_mirror(id) } else { self.restart_mirror(id) }
+    }
+
+    fn save_mirror(&mut self, table: TableId, progress: &Progress) -> Result<()> {
+        self.mirrors = Mirrors::default();
+        let save = "REPLACE INTO circlestore__mirrors VALUES (?, ?)";
+        Ok(self.connection.execute(save, (table.0, pack(Vec::new(), progress))).map(drop)?)
+    }
+
+    fn end_mirror(&mut self, table: TableId) -> Result<()> {
         self.mirrors = Mirrors::default();
         self.connection.execute("DELETE FROM circlestore__mirrors WHERE id = ?", [table.0])?;
         Ok(())

@@ -31,11 +31,17 @@ impl Rows {
         Ok(true)
     }
 
-    /// Lets go of what only loading circles need, once there are none. True when nothing is left to do.
+    /// One bounded step in letting go of what only loading circles need, once there are none. True when nothing is
+    /// left to do.
     pub fn tidy(&mut self) -> Result<bool> {
-        if self.earliest_replay()?.is_none() {
-            self.lives = Default::default();
-            self.abandon_mirrors()?;
+        if self.earliest_replay()?.is_some() {
+            return Ok(true);
+        }
+        self.lives = Default::default();
+        for table in self.all_twins().into_iter().filter_map(|twins| twins.table) {
+            if self.is_mirrored(Some(table))? {
+                return self.shrink_mirror(table, FEW / 4).map(|()| false);
+            }
         }
         Ok(true)
     }
@@ -54,11 +60,14 @@ impl Rows {
                 continue;
             }
             if let Some(table) = twins.table.filter(|_| mirrored) {
+                // The old table has just what a mirror has, so it stays as one, and is freed in steps.
                 self.extend_mirror(table, i64::MAX)?;
-                self.end_mirror(table)?;
+                self.exchange_with_twin(&twins)?;
+                self.restart_mirror(table)?;
+            } else {
+                self.copy(&twins, Place::Shown, Whose::AllBut(circle))?;
+                self.replace_by_twin(&twins)?;
             }
-            copies.map_or(Ok(()), |whose| self.copy(&twins, Place::Shown, whose))?;
-            self.replace_by_twin(&twins)?;
         }
         Ok(())
     }

@@ -128,6 +128,17 @@ impl Rows {
     pub(super) fn replace_by_twin(&mut self, twins: &Twins) -> Result<()> {
         self.exchange(twins)?;
         self.empty_twin(twins)?;
+        self.hide_loading(twins)
+    }
+
+    /// The same, but what was shown stays in the twin.
+    pub(super) fn exchange_with_twin(&mut self, twins: &Twins) -> Result<()> {
+        self.searches.are_stale = true;
+        self.exchange(twins)?;
+        self.hide_loading(twins)
+    }
+
+    fn hide_loading(&self, twins: &Twins) -> Result<()> {
         self.copy(twins, Place::Shown, Whose::Loading)?;
         self.delete(twins, Place::Shown, Whose::Loading)
     }

@@ -205,3 +205,19 @@ fn purging_a_large_circle_keeps_the_others_shown_and_aside() {
     pair.assert_shows_exactly_its_circles();
     pair.assert_nothing_is_hidden();
 }
+
+#[test]
+fn the_old_table_is_freed_in_steps_and_can_serve_the_next_circle_meanwhile() {
+    let mut pair = Pair::new([5, LARGE, LARGE, LARGE]);
+    for circle in [A, C] {
+        pair.load(circle);
+        while !pair.joiner.rows.prepare_swap(circle).unwrap() {}
+        pair.show(circle);
+        assert!(!pair.joiner.rows.tidy().unwrap());
+        assert!(pair.select_number("SELECT count(*) FROM circlestore_aside_1") > LARGE as i64 / 2);
+        pair.write(SWAP_CLAIMS);
+        pair.write(&format!("DELETE FROM parent WHERE id = {}", pair.log.len()));
+        pair.assert_shows_exactly_its_circles();
+    }
+    pair.assert_nothing_is_hidden();
+}
