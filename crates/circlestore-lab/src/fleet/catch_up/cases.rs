@@ -8,11 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use circlestore::{Audience, CircleId, Code, Device, ItemState, Options};
 
-use super::{
-    Bench, NURSE, PATIENCE,
-    floor::Floor,
-    timed::{Job, Timing},
-};
+use super::{Bench, NURSE, PATIENCE, floor::Floor, timed::Job};
 use crate::{
     contents,
     data::{Class, Occasion, draws},
@@ -54,7 +50,11 @@ impl Bench<'_> {
         self.write(&missed, STEP)?;
         let (plain, rows) = floor.level_with(&self.keeper, Audience::Store)?;
         self.note("offline_rows", rows as f64);
-        for link in LINKS {
+        let busy = [
+            ("offline_one_write", "", Job::Busy { writes: 1 }),
+            ("offline_writing", "", Job::Busy { writes: u32::MAX }),
+        ];
+        for (case, link, job) in busy.into_iter().chain(LINKS.map(|link| ("offline", link, Job::Sync))) {
             let device = Device::open(&self.copy("nurse", "copy")?, self.options.clone())?;
             let mut queued = Vec::new();
             for occasion in self.occasions(self.plan.queued_writes, Some((Class::Circle, 1))) {
@@ -63,7 +63,7 @@ impl Bench<'_> {
                 queued.extend(write.commit(&device, &statements)?);
             }
             drop(device);
-            self.time("offline", link, "copy", Job::Sync, Some(plain))?;
+            self.time(case, link, "copy", job, Some(plain))?;
             let device = self.compare("copy", Audience::Store)?;
             for id in queued {
                 let state = device.outbox_item(id)?.map(|item| item.state);
@@ -122,38 +122,53 @@ impl Bench<'_> {
         eprintln!("join");
         let history = self.occasions(self.settings.past.busiest_circle_writes, Some((Class::Circle, 0)));
         self.write(&history, STEP)?;
-        let [circle, other]: [CircleId; 2] = self.founder.directory().circles[..2].try_into()?;
+        let busiest = self.founder.directory().circles[0];
+        self.time_join("join", busiest, floor, &LINKS)?;
+        eprintln!("join beside a circle as large");
+        self.copy("copy", "nurse")?;
+        let twin = self.copy_notes(busiest)?;
+        self.time_join("beside", twin, floor, &[""])
+    }
+
+    fn time_join(&mut self, case: &str, circle: CircleId, floor: &Floor, links: &[&str]) -> Result<()> {
+        let other = self.founder.directory().circles[1];
         let (plain, rows) = floor.level_with(&self.member, circle.into())?;
-        self.note("join_rows", rows as f64);
+        self.note(format!("{case}_rows"), rows as f64);
         self.time("", "", "nurse", Job::Sync, None)?;
         self.member.add_members(circle, &self.founder.directory().user_ids(&[NURSE]), false)?;
         self.member.sync(PATIENCE)?;
-        for link in LINKS {
+        for link in links {
             self.copy("nurse", "copy")?;
             let (keeper, done) = (self.keeper.clone(), AtomicBool::new(false));
-            let timing = std::thread::scope(|scope| {
+            std::thread::scope(|scope| {
                 let colleague = scope.spawn(|| keep_writing(&keeper, &done));
-                let timing = self.time("join", link, "copy", Job::Join { circle, other }, Some(plain));
+                let timed = self.time(case, link, "copy", Job::Join { circle, other }, Some(plain));
                 done.store(true, Ordering::Relaxed);
-                colleague.join().expect("it does not panic").and(timing)
+                colleague.join().expect("it does not panic").and(timed)
             })?;
-            for (name, value) in timing.meanwhile {
-                self.note(format!("join_{link}{name}"), value);
-            }
             self.compare("copy", circle.into())?;
         }
         Ok(())
     }
 
+    /// A new circle of the member's, with the same notes as `from`.
+    fn copy_notes(&self, from: CircleId) -> Result<CircleId> {
+        let circle = self.member.create_circle("Twin")?;
+        let copy = "INSERT INTO note SELECT ?2, id, visit, body, written_at FROM note WHERE circle = ?1
+                    AND id > (SELECT coalesce(max(id), '') FROM note WHERE circle = ?2) ORDER BY id LIMIT 1000";
+        while self
+            .member
+            .execute(copy, &[from.to_string().into(), circle.to_string().into()])?
+            .write
+            .is_some()
+        {
+            self.member.sync(PATIENCE)?;
+        }
+        Ok(circle)
+    }
+
     /// Runs a job in a process of its own, and notes its figures unless the case has no name.
-    fn time(
-        &mut self,
-        case: &str,
-        link: &str,
-        name: &str,
-        job: Job,
-        plain: Option<Duration>,
-    ) -> Result<Timing> {
+    fn time(&mut self, case: &str, link: &str, name: &str, job: Job, plain: Option<Duration>) -> Result<()> {
         let proxy = self.proxy((!link.is_empty()).then_some(self.plan.slow_link))?;
         let timing = job.run_apart(&self.path(name), &proxy.url, &self.options)?;
         let figures = [
@@ -165,10 +180,11 @@ impl Bench<'_> {
         let beside = plain
             .into_iter()
             .flat_map(|plain| [("plain_ms", plain * 1e3), ("ratio", timing.seconds / plain)]);
-        for (name, value) in figures.into_iter().chain(beside).filter(|_| !case.is_empty()) {
+        let meanwhile = timing.meanwhile.iter().map(|(name, value)| (name.as_str(), *value));
+        for (name, value) in figures.into_iter().chain(beside).chain(meanwhile).filter(|_| !case.is_empty()) {
             self.note(format!("{case}_{link}{name}"), value);
         }
-        Ok(timing)
+        Ok(())
     }
 
     fn proxy(&self, class: Option<LinkClass>) -> Result<Proxy> {

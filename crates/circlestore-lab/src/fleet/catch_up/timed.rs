@@ -3,7 +3,10 @@
 use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -16,6 +19,8 @@ use super::PATIENCE;
 use crate::{latency::Latency, usage};
 
 const BETWEEN_COMMITS: Duration = Duration::from_millis(10);
+const BETWEEN_TAPS: Duration = Duration::from_millis(200);
+const TASK: &str = "INSERT INTO task (audience, title) VALUES (?, 'Ring the pharmacy')";
 
 #[derive(Serialize, Deserialize)]
 pub enum Job {
@@ -23,6 +28,8 @@ pub enum Job {
     Install(String),
     /// From opening the folder to being current, with every queued write decided.
     Sync,
+    /// The same, while the app reads all the time, and makes up to so many writes from the middle of the jump on.
+    Busy { writes: u32 },
     /// From hearing of a circle to showing it, while the app writes to the store and to another circle.
     Join { circle: CircleId, other: CircleId },
 }
@@ -75,10 +82,11 @@ pub fn child(order: &str) -> Result<()> {
         Job::Install(code) => {
             Device::prepare_join(&folder, &Code { relays: vec![relay], ..code.parse()? }, options)?
         }
-        Job::Sync | Job::Join { .. } => Device::open(&folder, options)?,
+        _ => Device::open(&folder, options)?,
     };
     let timing = match job {
         Job::Join { circle, other } => join(&device, circle, other)?,
+        Job::Busy { writes } => stay_busy(&device, writes, began)?,
         _ => device
             .sync(PATIENCE)
             .map(|()| Timing { seconds: began.elapsed().as_secs_f64(), ..Timing::default() })?,
@@ -86,6 +94,38 @@ pub fn child(order: &str) -> Result<()> {
     let peak_mb = usage::peak_memory_mb(std::process::id())?;
     println!("{}", serde_json::to_string(&Timing { peak_mb, ..timing })?);
     Ok(())
+}
+
+fn stay_busy(device: &Device, mut writes: u32, began: Instant) -> Result<Timing> {
+    let is_half_way = Arc::new(AtomicBool::new(false));
+    let listener = is_half_way.clone();
+    let _subscription = device.subscribe(move |event| {
+        listener.fetch_or(matches!(event, Event::Loading { share: 0.75.., .. }), Ordering::Relaxed);
+    });
+    let (mut reads, mut commits) = (Latency::default(), Latency::default());
+    let seconds = std::thread::scope(|scope| {
+        let sync = scope.spawn(|| device.sync(PATIENCE).map(|()| began.elapsed().as_secs_f64()));
+        while !sync.is_finished() {
+            timed(&mut reads, || device.query("SELECT * FROM visit LIMIT 20", &[]))?;
+            if writes > 0 && is_half_way.load(Ordering::Relaxed) {
+                timed(&mut commits, || device.execute(TASK, &["store".into()]))?;
+                writes -= 1;
+            }
+            std::thread::sleep(BETWEEN_TAPS);
+        }
+        anyhow::Ok(sync.join().expect("it does not panic")?)
+    })?;
+    let meanwhile = [("read_longest_ms", reads.quantile_ms(1.0))].into_iter().chain(waits(&commits));
+    Ok(Timing { seconds, peak_mb: 0.0, meanwhile: meanwhile.map(|(name, it)| (name.into(), it)).collect() })
+}
+
+fn timed<T>(latency: &mut Latency, work: impl FnOnce() -> circlestore::Result<T>) -> Result<()> {
+    let began = Instant::now();
+    work().map(|_| latency.record(began.elapsed())).map_err(Into::into)
+}
+
+fn waits(commits: &Latency) -> [(&'static str, f64); 2] {
+    [("commit_p99_ms", commits.quantile_ms(0.99)), ("commit_longest_ms", commits.quantile_ms(1.0))]
 }
 
 fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
@@ -111,28 +151,15 @@ fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
     for audience in
         [Audience::Store, other.into()].into_iter().cycle().take_while(|_| heard.lock().ready.is_none())
     {
-        let began = Instant::now();
-        ensure!(Some(began) < deadline, "the circle does not appear");
-        device.execute(
-            "INSERT INTO task (audience, title) VALUES (?, 'Ring the pharmacy')",
-            &[audience.to_string().into()],
-        )?;
-        commits.record(began.elapsed());
+        ensure!(Some(Instant::now()) < deadline, "the circle does not appear");
+        timed(&mut commits, || device.execute(TASK, &[audience.to_string().into()]))?;
         std::thread::sleep(BETWEEN_COMMITS);
     }
     device.sync(PATIENCE)?;
     let heard = heard.lock();
     let loading =
         heard.ready.zip(heard.began).map(|(ready, began)| ready - began).context("it was there already")?;
-    let meanwhile = [
-        ("commit_p99_ms", commits.quantile_ms(0.99)),
-        ("commit_longest_ms", commits.quantile_ms(1.0)),
-        ("writes_saved", heard.saved.into()),
-        ("writes_arrived", heard.arrived.into()),
-    ];
-    Ok(Timing {
-        seconds: loading.as_secs_f64(),
-        peak_mb: 0.0,
-        meanwhile: meanwhile.map(|(name, it)| (name.into(), it)).into(),
-    })
+    let traffic = [("writes_saved", heard.saved.into()), ("writes_arrived", heard.arrived.into())];
+    let meanwhile = waits(&commits).into_iter().chain(traffic).map(|(name, it)| (name.into(), it)).collect();
+    Ok(Timing { seconds: loading.as_secs_f64(), peak_mb: 0.0, meanwhile })
 }
