@@ -55,11 +55,10 @@ impl Meter {
             Event::Outbox { state: ItemState::Saved | ItemState::Rejected, .. } => {
                 self.show("sending", self.sent.fetch_add(1, Ordering::Relaxed) + 1, self.to_send);
             }
-            Event::Progress { audience, position, head }
+            Event::Progress { audience: Audience::Store, position, head }
                 if self.sent.load(Ordering::Relaxed) >= self.to_send =>
             {
-                let what = if audience == Audience::Store { "catching up" } else { "loading a circle" };
-                self.show(what, position.0, head.0);
+                self.show("catching up", position.0, head.0);
             }
             Event::Loading { audience, bytes, total_bytes, rows, share } => {
                 let what = if audience == Audience::Store { "the store" } else { "a circle" };

@@ -85,6 +85,8 @@ pub struct Terms {
     pub ledger_after: Position,
     /// The positions of manifests that it has found bad. At most [`limits::REFUSED`].
     pub refused: Vec<Position>,
+    /// For the store: it would sooner jump in hops of so many writes, each on a connection of its own, than all the way.
+    pub hop: Option<u64>,
 }
 
 /// The cheapest way that a relay knows for a reader to catch up in one audience.
@@ -103,6 +105,8 @@ pub struct Offer {
     /// The [digest](crate::Numbers::digest) of the authors' numbers there, which a loader also takes from the publisher.
     /// One that was too high would make that author's next write look repeated.
     pub numbers: Hash,
+    /// The sealed bytes of the audience's writes after the cover, to reckon progress by.
+    pub tail_bytes: u64,
     /// The relay may no longer have the audience's writes up to here.
     pub trimmed: Position,
     /// No circle's reader will need the store's ledger up to here.

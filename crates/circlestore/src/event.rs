@@ -52,7 +52,7 @@ pub enum Event {
         /// How far it has to go.
         head: Position,
     },
-    /// How far the load of an audience from checkpoints has come.
+    /// How far a load has come: the store's from checkpoints, or a circle's by whatever route.
     Loading {
         /// The audience.
         audience: Audience,
@@ -60,7 +60,7 @@ pub enum Event {
         bytes: u64,
         /// How much there is to download.
         total_bytes: u64,
-        /// How many rows are in place.
+        /// How many rows have been written.
         rows: u64,
         /// The share of the work that is done, from 0 to 1.
         share: f64,

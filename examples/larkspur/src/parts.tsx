@@ -34,7 +34,7 @@ export function Progress({ label, share }: { label: string; share: number }) {
 /** How far a load has come, if the event says. */
 export function shareOf(event: DeviceEvent): { audience: string; share: number } | undefined {
   if (event.type === "loading") return event;
-  if (event.type === "progress")
+  if (event.type === "progress" && event.audience === "store")
     return { audience: event.audience, share: event.position / (event.head || 1) };
 }
 

@@ -156,6 +156,25 @@ test("a medication list comes back with its patient after a mistaken delete", as
   await sees(cleo, "No conflicts");
 });
 
+test("the bar of a care team with 40,000 notes fills in steps", async (t) => {
+  const { agency, cleo } = await morning(t);
+  const notes = `WITH RECURSIVE series (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 4000)
+    INSERT INTO note (circle, visit, body) SELECT circle, visit, hex(randomblob(40)) FROM series,
+      (SELECT circle, visit FROM note WHERE body LIKE '${SEEDED_NOTE}%')`;
+  for (let write = 0; write < 10; write++) await agency.run("office", "sql", notes);
+  await agency.run("office", "sync");
+  await cleo.evaluate(() => {
+    window.shares = new Set();
+    const look = () => document.querySelectorAll("progress").forEach((bar) => window.shares.add(bar.value));
+    new MutationObserver(look).observe(document.body, { subtree: true, childList: true, attributes: true });
+  });
+  await agency.run("office", "circle", "add", "Rosa Marchetti", "Cleo Park");
+  await agency.run("office", "sync");
+  await cleo.waitForFunction(() => window.shares.size > 0 && !document.querySelector("progress"));
+  const shares = await cleo.evaluate(() => [...window.shares]);
+  assert.ok(shares.filter((share) => share > 0.05 && share < 0.95).length >= 4, String(shares));
+});
+
 test("a link made on one phone enrols another, once", async (t) => {
   const { browser, ben } = await morning(t);
   await go(ben, "Teams");

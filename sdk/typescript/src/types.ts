@@ -101,7 +101,7 @@ export type DeviceEvent =
   | { type: "accessLost"; audience: string }
   /** How far an audience has replayed the log. */
   | { type: "progress"; audience: string; position: number; head: number }
-  /** How much of an audience's checkpoints has been loaded. `share` goes from 0 to 1. */
+  /** How much of a circle, or of the store's checkpoints, has been loaded. `share` goes from 0 to 1. */
   | { type: "loading"; audience: string; bytes: number; totalBytes: number; rows: number; share: number }
   /** Checkpoints took the device past the writes in between, for which no `decided` event comes. */
   | { type: "jumped"; from: number; to: number }

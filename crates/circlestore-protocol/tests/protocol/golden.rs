@@ -87,13 +87,14 @@ fn checkpoint_vectors() -> String {
     let (hash, runs) = (chunk.hash, vec![vec![chunk]]);
     let manifest =
         Manifest { from: Some(after), through, length: 7, level: 1, ledger_after: Position(1), runs };
-    let terms = Terms { length: 7, ledger_after: after, refused: vec![through] };
+    let terms = Terms { length: 7, ledger_after: after, refused: vec![through], hop: Some(9) };
     let offer = Offer {
         audience,
         cover: Vec::new(),
         through: Mark::default(),
         chain: Hash::default(),
         numbers: Hash::default(),
+        tail_bytes: 5,
         trimmed: after,
         horizon: through,
     };

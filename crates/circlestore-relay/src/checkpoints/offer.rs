@@ -5,6 +5,7 @@ use circlestore_protocol::{Audience, Offer, Position, Rosters, Terms};
 use super::{
     Listing,
     catalogue::{Extent, Shelf, Spoiled},
+    cover::Cover,
     covers,
 };
 use crate::{
@@ -66,12 +67,14 @@ impl View {
     pub fn offer(&self, audience: Audience, last: Option<&Listing>) -> Offer {
         let listings = self.state.catalogue().shelf(Audience::Store).map_or(&[][..], |shelf| &shelf.listings);
         let latest = listings.iter().rfind(|it| it.spoiled.is_none()).map(|it| it.through.position);
+        let extent = self.state.catalogue().shelf(audience).map(|shelf| shelf.extent).unwrap_or_default();
         Offer {
             audience,
             cover: Vec::new(),
             through: last.map(|it| it.through).unwrap_or_default(),
             chain: last.map(|it| it.chain).unwrap_or_default(),
             numbers: last.map(|it| it.numbers).unwrap_or_default(),
+            tail_bytes: extent.sealed_bytes - last.map_or(0, |it| it.extent.sealed_bytes),
             trimmed: self.floors.trimmed(audience),
             horizon: ledger_limit(&self.state, &self.floors).min(latest.unwrap_or_default()),
         }
@@ -172,12 +175,25 @@ impl<'a, 'b> Choice<'a, 'b> {
                 && !(is_store_base(it) && it.ledger_after > *limit)
         };
         let covers = covers(self.shelf.after(self.position).iter().filter(fits), self.position);
-        let far_enough = covers.iter().filter(|cover| cover.last().through.position >= self.earliest);
+        let far_enough = || covers.iter().filter(|cover| cover.last().through.position >= self.earliest);
         let priced =
-            far_enough.map(|cover| (cover.cost().saturating_add(self.replay(cover.last().extent)), cover));
-        let (cost, cover) = priced.min_by_key(|(cost, _)| *cost)?;
+            far_enough().map(|cover| (cover.cost().saturating_add(self.replay(cover.last().extent)), cover));
+        let (cost, whole_way) = priced.min_by_key(|(cost, _)| *cost)?;
         let beats_replay = cost.saturating_add(self.least_saving) < self.replay(self.extent);
-        (beats_replay || !self.can_replay()).then(|| cover.listings())
+        (beats_replay || !self.can_replay())
+            .then(|| self.first_hop(far_enough()).unwrap_or(whole_way).listings())
+    }
+
+    /// For a reader that has rows and asks for hops: the furthest cover within one, or else the nearest.
+    fn first_hop<'c>(
+        &self,
+        mut covers: impl DoubleEndedIterator<Item = Cover<'a, 'c>>,
+    ) -> Option<Cover<'a, 'c>> {
+        let hop = self.asker.terms.hop.filter(|_| self.position > Position::START)?;
+        let nearest = covers.next()?;
+        let is_within =
+            |cover: &Cover<'_, '_>| cover.last().extent.writes <= self.extent.writes.saturating_add(hop);
+        Some(covers.rfind(is_within).unwrap_or(nearest))
     }
 
     /// A write's bytes count twice, as they are neither compressed nor in the order of their keys.

@@ -47,8 +47,17 @@ pub(super) async fn at_hello(
 /// Answers `Survey`. An outsider learns nothing.
 pub(super) async fn survey(log: &Log, reader: Reader, asker: Asker) -> Result<Offer, Unserved> {
     if !reads(&log.view(), reader.id, asker.audience) {
-        let (cover, through, chain, numbers, trimmed, horizon) = Default::default();
-        return Ok(Offer { audience: asker.audience, cover, through, chain, numbers, trimmed, horizon });
+        let (cover, through, chain, numbers, tail_bytes, trimmed, horizon) = Default::default();
+        return Ok(Offer {
+            audience: asker.audience,
+            cover,
+            through,
+            chain,
+            numbers,
+            tail_bytes,
+            trimmed,
+            horizon,
+        });
     }
     log.refresh_floors().await?;
     log.offer(asker).await

@@ -261,3 +261,20 @@ fn a_revoked_device_replays_to_its_revocation_instead_of_jumping() {
     assert!(matches!(world.reconnect(bob)[..], [ToDevice::Welcome { .. }, ToDevice::Bye(Farewell::Revoked)]));
     assert_eq!(world[bob].shown(base.position), [STORE]);
 }
+
+#[test]
+fn a_reader_that_asks_for_hops_is_offered_one_or_else_the_nearest_checkpoint() {
+    let (mut world, bob, ..) = World::with_circle(eager());
+    world.write(ADA, &[STORE]);
+    let base = world.base(ADA, STORE);
+    world.disconnect(bob);
+    let mut tiers = vec![base];
+    for _ in 0..3 {
+        world.writes(ADA, &[STORE], 10);
+        tiers.push(world.tier(ADA, STORE, tiers[tiers.len() - 1]));
+    }
+    let mut offered = |hop| {
+        positions(&world.offered(bob, Some(Terms { length: 3, hop, ..Terms::default() })).unwrap()).len()
+    };
+    assert_eq!([None, Some(30), Some(1)].map(&mut offered), [4, 3, 1]);
+}

@@ -17,7 +17,7 @@ use crate::{
         membership::{join_with, link_from},
     },
     violation::Checked,
-    world::World,
+    world::{World, disk::Failure},
 };
 
 const COLLEAGUE: usize = 2;
@@ -52,6 +52,15 @@ impl World {
         self.collect_from_relays()?;
         let down = &mut self.connection_of(phone).unwrap().down;
         Ok(std::iter::from_fn(|| down.pop(u64::MAX)).flatten().collect())
+    }
+
+    fn jumps(&self) -> u64 {
+        self.diary
+            .counts()
+            .iter()
+            .filter(|(kind, _)| kind.starts_with("route: jump"))
+            .map(|(_, count)| count)
+            .sum()
     }
 
     fn took_route(&self, start: &str) -> bool {
@@ -109,6 +118,26 @@ fn a_circles_write_repeated_after_it_was_brought_along_is_refused() {
         assert_eq!(world.repeat_last_write(author, NURSE)?, Some("RelayTampered"));
         Ok(())
     });
+}
+
+#[test]
+fn a_device_with_one_connection_goes_in_hops_and_survives_a_crash_after_any() {
+    for crash_after in 0..3 {
+        stage_with_checkpoints(2, NEVER, |world, circle| {
+            (0..4).try_for_each(|_| world.fill(Store))?;
+            world.take_offline(NURSE);
+            world.phones[NURSE].rules.hop_writes = 6;
+            world.insert(NURSE, &[Store, circle.into()])?;
+            for _ in 0..4 {
+                world.insert(FOUNDER, &[Store, circle.into()])?;
+                world.fill(Store)?;
+            }
+            world.phones[NURSE].offline_until = 0;
+            world.until(|world| world.jumps() > crash_after)?;
+            world.look_at(NURSE)?;
+            world.crash(NURSE, Failure::PowerLoss)
+        });
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::Notify;
 
-use super::{Options, encryption::unlock};
+use super::{Options, encryption::unlock, giving_way::take_down_sign};
 use crate::{Error, Result};
 
 pub(super) const DATABASE: &str = "circlestore.db";
@@ -68,21 +68,29 @@ impl Folder {
         if !file.exists() {
             create_private(&file).and_then(|_| tenancy.sync()).map_err(failed)?;
         }
-        let connection = unlock(&file, options.key.as_ref())?;
-        connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 67108864",
-        )?;
         let folder = Self {
             path: path.into(),
             is_encrypted: options.key.is_some(),
-            options: Options { key: None, ..options },
+            options,
             _tenancy: tenancy,
             ringer: UnixDatagram::unbound().ok().filter(|socket| socket.set_nonblocking(true).is_ok()),
             rung: Notify::new(),
             syncing_here: false.into(),
             has_lookout: false.into(),
         };
-        Ok((folder, connection))
+        folder.connect().map(|connection| (folder, connection))
+    }
+
+    pub(super) fn database(&self) -> PathBuf {
+        self.path.join(DATABASE)
+    }
+
+    pub(super) fn connect(&self) -> Result<Connection> {
+        let connection = unlock(&self.database(), self.options.key.as_ref())?;
+        connection.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 67108864",
+        )?;
+        Ok(connection)
     }
 
     /// Wakes whoever syncs this folder, if anyone does.
@@ -148,7 +156,9 @@ impl Tenancy {
 
 pub(super) fn connect(file: &Path) -> rusqlite::Result<Connection> {
     let mut connection = Connection::open(file)?;
-    connection.busy_handler(Some(|tries| {
+    let file = file.to_owned();
+    connection.busy_handler(Some(move |tries| {
+        take_down_sign(&file);
         std::thread::sleep(BUSY_PAUSE);
         tries < BUSY_TRIES
     }))?;

@@ -5,6 +5,7 @@ mod driver;
 mod encryption;
 mod export;
 mod folder;
+mod giving_way;
 mod link;
 mod lookout;
 mod options;

@@ -27,10 +27,15 @@ pub(super) struct Batch<'a> {
     pub session: &'a mut Session,
     pub events: Vec<Event>,
     pub unsaved: Unsaved,
+    /// For long work to call between its steps.
+    pub look_up: Option<&'a LookUp<'a>>,
     writes_off: bool,
     /// This device's writes that applied, which its later ones need name no longer.
     applied: BTreeSet<WriteId>,
 }
+
+/// Passes on any news of progress at once, and fails if the work must give way to the app.
+pub(crate) type LookUp<'a> = dyn Fn(Option<Event>) -> Result<()> + 'a;
 
 /// What is written once, at the end of the batch.
 #[derive(Default)]
@@ -59,6 +64,7 @@ impl<'a> Batch<'a> {
             session,
             events,
             unsaved,
+            look_up: None,
             writes_off: false,
             applied,
         }

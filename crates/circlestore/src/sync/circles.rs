@@ -145,6 +145,9 @@ impl Batch<'_> {
         }
         self.edit_load(circle, |load| load.through = through);
         self.report_progress(circle.into(), through);
+        let load =
+            self.knowledge.held[&circle].load.as_ref().filter(|load| load.is_surveyed && !entries.is_empty());
+        self.events.extend(load.map(|load| load.meter.event(circle.into())));
         if through == cursor && self.database.rows.prepare_swap(circle)? {
             return self.show(circle, cursor);
         }
@@ -164,6 +167,8 @@ impl Batch<'_> {
         let Some(body) = self.open_in_circle(circle, position, entry, part)? else {
             return Ok(Some(part.epoch));
         };
+        let rows = body.changes().map_or(0, |part| part.changes.len());
+        self.edit_load(circle, |load| load.meter.count_write(part.sealed.bytes.len(), rows));
         if !write.has_changes() {
             self.database.rows.level_aside(circle, position)?;
             return self.witness(position, entry, write, part.audience, &body).map(|()| None);

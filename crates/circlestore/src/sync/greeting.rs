@@ -153,6 +153,7 @@ impl Syncer {
             Role::Device => {
                 let progress = self.device.lock().read(|database| Ok(database.progress.clone()))?;
                 let terms = self.knowledge.terms(Audience::Store, &progress.chain, Position::START);
+                let terms = Terms { hop: self.hop(), ..terms };
                 // A device that would sooner replay is offered checkpoints once it cannot, and may have to refuse some.
                 let terms = Some(terms).filter(|terms| self.rules.load || !terms.refused.is_empty());
                 self.session.hello(progress.data.position);

@@ -7,7 +7,10 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::checkpoints::{Setback, Shelf, Transfer};
+use super::{
+    checkpoints::{Setback, Shelf, Transfer},
+    meter::Meter,
+};
 use crate::{
     Result,
     database::{Database, parsed},
@@ -37,6 +40,7 @@ pub(super) struct Load {
     pub through: Position,
     /// The key that its next write needs.
     pub missing: Option<Epoch>,
+    pub meter: Meter,
 }
 
 pub(super) struct Knowledge {

@@ -14,6 +14,7 @@ mod circles;
 mod greeting;
 mod inbound;
 mod knowledge;
+mod meter;
 mod numbers;
 mod outbound;
 mod pipeline;
@@ -28,13 +29,22 @@ use circlestore_protocol::{
     Audience, Epoch,
     message::{ToDevice, ToRelay},
 };
+use parking_lot::MutexGuard;
 
 pub use self::audit::{Audit, Deed, Log, LogEntry, LogQuery, Subject};
+#[cfg(feature = "native")]
+pub(crate) use self::batch::LookUp;
 pub use self::checkpoints::CheckpointRules;
 pub(crate) use self::checkpoints::Shelf;
 pub use self::rotation::Rotation;
-use self::{batch::Batch, greeting::Greeting, knowledge::Knowledge, outbound::Exposure, session::Session};
-use crate::{Device, Event, Result, database::Durability};
+use self::{
+    batch::Batch, checkpoints::Interruptions, greeting::Greeting, knowledge::Knowledge, outbound::Exposure,
+    session::Session,
+};
+use crate::{
+    Device, Event, Result,
+    database::{Database, Durability},
+};
 
 /// Where a [`Syncer`] stands, after the latest [`Syncer::poll`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -84,6 +94,7 @@ pub struct Syncer {
     left_unanswered: bool,
     /// A purge may have left traces in the file.
     has_traces: bool,
+    interruptions: Interruptions,
 }
 
 impl Syncer {
@@ -101,6 +112,7 @@ impl Syncer {
             ahead_of_disk: false,
             left_unanswered: false,
             has_traces,
+            interruptions: Interruptions::default(),
         })
     }
 
@@ -244,7 +256,8 @@ impl Syncer {
         work: impl FnOnce(&mut Batch<'_>) -> Result<()>,
     ) -> Result<()> {
         self.ahead_of_disk = true;
-        let mut locked = self.device.lock();
+        let device = self.device.clone();
+        let mut locked = device.lock();
         let events = locked.write(durability, |database| {
             let mut batch = Batch::new(&self.device, database, &mut self.knowledge, &mut self.session);
             work(&mut batch)?;
@@ -252,6 +265,10 @@ impl Syncer {
             self.has_traces |= database.note_erasures()?;
             Ok(events)
         })?;
+        self.follow_commit(locked, events)
+    }
+
+    fn follow_commit(&mut self, mut locked: MutexGuard<'_, Database>, events: Vec<Event>) -> Result<()> {
         self.ahead_of_disk = false;
         // An app that has been shown a circle must not find its writes to it refused after a power cut.
         if events.iter().any(|event| matches!(event, Event::Circle { .. })) {

@@ -65,6 +65,9 @@ impl Rotation {
         if syncer.is_served() && syncer.is_level() {
             self.failures = 0;
         }
+        if syncer.session.has_jumped {
+            self.reconnects = 0;
+        }
     }
 
     /// Allows the new connection that [`crate::Standing::Reconnect`] asks for, unless there have been too many.

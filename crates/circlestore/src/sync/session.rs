@@ -25,6 +25,8 @@ pub(super) struct Session {
     pub downloads: Downloads,
     /// The relay has offered a jump, and its blocks start at the head.
     pub passing_over: bool,
+    /// That jump has been made.
+    pub has_jumped: bool,
     /// Someone is waiting for this device to finish, and may disconnect then, so nothing is put off.
     pub is_awaited: bool,
     pub heartbeat_ms: Option<u32>,

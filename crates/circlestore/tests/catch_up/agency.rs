@@ -66,6 +66,11 @@ impl Agency {
         Device::open(&self.folder.path().join(name), options).unwrap()
     }
 
+    /// The same device, as another process would have it.
+    pub fn open_again(&self, name: &str) -> Device {
+        Device::open(&self.folder.path().join(name), options(false)).unwrap()
+    }
+
     pub fn team(&self, members: &[&Device]) -> CircleId {
         let circle = self.ada.create_circle("Team").unwrap();
         self.add(circle, members);
@@ -130,6 +135,15 @@ impl Watch {
 
     pub fn count(&self, matches: impl Fn(&Event) -> bool) -> usize {
         self.0.lock().unwrap().iter().filter(|event| matches(event)).count()
+    }
+
+    /// Each share that a load of the audience has told of.
+    pub fn shares(&self, loaded: Audience) -> Vec<f64> {
+        let share = |event: &Event| match *event {
+            Event::Loading { audience, share, .. } if audience == loaded => Some(share),
+            _ => None,
+        };
+        self.0.lock().unwrap().iter().filter_map(share).collect()
     }
 
     /// The audience came from checkpoints, and none of them gave trouble.

@@ -2,6 +2,8 @@
 
 mod agency;
 mod live;
+mod long_jumps;
+mod progress;
 
 use agency::{Agency, Watch, run, sync};
 use circlestore::{Audience, Event, ItemState, Syncer};

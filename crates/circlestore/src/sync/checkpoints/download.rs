@@ -7,7 +7,7 @@ use circlestore_protocol::{Audience, AudienceKey, Chunk, Hash, Purpose, codec::d
 use super::offer::Transfer;
 use crate::{
     Event, Result,
-    sync::{Syncer, batch::Batch},
+    sync::{Syncer, batch::Batch, meter::Meter},
 };
 
 /// Enough to fill a fast link, and few enough that live blocks do not wait long behind them on a slow one.
@@ -49,19 +49,25 @@ impl Transfer {
         wanted.into_iter().map(|(_, chunk)| chunk).collect()
     }
 
+    /// Downloading a chunk counts for half, and importing it for the other half.
     pub(super) fn progress(&self, audience: Audience) -> Event {
-        let bytes = |chunk: &Chunk| u64::from(chunk.bytes);
-        let imported = self
-            .runs
-            .iter()
-            .enumerate()
-            .flat_map(|(index, run)| run.chunks.iter().take(self.import.position_in(index)));
-        let total_bytes: u64 = self.chunks().map(bytes).sum();
-        let downloaded: u64 =
-            self.chunks().filter(|chunk| self.staged.contains(&chunk.hash)).map(bytes).sum();
-        let share = (downloaded + imported.map(bytes).sum::<u64>()) as f64 / (2 * total_bytes).max(1) as f64;
+        let runs = self.runs.iter().enumerate();
+        let imported =
+            bytes(runs.flat_map(|(index, run)| run.chunks.iter().take(self.import.position_in(index))));
+        let downloaded = bytes(self.chunks().filter(|chunk| self.staged.contains(&chunk.hash)));
+        let total_bytes = bytes(self.chunks()).saturating_add(self.tail_bytes);
+        let share = (downloaded + imported) as f64 / 2.0 / total_bytes.max(1) as f64;
         Event::Loading { audience, bytes: downloaded, total_bytes, rows: self.import.rows(), share }
     }
+
+    /// Where a circle's load stands once this is in place.
+    pub(super) fn meter(&self) -> Meter {
+        Meter { bytes: bytes(self.chunks()), left: self.tail_bytes, rows: self.import.rows() }
+    }
+}
+
+fn bytes<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> u64 {
+    chunks.map(|chunk| u64::from(chunk.bytes)).sum()
 }
 
 impl Syncer {

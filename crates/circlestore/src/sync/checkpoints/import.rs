@@ -13,6 +13,7 @@ use crate::{
 impl Syncer {
     /// Takes one step of one import that has what it needs.
     pub(in crate::sync) fn import(&mut self, now_ms: u64) -> Result<()> {
+        self.interruptions.keep_time(&mut self.session, now_ms);
         let (session, transfers) = (&self.session, &self.knowledge.transfers);
         let can_go_on = |(audience, transfer): &(&Audience, &Transfer)| {
             let has_needed =
@@ -21,18 +22,24 @@ impl Syncer {
             // A jump ends by purging the circles whose removal it has passed, which takes whole rosters.
             let is_in_order =
                 **audience != Audience::Store || (session.passing_over && !session.rosters_incomplete);
+            let is_in_order = is_in_order && !(transfer.is_jump && self.interruptions.is_resting());
             is_in_order && transfer.gaps.are_filled() && if transfer.is_jump { has_all() } else { has_needed }
         };
-        let Some((&audience, _)) = transfers.iter().find(can_go_on) else {
+        let Some((&audience, transfer)) = transfers.iter().find(can_go_on) else {
             if transfers.is_empty() && !self.knowledge.is_loading() {
                 self.device.lock().set_loading(false)?;
             }
             return self.tidy(now_ms);
         };
+        let is_long_jump = self.is_long_jump(transfer)?;
         // Another process that waits for the write lock gets it in this pause.
         self.session.wake_by(now_ms + 1);
         self.device.lock().set_loading(true)?;
-        match self.transact(|batch| batch.import_step(audience)) {
+        let outcome = match is_long_jump {
+            true => self.try_long_jump(),
+            false => self.transact(|batch| batch.import_step(audience)),
+        };
+        match outcome {
             Err(Error::Rows(circlestore_rows::Error::BadCheckpoint(_))) => {
                 self.recover()?;
                 self.transact(|batch| batch.blame_cover(audience))
@@ -62,7 +69,7 @@ impl Syncer {
 }
 
 impl Batch<'_> {
-    fn import_step(&mut self, audience: Audience) -> Result<()> {
+    pub(super) fn import_step(&mut self, audience: Audience) -> Result<()> {
         self.take_writes_off()?;
         let Some(transfer) = self.knowledge.transfers.get_mut(&audience) else { return Ok(()) };
         let (runs, name) = (&transfer.runs, audience.to_string());
@@ -79,6 +86,7 @@ impl Batch<'_> {
             Audience::Circle(_) => 0..0,
         };
         while step == Step::More && further.next().is_some() {
+            self.look_up.map_or(Ok(()), |look_up| look_up(Some(transfer.progress(audience))))?;
             step = self.database.rows.import_step(&mut transfer.import, &mut staged)?;
         }
         self.events.push(transfer.progress(audience));
@@ -107,6 +115,7 @@ impl Batch<'_> {
         let (through, chain, schedule) =
             (transfer.through, transfer.chain.clone(), transfer.schedule.clone());
         let (manifests, starts_with_base) = (transfer.manifests(), transfer.starts_with_base);
+        let meter = transfer.meter();
         if let Some((shelf, own_chain)) = self.shelf(audience) {
             (*own_chain, shelf.schedule) = (chain, schedule);
             shelf.sources.retain(|_| !starts_with_base);
@@ -114,7 +123,9 @@ impl Batch<'_> {
             shelf.sources.drain(..shelf.sources.len().saturating_sub(SOURCES_KEPT));
         }
         match audience {
-            Audience::Circle(circle) => self.edit_load(circle, |load| load.through = through.position),
+            Audience::Circle(circle) => {
+                self.edit_load(circle, |load| (load.through, load.meter) = (through.position, meter))
+            }
             Audience::Store => self.finish_jump(through)?,
         }
         self.knowledge.setbacks.remove(&audience);

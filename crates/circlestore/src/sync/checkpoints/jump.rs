@@ -129,7 +129,7 @@ impl Batch<'_> {
         self.events.push(Event::Jumped { from, to: target.position });
         self.learn_jumped_verdicts(target.position)?;
         self.report_progress(Audience::Store, target.position);
-        self.session.over = true;
+        (self.session.over, self.session.has_jumped) = (true, true);
         self.settle_circles()
     }
 
@@ -139,6 +139,7 @@ impl Batch<'_> {
         for Placed { position, entry } in
             self.database.decode_all::<Vec<_>>(sql, [circle.to_string()])?.into_iter().flatten()
         {
+            self.look_up.map_or(Ok(()), |look_up| look_up(None))?;
             let signer =
                 self.knowledge.rosters.signer(&entry).map_err(|denial| Tampering::Entry(position, denial))?;
             let entry = entry.trust(self.knowledge.rosters.id(), signer);

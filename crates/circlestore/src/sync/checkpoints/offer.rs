@@ -32,6 +32,8 @@ pub(in crate::sync) struct Transfer {
     /// What the relay says that the digest of the authors' numbers will be.
     pub(super) numbers: Hash,
     pub(super) schedule: Schedule,
+    /// For a circle: what is left to replay afterwards.
+    pub(super) tail_bytes: u64,
     pub(super) starts_with_base: bool,
     pub(super) import: Import,
     /// For the store: what its ready circles have missed.
@@ -69,7 +71,7 @@ impl Transfer {
 impl Knowledge {
     pub fn terms(&self, audience: Audience, chain: &Chain, ledger_after: Position) -> Terms {
         let refused = self.setbacks.get(&audience).map(|setback| setback.refused.clone()).unwrap_or_default();
-        Terms { length: chain.head().length, ledger_after, refused }
+        Terms { length: chain.head().length, ledger_after, refused, hop: None }
     }
 }
 
@@ -106,10 +108,11 @@ impl Batch<'_> {
             Ok(transfer) => {
                 self.knowledge.transfers.extend(transfer.map(|transfer| (audience, transfer)));
                 self.unsaved.transfers.insert(audience);
-                audience
-                    .circle()
-                    .into_iter()
-                    .for_each(|circle| self.edit_load(circle, |load| load.is_surveyed = true));
+                if let Some(circle) = audience.circle() {
+                    self.edit_load(circle, |load| {
+                        (load.is_surveyed, load.meter.left) = (true, offer.tail_bytes)
+                    });
+                }
                 Ok(())
             }
             Err(Unusable::Garbage(manifest)) => self.give_up_transfer(audience, &[manifest], true),
@@ -193,6 +196,7 @@ impl Batch<'_> {
             chain,
             numbers: offer.numbers,
             schedule,
+            tail_bytes: audience.circle().map_or(0, |_| offer.tail_bytes),
             starts_with_base,
             import,
             gaps,

@@ -31,6 +31,8 @@ pub struct CheckpointRules {
     pub spread_ms: u64,
     /// The most records in a chunk, and so in one of the transactions in which a checkpoint is exported.
     pub slice_records: usize,
+    /// A jump over more writes than this gives way to the app, or is made in hops of this many.
+    pub hop_writes: u64,
 }
 
 impl Default for CheckpointRules {
@@ -43,6 +45,7 @@ impl Default for CheckpointRules {
             stale_after: 1_000_000,
             spread_ms: 10_000,
             slice_records: 8192,
+            hop_writes: 4000,
         }
     }
 }
