@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// How much a relay takes on. A device that exceeds a rate is slowed down, and never refused.
+/// How much a relay takes on. A device that exceeds a rate is slowed down, and never turned away for good.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[cfg_attr(feature = "clap", derive(clap::Args), command(next_help_heading = "Limits", about = None, long_about = None))]
 pub struct Limits {
@@ -27,6 +27,9 @@ pub struct Limits {
     /// Live blocks a second to all of a store's sockets; beyond it, entries wait to share a block
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().blocks_per_second))]
     pub blocks_per_second: u64,
+    /// Writes that devices queued offline wait while this much of a store's blocks has yet to go to its sockets
+    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().unsent_bytes))]
+    pub unsent_bytes: u64,
     /// The time between heartbeats to an idle device
     #[cfg_attr(feature = "clap", arg(long, value_name = "MS", default_value_t = Self::default().heartbeat_ms))]
     pub heartbeat_ms: u64,
@@ -70,6 +73,7 @@ impl Default for Limits {
             device_messages_per_second: 20_000,
             device_bytes_per_second: 32 << 20,
             blocks_per_second: 70_000 * cores,
+            unsent_bytes: (100 << 20) * cores,
             heartbeat_ms: 500,
             page_bytes: 256 << 10,
             tail_bytes: 128 << 20,

@@ -24,6 +24,7 @@ pub(crate) struct Tail {
     kept: VecDeque<Kept>,
     index: HashMap<Key, VecDeque<Position>>,
     weight: usize,
+    shown_bytes: u64,
     news: HashMap<UserId, News>,
     /// No circle's roster changes after this.
     any_roster: Position,
@@ -74,12 +75,25 @@ impl Kept {
 impl Tail {
     pub fn new(start: Tip) -> Self {
         let (kept, index, news) = Default::default();
-        Self { start: start.mark(), kept, index, weight: 0, news, any_roster: Position::START }
+        Self {
+            start: start.mark(),
+            kept,
+            index,
+            weight: 0,
+            shown_bytes: 0,
+            news,
+            any_roster: Position::START,
+        }
     }
 
     /// About how much memory its records take.
     pub fn weight(&self) -> usize {
         self.weight
+    }
+
+    /// What a socket that has been sent all its blocks has been sent.
+    pub fn shown_bytes(&self) -> u64 {
+        self.shown_bytes
     }
 
     /// Adds the next records, which the rosters include already.
@@ -90,6 +104,7 @@ impl Tail {
             kept.keys().for_each(|key| self.index.entry(key).or_default().push_back(position));
             kept.total_bytes = self.kept.back().map_or(0, |last| last.total_bytes) + kept.bytes;
             self.weight += kept.weight;
+            self.shown_bytes += kept.shown.bytes() as u64;
             self.kept.push_back(kept);
         }
     }
@@ -131,7 +146,12 @@ impl Tail {
     }
 
     /// In order, every write between two positions with a circle part that the user may read, and perhaps a few more.
-    pub fn circle_writes_for(&self, user: UserId, after: Position, through: Position) -> impl Iterator<Item = &Record> {
+    pub fn circle_writes_for(
+        &self,
+        user: UserId,
+        after: Position,
+        through: Position,
+    ) -> impl Iterator<Item = &Record> {
         let circles = self.news.get(&user).into_iter().flat_map(|news| news.writes.iter().rev());
         let written = circles.take_while(|(_, latest)| *latest > after);
         let keys = written.map(|(circle, _)| Key::Stream(Stream::Writes((*circle).into())));

@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use futures_util::{FutureExt, Sink};
 
 use super::{
-    Allowance, End, Outlet, Reader, audit,
+    Allowance, Arrival, End, Outlet, Reader, audit,
     offers::survey,
     replies::{Replies, Reply},
     rosters::send_rosters,
@@ -74,6 +74,7 @@ impl Feed {
         mut self,
         mut replies: Replies,
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+        arrival: &Arrival,
     ) -> Result<Infallible, End> {
         let mut waves = self.log.waves.join();
         let mut pulse = self.log.pulse();
@@ -94,6 +95,7 @@ impl Feed {
             }
             outlet.flush().await?;
             if has_more {
+                arrival.note_catching_up(self.log.site.host.now());
                 tokio::task::coop::consume_budget().await;
                 pulse = self.log.pulse();
                 continue;

@@ -4,6 +4,7 @@
 //! page of memory, and when the tail has moved on without it, it reads from the engine.
 
 mod allowance;
+mod arrival;
 mod audit;
 mod chunks;
 mod enrolment;
@@ -25,7 +26,7 @@ use circlestore_protocol::{
 use futures_util::{Sink, Stream, StreamExt};
 
 pub(crate) use self::allowance::Allowance;
-use self::outlet::Outlet;
+use self::{arrival::Arrival, outlet::Outlet};
 use crate::{Hub, Unserved};
 
 /// Why a session is over.
@@ -96,10 +97,11 @@ async fn converse(
         _ => return Err(Farewell::BadMessage.into()),
     };
     let Some((feed, requests, replies)) = greeted else { return Ok(()) };
+    let arrival = Arrival::new(site.host.now());
     let end = tokio::select! {
         biased;
-        end = requests.run(incoming) => end,
-        Err(end) = feed.run(replies, outlet) => end,
+        end = requests.run(incoming, &arrival) => end,
+        Err(end) = feed.run(replies, outlet, &arrival) => end,
     };
     Err(end)
 }

@@ -4,20 +4,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Denial, DeviceId, PublicKeys, Submission, WriteId,
+    Denial, DeviceId, Position, PublicKeys, Submission, WriteId,
     codec::{decode, encode},
     limits,
-    message::{Farewell, ToDevice, ToRelay},
+    message::{Farewell, Refusal, ToDevice, ToRelay},
 };
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 
 use super::{
-    Allowance, End,
+    Allowance, Arrival, End,
     chunks::ChunkDesk,
     replies::{Awaited, Lane, Replies, Reply},
 };
 use crate::{
+    host::millis,
     sequencer::{Answer, Holding, Request, Ticket},
     store::Store,
     trimming::hold_floor,
@@ -42,10 +43,10 @@ impl Requests {
     }
 
     /// Reads no further while the device is over its rate, or has too many requests unanswered.
-    pub async fn run(self, mut incoming: impl Stream<Item = Bytes> + Unpin) -> End {
+    pub async fn run(self, mut incoming: impl Stream<Item = Bytes> + Unpin, arrival: &Arrival) -> End {
         while let Some(message) = incoming.next().await {
             let Ok(place) = self.answers.reserve().await else { return std::future::pending().await };
-            match Box::pin(self.handle(message)).await {
+            match Box::pin(self.handle(message, arrival)).await {
                 Ok(Some(reply)) => place.send(reply),
                 Ok(None) => {}
                 Err(farewell) => return farewell.into(),
@@ -57,11 +58,20 @@ impl Requests {
     }
 
     /// The reply to come, unless it takes the chunks' lane.
-    async fn handle(&self, message: Bytes) -> Result<Option<Awaited<Reply>>, Farewell> {
+    async fn handle(&self, message: Bytes, arrival: &Arrival) -> Result<Option<Awaited<Reply>>, Farewell> {
         self.throttle(message.len()).await;
         let later = |reply| async move { Ok(reply) }.boxed();
         Ok(Some(match decode(&message).or(Err(Farewell::BadMessage))? {
-            ToRelay::Submit { attempt, submission } => self.submit(attempt, submission).await,
+            ToRelay::Submit { attempt, submission } => {
+                let shared_bytes = submission.entry.write().filter(|it| it.in_store).map(|_| message.len());
+                match arrival.admit(&self.store.log, attempt, shared_bytes) {
+                    Ok(()) => self.submit(attempt, submission).await,
+                    Err(wait) => {
+                        let refusal = Refusal::Busy { retry_ms: millis(wait) };
+                        self.refuse(attempt, submission.entry.stamp.id, refusal, Position::START)
+                    }
+                }
+            }
             ToRelay::AskTurn => await_answer(
                 self.store.sequencer.ask(Request::AskTurn(self.device)).await,
                 0,
@@ -133,12 +143,13 @@ impl Requests {
                     id,
                 )
             }
-            Err(denial) => {
-                log.site.metrics.count_refusal(denial.into());
-                let answer = Answer::Refused { refusal: denial.into(), at: log.head().position };
-                async move { Ok(Reply::Send(reply_to(answer, attempt, id).into())) }.boxed()
-            }
+            Err(denial) => self.refuse(attempt, id, denial.into(), log.head().position),
         }
+    }
+
+    fn refuse(&self, attempt: u32, id: WriteId, refusal: Refusal, at: Position) -> Awaited<Reply> {
+        self.store.log.site.metrics.count_refusal(refusal);
+        async move { Ok(Reply::Send(ToDevice::Refused { attempt, id, refusal, at }.into())) }.boxed()
     }
 }
 

@@ -46,7 +46,8 @@ impl Delivery {
         let through = tail.mark_at(tail.page_end(after, end, log.site.limits.page()))?;
         let writes = tail.circle_writes_for(reader.user, after, through.position);
         let private = writes.filter_map(|record| private_copy(rosters, reader, record)).collect();
-        let may_have_rosters = changes_store || tail.may_have_rosters_for(reader.user, reader.is_admin, after);
+        let may_have_rosters =
+            changes_store || tail.may_have_rosters_for(reader.user, reader.is_admin, after);
         let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));
         let block = log.blocks.get_or_encode(cursor.sent, through.position, encode);
         Some(Self { through, block, private, may_have_rosters })

@@ -75,3 +75,25 @@ fn say_hello(world: &mut World, who: usize) -> ConnectionId {
     world.relay.send(connection, hello);
     connection
 }
+
+#[test]
+fn queued_writes_wait_while_blocks_are_unsent_and_live_ones_do_not() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    let limits = Limits { blocks_per_second: 10, unsent_bytes: 2000, ..Limits::default() };
+    world.relay = circlestore_relay::Stepped::new(world.engine.clone(), limits, 1);
+    [ADA, cy].into_iter().for_each(|who| _ = world.reconnect(who));
+    world.pass(5000);
+    (0..30).for_each(|_| _ = world.write(ADA, &[STORE]));
+
+    world.reconnect(bob);
+    world.write(bob, &[circle.into()]);
+    let (queued, behind_it) = (world[bob].write(&[STORE]), world[bob].write(&[circle.into()]));
+    for write in [&queued, &behind_it] {
+        assert!(matches!(world.submit(bob, write), Err(Refusal::Busy { .. })));
+    }
+    world.write(ADA, &[STORE]);
+
+    world.pass(500);
+    world.send(bob, &ToRelay::Submit { attempt: 2, submission: queued });
+    assert!(matches!(world.answer(bob), Some(ToDevice::Saved(_))));
+}

@@ -52,10 +52,12 @@ impl Light {
         loop {
             let rounds = (failures / order.len() as u32).min(7);
             next = match next {
-                Break::Opened => Box::pin(self.connection(order[0], rounds, &mut orders, &mut failures)).await,
+                Break::Opened => {
+                    Box::pin(self.connection(order[0], rounds, &mut orders, &mut failures)).await
+                }
                 Break::Failed => {
                     order.rotate_left(1);
-failures += 1;
+                    failures += 1;
                     let pause =
                         Duration::from_millis(rand::random_range(0..LONGEST_BACK_OFF_MS.min(50 << rounds)));
                     self.meanwhile(sleep(pause), &mut orders).await.err().unwrap_or(Break::Opened)
