@@ -23,7 +23,7 @@ use circlestore_protocol::{
     codec::decode,
     message::{Farewell, ToDevice, ToRelay, VERSION},
 };
-use futures_util::{Sink, Stream, StreamExt};
+use futures_util::{Sink, Stream, StreamExt, stream::FuturesUnordered};
 
 pub(crate) use self::allowance::Allowance;
 use self::{arrival::Arrival, outlet::Outlet};
@@ -98,9 +98,11 @@ async fn converse(
     };
     let Some((feed, requests, replies)) = greeted else { return Ok(()) };
     let arrival = Arrival::new(site.host.now());
+    // This gives the receiving half a waker of its own, so that a wave does not poll the socket for nothing.
+    let mut requests = FuturesUnordered::from_iter([requests.run(incoming, &arrival)]);
     let end = tokio::select! {
         biased;
-        end = requests.run(incoming, &arrival) => end,
+        Some(end) = requests.next() => end,
         Err(end) = feed.run(replies, outlet, &arrival) => end,
     };
     Err(end)
