@@ -7,6 +7,7 @@
 
 mod circle;
 mod epochs;
+mod packed;
 mod store;
 mod visibility;
 mod wraps;

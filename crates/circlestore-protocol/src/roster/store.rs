@@ -1,10 +1,10 @@
 //! The store's roster: users, their devices, and unused codes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Record, Span};
+use super::{Record, Span, packed::Packed};
 use crate::{
     Change, Denial, DeviceId, Epoch, Invitee, Position, PublicKeys, Rejection, Role, Sealed, StoreId, UserId,
     denial::require, limits,
@@ -89,8 +89,8 @@ impl Holder {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreRoster {
     pub(super) record: Record,
-    users: BTreeMap<UserId, User>,
-    holders: BTreeMap<DeviceId, Holder>,
+    users: Packed<UserId, User>,
+    holders: Packed<DeviceId, Holder>,
     unused: BTreeSet<DeviceId>,
     pub(super) last_loss: Position,
 }
@@ -98,27 +98,27 @@ pub struct StoreRoster {
 impl StoreRoster {
     /// A user who has joined.
     pub fn user(&self, user: UserId) -> Option<&User> {
-        self.users.get(&user)
+        self.users.get(user)
     }
 
     /// Every user who has ever joined.
     pub fn users(&self) -> impl Iterator<Item = (UserId, &User)> {
-        self.users.iter().map(|(id, user)| (*id, user))
+        self.users.iter()
     }
 
     /// A device or a code.
     pub fn holder(&self, holder: DeviceId) -> Option<&Holder> {
-        self.holders.get(&holder)
+        self.holders.get(holder)
     }
 
     /// Every device and code that there has ever been, in the order of their ids.
     pub fn holders(&self) -> impl Iterator<Item = (DeviceId, &Holder)> {
-        self.holders.iter().map(|(id, holder)| (*id, holder))
+        self.holders.iter()
     }
 
     /// The codes that have not ended.
     pub fn unused_invites(&self) -> impl Iterator<Item = (DeviceId, &Holder)> {
-        self.unused.iter().map(|id| (*id, &self.holders[id]))
+        self.unused.iter().filter_map(|id| Some((*id, self.holder(*id)?)))
     }
 
     /// The codes that a change would end, whose wraps a relay then deletes.
@@ -148,7 +148,7 @@ impl StoreRoster {
 
     pub(super) fn decide(&self, store: StoreId, author: DeviceId, change: &Change) -> Result<(), Denial> {
         let acting_user = || self.acting_user(author, super::Rosters::NOW);
-        let is_new = |keys: &PublicKeys| !self.holders.contains_key(&keys.id());
+        let is_new = |keys: &PublicKeys| self.holder(keys.id()).is_none();
         match change {
             Change::Found { keys, name, .. } => {
                 let is_founder = keys.store() == store && keys.id() == author;
@@ -197,7 +197,7 @@ impl StoreRoster {
         let ending = self.ended_by(users, devices);
         let stays = |id: &DeviceId| self.is_live_device(*id) && !ending.contains(id);
         require(
-            self.users.values().any(|user| user.admin && user.holders.iter().any(stays)),
+            self.users().any(|(_, user)| user.admin && user.holders.iter().any(stays)),
             Rejection::LastAdmin,
         )
     }
@@ -220,7 +220,7 @@ impl StoreRoster {
 
     fn live_holders(&self, user: UserId) -> usize {
         let holders = self.user(user).into_iter().flat_map(|user| &user.holders);
-        holders.filter(|id| self.holders[id].span.until.is_none()).count()
+        holders.filter(|id| self.holder(**id).is_some_and(|it| it.span.until.is_none())).count()
     }
 
     fn is_live_device(&self, id: DeviceId) -> bool {
@@ -236,7 +236,7 @@ impl StoreRoster {
             }
             Change::Invite { keys, expires, invitee } => {
                 let user = match invitee {
-                    Invitee::OwnDevice => self.holders[&author].user,
+                    Invitee::OwnDevice => self.holder(author).expect("the decision found the author").user,
                     Invitee::NewUser { .. } => UserId::enrolled_by(keys.id()),
                 };
                 let kind =
@@ -259,7 +259,7 @@ impl StoreRoster {
                 }
             }
             Change::Keeper { user, trusted } => {
-                self.users.entry(*user).and_modify(|user| user.keeper.push((position, *trusted)));
+                self.users.get_mut(*user).into_iter().for_each(|user| user.keeper.push((position, *trusted)));
             }
             _ => {}
         }
@@ -279,14 +279,14 @@ impl StoreRoster {
 
     fn enrol_holder(&mut self, keys: PublicKeys, user: UserId, kind: HolderKind, position: Position) {
         self.holders.insert(keys.id(), Holder { keys, user, span: Span::starting(position), kind });
-        if let Some(user) = self.users.get_mut(&user) {
+        if let Some(user) = self.users.get_mut(user) {
             user.holders.push(keys.id());
         }
     }
 
     fn end_holder(&mut self, id: DeviceId, position: Position) -> &Holder {
         self.unused.remove(&id);
-        let holder = self.holders.get_mut(&id).expect("the decision found the holder");
+        let holder = self.holders.get_mut(id).expect("the decision found the holder");
         holder.span.until = Some(position);
         holder
     }
@@ -297,7 +297,7 @@ impl StoreRoster {
         self.last_loss = position;
         let has_a_device =
             self.user(user).is_some_and(|it| it.holders.iter().any(|id| self.is_live_device(*id)));
-        if let Some(user) = self.users.get_mut(&user) {
+        if let Some(user) = self.users.get_mut(user) {
             user.losses.push(position);
             if !has_a_device {
                 user.span.until.get_or_insert(position);

@@ -1,0 +1,158 @@
+//! A map that is decoded entry by entry, as they are asked for. Opening an app then costs little for a large roster.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+
+use crate::codec::{decode, encode};
+
+/// An entry whose bytes are damaged counts as absent.
+#[derive(Debug, Clone)]
+pub(super) struct Packed<K, V> {
+    stored: Arc<Stored<K>>,
+    /// One for each stored entry.
+    decoded: Arc<[OnceLock<Option<Box<V>>>]>,
+    /// What has been added or changed since. It overrides what is stored.
+    changed: BTreeMap<K, V>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Stored<K> {
+    /// In order, each with where its value ends.
+    keys: Vec<(K, usize)>,
+    values: Bytes,
+}
+
+impl<K> Stored<K> {
+    fn value(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |before| self.keys[before].1);
+        self.values.get(start..self.keys[index].1).unwrap_or_default()
+    }
+}
+
+/// Where an entry's value is.
+enum Place<'a, V> {
+    Stored(usize),
+    Changed(&'a V),
+}
+
+impl<K: Ord + Copy, V: Clone + DeserializeOwned> Packed<K, V> {
+    pub fn is_empty(&self) -> bool {
+        self.stored.keys.is_empty() && self.changed.is_empty()
+    }
+
+    pub fn get(&self, key: K) -> Option<&V> {
+        let stored = || self.at(self.stored.keys.binary_search_by_key(&key, |(key, _)| *key).ok()?);
+        self.changed.get(&key).or_else(stored)
+    }
+
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        if !self.changed.contains_key(&key) {
+            self.insert(key, self.get(key)?.clone());
+        }
+        self.changed.get_mut(&key)
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        self.changed.insert(key, value);
+    }
+
+    /// In the order of the keys.
+    pub fn iter(&self) -> impl Iterator<Item = (K, &V)> {
+        self.places().filter_map(|(key, place)| match place {
+            Place::Stored(index) => Some((key, self.at(index)?)),
+            Place::Changed(value) => Some((key, value)),
+        })
+    }
+
+    fn at(&self, index: usize) -> Option<&V> {
+        self.decoded[index].get_or_init(|| decode(self.stored.value(index)).ok()).as_deref()
+    }
+
+    fn places(&self) -> impl Iterator<Item = (K, Place<'_, V>)> {
+        let mut stored = self.stored.keys.iter().map(|(key, _)| *key).enumerate().peekable();
+        let mut changed = self.changed.iter().peekable();
+        std::iter::from_fn(move || {
+            let next_changed = changed.peek().map(|(key, _)| **key);
+            if let Some((index, key)) = stored.next_if(|(_, key)| next_changed.is_none_or(|next| *key < next))
+            {
+                return Some((key, Place::Stored(index)));
+            }
+            let (key, value) = changed.next()?;
+            stored.next_if(|(_, overridden)| overridden == key);
+            Some((*key, Place::Changed(value)))
+        })
+    }
+}
+
+impl<K, V> From<Stored<K>> for Packed<K, V> {
+    fn from(stored: Stored<K>) -> Self {
+        let decoded = stored.keys.iter().map(|_| OnceLock::new()).collect();
+        Self { stored: stored.into(), decoded, changed: BTreeMap::new() }
+    }
+}
+
+impl<K, V> Default for Packed<K, V> {
+    fn default() -> Self {
+        Stored { keys: Vec::new(), values: Bytes::new() }.into()
+    }
+}
+
+impl<K: Ord + Copy, V: Clone + DeserializeOwned + PartialEq> PartialEq for Packed<K, V> {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl<K: Ord + Copy, V: Clone + DeserializeOwned + Eq> Eq for Packed<K, V> {}
+
+impl<K: Ord + Copy + Serialize, V: Clone + Serialize + DeserializeOwned> Serialize for Packed<K, V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut keys, mut values) = (Vec::new(), Vec::new());
+        for (key, place) in self.places() {
+            match place {
+                Place::Stored(index) => values.extend(self.stored.value(index)),
+                Place::Changed(value) => values.extend(encode(value)),
+            }
+            keys.push((key, values.len()));
+        }
+        Stored { keys, values: values.into() }.serialize(serializer)
+    }
+}
+
+impl<'de, K: Deserialize<'de>, V> Deserialize<'de> for Packed<K, V> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Stored::deserialize(deserializer).map(Self::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_behaves_as_a_map_through_any_number_of_encodings() {
+        let (mut packed, mut plain) = (Packed::<u32, String>::default(), BTreeMap::new());
+        for step in 0..500u32 {
+            let key = step.wrapping_mul(2_654_435_761) % 97;
+            match (packed.get_mut(key), plain.get_mut(&key)) {
+                (Some(ours), Some(theirs)) => {
+                    [ours, theirs].into_iter().for_each(|it: &mut String| it.push('+'))
+                }
+                (None, None) => {
+                    packed.insert(key, step.to_string());
+                    plain.insert(key, step.to_string());
+                }
+                _ => panic!("only one has {key}"),
+            }
+            if step % 7 == 0 {
+                packed = decode(&encode(&packed)).unwrap();
+            }
+            assert!(packed.iter().eq(plain.iter().map(|(key, value)| (*key, value))));
+        }
+    }
+}
