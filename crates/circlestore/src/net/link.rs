@@ -164,6 +164,8 @@ fn check_url(text: &str, options: &Options) -> Result<Url> {
 
 fn connector(options: &Options) -> Result<TlsConnector> {
     let bad = |error: &dyn std::fmt::Display| Error::BadCertificate(error.to_string());
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    warm_up(provider.secure_random);
     let mut roots = rustls::RootCertStore::empty();
     if let Some(path) = &options.root_certificates {
         for certificate in CertificateDer::pem_file_iter(path).map_err(|error| bad(&error))? {
@@ -174,8 +176,13 @@ fn connector(options: &Options) -> Result<TlsConnector> {
         }
     }
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    let builder =
-        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = rustls::ClientConfig::builder_with_provider(provider.into());
     let builder = builder.with_safe_default_protocol_versions().map_err(|error| bad(&error))?;
     Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
+}
+
+/// A process's first random bytes cost AWS-LC some 50 ms of gathering entropy, which can pass beside other work.
+fn warm_up(random: &'static dyn rustls::crypto::SecureRandom) {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| drop(std::thread::Builder::new().spawn(|| random.fill(&mut [0]))));
 }

@@ -16,6 +16,7 @@ const EAGER: CheckpointRules = CheckpointRules {
     stale_after: u64::MAX,
     spread_ms: 1,
     slice_records: 8192,
+    hop_writes: 4000,
 };
 
 fn add_notes(device: &Device, circle: CircleId, count: usize) {
