@@ -1,6 +1,6 @@
 //! A session's uploads and downloads of chunks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -17,6 +17,9 @@ const UPLOADS_AT_ONCE: u32 = 4;
 const LEAST_CHARGE: u64 = 16 << 10;
 /// A keeper's allowance is this many times another device's.
 const KEEPER_SHARES: u64 = 8;
+/// A device's writes wait behind its manifest, and must not wait for as long as the archive takes to fail over.
+const HOLD_WITHIN: Duration = Duration::from_secs(1);
+const HOLD_EACH_CHUNK: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(super) struct ChunkDesk {
@@ -66,10 +69,12 @@ impl ChunkDesk {
         chunks.sort_by_key(|chunk| (chunk.hash, chunk.bytes));
         chunks.dedup();
         let number = number.min(i64::MAX as u64);
-        match self.log.site.engine.hold_chunks(self.log.id, self.device, &chunks, number).await {
-            Ok(true) => Holding::Held,
-            Ok(false) => Holding::Missing,
-            Err(_) => Holding::Unknown,
+        let site = &self.log.site;
+        let held = site.engine.hold_chunks(self.log.id, self.device, &chunks, number);
+        match site.host.within(HOLD_WITHIN + HOLD_EACH_CHUNK * chunks.len() as u32, held).await {
+            Some(Ok(true)) => Holding::Held,
+            Some(Ok(false)) => Holding::Missing,
+            Some(Err(_)) | None => Holding::Unknown,
         }
     }
 

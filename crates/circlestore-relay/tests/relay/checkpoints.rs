@@ -38,6 +38,22 @@ fn a_manifest_sent_again_is_saved_even_if_its_chunk_has_gone() {
 }
 
 #[test]
+fn a_manifest_that_the_archive_does_not_answer_for_makes_way_for_its_authors_writes() {
+    let mut world = World::with(eager());
+    let manifest = world.prepare(ADA, STORE, None, 10);
+    world.engine.freeze_holds(world[ADA].store(), true);
+    let submission = world[ADA].write_as(Kind::Manifest(manifest.clone().into()), STORE);
+    world.post(ADA, &submission);
+    assert_eq!(world.answer(ADA), None);
+    world.pass(1_100);
+    assert!(matches!(world.answer(ADA), Some(ToDevice::Refused { refusal: Refusal::Busy { .. }, .. })));
+    world.rewind(ADA);
+    world.write(ADA, &[STORE]);
+    world.engine.freeze_holds(world[ADA].store(), false);
+    world.finish(ADA, STORE, manifest);
+}
+
+#[test]
 fn a_chunk_goes_only_to_members_and_only_once_a_manifest_names_it() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits { chunk_cache_bytes: 1 << 20, ..eager() });
     let manifest = world.prepare(bob, circle.into(), None, 100);

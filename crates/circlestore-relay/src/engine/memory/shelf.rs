@@ -17,6 +17,7 @@ pub(super) struct Shelf {
     chunks: BTreeMap<(DeviceId, Hash), (Upload, Bytes)>,
     version: u64,
     floors: Bytes,
+    is_frozen: bool,
     anchor: Option<Bytes>,
     receipts: BTreeMap<DeviceId, BTreeMap<u64, Receipt>>,
 }
@@ -27,6 +28,11 @@ impl Memory {
         let mut disk = self.disk.lock();
         let chunks = &mut disk.stores.entry(store).or_default().shelf.chunks;
         chunks.retain(|_, (upload, bytes)| damage(upload, bytes).map(|damaged| *bytes = damaged).is_some());
+    }
+
+    /// From now on, whether a request to hold a store's chunks is never answered, as by an archive that is cut off.
+    pub fn freeze_holds(&self, store: StoreId, is_frozen: bool) {
+        self.disk.lock().stores.entry(store).or_default().shelf.is_frozen = is_frozen;
     }
 
     fn change<T>(&self, store: StoreId, change: impl FnOnce(&mut Kept) -> T) -> Result<T, EngineError> {
@@ -61,6 +67,9 @@ impl Chunks for Memory {
         chunks: &[Chunk],
         number: u64,
     ) -> Result<bool, EngineError> {
+        if self.look(store, |kept| kept.shelf.is_frozen)? {
+            return std::future::pending().await;
+        }
         self.change(store, |Kept { shelf, .. }| {
             chunks.iter().all(|chunk| {
                 let found =
