@@ -54,7 +54,7 @@ type Cluster struct {
 
 // New describes a cluster on these machines, with the default settings.
 func New(machines [3]Machine) Cluster {
-	return Cluster{Machines: machines, ElectionMillis: 500, EtcdQuotaBytes: 8 << 30}
+	return Cluster{Machines: machines, ElectionMillis: 300, EtcdQuotaBytes: 8 << 30}
 }
 
 // Node is one process of the cluster.
