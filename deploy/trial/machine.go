@@ -20,9 +20,10 @@ type Machine struct {
 	// namespace is the path of its network namespace, or empty if that is this process's own.
 	namespace string
 	// volume is its disk, if that is a file.
-	volume     *volume
-	relayFlags []string
-	skew       time.Duration
+	volume      *volume
+	relayFlags  []string
+	relayPeakMB uint64
+	skew        time.Duration
 }
 
 // A harm is done to some nodes of one machine. Undoing one is a harm too, as far as types go.
@@ -68,11 +69,17 @@ func (m *Machine) Erase() error {
 	return errors.Join(os.RemoveAll(filepath.Join(m.Root, "data")), os.Mkdir(filepath.Join(m.Root, "data"), 0o755))
 }
 
-var (
-	start harm = (*Machine).Start
-	stop  harm = (*Machine).Stop
-	kill  harm = (*Machine).Kill
-)
+var start harm = (*Machine).Start
+
+func stop(m *Machine, nodes ...topology.Node) error {
+	m.weigh(nodes...)
+	return m.Stop(nodes...)
+}
+
+func kill(m *Machine, nodes ...topology.Node) error {
+	m.weigh(nodes...)
+	return m.Kill(nodes...)
+}
 
 func pause(m *Machine, nodes ...topology.Node) error {
 	m.Signal(syscall.SIGSTOP, nodes...)

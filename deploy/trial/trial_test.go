@@ -61,6 +61,7 @@ func try(t *testing.T, scenario Scenario) {
 	figures, _ := json.Marshal(result)
 	t.Logf("%s", figures)
 	must(t, err)
+	must(t, trial.JudgeMemory())
 }
 
 func must(t *testing.T, err error) {

@@ -18,6 +18,8 @@ type Result struct {
 	// Saved counts the acknowledged writes and membership changes, and Lost those that are not in the log.
 	Saved int `json:"saved"`
 	Lost  int `json:"lost"`
+	// RelayPeakMB is known only where the relays run.
+	RelayPeakMB uint64 `json:"relay_peak_mb,omitempty"`
 	report
 }
 
@@ -54,7 +56,7 @@ type name struct {
 
 // Judge has the log read back, and fails unless the history keeps every promise and fits the scenario's marks.
 func (t *Trial) Judge(fleet *Fleet) (Result, error) {
-	result := Result{Scenario: t.Name, Leaders: t.Leaders()}
+	result := Result{Scenario: t.Name, Leaders: t.Leaders(), RelayPeakMB: t.RelayPeakMB()}
 	if err := fleet.finish(); err != nil {
 		return result, err
 	}
