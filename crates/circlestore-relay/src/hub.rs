@@ -23,7 +23,7 @@ use crate::{
     metrics::{Counted, Metrics},
     read_queue::ReadQueue,
     sequencer::{Router, Sequencer},
-    session,
+    session::{self, Caller},
     store::Store,
     trimming::trim_stores,
     turnstile::{Order, Turnstile},
@@ -110,8 +110,18 @@ impl Hub {
         incoming: impl Stream<Item = Bytes> + Unpin,
         outgoing: impl Sink<Bytes> + Unpin,
     ) {
+        self.serve_noting(&Caller::new(), incoming, outgoing).await;
+    }
+
+    /// The same, and sets `caller` before it reads a second message.
+    pub(crate) async fn serve_noting(
+        &self,
+        caller: &Caller,
+        incoming: impl Stream<Item = Bytes> + Unpin,
+        outgoing: impl Sink<Bytes> + Unpin,
+    ) {
         let _counted = Counted::new(&self.site.metrics.connections);
-        session::serve(self, incoming, outgoing).await;
+        session::serve(self, caller, incoming, outgoing).await;
     }
 
     /// This relay's own sequencer for a store, for requests that other relays forward. Holding it keeps the store open.

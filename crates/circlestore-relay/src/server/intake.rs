@@ -1,79 +1,115 @@
 //! Bounds the memory of messages that are arriving, or waiting to be served.
 //!
 //! Any connection may send a small message. Reading further into a large one takes one of a few places, and has a
-//! deadline. Connections that have not yet said who they are have places of their own, so they cannot hold up devices.
+//! deadline. Connections that have not yet said who they are have places of their own, so they cannot hold up devices,
+//! and no user can take more than a few of the others.
 
 use std::{
+    collections::BTreeMap,
     io::{self, IoSlice},
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
     time::Duration,
 };
 
+use circlestore_protocol::{StoreId, UserId};
+use futures_util::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{AcquireError, OwnedSemaphorePermit, Semaphore},
     time::{Sleep, sleep},
 };
-use tokio_util::sync::PollSemaphore;
+
+use crate::session::Caller;
 
 const STRANGER_SMALL_BYTES: usize = 4 << 10;
 const STRANGER_PLACES: usize = 16;
 const DEVICE_SMALL_BYTES: usize = 32 << 10;
 const DEVICE_PLACES: usize = 64;
+const USER_PLACES: usize = 4;
 /// The largest message takes this long at 0.6 Mbit/s.
 const LARGE_WITHIN: Duration = Duration::from_secs(120);
 
+type Shares = BTreeMap<(StoreId, Option<UserId>), Weak<Semaphore>>;
+
 #[derive(Clone)]
-pub(super) struct LargeMessages {
+pub(super) struct LargeMessages(Arc<Places>);
+
+struct Places {
     strangers: Arc<Semaphore>,
     devices: Arc<Semaphore>,
+    /// Of the users who have a place, or are waiting for one.
+    shares: Mutex<Shares>,
+}
+
+/// Room for one large message, and for a device's, part of its user's share.
+pub(super) struct Place {
+    _room: OwnedSemaphorePermit,
+    _share: Option<OwnedSemaphorePermit>,
 }
 
 impl Default for LargeMessages {
     fn default() -> Self {
-        Self {
-            strangers: Semaphore::new(STRANGER_PLACES).into(),
-            devices: Semaphore::new(DEVICE_PLACES).into(),
-        }
+        let (strangers, devices) =
+            (Semaphore::new(STRANGER_PLACES).into(), Semaphore::new(DEVICE_PLACES).into());
+        Self(Places { strangers, devices, shares: Mutex::default() }.into())
+    }
+}
+
+impl LargeMessages {
+    async fn place_for(self, caller: Option<(StoreId, Option<UserId>)>) -> Result<Place, AcquireError> {
+        let Some(caller) = caller else {
+            return Ok(Place { _room: self.0.strangers.clone().acquire_owned().await?, _share: None });
+        };
+        let _share = Some(self.share_of(caller).acquire_owned().await?);
+        Ok(Place { _room: self.0.devices.clone().acquire_owned().await?, _share })
+    }
+
+    fn share_of(&self, caller: (StoreId, Option<UserId>)) -> Arc<Semaphore> {
+        let mut shares = self.0.shares.lock();
+        shares.get(&caller).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let share = Arc::new(Semaphore::new(USER_PLACES));
+            shares.retain(|_, share| share.strong_count() > 0);
+            shares.insert(caller, Arc::downgrade(&share));
+            share
+        })
     }
 }
 
 pub(super) struct Intake<S> {
     stream: S,
     large: LargeMessages,
-    is_stranger: bool,
+    caller: Arc<Caller>,
     /// Since the last whole message.
     read: usize,
-    waiting: Option<PollSemaphore>,
-    place: Option<(OwnedSemaphorePermit, Pin<Box<Sleep>>)>,
+    waiting: Option<BoxFuture<'static, Result<Place, AcquireError>>>,
+    place: Option<(Place, Pin<Box<Sleep>>)>,
 }
 
 impl<S> Intake<S> {
-    pub fn new(stream: S, large: LargeMessages) -> Self {
-        Self { stream, large, is_stranger: true, read: 0, waiting: None, place: None }
+    pub fn new(stream: S, large: LargeMessages, caller: Arc<Caller>) -> Self {
+        Self { stream, large, caller, read: 0, waiting: None, place: None }
     }
 
-    /// Hands over the message's place, if it took one. A connection that outlives its first message is no stranger.
-    pub fn message_arrived(&mut self) -> Option<OwnedSemaphorePermit> {
-        (self.is_stranger, self.read, self.waiting) = (false, 0, None);
-        self.place.take().map(|(permit, _)| permit)
+    /// Hands over the message's place, if it took one.
+    pub fn message_arrived(&mut self) -> Option<Place> {
+        (self.read, self.waiting) = (0, None);
+        self.place.take().map(|(place, _)| place)
     }
 
     /// Whether more may be read now.
     fn poll_room(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        let (small, places) = match self.is_stranger {
-            true => (STRANGER_SMALL_BYTES, &self.large.strangers),
-            false => (DEVICE_SMALL_BYTES, &self.large.devices),
-        };
-        if self.read < small {
+        let caller = self.caller.get().copied();
+        if self.read < caller.map_or(STRANGER_SMALL_BYTES, |_| DEVICE_SMALL_BYTES) {
             return Poll::Ready(Ok(()));
         }
         if self.place.is_none() {
-            let waiting = self.waiting.get_or_insert_with(|| PollSemaphore::new(places.clone()));
-            self.place =
-                ready!(waiting.poll_acquire(cx)).map(|permit| (permit, Box::pin(sleep(LARGE_WITHIN))));
+            let waiting = self.waiting.get_or_insert_with(|| self.large.clone().place_for(caller).boxed());
+            let place = ready!(waiting.poll_unpin(cx));
+            (self.waiting, self.place) =
+                (None, place.ok().map(|place| (place, Box::pin(sleep(LARGE_WITHIN)))));
         }
         let is_late = self.place.as_mut().is_none_or(|(_, deadline)| deadline.as_mut().poll(cx).is_ready());
         Poll::Ready(if is_late { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) })

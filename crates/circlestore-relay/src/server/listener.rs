@@ -101,8 +101,10 @@ impl Listener {
     async fn serve(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         if Box::pin(timeout(self.hub.site.limits.handshake(), http::answer(&mut stream, &self.hub))).await?? {
             let _serving = self.serving.token();
-            let (mut outgoing, incoming) = Socket::new(stream, self.large.clone()).split();
-            self.hub.serve(incoming, &mut outgoing).await;
+            let caller = Arc::default();
+            let (mut outgoing, incoming) =
+                Socket::new(stream, self.large.clone(), Arc::clone(&caller)).split();
+            self.hub.serve_noting(&caller, incoming, &mut outgoing).await;
             let _ = timeout(LINGER, outgoing.close()).await;
         }
         Ok(())

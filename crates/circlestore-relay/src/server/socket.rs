@@ -2,19 +2,18 @@
 
 use std::{
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 
 use bytes::Bytes;
 use circlestore_protocol::limits::{ENTRY_BYTES, MESSAGE_BYTES};
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    sync::OwnedSemaphorePermit,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
 
-use super::intake::{Intake, LargeMessages};
+use super::intake::{Intake, LargeMessages, Place};
+use crate::session::Caller;
 
 /// An `Enrol` may carry a whole schema, or a wrap for each of thousands of circles.
 const FIRST_MESSAGE_BYTES: usize = ENTRY_BYTES + (4 << 10);
@@ -28,7 +27,7 @@ pub(super) struct Socket<S> {
 /// A large message keeps its place until the session has done with it.
 struct Large {
     payload: Bytes,
-    _place: OwnedSemaphorePermit,
+    _place: Place,
 }
 
 impl AsRef<[u8]> for Large {
@@ -38,10 +37,10 @@ impl AsRef<[u8]> for Large {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Socket<S> {
-    pub fn new(stream: S, large: LargeMessages) -> Self {
+    pub fn new(stream: S, large: LargeMessages, caller: Arc<Caller>) -> Self {
         let limits = Limits::default().max_payload_len(Some(FIRST_MESSAGE_BYTES));
         Self {
-            socket: ServerBuilder::new().limits(limits).serve(Intake::new(stream, large)),
+            socket: ServerBuilder::new().limits(limits).serve(Intake::new(stream, large, caller)),
             last_large: None,
         }
     }
@@ -103,7 +102,7 @@ mod tests {
         let (mut device, relay) = duplex(2 << 20);
         let frame = [&[0x82, 0xff][..], &1_000_000u64.to_be_bytes(), &[0; 1_000_004]].concat();
         device.write_all(&frame).await.unwrap();
-        let mut socket = Socket::new(relay, LargeMessages::default());
+        let mut socket = Socket::new(relay, LargeMessages::default(), Arc::default());
         assert_eq!(socket.next().await.unwrap().len(), 1_000_000);
         let payload = socket.last_large.clone().unwrap();
         assert!(socket.next().now_or_never().is_none() && payload.is_unique());

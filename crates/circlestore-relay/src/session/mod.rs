@@ -17,9 +17,11 @@ mod requests;
 mod rosters;
 mod writes;
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use circlestore_protocol::{
-    DeviceId, UserId,
+    DeviceId, StoreId, UserId,
     codec::decode,
     message::{Farewell, ToDevice, ToRelay, VERSION},
 };
@@ -28,6 +30,9 @@ use futures_util::{Sink, Stream, StreamExt, stream::FuturesUnordered};
 pub(crate) use self::allowance::Allowance;
 use self::{arrival::Arrival, outlet::Outlet};
 use crate::{Hub, Unserved};
+
+/// Whose session it is, once that is known. All of a store's revoked devices count as one caller, with no user.
+pub(crate) type Caller = OnceLock<(StoreId, Option<UserId>)>;
 
 /// Why a session is over.
 #[derive(Debug, Clone, Copy)]
@@ -60,12 +65,13 @@ struct Reader {
 
 pub(crate) async fn serve(
     hub: &Hub,
+    caller: &Caller,
     incoming: impl Stream<Item = Bytes> + Unpin,
     outgoing: impl Sink<Bytes> + Unpin,
 ) {
     let site = &hub.site;
     let mut outlet = Outlet::new(outgoing, site);
-    let end = converse(hub, incoming, &mut outlet).await.err().unwrap_or(End::Silent);
+    let end = converse(hub, caller, incoming, &mut outlet).await.err().unwrap_or(End::Silent);
     let last_words = async {
         if let End::Bye(farewell) = end {
             site.metrics.count_farewell(farewell);
@@ -78,6 +84,7 @@ pub(crate) async fn serve(
 
 async fn converse(
     hub: &Hub,
+    caller: &Caller,
     mut incoming: impl Stream<Item = Bytes> + Unpin,
     outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
 ) -> Result<(), End> {
@@ -97,6 +104,7 @@ async fn converse(
         _ => return Err(Farewell::BadMessage.into()),
     };
     let Some((feed, requests, replies)) = greeted else { return Ok(()) };
+    caller.get_or_init(|| requests.caller());
     let arrival = Arrival::new(site.host.now());
     // This gives the receiving half a waker of its own, so that a wave does not poll the socket for nothing.
     let mut requests = FuturesUnordered::from_iter([requests.run(incoming, &arrival)]);

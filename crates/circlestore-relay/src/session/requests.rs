@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Denial, DeviceId, Position, PublicKeys, Submission, WriteId,
+    Denial, DeviceId, Position, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
     codec::{decode, encode},
     limits,
     message::{Farewell, Refusal, ToDevice, ToRelay},
@@ -40,6 +40,11 @@ impl Requests {
         let desk = ChunkDesk::new(store.log.clone(), keys.id(), allowance.clone());
         let requests = Self { store, device: keys.id(), keys, allowance, desk, answers, chunks };
         (requests, Replies { answers: answers_lane, chunks: chunks_lane })
+    }
+
+    pub fn caller(&self) -> (StoreId, Option<UserId>) {
+        let log = &self.store.log;
+        (log.id, log.view().state.rosters().store().acting_user(self.device, Rosters::NOW).ok())
     }
 
     /// Reads no further while the device is over its rate, or has too many requests unanswered.

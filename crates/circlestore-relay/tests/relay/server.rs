@@ -1,4 +1,4 @@
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use circlestore_protocol::{limits::*, message::*};
 use circlestore_relay::{Config, Limits, Relay};
@@ -162,6 +162,25 @@ async fn strangers_who_stall_in_large_messages_do_not_hold_up_a_devices() {
     }
     let write = ada.try_write(&[STORE], None, 1_000_000).unwrap();
     assert!(matches!(wire.submit(&mut ada, write).await, Some(ToDevice::Saved(_))));
+}
+
+#[tokio::test]
+async fn a_user_who_stalls_in_large_messages_does_not_hold_up_another() {
+    let folder = tempdir().unwrap();
+    let limits = Limits { device_sessions: 100, ..Limits::default() };
+    let relay = Relay::start(Config { limits, ..config(folder.path()) }).await.unwrap();
+    let ((mallory, _), (mut ada, mut wire)) = (found(&relay).await, found(&relay).await);
+    let mut stalled = Vec::new();
+    for _ in 0..70 {
+        let mut session = Wire::connect(relay.local_addr()).await.greet(&mut mallory.clone()).await;
+        let start = [&[0x82, 0xff][..], &1_000_000u64.to_be_bytes(), &[0; 40_000]].concat();
+        session.socket.get_mut().write_all(&start).await.unwrap();
+        stalled.push(session);
+    }
+    let write = ada.try_write(&[STORE], None, 1_000_000).unwrap();
+    // A stalled message keeps its place for 120 s.
+    let answer = tokio::time::timeout(Duration::from_secs(100), wire.submit(&mut ada, write)).await;
+    assert!(matches!(answer, Ok(Some(ToDevice::Saved(_)))));
 }
 
 #[tokio::test]
