@@ -127,11 +127,15 @@ impl Batch<'_> {
         }
         self.take_writes_off()?;
         let ledger_start = self.database.rows.ledger_start()?;
-        for (position, entry, _) in writes_between(after, through, entries)? {
-            if position <= ledger_start {
-                self.session.downloads.rest(circle.into());
-                return self.reload_from_checkpoint(circle);
-            }
+        // The ledger must reach back to the rows that have been loaded, and to before the first write to fold.
+        let loaded = Some(self.database.rows.aside_position(circle)?).filter(|it| *it > Position::START);
+        let writes = writes_between(after, through, entries)?;
+        if loaded.is_some_and(|it| it < ledger_start) || writes.first().is_some_and(|it| it.0 <= ledger_start)
+        {
+            self.session.downloads.rest(circle.into());
+            return self.reload_from_checkpoint(circle);
+        }
+        for (position, entry, _) in writes {
             if let Some(epoch) = self.fold_late(circle, position, entry)? {
                 self.edit_load(circle, |load| load.missing = Some(epoch));
                 self.session.chores.review();

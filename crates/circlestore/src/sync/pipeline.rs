@@ -12,7 +12,7 @@ const PATIENCE_MS: u64 = 10_000;
 const SLOWEST_BYTES_A_MS: u64 = 8;
 /// The longest that a relay can make a device wait.
 const LONGEST_PAUSE_MS: u64 = 30_000;
-/// So many stale entries and refused turns, with no item saved between them, are somebody's doing.
+/// So many openings, stale entries and refused turns, with no item saved between them, are somebody's doing.
 const SETBACKS_OF_A_STALL: u32 = 16;
 
 struct Flight {

@@ -1,22 +1,11 @@
 //! A member who publishes checkpoints that state the true digest, which is all that witnesses check.
 
-use circlestore::{CheckpointRules, CircleId, Device, Standing};
+use circlestore::{CircleId, Device, Standing};
 use circlestore_protocol::{Body, Kind, Manifest, Write, message::ToRelay};
 
 use crate::{
     mallory::Mallory,
-    stage::{Stage, column, run},
-};
-
-const EAGER: CheckpointRules = CheckpointRules {
-    load: true,
-    keeper: false,
-    first_weight: 1,
-    tier_weight: 1,
-    stale_after: u64::MAX,
-    spread_ms: 1,
-    slice_records: 8192,
-    hop_writes: 4000,
+    stage::{Stage, column, eager, run},
 };
 
 fn add_notes(device: &Device, circle: CircleId, count: usize) {
@@ -26,7 +15,7 @@ fn add_notes(device: &Device, circle: CircleId, count: usize) {
 
 /// Mallory's device publishes what is due, and she alters each manifest on its way out.
 fn publish(stage: &mut Stage, mallory: &Mallory, alter: impl Fn(&mut Manifest)) {
-    let quiet = std::mem::replace(&mut stage.rules, EAGER);
+    let quiet = std::mem::replace(&mut stage.rules, eager());
     let meddle = |_: &mut Stage, messages: &mut Vec<ToRelay>| {
         for message in messages {
             if let ToRelay::Submit { submission, .. } = message
@@ -106,6 +95,6 @@ fn a_row_too_large_for_a_checkpoint_stops_nobodys_sync() {
     run(&mallory, "DELETE FROM patient");
     stage.sync(&[&mallory]);
 
-    stage.rules = EAGER;
+    stage.rules = eager();
     stage.sync(&[&ada]);
 }

@@ -134,6 +134,25 @@ fn a_member_who_keeps_opening_a_circles_epochs_can_be_removed_from_behind_a_writ
 }
 
 #[test]
+fn a_member_who_follows_each_opening_with_a_keyless_one_can_be_revoked_from_behind_a_write() {
+    let mut stage = Stage::new();
+    let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
+    run(&ada, "INSERT INTO notice VALUES ('a', 'Never even sent while she is in')");
+    ada.revoke(&[mallory.device.user().unwrap()], &[]).unwrap();
+    let mut hers = None;
+    let standing = stage.sync_with(&ada, |stage, _| {
+        if mallory.is_in(stage) && mallory.rosters(stage).epochs(STORE).unwrap().newest() != hers {
+            let mut keyless = mallory.change(stage, &open(STORE));
+            hers = Some(keyless.wraps[0].epoch);
+            keyless.wraps.iter_mut().for_each(|wrap| wrap.bytes.clear());
+            mallory.submit(stage, keyless).unwrap();
+        }
+    });
+    assert_eq!(standing.unwrap(), Standing::Current);
+    assert_eq!(column(&ada, "SELECT DISTINCT state FROM circlestore_outbox"), ["applied".into()]);
+}
+
+#[test]
 fn restoring_a_write_does_not_restore_another_that_took_its_id() {
     let mut stage = Stage::new();
     let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());

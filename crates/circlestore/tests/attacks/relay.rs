@@ -1,9 +1,14 @@
 //! A relay that lies about the order of entries, which it may choose, or about what it has.
 
-use circlestore::{Device, Position};
-use circlestore_protocol::{Denial, Entry, Rosters, message::ToRelay};
+use std::{cell::RefCell, rc::Rc};
 
-use crate::stage::Stage;
+use circlestore::{Audience, CheckpointRules, Device, Position};
+use circlestore_protocol::{
+    Denial, Entry, Rosters,
+    message::{ToDevice, ToRelay},
+};
+
+use crate::stage::{Stage, column, eager, run};
 
 /// What a reader makes of the log if the relay holds back the entry that `device` is about to send, and first admits
 /// the revocation of `stolen`. The relay keeps the entry's wraps, of which one is the stolen device's.
@@ -47,4 +52,50 @@ fn a_relay_cannot_move_a_new_circle_behind_the_revocation_of_a_device_that_it_ha
     stage.sync(&[&stolen]);
     ben.create_circle("Private").unwrap();
     assert_eq!(judge_after_revoking(&mut stage, &ben, &stolen), Err(Denial::Stale));
+}
+
+#[test]
+fn a_checkpoint_older_than_a_devices_ledger_does_not_stop_it_for_good() {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE note (circle TEXT REFERENCES circlestore_circles,
+             patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, patient));",
+    );
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    let circle = stage.circle(&ada, &[&ben]);
+    run(&ada, &format!("INSERT INTO patient VALUES ('a'); INSERT INTO note VALUES ('{circle}', 'a')"));
+    stage.rules = eager();
+    // The ledger's last page comes between the checkpoint's pin and its manifest.
+    let between = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        let is_manifest = |message: &ToRelay| {
+            matches!(message, ToRelay::Submit { submission, .. }
+            if submission.entry.write().is_some_and(|write| write.manifest().is_some()))
+        };
+        if messages.iter().any(is_manifest) {
+            run(&cleo, "INSERT INTO patient VALUES ('b')");
+            stage.sync(&[&cleo]);
+        }
+    };
+    stage.sync_with(&ada, between).unwrap();
+    let old = Rc::new(RefCell::new(None));
+    let kept = old.clone();
+    stage.lie = Box::new(move |message| match message {
+        ToDevice::Offer(offer) if offer.audience == Audience::Store => offer.horizon = Position(u64::MAX),
+        ToDevice::Offer(offer) => *offer = kept.borrow_mut().get_or_insert(offer.clone()).clone(),
+        _ => {}
+    });
+    stage.sync(&[&ben]);
+    assert!(old.borrow().as_ref().is_some_and(|offer| !offer.cover.is_empty()));
+
+    // The keeper is told that no circle needs the ledger, and whoever follows the log then prunes it.
+    stage.rules = CheckpointRules { keeper: true, ..eager() };
+    stage.sync(&[&ada, &cleo]);
+    ada.add_members(circle, &[cleo.user().unwrap()], false).unwrap();
+    stage.sync(&[&ada]);
+    let _ = stage.sync_with(&cleo, |_, _| {});
+
+    stage.lie = Box::new(|_| {});
+    run(&ada, &format!("INSERT INTO note VALUES ('{circle}', 'b')"));
+    stage.sync(&[&ada, &cleo]);
+    assert_eq!(column(&cleo, "SELECT count(*) FROM note"), [2.into()]);
 }

@@ -9,12 +9,12 @@ use circlestore::{
 use circlestore_protocol::{
     codec::{decode, encode},
     limits::MESSAGE_BYTES,
-    message::ToRelay,
+    message::{ToDevice, ToRelay},
 };
 use circlestore_relay::{ConnectionId, Limits, Stepped, engine::Memory};
 use rusqlite::Connection;
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE notice (id TEXT PRIMARY KEY, body TEXT UNIQUE);
     CREATE TABLE price (/* write: admins */ id TEXT PRIMARY KEY, cents INTEGER);
     CREATE TABLE note (
@@ -31,6 +31,8 @@ pub struct Stage {
     pub relay: Stepped,
     pub ada: Device,
     pub rules: CheckpointRules,
+    /// Has each of the relay's messages before its device does.
+    pub lie: Box<dyn FnMut(&mut ToDevice)>,
 }
 
 impl Stage {
@@ -44,7 +46,8 @@ impl Stage {
         let limits = Limits { write_cost_bytes: 1 << 20, least_saving_bytes: 0, ..Limits::default() };
         let engine = Memory::default();
         let rules = CheckpointRules { first_weight: u64::MAX, ..CheckpointRules::default() };
-        let mut stage = Self { relay: Stepped::new(engine.clone(), limits, 1), engine, ada, rules };
+        let relay = Stepped::new(engine.clone(), limits, 1);
+        let mut stage = Self { relay, engine, ada, rules, lie: Box::new(|_| {}) };
         stage.sync(&[&stage.ada.clone()]);
         stage
     }
@@ -86,7 +89,8 @@ impl Stage {
         }
     }
 
-    /// Syncs for as long as there is work. `meddle` has each step's messages before the relay does.
+    /// Syncs for as long as there is work. `meddle` has a turn before the device reads, and one before the relay
+    /// has its messages.
     pub fn sync_with(
         &mut self,
         device: &Device,
@@ -96,6 +100,7 @@ impl Stage {
         syncer.set_checkpoint_rules(self.rules);
         syncer.confirm();
         for now in (0..STEPS).map(|step| step * STEP_MS) {
+            meddle(self, &mut Vec::new());
             self.deliver(connection, &mut syncer, now)?;
             let mut messages = syncer.poll(now)?;
             meddle(self, &mut messages);
@@ -121,8 +126,15 @@ impl Stage {
         if frames.iter().any(|frame| frame.len() > MESSAGE_BYTES) {
             return Err(Error::RelayUnreachable("a message is too large".into()));
         }
-        syncer.handle(now, frames.iter().map(|frame| decode(frame).unwrap()).collect())
+        let mut messages: Vec<_> = frames.iter().map(|frame| decode(frame).unwrap()).collect();
+        messages.iter_mut().for_each(&mut self.lie);
+        syncer.handle(now, messages)
     }
+}
+
+/// A checkpoint after every write.
+pub fn eager() -> CheckpointRules {
+    CheckpointRules { first_weight: 1, tier_weight: 1, spread_ms: 1, ..CheckpointRules::default() }
 }
 
 fn in_memory() -> Connection {
