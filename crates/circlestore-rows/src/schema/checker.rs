@@ -57,9 +57,7 @@ impl Checker {
         report.conclude(sql)?;
         self.0 = Some(progress);
 
-        let definitions = source.definitions();
-        let definitions = definitions.iter().flat_map(|it| [it.annotated_text(), ";".to_owned()]).collect();
-        let history = [&schema.history[..], &[(position, definitions)]].concat();
+        let history = [&schema.history[..], &[(position, as_recorded(&source))]].concat();
         Ok(Schema { private_names, history, ..checked(draft, steps) })
     }
 
@@ -73,6 +71,11 @@ impl Checker {
         }
         progress
     }
+}
+
+/// A text's definitions, as a schema's history holds them.
+pub(super) fn as_recorded(source: &Source) -> String {
+    source.definitions().iter().flat_map(|it| [it.annotated_text(), ";".to_owned()]).collect()
 }
 
 fn checked(draft: Draft, steps: Vec<Step>) -> Schema {

@@ -126,6 +126,13 @@ impl Schema {
         steps.filter(|(index, (_, kind))| is_new(*index, kind)).map(|(_, step)| step).collect()
     }
 
+    /// Whether it was first made from this schema file, whatever migrations have followed.
+    pub fn began_as(&self, sql: &str) -> bool {
+        self.history
+            .first()
+            .is_some_and(|(_, first)| *first == checker::as_recorded(&source::Source::new(sql)))
+    }
+
     /// The statements that create this schema, aside twins included, in an empty database.
     pub fn install_sql(&self) -> &[String] {
         &self.install

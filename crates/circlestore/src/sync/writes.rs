@@ -133,11 +133,16 @@ impl Batch<'_> {
         Ok(None)
     }
 
-    fn install_first_schema(&mut self) -> Result<()> {
+    /// What the founder signed, if its key is here.
+    pub fn first_schema(&self) -> Result<Option<String>> {
         let sealed: Sealed = self.database.get("first schema")?.ok_or(Tampering::Nonsense)?;
-        let ddl = self.knowledge.keyring.text(Audience::Store, Epoch(0), Purpose::Schema, &sealed);
+        Ok(self.knowledge.keyring.text(Audience::Store, Epoch(0), Purpose::Schema, &sealed))
+    }
+
+    fn install_first_schema(&mut self) -> Result<()> {
+        let ddl = self.first_schema()?.ok_or(Tampering::Nonsense)?;
         self.take_writes_off()?;
-        Ok(self.database.rows.install(&ddl.ok_or(Tampering::Nonsense)?)?)
+        Ok(self.database.rows.install(&ddl)?)
     }
 
     fn fold(&mut self, position: Position, entry: &VerifiedEntry, write: &Write) -> Result<()> {

@@ -112,6 +112,13 @@ impl Batch<'_> {
                 circlestore_rows::Error::BadCheckpoint("its authors' numbers are not the log's").into()
             );
         }
+        // A keeper could otherwise give the device triggers that copy its circles.
+        if audience == Audience::Store && !transfer.is_jump {
+            let (signed, schema) = (self.first_schema()?, self.database.rows.schema());
+            if !signed.zip(schema).is_some_and(|(signed, schema)| schema.began_as(&signed)) {
+                return Err(circlestore_rows::Error::BadCheckpoint("its schema is not this store's").into());
+            }
+        }
         let (through, chain, schedule) =
             (transfer.through, transfer.chain.clone(), transfer.schedule.clone());
         let (manifests, starts_with_base) = (transfer.manifests(), transfer.starts_with_base);

@@ -180,6 +180,10 @@ impl Batch<'_> {
         if let Some((manifest, _)) = cover.last().filter(|_| chain.digest() != offer.chain) {
             return Ok(Err(Unusable::Garbage(*manifest)));
         }
+        if audience == Audience::Store && self.knowledge.keyring.get(audience, Epoch(0)).is_none() {
+            // The schema that the founder signed is the measure of the one in the checkpoint.
+            return Ok(Err(Unusable::NeedsKey(Epoch(0))));
+        }
         let is_jump = start > Position::START;
         let mode = match audience {
             Audience::Circle(_) => ImportMode::Aside,
