@@ -60,7 +60,7 @@ fn rows(record: &Record) -> Vec<Vec<Value>> {
         }
         Body::Write(write) => {
             let parts = write.parts().map(|part| {
-                let (epoch, sealed) = (i64::from(part.epoch.0), &part.sealed.bytes);
+                let (epoch, sealed) = (i64::from(part.epoch.0), &part.sealed);
                 let shown = HEXLOWER.encode(&sealed[..sealed.len().min(SEALED_SHOWN)]);
                 row(
                     kind_name(&write.kind),

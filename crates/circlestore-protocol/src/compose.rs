@@ -67,24 +67,12 @@ pub struct Composer<'a> {
 
 impl Composer<'_> {
     /// Seals and signs a write. `parts` are in the order of their audiences.
-    pub fn write(
-        &self,
-        stamp: Stamp,
-        withdrawn: bool,
-        parts: &[Plain],
-        rng: &mut impl CryptoRng,
-    ) -> Result<Submission, Unready> {
-        self.write_as(stamp, if withdrawn { Kind::Withdrawn } else { Kind::Changes }, parts, rng)
+    pub fn write(&self, stamp: Stamp, withdrawn: bool, parts: &[Plain]) -> Result<Submission, Unready> {
+        self.write_as(stamp, if withdrawn { Kind::Withdrawn } else { Kind::Changes }, parts)
     }
 
     /// Seals and signs a write of any kind.
-    pub fn write_as(
-        &self,
-        stamp: Stamp,
-        kind: Kind,
-        parts: &[Plain],
-        rng: &mut impl CryptoRng,
-    ) -> Result<Submission, Unready> {
+    pub fn write_as(&self, stamp: Stamp, kind: Kind, parts: &[Plain]) -> Result<Submission, Unready> {
         let author = self.identity.id();
         if parts.iter().any(|part| self.rosters.access(author, part.audience, Rosters::NOW).is_none()) {
             return Err(Denial::from(Rejection::AccessLost).into());
@@ -97,7 +85,7 @@ impl Composer<'_> {
         let mut slots = Vec::with_capacity(parts.len());
         for &Plain { audience, guard, seen, ref body } in parts {
             let (epoch, key) = self.open_key(audience)?;
-            let sealed = key.seal(Purpose::Part(author, stamp.id), body, rng);
+            let sealed = key.seal_part((author, stamp.id), body);
             slots.push(Slot::Shown(Part { audience, epoch, guard, seen, sealed }));
         }
         let in_store = parts.first().is_some_and(|part| part.audience == Audience::Store);

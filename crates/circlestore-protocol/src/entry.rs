@@ -2,12 +2,12 @@
 
 use std::ops::Deref;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AudienceKey, Change, Denial, DeviceId, Epoch, Hash, Head, Identity, Manifest, Position,
-    PublicKeys, Purpose, RosterChange, Sealed, Signature, StoreId, Wrap, WriteId, codec::digest,
-    denial::require, limits,
+    PublicKeys, RosterChange, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require, limits,
 };
 
 /// Where an entry stands among those of its device.
@@ -44,8 +44,8 @@ pub struct Part {
     pub guard: Option<Position>,
     /// The audience's chain of writes, as far as the writer had seen it.
     pub seen: Head,
-    /// The body.
-    pub sealed: Sealed,
+    /// The body, from [`AudienceKey::seal_part`]. Its tag, which nobody without the key can guess, salts the part's hash.
+    pub sealed: Bytes,
 }
 
 /// A part, or only its salted hash, which does not tell its audience.
@@ -151,7 +151,7 @@ impl Write {
 }
 
 /// What an entry says.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Body {
     /// Changes to rows, or to the schema.
     Write(Write),
@@ -257,7 +257,7 @@ impl VerifiedEntry {
 
     /// Opens one of its parts. With the key that the roster commits to, `None` means that the author sealed garbage.
     pub fn open(&self, part: &Part, key: &AudienceKey) -> Option<Vec<u8>> {
-        key.open(Purpose::Part(self.author, self.stamp.id), &part.sealed)
+        key.open_part((self.author, self.stamp.id), &part.sealed)
     }
 
     /// Checks a join's proof ahead of time, where that can be done on many cores. The rosters check it otherwise.

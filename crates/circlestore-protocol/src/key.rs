@@ -1,5 +1,6 @@
 //! An epoch's key: what it seals, and how it is wrapped for a device.
 
+use aes_gcm_siv::Aes256GcmSiv;
 use bytes::Bytes;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, aead::Aead};
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
@@ -19,8 +20,6 @@ type WrapKdf = hpke::kdf::HkdfSha256;
 /// What is being sealed. Each purpose has its own subkey, so sealed bytes open nowhere but in their own place.
 #[derive(Debug, Clone, Copy, Serialize)]
 pub enum Purpose {
-    /// The body of a part of this write.
-    Part(DeviceId, WriteId),
     /// The name of a user or a circle.
     Name,
     /// The store's first schema.
@@ -34,7 +33,6 @@ pub enum Purpose {
 /// Bytes sealed with ChaCha20-Poly1305.
 ///
 /// The nonce is random, never counted, since a device restored from a backup would count the same again.
-/// It is also the salt of a part's hash.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
     /// The nonce.
@@ -115,14 +113,30 @@ impl AudienceKey {
     pub fn seal(&self, purpose: Purpose, plain: &[u8], rng: &mut impl CryptoRng) -> Sealed {
         let mut nonce = [0; 12];
         rng.fill_bytes(&mut nonce);
-        let bytes =
-            self.cipher(purpose).encrypt(&nonce.into(), plain).expect("the cipher takes up to 256 GiB");
+        let bytes = self
+            .cipher::<ChaCha20Poly1305>(&purpose)
+            .encrypt(&nonce.into(), plain)
+            .expect("the cipher takes up to 256 GiB");
         Sealed { nonce, bytes: bytes.into() }
     }
 
     /// Opens what this key sealed for this purpose.
     pub fn open(&self, purpose: Purpose, sealed: &Sealed) -> Option<Vec<u8>> {
-        self.cipher(purpose).decrypt(&sealed.nonce.into(), &*sealed.bytes).ok()
+        self.cipher::<ChaCha20Poly1305>(&purpose).decrypt(&sealed.nonce.into(), &*sealed.bytes).ok()
+    }
+
+    /// Seals the body of one write's part, under a subkey for that write alone.
+    ///
+    /// It sends no nonce. AES-GCM-SIV derives its keystream from the body, so sealing a write again, with any body,
+    /// shows only whether the body is the same.
+    pub fn seal_part(&self, write: (DeviceId, WriteId), body: &[u8]) -> Bytes {
+        let sealed = self.cipher::<Aes256GcmSiv>(&("part", write)).encrypt(&Default::default(), body);
+        sealed.expect("the cipher takes up to 64 GiB").into()
+    }
+
+    /// Opens a part that this key sealed for this write.
+    pub fn open_part(&self, write: (DeviceId, WriteId), sealed: &[u8]) -> Option<Vec<u8>> {
+        self.cipher::<Aes256GcmSiv>(&("part", write)).decrypt(&Default::default(), sealed).ok()
     }
 
     /// Wraps the key for one device. A device that enrolled an unusable key gets an empty wrap, and stops nobody.
@@ -149,9 +163,9 @@ impl AudienceKey {
         Wrap { audience, epoch, recipient: recipient.id(), bytes: bytes.unwrap_or_default().into() }
     }
 
-    fn cipher(&self, purpose: Purpose) -> ChaCha20Poly1305 {
-        let subkey = Zeroizing::new(*blake3::keyed_hash(&self.0, &encode(&purpose)).as_bytes());
-        ChaCha20Poly1305::new((&*subkey).into())
+    fn cipher<C: KeyInit>(&self, purpose: &impl Serialize) -> C {
+        let subkey = Zeroizing::new(*blake3::keyed_hash(&self.0, &encode(purpose)).as_bytes());
+        C::new_from_slice(&*subkey).expect("both ciphers take 32 bytes")
     }
 }
 

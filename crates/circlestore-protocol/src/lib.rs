@@ -44,6 +44,7 @@ pub mod limits;
 pub mod message;
 mod numbers;
 mod roster;
+mod short_forms;
 
 pub use chain::{Chain, Head};
 pub use change::{Change, Invitee, Opening, Role, RosterChange};

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// The version of these messages.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// A position, with the start of the relay's hash of the whole log up to it.
 ///
@@ -179,7 +179,7 @@ pub struct AuditPage {
 }
 
 /// The store's writes in a stretch of the log. While live, the same bytes go to every device.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Block {
     /// The stretch starts after this position: the end of the session's previous block.
     pub after: Position,

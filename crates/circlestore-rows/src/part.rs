@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use circlestore_protocol::{Position, WriteId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Loss, Value,
@@ -91,30 +91,31 @@ pub(crate) fn brief(value: &Value) -> Cow<'_, Value> {
 pub struct BadPart;
 
 impl Part {
-    /// Its bytes, to be sealed.
+    /// Its bytes, to be sealed. They end where nothing but defaults would follow.
     ///
     /// ```
     /// # use circlestore_rows::{Change, Part, schema::TableId};
     /// let key = vec!["01900000-0000-7000-8000-000000000000".into()];
     /// let part = Part { changes: vec![Change::Delete { table: TableId(0), key }], ..Part::default() };
-    /// assert_eq!(part.encode().len(), 23);
+    /// assert_eq!(part.encode().len(), 21);
     /// assert_eq!(Part::decode(&part.encode()), Ok(part));
     /// ```
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = pack(Vec::with_capacity(128), &(&self.changes, &self.after, self.withdrawn_for));
-        if self.terms == Terms::default() { bytes } else { pack(bytes, &self.terms) }
+        let (bytes, has_terms) =
+            (pack(Vec::with_capacity(128), &self.changes), self.terms != Terms::default());
+        match (&self.after[..], self.withdrawn_for, has_terms) {
+            ([], None, false) => bytes,
+            (after, withdrawn_for, false) => pack(bytes, &(after, withdrawn_for)),
+            (after, withdrawn_for, true) => pack(bytes, &(after, withdrawn_for, &self.terms)),
+        }
     }
 
     /// Parses bytes from a peer.
-    pub fn decode(bytes: &[u8]) -> Result<Self, BadPart> {
-        let ((changes, after, withdrawn_for), rest) =
-            postcard::take_from_bytes(bytes).map_err(|_| BadPart)?;
-        let terms = match postcard::take_from_bytes(rest) {
-            _ if rest.is_empty() => Terms::default(),
-            Ok((terms, [])) if terms != Terms::default() => terms,
-            _ => return Err(BadPart),
-        };
-        Ok(Self { changes, after, withdrawn_for, terms })
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, BadPart> {
+        let changes = take(&mut bytes)?;
+        let (after, withdrawn_for) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
+        let terms = if bytes.is_empty() { Terms::default() } else { take(&mut bytes)? };
+        if bytes.is_empty() { Ok(Self { changes, after, withdrawn_for, terms }) } else { Err(BadPart) }
     }
 
     /// The part as it goes out in a withdrawn write. A move that does not happen shows its rows to nobody new.
@@ -134,6 +135,12 @@ impl Part {
         const NOTHING: &Read = &Vec::new();
         self.changes.iter().zip(self.terms.reads.iter().chain(std::iter::repeat(NOTHING)))
     }
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, BadPart> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| BadPart)?;
+    *bytes = rest;
+    Ok(value)
 }
 
 /// The net change to one row. The audience column is never sent: the part implies it.

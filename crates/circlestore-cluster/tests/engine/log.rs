@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use circlestore_cluster::Clustered;
 use circlestore_protocol::{
-    Audience, Body, DeviceId, Entry, Epoch, Head, Kind, Part, Position, Sealed, Signature, Slot, Stamp,
-    StoreId, Write,
+    Audience, Body, DeviceId, Entry, Epoch, Head, Kind, Part, Position, Signature, Slot, Stamp, StoreId,
+    Write,
 };
 use circlestore_relay::{
     engine::{Batch, Engine, EngineError, Stretch},
@@ -22,7 +22,7 @@ pub struct Log {
 impl Log {
     /// The next write, as a batch.
     pub fn write(&mut self, bytes: usize) -> Batch {
-        let sealed = Sealed { nonce: [0; 12], bytes: vec![7; bytes].into() };
+        let sealed = bytes::Bytes::from(vec![7; bytes]);
         let part =
             Part { audience: Audience::Store, epoch: Epoch(0), guard: None, seen: Head::default(), sealed };
         let body = Body::Write(Write { kind: Kind::Changes, in_store: true, slots: vec![Slot::Shown(part)] });

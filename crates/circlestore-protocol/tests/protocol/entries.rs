@@ -21,7 +21,8 @@ fn every_readers_copy_verifies_to_one_digest_and_an_outsiders_does_not_name_the_
 #[test]
 fn no_flipped_bit_of_an_entry_verifies_and_none_panics() {
     let (mut log, [bob, ..], circle) = Log::with_circle();
-    for entry in [log.write(bob, &[STORE, circle.into()]), log.entries.last().unwrap().entry.clone()] {
+    let writes = [&[STORE, circle.into()][..], &[STORE], &[circle.into()]].map(|to| log.write(bob, to));
+    for entry in writes.into_iter().chain([log.entries.last().unwrap().entry.clone()]) {
         let bytes = encode(&entry);
         for bit in 0..bytes.len() * 8 {
             let mut flipped = bytes.clone();
@@ -62,6 +63,41 @@ fn an_entry_belongs_to_one_store_and_a_sealed_part_to_one_write() {
         (bobs.write().unwrap().part(STORE).unwrap().clone(), log.parties[ADA].keyring.get(STORE, Epoch(0)));
     let opened = [bobs, cys].map(|entry| log.rosters.verify(entry).unwrap().open(&part, key.unwrap()));
     assert_eq!(opened, [Some(b"a row".to_vec()), None]);
+}
+
+#[test]
+fn sealing_a_write_again_with_another_body_reuses_no_keystream() {
+    let (key, write) = (AudienceKey::from_slice(&[1; 32]).unwrap(), (DeviceId([2; 8]), WriteId([3; 8])));
+    let first = key.seal_part(write, &[0; 64]);
+    let again = key.seal_part(write, &[&[0; 63][..], &[1]].concat());
+    let another = key.seal_part((write.0, WriteId([4; 8])), &[0; 64]);
+    for other in [again, another] {
+        assert!(first.chunks(8).zip(other.chunks(8)).all(|(first, other)| first != other));
+    }
+}
+
+#[test]
+fn only_a_write_that_its_short_form_describes_whole_is_sent_in_it() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let differences: [fn(&mut Write); 4] = [
+        |write| write.kind = Kind::Withdrawn,
+        |write| write.in_store ^= true,
+        |write| write.slots.push(Slot::Hidden(Hash::default())),
+        |write| {
+            if let Slot::Shown(part) = &mut write.slots[0] {
+                part.guard = Some(Position(1));
+            }
+        },
+    ];
+    for usual in [STORE, circle.into()].map(|audience| log.write(bob, &[audience])) {
+        assert_eq!(decode(&encode(&usual)), Ok(usual.clone()));
+        for differ in differences {
+            let mut entry = usual.clone();
+            differ(write_of(&mut entry));
+            assert!(encode(&entry).len() > encode(&usual).len());
+            assert_eq!(decode(&encode(&entry)), Ok(entry));
+        }
+    }
 }
 
 #[test]

@@ -27,6 +27,7 @@ fn vectors() -> String {
     log.change(bob, Intent::Rewrap { audience, epoch, devices: vec![log.id(cy)] }).unwrap();
     log.change(bob, log.remove(circle, cy)).unwrap();
     log.change(bob, open(circle)).unwrap();
+    let lone = [STORE, audience].map(|audience| line(log.write(bob, &[audience])));
     log.change(ADA, log.revoke(dee)).unwrap();
     log.change(ADA, Intent::Keeper { user: log.user(bob), trusted: true }).unwrap();
 
@@ -77,7 +78,7 @@ fn vectors() -> String {
         ToDevice::Bye(Farewell::Unavailable),
     ];
     let code = Code { store, seed: [5; 32], relays: vec!["wss://relay.example".into()] };
-    let messages = to_relay.map(line).into_iter().chain(to_device.map(line));
+    let messages = to_relay.map(line).into_iter().chain(to_device.map(line)).chain(lone);
     messages.chain(log.entries.into_iter().map(line)).chain([format!("Code {code}\n")]).collect()
 }
 

@@ -117,8 +117,8 @@ impl Log {
 
     pub fn write(&mut self, who: usize, audiences: &[Audience]) -> Entry {
         let plain = |&audience| Plain { audience, guard: None, seen: Head::default(), body: b"a row".into() };
-        let (composer, stamp, rng) = self.composing(who);
-        composer.write(stamp, false, &audiences.iter().map(plain).collect::<Vec<_>>(), rng).unwrap().entry
+        let (composer, stamp, _) = self.composing(who);
+        composer.write(stamp, false, &audiences.iter().map(plain).collect::<Vec<_>>()).unwrap().entry
     }
 
     /// The same change, altered and signed by `who`.

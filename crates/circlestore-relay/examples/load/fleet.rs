@@ -42,8 +42,7 @@ impl Fleet {
         member.stamp = member.stamp.followed_by(WriteId(id.to_le_bytes()));
         let audience = if rand::random() { Audience::Store } else { member.circle.into() };
         let part = Plain { audience, guard: None, seen: Head::default(), body: vec![0; 100] };
-        let submission =
-            self.composer(&member.identity).write(member.stamp, false, &[part], &mut rand::rng());
+        let submission = self.composer(&member.identity).write(member.stamp, false, &[part]);
         encode(&ToRelay::Submit { attempt: 0, submission: submission.unwrap() })
     }
 

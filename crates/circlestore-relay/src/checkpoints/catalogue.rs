@@ -131,7 +131,7 @@ impl Catalogue {
             let first = || Shelf { start: record.previous.position, ..Shelf::default() };
             let shelf = self.shelves.entry(part.audience).or_insert_with(first);
             shelf.extent.writes += 1;
-            shelf.extent.sealed_bytes += part.sealed.bytes.len() as u64;
+            shelf.extent.sealed_bytes += part.sealed.len() as u64;
             shelf.numbers.note(rosters.enrolment(author), record.entry.stamp.number);
             match &write.kind {
                 Kind::Changes | Kind::Withdrawn => {}

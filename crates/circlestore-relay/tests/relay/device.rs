@@ -119,12 +119,12 @@ impl Device {
             body: vec![1; bytes],
         };
         let parts: Vec<_> = audiences.iter().map(plain).collect();
-        self.build(|composer, stamp| composer.write(stamp, false, &parts, &mut rand::rng()))
+        self.build(|composer, stamp| composer.write(stamp, false, &parts))
     }
 
     pub fn write_as(&mut self, kind: Kind, audience: Audience) -> Submission {
         let part = [Plain { audience, guard: None, seen: Head::default(), body: vec![1; 20] }];
-        self.build(|composer, stamp| composer.write_as(stamp, kind, &part, &mut rand::rng())).unwrap()
+        self.build(|composer, stamp| composer.write_as(stamp, kind, &part)).unwrap()
     }
 
     /// Signs an entry again, after changing it as no honest device would.

@@ -2,11 +2,10 @@
 
 use circlestore::Standing;
 use circlestore_protocol::{
-    Audience, Body, Change, Denial, DeviceId, Entry, Head, Identity, Kind, Part, Position, Purpose,
-    Rejection, RosterChange, Slot, Stamp, Write, WriteId,
+    Audience, Body, Change, Denial, DeviceId, Entry, Head, Identity, Kind, Part, Position, Rejection,
+    RosterChange, Slot, Stamp, Write, WriteId,
     message::{Block, Farewell, History, Mark, Placed, Refusal, ToDevice},
 };
-use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
     catalog::select,
@@ -156,8 +155,7 @@ fn write_by(
     let author = accomplice(world, fits)?;
     let (&(_, epoch), key) = world.checker.keys.iter().rfind(|((of, _), _)| *of == audience)?;
     let body = [&[CHANGES], &circlestore_rows::Part::default().encode()[..]].concat();
-    let sealed =
-        key.seal(Purpose::Part(author.id(), WriteId::default()), &body, &mut StdRng::seed_from_u64(0));
+    let sealed = key.seal_part((author.id(), WriteId::default()), &body);
     let mut part = Part { audience, epoch, guard: None, seen: Head::default(), sealed };
     spoil(&mut part)?;
     let write =

@@ -1,12 +1,11 @@
 //! A dishonest member: a real device whose entries are rewritten, and signed again with its own key, as they leave it.
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Body, Change, Entry, Identity, Part, Purpose, Slot, Submission, Write,
+    Audience, AudienceKey, Body, Change, DeviceId, Entry, Identity, Part, Slot, Submission, Write, WriteId,
     message::ToRelay,
 };
 use circlestore_rows::{Change as RowChange, Value, schema::TableId};
 use fastrand::Rng;
-use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
     catalog::Catalog,
@@ -55,12 +54,12 @@ impl World {
         };
         let ToRelay::Submit { submission: Submission { entry, wraps }, .. } = message else { return };
         let (rng, mut lies) = (&mut self.rng, Vec::new());
-        let purpose = Purpose::Part(entry.author, entry.stamp.id);
+        let name = (entry.author, entry.stamp.id);
         match &mut entry.body {
             Body::Write(write) if rng.u8(..4) < liar.writes => {
                 let Ok(expected) = self.checker.expecting() else { return };
                 let key = |part: &Part| self.checker.keys.get(&(part.audience, part.epoch));
-                lies.extend(spoil_write(rng, write, purpose, key, &expected.at(0).catalog));
+                lies.extend(spoil_write(rng, write, name, key, &expected.at(0).catalog));
             }
             Body::Roster(roster) => {
                 if let Change::Open(opening) = &mut roster.change
@@ -92,14 +91,17 @@ impl World {
 fn spoil_write<'a>(
     rng: &mut Rng,
     write: &mut Write,
-    purpose: Purpose,
+    name: (DeviceId, WriteId),
     key: impl Fn(&Part) -> Option<&'a AudienceKey>,
     catalog: &Catalog,
 ) -> Option<&'static str> {
     let Slot::Shown(part) = rng.choice(&mut write.slots)? else { return None };
     let key = key(part)?;
     let (body, lie) = match rng.u8(..9) {
-        0 => return Some("garbage ciphertext").inspect(|_| part.sealed.nonce[0] ^= 1),
+        0 => {
+            return Some("garbage ciphertext")
+                .inspect(|_| part.sealed = part.sealed.iter().rev().copied().collect());
+        }
         1 => return Some("false head").inspect(|_| part.seen.hash[0] ^= 1),
         2 if part.guard.is_some() => return Some("no guard").inspect(|_| part.guard = None),
         3 => (vec![CHANGES, 0xff, rng.u8(..)], "garbage part"),
@@ -109,12 +111,12 @@ fn spoil_write<'a>(
         ),
         _ => {
             let mut changes =
-                circlestore_rows::Part::decode(key.open(purpose, &part.sealed)?.get(1..)?).ok()?;
+                circlestore_rows::Part::decode(key.open_part(name, &part.sealed)?.get(1..)?).ok()?;
             let lie = spoil_changes(rng, &mut changes.changes, part.audience, catalog)?;
             ([&[CHANGES], &changes.encode()[..]].concat(), lie)
         }
     };
-    part.sealed = key.seal(purpose, &body, &mut StdRng::seed_from_u64(rng.u64(..)));
+    part.sealed = key.seal_part(name, &body);
     Some(lie)
 }
 

@@ -3,10 +3,9 @@
 //! It may be a keeper, and so an admin's: a keeper with a bad disk does the same in good faith.
 
 use circlestore_protocol::{
-    Audience, Body, Entry, Head, Identity, Kind, Part, Position, Purpose, Slot, Submission, Write,
+    Audience, Body, DeviceId, Entry, Head, Identity, Kind, Part, Position, Slot, Submission, Write, WriteId,
     message::ToRelay,
 };
-use rand::{SeedableRng, rngs::StdRng};
 
 use self::Falsehood::Flipped;
 use crate::{
@@ -79,11 +78,11 @@ impl World {
             return;
         };
         let ToRelay::Submit { submission: Submission { entry, .. }, .. } = message else { return };
-        let purpose = Purpose::Part(entry.author, entry.stamp.id);
+        let name = (entry.author, entry.stamp.id);
         let Body::Write(write) = &mut entry.body else { return };
         let lie = match write.kind {
-            Kind::Manifest(_) if self.rng.u8(..4) < manifests => self.falsify(write, purpose),
-            Kind::Pin if self.rng.u8(..4) < disputes => self.slander(write, purpose),
+            Kind::Manifest(_) if self.rng.u8(..4) < manifests => self.falsify(write, name),
+            Kind::Pin if self.rng.u8(..4) < disputes => self.slander(write, name),
             _ => None,
         };
         let Some(lie) = lie else { return };
@@ -94,10 +93,10 @@ impl World {
         *entry = Entry::sign(self.store, &identity, entry.stamp, entry.body.clone());
     }
 
-    fn falsify(&mut self, write: &mut Write, purpose: Purpose) -> Option<&'static str> {
+    fn falsify(&mut self, write: &mut Write, name: (DeviceId, WriteId)) -> Option<&'static str> {
         let Slot::Shown(part) = write.slots.first_mut()? else { return None };
         let key = self.checker.keys.get(&(part.audience, part.epoch))?.clone();
-        let mut contents = key.open(purpose, &part.sealed)?;
+        let mut contents = key.open_part(name, &part.sealed)?;
         let lie = match pick(&mut self.rng, self.misleader.as_ref()?.falsehoods) {
             Flipped(byte, lie) => {
                 contents[byte] ^= 0x80;
@@ -112,10 +111,8 @@ impl World {
                 else {
                     return None;
                 };
-                let old = key.open(
-                    Purpose::Part(entry.author, entry.stamp.id),
-                    &entry.write()?.part(part.audience)?.sealed,
-                )?;
+                let old = key
+                    .open_part((entry.author, entry.stamp.id), &entry.write()?.part(part.audience)?.sealed)?;
                 let closing = std::mem::replace(&mut manifest.runs, first.manifest.runs.clone()).pop()?;
                 if true_numbers {
                     // Its publisher is the only author, so the true closing run has all the numbers.
@@ -127,7 +124,7 @@ impl World {
                 "stale checkpoint"
             }
         };
-        part.sealed = key.seal(purpose, &contents, &mut StdRng::seed_from_u64(self.rng.u64(..)));
+        part.sealed = key.seal_part(name, &contents);
         Some(lie)
     }
 
@@ -138,7 +135,8 @@ impl World {
         chunk: &circlestore_protocol::Chunk,
         [from, to]: [&[u8]; 2],
     ) -> Option<circlestore_protocol::Chunk> {
-        use circlestore_protocol::{AudienceKey, Chunk, codec};
+        use circlestore_protocol::{AudienceKey, Chunk, Purpose, codec};
+        use rand::{SeedableRng, rngs::StdRng};
         let sealed = codec::decode(self.checker.shelves.chunks.get(&chunk.hash)?).ok()?;
         let plain = AudienceKey::from_slice(from)?.open(Purpose::Chunk, &sealed)?;
         let sealed = AudienceKey::from_slice(to)?.seal(Purpose::Chunk, &plain, &mut StdRng::seed_from_u64(0));
@@ -148,14 +146,14 @@ impl World {
     }
 
     /// Turns a pin into a dispute of a recent checkpoint, of the pin's audience or of the store.
-    fn slander(&mut self, write: &mut Write, purpose: Purpose) -> Option<&'static str> {
+    fn slander(&mut self, write: &mut Write, name: (DeviceId, WriteId)) -> Option<&'static str> {
         let own = write.parts().next()?.audience;
         let audience = pick(&mut self.rng, &[own, own, Audience::Store]);
         let manifests = self.checker.shelves.manifests.iter().rev();
         let recent: Vec<_> = manifests.filter(|(_, it)| it.audience == audience).take(3).collect();
         let (&manifest, _) = self.rng.choice(recent)?;
         let (&(_, epoch), key) = self.checker.keys.iter().rfind(|((of, _), _)| *of == audience)?;
-        let sealed = key.seal(purpose, &[], &mut StdRng::seed_from_u64(self.rng.u64(..)));
+        let sealed = key.seal_part(name, &[]);
         let slots = vec![Slot::Shown(Part { audience, epoch, guard: None, seen: Head::default(), sealed })];
         *write =
             Write { kind: Kind::Dispute(Position(manifest)), in_store: audience == Audience::Store, slots };

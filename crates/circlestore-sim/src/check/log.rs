@@ -212,8 +212,7 @@ impl Checker {
         for part in write.parts() {
             let epoch = (part.audience, part.epoch);
             let key = self.keys.get(&epoch).filter(|_| !self.void.contains(&epoch));
-            let body =
-                key.and_then(|key| key.open(Purpose::Part(entry.author, entry.stamp.id), &part.sealed));
+            let body = key.and_then(|key| key.open_part((entry.author, entry.stamp.id), &part.sealed));
             let mut changes = None;
             match body.as_deref() {
                 Some([CHANGES, bytes @ ..]) => changes = Part::decode(bytes).ok(),

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Change, Chunk, Entry, Identity, Invitee, Purpose, Sealed, codec::decode,
+    Audience, AudienceKey, Change, Chunk, Entry, Identity, Invitee, Part, Purpose, Sealed, codec::decode,
 };
 
 use super::{Checker, log::CHUNK_KEY, members::STILL};
@@ -25,10 +25,10 @@ impl Checker {
             let keys = self.with_chunk_keys(keys);
             for (position, entry) in self.entries().filter(|(position, _)| absence.contains(position)) {
                 let chunks = self.chunks_of(audience, position)?;
-                let chunks = chunks.iter().map(|chunk| (Purpose::Chunk, chunk));
-                for (purpose, sealed) in sealed_for(audience, entry).into_iter().chain(chunks) {
+                let chunks = chunks.iter().map(|chunk| Secret::Other(Purpose::Chunk, chunk));
+                for secret in sealed_for(audience, entry).into_iter().chain(chunks) {
                     self.diary.count("sealed bytes tried with an outsider's keys");
-                    let opens = keys.iter().any(|key| key.open(purpose, sealed).is_some());
+                    let opens = keys.iter().any(|key| secret.open(key).is_some());
                     ensure!(
                         !opens,
                         Secrecy,
@@ -82,8 +82,7 @@ impl Checker {
         let manifests = self.shelves.manifests.iter().flat_map(|(position, shelved)| {
             sealed_for(shelved.audience, &self.log[*position as usize - 1].record.entry)
         });
-        let bodies =
-            manifests.filter_map(|(purpose, sealed)| keys.iter().find_map(|key| key.open(purpose, sealed)));
+        let bodies = manifests.filter_map(|secret| keys.iter().find_map(|key| secret.open(key)));
         let found: Vec<_> = bodies.filter_map(|body| AudienceKey::from_slice(body.get(CHUNK_KEY)?)).collect();
         keys.extend(found);
         keys
@@ -118,15 +117,31 @@ impl Checker {
     }
 }
 
+enum Secret<'a> {
+    Part(&'a Entry, &'a Part),
+    Other(Purpose, &'a Sealed),
+}
+
+impl Secret<'_> {
+    fn open(&self, key: &AudienceKey) -> Option<Vec<u8>> {
+        match self {
+            Self::Part(entry, part) => key.open_part((entry.author, entry.stamp.id), &part.sealed),
+            Self::Other(purpose, sealed) => key.open(*purpose, sealed),
+        }
+    }
+}
+
 /// All that an entry seals for an audience.
-fn sealed_for(audience: Audience, entry: &Entry) -> Vec<(Purpose, &Sealed)> {
+fn sealed_for(audience: Audience, entry: &Entry) -> Vec<Secret<'_>> {
     let part = entry.write().and_then(|write| write.part(audience));
-    let part = part.map(|part| (Purpose::Part(entry.author, entry.stamp.id), &part.sealed));
+    let part = part.map(|part| Secret::Part(entry, part));
     let change = match entry.roster().filter(|roster| roster.audience == audience).map(|it| &it.change) {
         Some(Change::Create { name, .. } | Change::Invite { invitee: Invitee::NewUser { name, .. }, .. }) => {
-            vec![(Purpose::Name, name)]
+            vec![Secret::Other(Purpose::Name, name)]
         }
-        Some(Change::Open(it)) => it.back.iter().map(|(_, sealed)| (Purpose::BackChain, sealed)).collect(),
+        Some(Change::Open(it)) => {
+            it.back.iter().map(|(_, sealed)| Secret::Other(Purpose::BackChain, sealed)).collect()
+        }
         _ => Vec::new(),
     };
     part.into_iter().chain(change).collect()

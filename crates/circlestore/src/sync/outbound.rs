@@ -72,7 +72,7 @@ impl Syncer {
             let sent = match plan {
                 Plan::Write { withdrawn, parts } => {
                     let stamp = self.session.pipeline.next_stamp(basis.last, id);
-                    let built = self.composer().write(stamp, withdrawn, &parts, &mut self.device.random());
+                    let built = self.composer().write(stamp, withdrawn, &parts);
                     built.map(|submission| self.submit(basis, submission))
                 }
                 Plan::Change(intent) => self.send_change(basis, id, &intent),
@@ -102,7 +102,7 @@ impl Syncer {
             .lock()
             .read(|database| Ok(Planner { me, database, knowledge }.plain(audience, body)))?;
         let stamp = self.session.pipeline.next_stamp(basis.last, self.new_id());
-        match self.composer().write_as(stamp, kind.clone(), &[part], &mut self.device.random()) {
+        match self.composer().write_as(stamp, kind.clone(), &[part]) {
             Ok(submission) => {
                 self.submit(basis, submission);
                 self.notice_sent(audience, &kind, true);
@@ -187,8 +187,7 @@ impl Syncer {
 
     fn submit(&mut self, basis: Basis, submission: Submission) {
         let (entry, pipeline) = (&submission.entry, &mut self.session.pipeline);
-        let sealed =
-            entry.write().into_iter().flat_map(|write| write.parts()).map(|part| part.sealed.bytes.len());
+        let sealed = entry.write().into_iter().flat_map(|write| write.parts()).map(|part| part.sealed.len());
         let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
         pipeline.sent(entry.stamp, bytes, entry.roster().is_some(), basis.cursor);
         pipeline.turn = Turn::NotAsked;

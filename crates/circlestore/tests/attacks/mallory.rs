@@ -79,7 +79,7 @@ impl Mallory {
         self.rosters(stage);
         let plain = |(audience, body)| Plain { audience, guard: None, seen: Default::default(), body };
         let parts: Vec<_> = parts.into_iter().map(plain).collect();
-        self.composer().write(self.last.followed_by(id), false, &parts, &mut rng()).unwrap()
+        self.composer().write(self.last.followed_by(id), false, &parts).unwrap()
     }
 
     /// Signs an entry of hers that has been altered.

@@ -72,7 +72,7 @@ impl Founder<'_> {
         let build = |composer: Composer, stamp, item: &T| {
             let bodies = sealing::bodies(draw(item).parts(&data.schema, &circles));
             let plain = |(audience, body)| Plain { audience, guard: None, seen: Head::default(), body };
-            composer.write(stamp, false, &bodies.into_iter().map(plain).collect::<Vec<_>>(), &mut rand::rng())
+            composer.write(stamp, false, &bodies.into_iter().map(plain).collect::<Vec<_>>())
         };
         self.submit(items, build).await.map(drop)
     }

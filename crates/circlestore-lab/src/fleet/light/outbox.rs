@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use circlestore_protocol::{
-    Audience, Body, Composer, Denial, Entry, Head, Intent, Kind, Part, Position, Purpose, Rejection, Rosters,
-    Slot, Stamp, Submission, Unready, Write, WriteId,
+    Audience, Body, Composer, Denial, Entry, Head, Intent, Kind, Part, Position, Rejection, Rosters, Slot,
+    Stamp, Submission, Unready, Write, WriteId,
     limits::IN_FLIGHT_ENTRIES,
     message::{Receipt, Refusal, ToRelay},
 };
@@ -259,7 +259,7 @@ impl Light {
                 };
             };
             let Some(key) = self.keyring.get(audience, epoch) else { return Next::Wait };
-            let sealed = key.seal(Purpose::Part(self.identity.id(), stamp.id), body, &mut rand::rng());
+            let sealed = key.seal_part((self.identity.id(), stamp.id), body);
             let guard = (guarded && audience != Audience::Store).then_some(self.data.position);
             slots.push(Slot::Shown(Part { audience, epoch, guard, seen: Head::default(), sealed }));
         }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use circlestore_protocol::{
     Audience, Body, Change, CircleId, DeviceId, Entry, Epoch, Head, Kind, Part, Position, RosterChange,
-    Sealed, Signature, Slot, Stamp, StoreId, Wrap, Write,
+    Signature, Slot, Stamp, StoreId, Wrap, Write,
 };
 use futures_util::{StreamExt, future::join_all};
 
@@ -63,7 +63,7 @@ struct Sample<'a> {
 
 impl Sample<'_> {
     fn write(&mut self, author: DeviceId, audiences: &[Audience], bytes: usize) -> Arc<Filing> {
-        let sealed = Sealed { nonce: [0; 12], bytes: vec![7; bytes].into() };
+        let sealed = bytes::Bytes::from(vec![7; bytes]);
         let part = |&audience| {
             Slot::Shown(Part {
                 audience,

@@ -133,7 +133,7 @@ impl Schedule {
     /// Pins and manifests weigh nothing, or each checkpoint of a small audience would make the next one due.
     pub fn weigh(&mut self, entry: &Entry, part: &Part) {
         if entry.write().is_some_and(Write::has_changes) {
-            self.weight = self.weight.saturating_add(1 + part.sealed.bytes.len() as u64 / BYTES_A_WEIGHT);
+            self.weight = self.weight.saturating_add(1 + part.sealed.len() as u64 / BYTES_A_WEIGHT);
         }
     }
 
