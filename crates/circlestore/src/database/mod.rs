@@ -124,15 +124,11 @@ impl Database {
         Ok(self.rows.begin()?)
     }
 
-    /// While checkpoints load, SQLite moves its log into the file less often, since each move waits for the disk,
-    /// and sorts new indexes on disk, where they take no memory.
+    /// While checkpoints load, SQLite sorts new indexes on disk, where they take no memory.
     pub fn set_loading(&mut self, is_loading: bool) -> Result<()> {
         if self.is_loading != is_loading {
-            let pages = if is_loading { 16_000 } else { 1000 };
             let place = if is_loading && self.may_use_temporary_files { "FILE" } else { "MEMORY" };
-            self.rows.connection().execute_batch(&format!(
-                "PRAGMA wal_autocheckpoint = {pages}; PRAGMA temp_store = {place}"
-            ))?;
+            self.rows.connection().pragma_update(None, "temp_store", place)?;
             self.is_loading = is_loading;
         }
         Ok(())

@@ -87,9 +87,12 @@ impl Device {
     /// stop syncing, so it only leaves the rest for the next call.
     pub(crate) fn wipe_traces(&self) -> bool {
         loop {
-            let step = self.lock().scrub_some();
+            let mut database = self.lock();
+            #[cfg(feature = "native")]
+            self.0.folder.get().into_iter().for_each(crate::net::Folder::wait_for_log);
+            let step = database.scrub_some();
             if !step.unwrap_or(false) {
-                return matches!(self.lock().get::<Vec<String>>(OWED), Ok(None));
+                return matches!(database.get::<Vec<String>>(OWED), Ok(None));
             }
         }
     }

@@ -14,10 +14,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rusqlite::Connection;
+use rusqlite::{Connection, OpenFlags};
 use tokio::sync::Notify;
 
-use super::{Options, encryption::unlock, giving_way::take_down_sign};
+use super::{Options, encryption::unlock, flusher::Flusher, giving_way::take_down_sign};
 use crate::{Error, Result};
 
 pub(super) const DATABASE: &str = "circlestore.db";
@@ -33,6 +33,7 @@ pub(crate) struct Folder {
     path: PathBuf,
     pub(super) options: Options,
     pub(super) is_encrypted: bool,
+    flusher: Flusher,
     _tenancy: Tenancy,
     ringer: Option<UnixDatagram>,
     rung: Notify,
@@ -70,6 +71,7 @@ impl Folder {
         }
         let folder = Self {
             path: path.into(),
+            flusher: Flusher::new(&file, options.key.clone()),
             is_encrypted: options.key.is_some(),
             options,
             _tenancy: tenancy,
@@ -78,7 +80,9 @@ impl Folder {
             syncing_here: false.into(),
             has_lookout: false.into(),
         };
-        folder.connect().map(|connection| (folder, connection))
+        let mut connection = folder.connect()?;
+        folder.flusher.follow(&mut connection)?;
+        Ok((folder, connection))
     }
 
     pub(super) fn database(&self) -> PathBuf {
@@ -91,6 +95,11 @@ impl Folder {
             "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 67108864",
         )?;
         Ok(connection)
+    }
+
+    /// Waits until nothing of this handle's is moving the write-ahead log.
+    pub fn wait_for_log(&self) {
+        self.flusher.wait();
     }
 
     /// Wakes whoever syncs this folder, if anyone does.
@@ -155,7 +164,8 @@ impl Tenancy {
 }
 
 pub(super) fn connect(file: &Path) -> rusqlite::Result<Connection> {
-    let mut connection = Connection::open(file)?;
+    let mut connection =
+        Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
     let file = file.to_owned();
     connection.busy_handler(Some(move |tries| {
         take_down_sign(&file);

@@ -4,6 +4,7 @@ mod audit;
 mod driver;
 mod encryption;
 mod export;
+mod flusher;
 mod folder;
 mod giving_way;
 mod link;
@@ -112,12 +113,12 @@ impl Device {
     pub fn follow(&self) -> Following {
         let (device, stop) = (self.clone(), Arc::new(Notify::new()));
         let goal = Goal::Follow(stop.clone());
-        let thread = std::thread::spawn(move || {
+        let thread = std::thread::Builder::new().name("circlestore".into()).spawn(move || {
             if let Err(error) = device.folder().and_then(|folder| driver::run(&device, folder, goal)) {
                 device.0.listeners.tell(crate::Event::Disconnected(error.into()));
             }
         });
-        Following { stop, thread: Some(thread) }
+        Following { stop, thread: Some(thread.expect("the system can start a thread")) }
     }
 
     /// Refuses relays that the next sync could not dial.

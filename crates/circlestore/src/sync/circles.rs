@@ -172,7 +172,7 @@ impl Batch<'_> {
             return Ok(Some(part.epoch));
         };
         let rows = body.changes().map_or(0, |part| part.changes.len());
-        self.edit_load(circle, |load| load.meter.count_write(part.sealed.bytes.len(), rows));
+        self.edit_load(circle, |load| load.meter.count_write(part.sealed.len(), rows));
         if !write.has_changes() {
             self.database.rows.level_aside(circle, position)?;
             return self.witness(position, entry, write, part.audience, &body).map(|()| None);
