@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use rand_core::CryptoRng;
+use chacha20::ChaCha20Rng;
+use rand_core::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AudienceKey, Body, Chain, Change, CircleId, Denial, DeviceId, Entry, Epoch, Head, Identity,
     Invitee, Keyring, Kind, Opening, Part, Position, PublicKeys, Purpose, Rejection, RequiredWrap, Role,
-    RosterChange, Rosters, Signature, Slot, Stamp, Submission, UserId, Wrap, Write,
+    RosterChange, Rosters, Signature, Slot, Stamp, Submission, UserId, Wrap, Write, map_on_all_cores,
 };
 
 /// A roster change as its author means it, with no key or epoch in it. The fields are those of [`Change`].
@@ -111,21 +112,24 @@ impl Composer<'_> {
             self.check_back_chains(&required)?;
         }
         let mints = matches!(intent, Intent::Found { .. } | Intent::Create { .. } | Intent::Open { .. });
-        let mut wraps = Vec::new();
-        for RequiredWrap { audience, epoch, recipient, keys } in required {
-            wraps.push(match if mints { Some(&minted) } else { self.keyring.get(audience, epoch) } {
-                Some(key) => key.wrap(audience, epoch, &keys, rng),
-                None if matches!(
-                    (intent, audience),
-                    (Intent::Add { .. }, _) | (Intent::Link { .. }, Audience::Store)
-                ) =>
-                {
-                    return Err(Unready::NeedsEpoch(audience));
-                }
+        let key_of =
+            |it: &RequiredWrap| if mints { Some(&minted) } else { self.keyring.get(it.audience, it.epoch) };
+        let is_vital = |audience| {
+            matches!((intent, audience), (Intent::Add { .. }, _) | (Intent::Link { .. }, Audience::Store))
+        };
+        if let Some(lacking) = required.iter().find(|it| is_vital(it.audience) && key_of(it).is_none()) {
+            return Err(Unready::NeedsEpoch(lacking.audience));
+        }
+        // Each has its own randomness, so that the result is the same on any number of threads.
+        let seeded = required.into_iter().map(|it| (it, ChaCha20Rng::from_rng(rng))).collect();
+        let wraps = map_on_all_cores(seeded, |(required, mut rng)| {
+            let RequiredWrap { audience, epoch, recipient, keys } = required;
+            match key_of(&required) {
+                Some(key) => key.wrap(audience, epoch, &keys, &mut rng),
                 // One circle's bad key must not keep a new device out of the rest. It will ask for that key.
                 None => Wrap { audience, epoch, recipient, bytes: Default::default() },
-            });
-        }
+            }
+        });
         Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
     }
 

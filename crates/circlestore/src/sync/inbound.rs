@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Change, CircleId, DeviceId, Entry, Hash, Offer, Position, PublicKeys, Rosters, VerifiedEntry, Wrap,
+    map_on_all_cores,
     message::{Mark, Placed, Receipt},
 };
 
@@ -77,16 +78,4 @@ fn new_keys(entry: &Entry) -> Option<(DeviceId, PublicKeys)> {
         change => change.enrolling_keys()?,
     };
     Some((keys.id(), keys))
-}
-
-fn map_on_all_cores<T: Send, U: Send>(items: Vec<T>, map: impl Fn(T) -> U + Send + Sync) -> Vec<U> {
-    /// Fewer signatures than this take less time than waking other threads does.
-    #[cfg(feature = "native")]
-    const SHARE: usize = 16;
-    #[cfg(feature = "native")]
-    if items.len() >= 2 * SHARE {
-        use rayon::prelude::*;
-        return items.into_par_iter().with_min_len(SHARE).map(map).collect();
-    }
-    items.into_iter().map(map).collect()
 }
