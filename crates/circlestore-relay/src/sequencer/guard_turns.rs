@@ -1,4 +1,6 @@
-//! Turns for devices whose guards keep failing, so that a busy circle cannot starve a spanning write.
+//! Turns for devices whose guards fail, so that a busy circle cannot starve a spanning write.
+//!
+//! One failure earns a turn. That holds up only the writes that would have made the next try fail as well.
 //!
 //! A turn ends with its holder's next write, or when its time is up. The circles then rest for as long as it took,
 //! and the holder for three times that, so no set of devices can close a circle for more than half of the time, and
@@ -8,12 +10,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use circlestore_protocol::{CircleId, DeviceId};
 
-const FAILURES_FOR_A_TURN: u32 = 2;
 /// A first turn. It doubles with each that lapses, for devices on slow links.
 const SHORTEST: Duration = Duration::from_millis(250);
 const LONGEST: Duration = Duration::from_secs(2);
-/// A turn is usually over long before its time is up, so those who wait ask again soon.
-const RETRY: Duration = Duration::from_millis(25);
+/// A turn is usually over by the time that a refusal arrives. So those who wait ask again after half of its age, within these.
+const SOONEST_RETRY: Duration = Duration::from_millis(1);
+const LATEST_RETRY: Duration = Duration::from_millis(25);
 /// A device that has not tried for this long loses its place.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Beyond this many, a device has to wait for a place in the queue.
@@ -23,7 +25,6 @@ const MOST_WAITING: usize = 1024;
 struct Contender {
     device: DeviceId,
     circles: Vec<CircleId>,
-    failures: u32,
     next_length: Duration,
     tried: Duration,
 }
@@ -59,12 +60,12 @@ impl GuardTurns {
         now: Duration,
     ) -> Option<Duration> {
         let turns = circles.filter_map(|circle| self.circles.get(&circle));
-        let until =
-            turns.filter(|turn| turn.holder != device && now < turn.until).map(|turn| turn.until).max()?;
+        let turns = turns.filter(|turn| turn.holder != device && now < turn.until);
+        let Turn { from, until, .. } = *turns.max_by_key(|turn| turn.until)?;
         if let Some(place) = self.place_of(device) {
             self.queue[place].tried = now;
         }
-        Some(RETRY.min(until - now))
+        Some((now.saturating_sub(from) / 2).clamp(SOONEST_RETRY, LATEST_RETRY).min(until - now))
     }
 
     /// A device's write was admitted: its turn, or its wait for one, is over.
@@ -85,7 +86,6 @@ impl GuardTurns {
         let Some(place) = self.place_of(device).or_else(|| self.enqueue(device)) else { return };
         let contender = &mut self.queue[place];
         (contender.circles, contender.tried) = (circles, now);
-        contender.failures = contender.failures.saturating_add(1);
 
         let (ahead, contender) = (&self.queue[..place], &self.queue[place]);
         let overlaps =
@@ -100,7 +100,7 @@ impl GuardTurns {
     }
 
     fn is_due(&self, contender: &Contender) -> bool {
-        contender.failures >= FAILURES_FOR_A_TURN && !self.devices.contains_key(&contender.device)
+        !self.devices.contains_key(&contender.device)
     }
 
     fn grant(&mut self, place: usize, now: Duration) {
@@ -114,8 +114,8 @@ impl GuardTurns {
 
     fn enqueue(&mut self, device: DeviceId) -> Option<usize> {
         let place = Some(self.queue.len()).filter(|length| *length < MOST_WAITING)?;
-        let (circles, failures, tried) = Default::default();
-        self.queue.push(Contender { device, circles, failures, next_length: SHORTEST, tried });
+        let (circles, tried) = Default::default();
+        self.queue.push(Contender { device, circles, next_length: SHORTEST, tried });
         Some(place)
     }
 

@@ -17,20 +17,31 @@ fn ask_turn(world: &mut World, who: usize) -> u32 {
 }
 
 #[test]
-fn a_guard_that_keeps_failing_gets_a_turn_which_ends_with_its_write() {
+fn a_guard_that_fails_gets_a_turn_which_ends_with_its_write() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
     let rounds = [(); 4].map(|()| race(&mut world, cy, bob, circle));
-    assert_eq!(rounds, [(false, true), (false, true), (true, false), (false, true)]);
+    assert_eq!(rounds, [(false, true), (true, false), (false, true), (true, false)]);
 }
 
 #[test]
 fn a_turn_delays_neither_a_removal_nor_writes_elsewhere() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
-    (0..2).for_each(|_| _ = race(&mut world, cy, bob, circle));
+    race(&mut world, cy, bob, circle);
     let write = world[bob].write(&[circle.into()]);
     assert!(matches!(world.submit(bob, &write), Err(Refusal::Busy { retry_ms: 1.. })));
     world.write(bob, &[STORE]);
     world.remove(bob, circle, cy);
+}
+
+#[test]
+fn those_who_wait_for_a_turn_ask_again_soon_at_first_and_less_often_as_it_goes_on() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    race(&mut world, cy, bob, circle);
+    let write = world[bob].write(&[circle.into()]);
+    for (passed, retry_ms) in [(0, 1), (20, 10), (100, 25)] {
+        world.pass(passed);
+        assert_eq!(world.submit(bob, &write).err(), Some(Refusal::Busy { retry_ms }));
+    }
 }
 
 #[test]
