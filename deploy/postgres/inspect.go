@@ -29,7 +29,7 @@ func (n *Node) Inspect(ctx context.Context) (gate.Position, error) {
 		return gate.Position{}, err
 	}
 	n.freeLeaderKey(ctx, n.self)
-	if files, _ := os.ReadDir(dir); len(files) == 0 {
+	if n.isEmpty() {
 		return gate.Position{}, nil
 	}
 	err := errors.Join(os.Chmod(dir, 0o700), n.removeStaleLock(), os.WriteFile(filepath.Join(dir, "standby.signal"), nil, 0o600))
@@ -47,6 +47,11 @@ func (n *Node) Inspect(ctx context.Context) (gate.Position, error) {
 		return gate.Position{}, fmt.Errorf("%w: %w", gate.ErrDamaged, err)
 	}
 	return position, nil
+}
+
+func (n *Node) isEmpty() bool {
+	files, _ := os.ReadDir(n.disk.EngineDir())
+	return len(files) == 0
 }
 
 func (n *Node) replay(ctx context.Context) (gate.Position, error) {

@@ -34,7 +34,7 @@ func New(identity *topology.Identity, self topology.Node, disk *gate.Disk) *Node
 }
 
 // Run runs Patroni for as long as the node is healthy or getting there.
-func (n *Node) Run(ctx context.Context, _ bool, caughtUp func()) error {
+func (n *Node) Run(ctx context.Context, founding bool, caughtUp func()) error {
 	config, err := n.writePatroniConfig()
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (n *Node) Run(ctx context.Context, _ bool, caughtUp func()) error {
 	if err != nil {
 		return err
 	}
-	go func() { stop(n.watch(ctx)) }()
+	go func() { stop(n.watch(ctx, founding)) }()
 	go n.awaitCatchingUp(ctx, caughtUp)
 	go n.scrub(ctx)
 	go n.hastenFailover(ctx)

@@ -45,7 +45,7 @@ func (n *Node) awaitCatchingUp(ctx context.Context, caughtUp func()) {
 
 // watch ends when the node must go back through the gate: a page is damaged, the disk is full, or the
 // node has stopped getting closer to the primary, as when the WAL that it needs is gone.
-func (n *Node) watch(ctx context.Context) error {
+func (n *Node) watch(ctx context.Context, founding bool) error {
 	var reached gate.Position
 	for idleChecks := 0; idleChecks < stuckAfterChecks; idleChecks++ {
 		if err := gate.Sleep(ctx, watchInterval); err != nil {
@@ -60,7 +60,8 @@ func (n *Node) watch(ctx context.Context) error {
 			// A primary that has WAL files to reuse would refuse every insert, and never fail over.
 			return errors.New("the disk is full")
 		case err != nil:
-			if isRebuilding() {
+			// Back at the gate, a node that is still waiting for its first copy would have lost the order to found.
+			if isRebuilding() || founding && n.isEmpty() {
 				idleChecks = 0
 			}
 		case seen.primary, !primary.Leads(), seen.position != reached, seen.position.Compare(primary.Position) >= 0:
