@@ -1,4 +1,5 @@
 //! A small real store, the same on every run: Ada is its admin, Ben manages a circle, and Cleo has been removed.
+//! Ada keeps the store, and there is a checkpoint after nearly every write.
 
 use std::{
     collections::BTreeMap,
@@ -6,9 +7,13 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{Code, Device, DeviceId, Entropy, Invitation, NewStore, Standing, StoreId, Syncer};
+use bytes::Bytes;
+use circlestore::{
+    CheckpointRules, CircleId, Code, Device, DeviceId, Entropy, Invitation, NewStore, Standing, StoreId,
+    Syncer,
+};
 use circlestore_protocol::{
-    Entry, Identity,
+    AudienceKey, Body, Entry, Identity, Keyring, Rosters, Slot, WriteId,
     codec::{decode, encode},
 };
 use circlestore_relay::{Limits, Stepped, engine::Memory};
@@ -24,15 +29,17 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| History::record().expec
 
 pub struct History {
     pub store: StoreId,
-    /// The relay's log before Ben's last session, and after it.
+    /// The relay's log before Ben's last sessions, and after them.
     pub earlier: Memory,
     pub latest: Memory,
-    /// What Ben sent in that session, after his greeting.
+    /// What Ben sent in those sessions, after his greetings.
     pub ben_sent: Vec<Vec<u8>>,
     pub ben: Identity,
     /// Each links another device of Ada's, and is unused in both logs.
     spare_codes: [Code; 2],
+    pub team: CircleId,
     identities: BTreeMap<DeviceId, Identity>,
+    keys: Keyring,
 }
 
 /// What each side said. An empty frame from the relay stands for a new connection.
@@ -91,22 +98,37 @@ impl History {
         ada.revoke(&[], &[ada.link(Invitation::WEEK)?.code.seed].map(|seed| Identity::from_seed(seed).id()))?;
         let spare_codes = [ada.link(Invitation::WEEK)?.code, ada.link(Invitation::WEEK)?.code];
         sync(&ada, relay)?;
+        // The revocation has closed the circle's epoch, and whatever goes on from here must find one open.
+        ben.execute("UPDATE s SET t = NULL", &[])?;
         sync(&ben, relay)?;
         let earlier = engine.backup();
 
         ben.execute(&format!("UPDATE t SET n = 2; INSERT INTO s VALUES ('{team}', 'b', 'a')"), &[])?;
+        let mut ben_sent = sync(&ben, relay)?.to_relay.split_off(1);
         ben.add_members(team, &[cleo.user()?], true)?;
         ben.create_circle("another")?;
         ben.link(Invitation::WEEK)?;
         ben.execute("DELETE FROM t", &[])?;
         ben.leave_circle(team)?;
-        let ben_sent = sync(&ben, relay)?.to_relay.split_off(1);
+        ben_sent.extend(sync(&ben, relay)?.to_relay.split_off(1));
+        sync(&ada, relay)?;
 
         let seeds = dice.0.lock().1.clone();
         let identities: BTreeMap<_, _> =
             seeds.into_iter().map(Identity::from_seed).map(|identity| (identity.id(), identity)).collect();
         let (store, ben) = (ada.store(), Identity::from_seed(*identities[&ben.id()].seed()));
-        Ok(Self { store, earlier, latest: engine.backup(), ben_sent, ben, spare_codes, identities })
+        let keys = all_keys(&engine, store, &identities);
+        Ok(Self {
+            store,
+            earlier,
+            latest: engine.backup(),
+            ben_sent,
+            ben,
+            spare_codes,
+            team,
+            identities,
+            keys,
+        })
     }
 
     /// Another device of Ada's, about to join. It has the same keys each time.
@@ -119,23 +141,69 @@ impl History {
         Device::join_in(Connection::open_in_memory().unwrap(), Dice::new(5), &self.spare_codes[1]).unwrap()
     }
 
-    /// Gives an entry the signature of its author, if that is one of the store's devices.
+    /// Puts each part's body in the clear, where a mutation can reach it.
+    pub fn unseal(&self, entry: &mut Entry) {
+        self.edit_parts(entry, |key, write, sealed| key.open_part(write, sealed).unwrap().into());
+    }
+
+    /// Seals an entry's parts, and gives it the signature of its author, if that is one of the store's devices. What was
+    /// only unsealed comes back as it was.
     pub fn forge(&self, entry: &mut Entry) {
+        self.edit_parts(entry, AudienceKey::seal_part);
         if let Some(author) = self.identities.get(&entry.author) {
             *entry = Entry::sign(self.store, author, entry.stamp, entry.body.clone());
         }
     }
+
+    fn edit_parts(
+        &self,
+        entry: &mut Entry,
+        edit: impl Fn(&AudienceKey, (DeviceId, WriteId), &[u8]) -> Bytes,
+    ) {
+        let Body::Write(write) = &mut entry.body else { return };
+        for slot in &mut write.slots {
+            if let Slot::Shown(part) = slot
+                && let Some(key) = self.keys.get(part.audience, part.epoch)
+            {
+                part.sealed = edit(key, (entry.author, entry.stamp.id), &part.sealed);
+            }
+        }
+    }
 }
 
+fn all_keys(engine: &Memory, store: StoreId, identities: &BTreeMap<DeviceId, Identity>) -> Keyring {
+    let (mut rosters, mut keys) = (Rosters::new(store), Keyring::default());
+    for filing in engine.filings(store).iter().filter(|filing| filing.record.entry.roster().is_some()) {
+        rosters
+            .apply(&rosters.verify(filing.record.entry.clone()).unwrap(), filing.record.position())
+            .unwrap();
+        for wrap in filing.wraps.iter().map(|filed| &filed.wrap) {
+            keys.accept(&identities[&wrap.recipient], &rosters, wrap);
+        }
+    }
+    keys
+}
+
+/// It offers a checkpoint whenever it has one.
 pub fn relay_on(engine: Memory) -> Stepped {
-    Stepped::new(engine, Limits { blocks_per_second: 100_000, ..Limits::default() }, 3)
+    let limits = Limits {
+        blocks_per_second: 100_000,
+        write_cost_bytes: 1 << 20,
+        least_saving_bytes: 0,
+        ..Limits::default()
+    };
+    Stepped::new(engine, limits, 3)
 }
 
-/// Syncs until the device is current, or is waiting for nothing but a key.
+/// Syncs until the device is current, or is waiting for nothing but another member's help.
 pub fn sync(device: &Device, relay: &mut Stepped) -> circlestore::Result<Transcript> {
     const STEP_MS: u64 = 20;
     let (mut syncer, mut transcript, mut connection) =
         (Syncer::new(device)?, Transcript::default(), relay.connect());
+    let eager =
+        CheckpointRules { keeper: true, first_weight: 1, tier_weight: 1, spread_ms: 1, ..Default::default() };
+    syncer.set_checkpoint_rules(eager);
+    syncer.confirm();
     for now in (0..1000).map(|step| step * STEP_MS) {
         let frames: Vec<_> = std::iter::from_fn(|| relay.receive(connection)).map(Vec::from).collect();
         syncer.handle(now, frames.iter().map(|frame| decode(frame).unwrap()).collect())?;
@@ -145,7 +213,7 @@ pub fn sync(device: &Device, relay: &mut Stepped) -> circlestore::Result<Transcr
             transcript.to_relay.push(frame);
         }
         match syncer.standing() {
-            Standing::Current | Standing::BadKey(..) | Standing::Revoked => {
+            Standing::Current | Standing::BadKey(..) | Standing::BadCheckpoint(_) | Standing::Revoked => {
                 relay.disconnect(connection);
                 return Ok(transcript);
             }

@@ -12,6 +12,7 @@ mod tables;
 
 /// One module for each target, with its `run` and its `seeds`.
 pub mod targets {
+    pub mod audit;
     pub mod checkpoint;
     pub mod code;
     pub mod fold;
@@ -19,6 +20,7 @@ pub mod targets {
     pub mod records;
     pub mod rosters;
     pub mod schema;
+    pub mod statements;
     pub mod to_device;
     pub mod to_relay;
 }
@@ -40,5 +42,6 @@ macro_rules! listed {
 }
 
 /// Every target.
-pub const TARGETS: &[Target] =
-    listed![checkpoint, code, fold, migration, records, rosters, schema, to_device, to_relay];
+pub const TARGETS: &[Target] = listed![
+    audit, checkpoint, code, fold, migration, records, rosters, schema, statements, to_device, to_relay
+];

@@ -1,7 +1,7 @@
 //! A reader's rows with no device around them, under a schema that has one of everything.
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, Position, UserId, WriteId};
-use circlestore_rows::{Draft, Part, Rows, Verdicts, Write};
+use circlestore_rows::{Draft, Error, Part, Rows, Verdicts, Write};
 use rusqlite::Connection;
 
 use crate::history::Dice;
@@ -15,6 +15,10 @@ CREATE TABLE item (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT 
   list TEXT, code TEXT REFERENCES t (code) ON DELETE CASCADE, PRIMARY KEY (circle, id), UNIQUE (circle, code),
   FOREIGN KEY (place, list) REFERENCES list ON DELETE CASCADE);
 CREATE TABLE typed (id BLOB PRIMARY KEY, doc TEXT, free ANY, other BLOB REFERENCES typed) STRICT;
+CREATE TABLE stock (audience TEXT NOT NULL DEFAULT 'store' REFERENCES circlestore_audiences, id TEXT,
+  holder TEXT /* merge: first */, count INTEGER CHECK (count >= 0) /* merge: sum */, weight REAL /* merge: sum */,
+  PRIMARY KEY (audience, id));
+CREATE TABLE price (/* write: admins */ t INTEGER PRIMARY KEY REFERENCES t ON DELETE CASCADE, cents);
 CREATE UNIQUE INDEX by_field ON typed (json_extract(doc, '$.a')) WHERE free NOT NULL;
 CREATE VIEW coded AS SELECT t.id, item.list FROM t JOIN item USING (code);
 CREATE TRIGGER noted AFTER DELETE ON typed BEGIN UPDATE t SET n = n + 1; END;";
@@ -26,6 +30,7 @@ const FIRST_ROWS: &str = "
     INSERT INTO t (id, code, n, parent) VALUES (1, 'a', 5, NULL), (2, 'b', -1.5, 1);
     INSERT INTO list VALUES ('store', 'l', 2), ($C, 'm', 1);
     INSERT INTO item VALUES ($C, 'i', 'store', 'l', 'b'), ($C, 'j', $C, 'm', NULL);
+    INSERT INTO stock VALUES ('store', 's', NULL, 5, 0.5), ($C, 's', 'Ada', 1, NULL);
     INSERT INTO typed VALUES (x'01', '{\"a\":1}', 1, NULL), (x'02', NULL, 'x', x'01');";
 
 pub fn empty() -> Rows {
@@ -38,11 +43,20 @@ pub fn empty() -> Rows {
 pub fn reader(is_member: bool) -> Rows {
     let mut rows = empty();
     rows.install(SCHEMA).unwrap();
-    let first = draft(&mut rows, FIRST_ROWS).parts;
-    let parts = first.iter().map(|(audience, part)| (*audience, Some(part))).collect();
-    assert!(fold(&mut rows, is_member, Position(1), false, parts).applied());
+    rows.declare_local("CREATE VIRTUAL TABLE search__item USING fts5(list, code, content = item)").unwrap();
+    let first = first_write(&mut rows);
+    assert!(fold(&mut rows, is_member, Position(1), false, parts_of(&first)).applied());
     rows.commit().unwrap();
     rows
+}
+
+/// The write at position 1, from tables that are still empty.
+pub fn first_write(rows: &mut Rows) -> Draft {
+    draft(rows, FIRST_ROWS)
+}
+
+pub fn parts_of(draft: &Draft) -> Vec<(Audience, Option<&Part>)> {
+    draft.parts.iter().map(|(audience, part)| (*audience, Some(part))).collect()
 }
 
 pub fn draft(rows: &mut Rows, sql: &str) -> Draft {
@@ -57,24 +71,26 @@ pub fn fold(
     is_member: bool,
     position: Position,
     withdrawn: bool,
-    mut parts: Vec<(Audience, Option<&Part>)>,
+    parts: Vec<(Audience, Option<&Part>)>,
 ) -> Verdicts {
-    let (id, spanning) = (WriteId(position.0.to_le_bytes()), parts.len() > 1);
-    parts.retain(|(audience, _)| is_member || *audience == Audience::Store);
-    let write = Write {
-        id,
-        device: DeviceId([1; 8]),
-        author: UserId([2; 8]),
-        by_admin: false,
-        withdrawn,
-        spanning,
-        parts,
-    };
+    let mut write = write(position, withdrawn, parts);
+    write.parts.retain(|(audience, _)| is_member || *audience == Audience::Store);
     rows.fold(position, &write).unwrap()
+}
+
+pub fn write(position: Position, withdrawn: bool, parts: Vec<(Audience, Option<&Part>)>) -> Write<'_> {
+    let (id, spanning) = (WriteId(position.0.to_le_bytes()), parts.len() > 1);
+    let (device, author) = (DeviceId([1; 8]), UserId([2; 8]));
+    Write { id, device, author, by_admin: false, withdrawn, spanning, parts }
 }
 
 pub fn assert_digests_are_true(rows: &Rows) {
     for audience in [Audience::Store, CIRCLE] {
         assert_eq!(rows.digest(audience).unwrap(), rows.recompute_digest(audience).unwrap(), "{audience}");
     }
+}
+
+/// Whether the device failed, and did not merely refuse something.
+pub fn is_failure(error: &Error) -> bool {
+    matches!(error, Error::Damaged(_) | Error::Storage(_))
 }

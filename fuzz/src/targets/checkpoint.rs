@@ -14,6 +14,14 @@ use crate::{
 const FROM: Position = Position(1);
 const THROUGH: Position = Position(4);
 
+type Way = (Audience, ImportMode);
+const WAYS: [Way; 4] = [
+    (Audience::Store, ImportMode::Jump(FROM)),
+    (CIRCLE, ImportMode::Jump(FROM)),
+    (Audience::Store, ImportMode::Install),
+    (CIRCLE, ImportMode::Aside),
+];
+
 thread_local! {
     static READER: RefCell<(Rows, Draft)> = RefCell::new(reader_and_later_write());
 }
@@ -29,57 +37,71 @@ fn reader_and_later_write() -> (Rows, Draft) {
     (rows, later)
 }
 
-/// The first frame chooses the audience. Each of the others is a run of one chunk, before compression.
+/// The first frame chooses the audience, and whether it jumps or is loaded from nothing. Each of the others is a run
+/// of one chunk, before compression.
 pub fn run(input: &[u8]) {
     let mut frames = frames::split(input);
-    let audience = if frames.next().is_some_and(|first| first == [0]) { Audience::Store } else { CIRCLE };
+    let choice = frames.next().and_then(|first| first.first()).map_or(0, |choice| usize::from(*choice));
+    let (audience, mode) = WAYS[choice % WAYS.len()];
     let runs: Vec<_> =
         frames.map(|blocks| [vec![0], zstd::bulk::compress(blocks, 1).unwrap()].concat()).collect();
     READER.with_borrow_mut(|(rows, later)| {
-        let (_, reached) = jump(rows, audience, &runs, Hash([0; 32]));
+        let (_, reached) = load(rows, (audience, mode), &runs, Hash([0; 32]));
         rows.rollback().unwrap();
-        if jump(rows, audience, &runs, reached).0 {
-            tables::assert_digests_are_true(rows);
-            let circle = CIRCLE.circle().unwrap();
-            if rows.lag(circle, if audience == CIRCLE { THROUGH } else { FROM }).is_ok() {
-                rows.swap_in(circle, THROUGH).unwrap();
-            }
-            fold(rows, THROUGH.next(), later);
-            tables::assert_digests_are_true(rows);
+        if load(rows, (audience, mode), &runs, reached).0 {
+            go_on(rows, (audience, mode), later);
         }
         rows.rollback().unwrap();
     });
 }
 
 /// Whether it was accepted, and the digest that it came to.
-fn jump(rows: &mut Rows, audience: Audience, runs: &[Vec<u8>], digest: Hash) -> (bool, Hash) {
+fn load(rows: &mut Rows, (audience, mode): Way, runs: &[Vec<u8>], digest: Hash) -> (bool, Hash) {
     rows.begin().unwrap();
-    let mut import = Import::new(audience, ImportMode::Jump(FROM), vec![1; runs.len()], THROUGH, digest);
+    let mut import = Import::new(audience, mode, vec![1; runs.len()], THROUGH, digest);
     let accepted = loop {
         match rows.import_step(&mut import, &mut |_, run, _| Ok(Some(runs[run].clone()))) {
             Ok(Step::More) => {}
             Ok(Step::Done) => break true,
-            Err(Error::BadCheckpoint(_)) => break false,
+            Err(Error::BadCheckpoint(_) | Error::UpdateNeeded { .. }) => break false,
             other => panic!("{other:?}"),
         }
     };
     (accepted, rows.digest(audience).unwrap())
 }
 
+/// The loader shows what it has, folds a write, and publishes in its turn.
+fn go_on(rows: &mut Rows, (audience, mode): Way, later: &Draft) {
+    let (circle, lag) = (CIRCLE.circle().unwrap(), if audience == CIRCLE { THROUGH } else { FROM });
+    if mode == ImportMode::Aside || mode != ImportMode::Install && rows.lag(circle, lag).is_ok() {
+        rows.swap_in(circle, THROUGH).unwrap();
+    }
+    tables::assert_digests_are_true(rows);
+    rows.track(audience, THROUGH).unwrap();
+    fold(rows, THROUGH.next(), later);
+    tables::assert_digests_are_true(rows);
+    for from in [None, Some(THROUGH)] {
+        let mut export = Export::new(audience, from, THROUGH.next(), THROUGH);
+        while rows.export_slice(&mut export).unwrap().is_some() {}
+    }
+}
+
 fn fold(rows: &mut Rows, position: Position, draft: &Draft) {
-    let parts = draft.parts.iter().map(|(audience, part)| (*audience, Some(part))).collect();
-    tables::fold(rows, true, position, false, parts);
+    tables::fold(rows, true, position, false, tables::parts_of(draft));
 }
 
 /// Each audience's base, its tier, and both, after a write that applies, one that loses and a migration.
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut rows = tables::reader(true);
     rows.begin().unwrap();
-    let write = "DELETE FROM t WHERE id = 2; INSERT INTO t (id, code) VALUES (3, 'b'); INSERT INTO list VALUES ($C, 'n ', 3)";
+    let write = "DELETE FROM t WHERE id = 2; INSERT INTO t (id, code) VALUES (3, 'b'); INSERT INTO list VALUES ($C, 'n ', 3);
+        UPDATE stock SET holder = 'Ben'";
     let write = tables::draft(&mut rows, write);
     [Audience::Store, CIRCLE].into_iter().for_each(|audience| rows.track(audience, FROM).unwrap());
     [2, 3].into_iter().for_each(|position| fold(&mut rows, Position(position), &write));
-    rows.migrate(THROUGH, "ALTER TABLE t ADD COLUMN added DEFAULT 1").unwrap().unwrap();
+    rows.migrate(THROUGH, "ALTER TABLE t ADD COLUMN added DEFAULT 1; ALTER TABLE stock DROP weight")
+        .unwrap()
+        .unwrap();
     let seeds_of = |(choice, audience)| {
         let [base, tier] = [None, Some(FROM)].map(|from| {
             let chunk =
@@ -89,5 +111,5 @@ pub fn seeds() -> Vec<Vec<u8>> {
         [vec![base.clone()], vec![tier.clone()], vec![base, tier]]
             .map(|runs| frames::join(&[vec![vec![choice]], runs].concat()))
     };
-    [(0, Audience::Store), (1, CIRCLE)].into_iter().flat_map(seeds_of).collect()
+    (0..).zip(WAYS.map(|(audience, _)| audience)).flat_map(seeds_of).collect()
 }

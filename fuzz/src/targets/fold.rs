@@ -1,10 +1,10 @@
-//! Opened parts from a dishonest writer: each gets a verdict, an outsider and a member hold the same store, the
-//! digests are true to the rows, and no reference dangles.
+//! Opened parts from a dishonest writer: each gets a verdict, an outsider and a member hold the same store, a late
+//! joiner gets the same circle, the digests are true to the rows, and no reference dangles.
 
 use std::cell::RefCell;
 
 use circlestore_protocol::{Audience, Position};
-use circlestore_rows::{Part, Rows};
+use circlestore_rows::{Draft, Part, Rows, Write};
 
 use crate::{
     frames,
@@ -12,31 +12,62 @@ use crate::{
 };
 
 thread_local! {
-    static READERS: RefCell<[Rows; 2]> = RefCell::new([true, false].map(tables::reader));
+    static READERS: RefCell<([Rows; 2], Draft)> = RefCell::new(([true, false].map(tables::reader), first_write()));
+}
+
+fn first_write() -> Draft {
+    let mut rows = tables::empty();
+    rows.install(tables::SCHEMA).unwrap();
+    tables::first_write(&mut rows)
 }
 
 /// Frames come in pairs: a write's store part and its circle part. An empty one is absent. A part that says why it
 /// would be withdrawn is withdrawn.
 pub fn run(input: &[u8]) {
     let frames: Vec<_> = frames::split(input).collect();
-    READERS.with_borrow_mut(|[member, outsider]| {
+    let opened: Vec<_> = frames.chunks(2).map(open).collect();
+    let writes: Vec<_> = opened.iter().zip((2..).map(Position)).map(place).collect();
+    READERS.with_borrow_mut(|([member, outsider], first)| {
         member.begin().and_then(|()| outsider.begin()).unwrap();
-        for (pair, position) in frames.chunks(2).zip((2..).map(Position)) {
-            let present =
-                [Audience::Store, CIRCLE].into_iter().zip(pair).filter(|(_, bytes)| !bytes.is_empty());
-            let opened: Vec<_> =
-                present.map(|(audience, bytes)| (audience, Part::decode(bytes).ok())).collect();
-            let parts: Vec<_> = opened.iter().map(|(audience, part)| (*audience, part.as_ref())).collect();
-            let withdrawn =
-                parts.iter().any(|(_, part)| part.is_some_and(|part| part.withdrawn_for.is_some()));
-            tables::fold(member, true, position, withdrawn, parts.clone());
-            tables::fold(outsider, false, position, withdrawn, parts);
+        for (position, write) in &writes {
+            tables::fold(member, true, *position, write.withdrawn, write.parts.clone());
+            tables::fold(outsider, false, *position, write.withdrawn, write.parts.clone());
         }
         assert_eq!(member.digest(Audience::Store).unwrap(), outsider.digest(Audience::Store).unwrap());
         tables::assert_digests_are_true(member);
         assert_eq!(member.query(DANGLING, &[]).unwrap().rows.concat(), []);
+        join_late(outsider, first, &writes);
+        assert_eq!(member.digest(CIRCLE).unwrap(), outsider.digest(CIRCLE).unwrap());
+        writes.iter().take(3).for_each(|(_, write)| restore(member, write));
         member.rollback().and_then(|()| outsider.rollback()).unwrap();
     });
+}
+
+fn open(pair: &[&[u8]]) -> Vec<(Audience, Option<Part>)> {
+    let present = [Audience::Store, CIRCLE].into_iter().zip(pair).filter(|(_, bytes)| !bytes.is_empty());
+    present.map(|(audience, bytes)| (audience, Part::decode(bytes).ok())).collect()
+}
+
+fn place((opened, position): (&Vec<(Audience, Option<Part>)>, Position)) -> (Position, Write<'_>) {
+    let parts: Vec<_> = opened.iter().map(|(audience, part)| (*audience, part.as_ref())).collect();
+    let withdrawn = parts.iter().any(|(_, part)| part.is_some_and(|part| part.withdrawn_for.is_some()));
+    (position, tables::write(position, withdrawn, parts))
+}
+
+fn join_late(rows: &mut Rows, first: &Draft, writes: &[(Position, Write<'_>)]) {
+    let (circle, first) =
+        (CIRCLE.circle().unwrap(), tables::write(Position(1), false, tables::parts_of(first)));
+    for (position, write) in [(Position(1), first)].iter().chain(writes) {
+        rows.fold_aside(circle, *position, write).unwrap();
+    }
+    rows.swap_in(circle, Position(1 + writes.len() as u64)).unwrap();
+}
+
+/// Whatever a write left in the conflicts can be made into another, or is refused by name.
+fn restore(rows: &Rows, write: &Write<'_>) {
+    if let Err(error) = rows.draft_restoration(write.id, None) {
+        assert!(!tables::is_failure(&error), "{error}");
+    }
 }
 
 const DANGLING: &str = "
@@ -57,6 +88,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "UPDATE t SET n = 'x', parent = 2 WHERE id = 1; UPDATE item SET code = 'a' WHERE id = 'j'",
         "INSERT INTO list VALUES ($C, 'n ', 2); INSERT INTO item VALUES ($C, 'k', $C, 'n', NULL)",
         "UPDATE typed SET doc = '{\"a\":2}', free = 1.5 WHERE id = x'02'; INSERT INTO typed VALUES (x'03', '[]', x'', x'02')",
+        "UPDATE stock SET holder = 'Ben', count = count - 1, weight = 2.5",
         "DELETE FROM typed; DELETE FROM list WHERE id = 'l'",
         "DELETE FROM t WHERE id = 2; DELETE FROM list WHERE id = 'm'",
     ];

@@ -1,20 +1,30 @@
-//! Messages from a relay that holds every member's signing key: a device refuses them by name or applies them, and
+//! Messages from a relay that holds every member's keys: a device refuses them by name or applies them, and
 //! never panics or damages its database.
 
-use circlestore::Syncer;
-use circlestore_protocol::message::{Block, History, ToDevice};
+use circlestore::{Device, Syncer};
+use circlestore_protocol::{
+    codec::encode,
+    message::{Block, History, Placed, ToDevice},
+};
+use circlestore_relay::{Limits, Stepped};
 
 use crate::{
     frames,
     history::{HISTORY, relay_on, sync},
 };
 
+const POLLS: usize = 6;
+
 /// Each frame is a message to a device that is joining, and an empty one starts a new connection.
 pub fn run(input: &[u8]) {
     let device = HISTORY.newcomer();
     let mut syncer = Syncer::new(&device).unwrap();
     for (frame, now) in frames::split(input).zip(0..) {
-        let step = |message| syncer.handle(now, vec![forged(message)]).and_then(|()| syncer.poll(now));
+        // Each poll takes one step of a load.
+        let step = |message| {
+            syncer.handle(now, vec![forged(message)])?;
+            (0..POLLS).try_for_each(|_| syncer.poll(now).map(drop))
+        };
         let failure = frames::decoded(frame).map(step).and_then(Result::err);
         if let Some(error) = &failure {
             assert!(!["DatabaseDamaged", "StorageFailed", "InvalidSql"].contains(&error.name()), "{error}");
@@ -27,22 +37,50 @@ pub fn run(input: &[u8]) {
     Syncer::new(&device).unwrap();
 }
 
-fn forged(mut message: ToDevice) -> ToDevice {
-    if let ToDevice::Rosters { entries, .. }
-    | ToDevice::Private(entries)
-    | ToDevice::Block(Block { entries, .. })
-    | ToDevice::History(History { entries, .. }) = &mut message
-    {
-        entries.iter_mut().for_each(|placed| HISTORY.forge(&mut placed.entry));
-    }
+pub(super) fn forged(mut message: ToDevice) -> ToDevice {
+    entries_of(&mut message).into_iter().for_each(|placed| HISTORY.forge(&mut placed.entry));
     message
 }
 
-/// A whole join, and its last connection alone, in which the device is already known.
+/// A relay's message as the fuzzer is to have it.
+pub(super) fn unsealed(frame: &[u8]) -> Vec<u8> {
+    let Some(mut message) = frames::decoded(frame) else { return Vec::new() };
+    entries_of(&mut message).into_iter().for_each(|placed| HISTORY.unseal(&mut placed.entry));
+    encode(&message)
+}
+
+fn entries_of(message: &mut ToDevice) -> Vec<&mut Placed> {
+    match message {
+        ToDevice::Rosters { entries, .. }
+        | ToDevice::Private(entries)
+        | ToDevice::Block(Block { entries, .. })
+        | ToDevice::History(History { entries, .. }) => entries.iter_mut().collect(),
+        ToDevice::Offer(offer) => offer.cover.iter_mut().collect(),
+        ToDevice::Audit(page) => page.entries.iter_mut().map(|(_, placed)| placed).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// A join by replay, one from checkpoints, and that one followed by a jump. Each also from where the device is known.
 pub fn seeds() -> Vec<Vec<u8>> {
-    let joins = [&HISTORY.earlier, &HISTORY.latest].map(|log| {
-        let heard = sync(&HISTORY.newcomer(), &mut relay_on(log.backup())).unwrap().to_device;
-        [frames::join(&heard), frames::join(heard.rsplit(Vec::is_empty).next().unwrap())]
-    });
-    joins.concat()
+    let hear = |device: &Device, relay: &mut Stepped| -> Vec<_> {
+        sync(device, relay).unwrap().to_device.iter().map(|frame| unsealed(frame)).collect()
+    };
+    let replay = hear(&HISTORY.newcomer(), &mut Stepped::new(HISTORY.latest.backup(), Limits::default(), 3));
+    let (device, engine) = (HISTORY.newcomer(), HISTORY.earlier.backup());
+    let relay = &mut relay_on(engine);
+    let load = hear(&device, relay);
+    let other = HISTORY.witness();
+    for id in 0..3 {
+        sync(&other, relay).unwrap();
+        let sql = format!(
+            "INSERT INTO t (id) VALUES ({id}); INSERT INTO s VALUES ('{}', {id}, {id})",
+            HISTORY.team
+        );
+        other.execute(&sql, &[]).unwrap();
+    }
+    sync(&other, relay).unwrap();
+    let jump = [load.clone(), vec![Vec::new()], hear(&device, relay)].concat();
+    let known = |heard: &[Vec<u8>]| heard.splitn(4, Vec::is_empty).last().map(frames::join).unwrap();
+    [replay, load, jump].iter().flat_map(|heard| [frames::join(heard), known(heard)]).collect()
 }

@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use circlestore_protocol::{
+    Audience, Entry, Position,
     codec::{decode, encode},
-    message::{Hello, Mark, ToDevice, ToRelay},
+    message::{Hello, Mark, ToDevice, ToRelay, Trail},
 };
 use circlestore_relay::{ConnectionId, Stepped};
 
@@ -24,11 +25,7 @@ pub fn run(input: &[u8]) {
     }
     for frame in frames {
         let mut message = frames::decoded(frame);
-        if let Some(ToRelay::Submit { submission, .. } | ToRelay::Enrol { submission, .. }) = &mut message
-            && submission.entry.author == HISTORY.ben.id()
-        {
-            HISTORY.forge(&mut submission.entry);
-        }
+        message.iter_mut().filter_map(bens_entry).for_each(|entry| HISTORY.forge(entry));
         relay.send(connection, message.map_or(frame.to_vec(), |message| encode(&message)));
         while let Some(reply) = relay.receive(connection) {
             decode::<ToDevice>(&reply).unwrap();
@@ -47,6 +44,13 @@ pub fn run(input: &[u8]) {
     }
 }
 
+fn bens_entry(message: &mut ToRelay) -> Option<&mut Entry> {
+    let (ToRelay::Submit { submission, .. } | ToRelay::Enrol { submission, .. }) = message else {
+        return None;
+    };
+    Some(&mut submission.entry).filter(|entry| entry.author == HISTORY.ben.id())
+}
+
 fn greet(relay: &mut Stepped, connection: ConnectionId) {
     let Some(Ok(ToDevice::Challenge { nonce, .. })) = relay.receive(connection).map(|frame| decode(&frame))
     else {
@@ -58,10 +62,27 @@ fn greet(relay: &mut Stepped, connection: ConnectionId) {
     relay.send(connection, encode(&ToRelay::Hello(hello.into())));
 }
 
-/// Each start of Ben's last session, and each message of a new device, alone and as Ben's.
+/// Each start of Ben's last sessions, his reads, and each message of a new device, alone and as Ben's.
 pub fn seeds() -> Vec<Vec<u8>> {
     let as_ben = |messages: &[Vec<u8>]| frames::join(&[&[Vec::new()], messages].concat());
     let joining = sync(&HISTORY.newcomer(), &mut relay_on(HISTORY.earlier.backup())).unwrap().to_relay;
-    let sessions = (1..=HISTORY.ben_sent.len()).map(|length| as_ben(&HISTORY.ben_sent[..length]));
-    sessions.chain(joining.chunks(1).map(as_ben)).chain(joining.clone()).collect()
+    let unsealed = |frame: &Vec<u8>| {
+        let mut message = decode(frame).unwrap();
+        bens_entry(&mut message).into_iter().for_each(|entry| HISTORY.unseal(entry));
+        encode(&message)
+    };
+    let sent: Vec<_> = HISTORY.ben_sent.iter().map(unsealed).collect();
+    let (circle, after, through) = (HISTORY.team, Position(1), Position(12));
+    let reads = [
+        ToRelay::FetchBetween { circle, after, through },
+        ToRelay::Audit { trail: Trail::Writes(Audience::Store), after, through },
+        ToRelay::Audit { trail: Trail::Roster(circle.into()), after, through },
+        ToRelay::AskTurn,
+    ];
+    let sessions = (1..=sent.len()).map(|length| as_ben(&sent[..length]));
+    sessions
+        .chain([as_ben(&reads.each_ref().map(encode))])
+        .chain(joining.chunks(1).map(as_ben))
+        .chain(joining.clone())
+        .collect()
 }
