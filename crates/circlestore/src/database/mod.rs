@@ -11,7 +11,7 @@ mod traces;
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    Chain, Epoch, Stamp, StoreId, UserId,
+    Chain, Epoch, Position, Stamp, StoreId, UserId,
     codec::{decode, encode},
     message::Mark,
 };
@@ -41,6 +41,8 @@ pub(crate) struct Progress {
     pub user: Option<UserId>,
     pub roster: Mark,
     pub data: Mark,
+    /// The furthest that blocks had come when the store began to be read again.
+    pub read_before: Position,
     /// The store's chain of writes.
     pub chain: Chain,
     pub shelf: Shelf,

@@ -3,7 +3,7 @@
 //! Every audience has its own [numbers](circlestore_protocol::Numbers), which its checkpoints carry. They stop a repeat,
 //! by whatever route the audience came. Live writes are also held in order across audiences.
 
-use circlestore_protocol::{Audience, Denial, Position, VerifiedEntry, Write};
+use circlestore_protocol::{Audience, Denial, Kind, Position, VerifiedEntry, Write};
 
 use super::batch::Batch;
 use crate::{Result, Tampering};
@@ -28,6 +28,18 @@ impl Batch<'_> {
                 && database.run(sql, row)? > 0
         };
         in_order(is_later, position)
+    }
+
+    /// A write that is sent again may get a higher number, and a relay can bring that about. To other readers the two
+    /// copies are two writes, so it is for their author to notice that both are in the log.
+    pub fn check_own_is_new(&self, position: Position, entry: &VerifiedEntry, write: &Write) -> Result<()> {
+        let (database, id) = (&*self.database, entry.stamp.id);
+        let is_own = entry.author == self.identity.id() && write.kind == Kind::Changes;
+        if !is_own || position <= database.progress.read_before || database.outbox.index_of(id).is_some() {
+            return Ok(());
+        }
+        let sql = "SELECT 1 FROM circlestore__finished WHERE id = ?";
+        in_order(database.select(sql, [id.to_string()], |_| Ok(()))?.is_empty(), position)
     }
 }
 

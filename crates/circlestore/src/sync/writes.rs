@@ -150,6 +150,7 @@ impl Batch<'_> {
             return Err(Tampering::Entry(position, Denial::Invalid).into());
         }
         self.check_order(position, entry, write)?;
+        self.check_own_is_new(position, entry, write)?;
         self.take_writes_off()?;
 
         let opened = self.open_ready_parts(position, entry, write)?;
@@ -244,6 +245,7 @@ impl Batch<'_> {
         self.take_transfer(Audience::Store)?;
         let progress = &mut self.database.progress;
         progress.shelf = progress.shelf.emptied();
+        progress.read_before = progress.read_before.max(progress.data.position).max(self.session.delivered);
         (progress.data, progress.chain, progress.missing) = Default::default();
         self.session.over = true;
         Ok(())

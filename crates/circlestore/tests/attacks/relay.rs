@@ -2,10 +2,10 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use circlestore::{Audience, CheckpointRules, Device, Position};
+use circlestore::{Audience, CheckpointRules, Device, Error, Position, Syncer, WriteId};
 use circlestore_protocol::{
-    Denial, Entry, Rosters,
-    message::{ToDevice, ToRelay},
+    Denial, Entry, Rosters, Stamp,
+    message::{Block, Mark, Placed, Receipt, ToDevice, ToRelay, VERSION},
 };
 
 use crate::stage::{Stage, column, eager, run};
@@ -98,4 +98,36 @@ fn a_checkpoint_older_than_a_devices_ledger_does_not_stop_it_for_good() {
     run(&ada, &format!("INSERT INTO note VALUES ('{circle}', 'b')"));
     stage.sync(&[&ada, &cleo]);
     assert_eq!(column(&cleo, "SELECT count(*) FROM note"), [2.into()]);
+}
+
+#[test]
+fn a_device_notices_that_a_relay_has_logged_its_write_under_two_numbers() {
+    let mut stage =
+        Stage::with_schema("CREATE TABLE stock (id TEXT PRIMARY KEY, masks INTEGER /* merge: sum */)");
+    let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO stock VALUES ('ward', 10)");
+    stage.sync(&[&ada]);
+    run(&ada, "UPDATE stock SET masks = masks - 1");
+
+    let (mut syncer, head) = (Syncer::new(&ada).unwrap(), ada.status().unwrap().position);
+    let mut tell = |messages| {
+        syncer.handle(0, messages)?;
+        Ok::<_, Error>(syncer.poll(0)?.into_iter().find_map(|message| match message {
+            ToRelay::Submit { submission, .. } => Some(submission.entry),
+            _ => None,
+        }))
+    };
+    let mark = |position| Mark { position, link: [0; 8] };
+    let welcome = ToDevice::Welcome { head: mark(head), heartbeat_ms: 500 };
+    let first =
+        tell(vec![ToDevice::Challenge { version: VERSION, nonce: [0; 16] }, welcome]).unwrap().unwrap();
+    // A receipt is not signed. This one says that a copy of the device has used the number.
+    let stamp = Stamp { id: WriteId([7; 8]), ..first.stamp };
+    let second = tell(vec![ToDevice::Saved(Receipt { stamp, position: head })]).unwrap().unwrap();
+
+    let place = |(entry, position)| Placed { position: Position(position), entry };
+    let entries = [first, second].into_iter().zip(head.0 + 1..).map(place).collect();
+    let block = Block { after: head, through: mark(Position(head.0 + 2)), entries };
+    let outcome = tell(vec![ToDevice::Block(block)]).map(drop).map_err(|error| error.name());
+    assert_eq!((outcome, column(&ada, "SELECT masks FROM stock")), (Err("RelayTampered"), vec![9.into()]));
 }
