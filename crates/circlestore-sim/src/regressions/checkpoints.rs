@@ -2,9 +2,8 @@
 
 use circlestore::{
     Audience::{self, Store},
-    CheckpointRules, CircleId, Invitation, Standing,
+    CheckpointRules, Invitation, Standing,
 };
-use circlestore_protocol::message::ToDevice;
 
 use super::{
     LIAR, NURSE,
@@ -13,15 +12,12 @@ use super::{
 use crate::{
     Promise,
     actions::{
-        Misleader, liar,
+        Misleader,
         membership::{join_with, link_from},
-        writes::committed,
     },
     violation::Checked,
     world::World,
 };
-
-const GUEST: usize = 3;
 
 impl World {
     /// The founder writes until the audience has a checkpoint of several chunks, and has had time to be trimmed.
@@ -51,27 +47,6 @@ impl World {
 
     pub(super) fn has_counted(&self, kind: &str) -> bool {
         self.diary.counts().contains_key(kind)
-    }
-
-    /// A user joins the circle and is removed, so that its next writer opens an epoch.
-    fn close_epoch(&mut self, circle: CircleId, guest: usize) -> Checked {
-        let user = self.user(guest);
-        self.change(FOUNDER, |device| device.add_members(circle, &[user], false))?;
-        self.change(FOUNDER, |device| device.remove_members(circle, &[user]))?;
-        self.let_pass(500)
-    }
-
-    /// The liar, who gives nobody a good wrap, writes enough for a checkpoint.
-    fn let_the_liar_publish(&mut self, circle: CircleId) -> Checked {
-        liar::turn(self, LIAR, 0, 4);
-        (0..8).try_for_each(|_| self.insert(LIAR, &[circle.into()]))?;
-        self.let_pass(1_000)
-    }
-
-    /// It is back, and honest, when the faults stop.
-    fn send_the_liar_away(&mut self) {
-        self.take_offline(LIAR);
-        self.liar = None;
     }
 }
 
@@ -144,140 +119,6 @@ fn a_dispute_that_came_second_does_not_hold_up_the_next() {
         world.fill(Store)?;
         world.link_to(FOUNDER)?;
         world.until(|world| world.diary.counts().get("dispute: just") >= Some(&3))
-    });
-}
-
-#[test]
-fn a_manifest_whose_key_is_missing_is_a_bad_key_and_no_bad_checkpoint() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
-        world.let_the_liar_publish(circle)?;
-        world.send_the_liar_away();
-        let new = world.link_to(NURSE)?;
-        world.settle()?;
-        assert!(matches!(world.phones[new].standing(), Standing::BadKey(..)));
-        assert!(!world.has_counted("trouble: BadCheckpoint"));
-        Ok(())
-    });
-}
-
-#[test]
-fn a_write_with_no_verdict_gets_one_when_its_circle_comes_back_by_a_checkpoint() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
-        [FOUNDER, NURSE].into_iter().for_each(|phone| world.take_offline(phone));
-        world.insert(NURSE, &[circle.into()])?;
-        world.let_the_liar_publish(circle)?;
-        world.send_the_liar_away();
-        world.phones[NURSE].offline_until = 0;
-        world.settle()?;
-        world.change(NURSE, |device| device.leave_circle(circle))?;
-        world.settle()?;
-        assert!(world.has_counted("saved: NoVerdict"));
-
-        world.stop_faults();
-        world.settle()?;
-        (0..3).try_for_each(|_| world.fill(circle.into()))?;
-        let nurse = world.user(NURSE);
-        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], false))?;
-        world.settle()?;
-        world.checker.check_healed(NURSE, world.phones[NURSE].device())
-    });
-}
-
-#[test]
-fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
-        world.let_the_liar_publish(circle)?;
-        // The founder opens an epoch that all can read, and a checkpoint in it holds the writes of the one before.
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
-        world.take_offline(GUEST);
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
-        world.phones[GUEST].offline_until = 0;
-        world.settle()?;
-        assert!(world.has_counted("route: load of a circle by a base"));
-        world.change(FOUNDER, |device| device.reset(circle.into()))?;
-        world.settle()?;
-        assert!(world.has_counted("reset"));
-        Ok(())
-    });
-}
-
-#[test]
-fn a_device_refuses_a_checkpoint_that_a_reset_has_spoiled_although_a_relay_offers_it() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
-        world.let_the_liar_publish(circle)?;
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
-        world.take_offline(GUEST);
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
-        world.phones[GUEST].offline_until = 0;
-        let is_offer = |it: &ToDevice| matches!(it, ToDevice::Offer(it) if it.audience == circle.into());
-        let spoiled = world.intercept(GUEST, is_offer)?;
-        world.take_offline(GUEST);
-        world.change(FOUNDER, |device| device.reset(circle.into()))?;
-        world.until(|world| world.has_counted("reset"))?;
-
-        world.phones[GUEST].offline_until = 0;
-        world.intercept(GUEST, is_offer)?;
-        let result = world.hand_over(GUEST, vec![spoiled]);
-        world.go_on(GUEST, result)?;
-        world.settle()?;
-        world.look_at(GUEST)
-    });
-}
-
-#[test]
-fn a_reset_spares_the_checkpoint_that_the_log_was_trimmed_for() {
-    stage_with_checkpoints(4, SOON, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
-        [FOUNDER, NURSE].into_iter().for_each(|phone| world.take_offline(phone));
-        world.let_the_liar_publish(circle)?;
-        world.send_the_liar_away();
-        world.phones[FOUNDER].offline_until = 0;
-        world.fill(Store)?;
-        let new = world.link_to(FOUNDER)?;
-        world.settle()?;
-        world.change(new, |device| device.reset(circle.into()))?;
-        world.settle()
-    });
-}
-
-#[test]
-fn a_reset_of_the_store_undoes_its_cascades_in_a_circles_checkpoints() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        let run = |world: &mut World, phone: usize, sql: &str| {
-            let write = world.phones[phone].device().execute(sql, &[])?.write;
-            committed(world, phone, write.unwrap(), &[])?;
-            world.go_on(phone, Ok(()))
-        };
-        run(world, FOUNDER, "INSERT INTO visit (id) VALUES ('p')")?;
-        run(world, FOUNDER, &format!("INSERT INTO note (audience, visit) VALUES ('{circle}', 'p')"))?;
-        world.settle()?;
-        let guest = world.user(GUEST);
-        world.change(GUEST, |device| device.revoke(&[guest], &[]))?;
-        [FOUNDER, NURSE]
-            .into_iter()
-            .for_each(|it| world.set_rules(it, |rules| rules.first_weight = u64::MAX));
-        world.settle()?;
-        liar::turn(world, LIAR, 0, 4);
-        run(world, LIAR, "DELETE FROM visit")?;
-        world.let_the_liar_publish(circle)?;
-        world.send_the_liar_away();
-        world.change(FOUNDER, |device| device.reset(Store))?;
-        world.settle()?;
-        let new = world.link_to(FOUNDER)?;
-        world.settle()?;
-        world.look_at(new)
     });
 }
 

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod jumps;
 mod scene;
+mod withheld_keys;
 
 use circlestore::{Audience::Store, Device, Invitation, NewStore};
 use circlestore_protocol::message::ToDevice;

@@ -79,6 +79,11 @@ impl Batch<'_> {
         part: &Part,
     ) -> Result<Option<Body>> {
         if self.knowledge.loading.contains(&circle) || !self.holds_at(circle, position) {
+            let is_base =
+                entry.write().and_then(|write| write.manifest()).is_some_and(|it| it.from.is_none());
+            if is_base && self.knowledge.can_decide(part.audience, part.epoch) {
+                self.look_past_missing_key(part.audience)?;
+            }
             return Ok(None);
         }
         let body = self.open_in_circle(circle, position, entry, part)?;

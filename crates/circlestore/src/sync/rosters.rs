@@ -117,7 +117,9 @@ impl Batch<'_> {
                 Audience::Circle(circle) => self.reload(circle, None)?,
             }
         }
-        self.resume(audience)
+        self.resume(audience)?;
+        // A reset that had to spare the missing key is a plain opening.
+        self.look_past_missing_key(audience)
     }
 
     /// Goes on with an audience that was waiting for a key, if it no longer has to.

@@ -3,6 +3,7 @@
 //! - `shelf` is what a device knows of an audience's checkpoints, and when another is due.
 //! - `publish` makes them, and `witness` compares each with the state that this device reached by itself.
 //! - `offer` checks what a relay proposes, `download` fetches it, and `import` and `jump` put it in place.
+//! - `setback` is what follows when a route fails.
 //! - `long_jump` keeps the app from waiting for that.
 
 mod download;
@@ -11,14 +12,12 @@ mod jump;
 mod long_jump;
 mod offer;
 mod publish;
+mod setback;
 mod shelf;
 mod witness;
 
 pub use self::shelf::CheckpointRules;
 pub(crate) use self::shelf::{Contents, Shelf};
 pub(super) use self::{
-    download::Downloads,
-    long_jump::Interruptions,
-    offer::{Setback, Transfer},
-    publish::Publisher,
+    download::Downloads, long_jump::Interruptions, offer::Transfer, publish::Publisher, setback::Setback,
 };

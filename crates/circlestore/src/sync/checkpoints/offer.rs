@@ -1,7 +1,7 @@
-//! Taking up a relay's offer of checkpoints, and giving it up for another route when one turns out bad.
+//! Taking up a relay's offer of checkpoints.
 
 use circlestore_protocol::{
-    Audience, Chain, Chunk, Epoch, Hash, Offer, Position, Terms, codec::encode, limits, message::Mark,
+    Audience, Chain, Chunk, Epoch, Hash, Offer, Position, codec::encode, message::Mark,
 };
 use circlestore_rows::{Import, ImportMode};
 use serde::{Deserialize, Serialize};
@@ -11,8 +11,8 @@ use super::{
     shelf::{Contents, Schedule},
 };
 use crate::{
-    Error, Event, Result, Tampering,
-    sync::{batch::Batch, inbound::Verified, knowledge::Knowledge},
+    Result, Tampering,
+    sync::{batch::Batch, inbound::Verified},
 };
 
 /// One run of one manifest.
@@ -44,17 +44,11 @@ pub(in crate::sync) struct Transfer {
     pub(super) staged: std::collections::BTreeSet<Hash>,
 }
 
-/// What has gone wrong with an audience's checkpoints, in this run of the syncer.
-#[derive(Default)]
-pub(in crate::sync) struct Setback {
-    refused: Vec<Position>,
-    /// The relay has no other route, and has trimmed what a replay would need.
-    pub is_stuck: bool,
-}
-
 /// Why a manifest is of no use.
 enum Unusable {
-    NeedsKey(Epoch),
+    NeedsKey(Position, Epoch),
+    /// No route to the store does without that one.
+    NeedsFirstKey,
     Garbage(Position),
     /// A reset has spoiled it. An honest relay can have made its offer just before that.
     Voided(Position),
@@ -65,13 +59,6 @@ impl Transfer {
         let mut manifests: Vec<_> = self.runs.iter().map(|run| run.manifest).collect();
         manifests.dedup();
         manifests
-    }
-}
-
-impl Knowledge {
-    pub fn terms(&self, audience: Audience, chain: &Chain, ledger_after: Position) -> Terms {
-        let refused = self.setbacks.get(&audience).map(|setback| setback.refused.clone()).unwrap_or_default();
-        Terms { length: chain.head().length, ledger_after, refused, hop: None }
     }
 }
 
@@ -95,15 +82,11 @@ impl Batch<'_> {
             return Ok(());
         }
         self.shelf(audience).into_iter().for_each(|(shelf, _)| shelf.trimmed = offer.trimmed);
-        let is_stuck = cover.is_empty() && (offer.trimmed > start || audience == Audience::Store);
-        let setback = self.knowledge.setbacks.entry(audience).or_default();
-        setback.is_stuck = is_stuck;
-        if is_stuck {
-            // A chunk may have been missing for a moment only, so the next try starts from a clean slate.
-            setback.refused.clear();
-            self.session.downloads.rest(audience);
+        if cover.is_empty() && (offer.trimmed > start || audience == Audience::Store) {
+            self.wait_for_a_route(audience);
             return Ok(());
         }
+        self.knowledge.setbacks.entry(audience).or_default().is_stuck = false;
         match self.check_cover(offer, cover, start)? {
             Ok(transfer) => {
                 self.knowledge.transfers.extend(transfer.map(|transfer| (audience, transfer)));
@@ -117,19 +100,18 @@ impl Batch<'_> {
             }
             Err(Unusable::Garbage(manifest)) => self.give_up_transfer(audience, &[manifest], true),
             Err(Unusable::Voided(manifest)) => self.seek_another_route(audience, &[manifest]),
-            Err(Unusable::NeedsKey(epoch)) => {
+            Err(Unusable::NeedsFirstKey) => {
+                self.await_key(audience, Epoch(0));
+                Ok(())
+            }
+            Err(Unusable::NeedsKey(manifest, epoch)) if offer.trimmed > start => {
+                self.seek_route_without_key(audience, manifest, epoch)
+            }
+            // A replay would meet the manifest too, and while one is possible a reset can give the key up.
+            Err(Unusable::NeedsKey(_, epoch)) => {
                 self.await_key(audience, epoch);
                 Ok(())
             }
-        }
-    }
-
-    /// A replay would meet the manifest too, so no route does without its key.
-    fn await_key(&mut self, audience: Audience, epoch: Epoch) {
-        self.session.chores.review();
-        match audience {
-            Audience::Store => self.database.progress.missing = Some(epoch),
-            Audience::Circle(circle) => self.edit_load(circle, |load| load.missing = Some(epoch)),
         }
     }
 
@@ -161,7 +143,7 @@ impl Batch<'_> {
                 return Ok(Err(if has_key {
                     Unusable::Garbage(*position)
                 } else {
-                    Unusable::NeedsKey(part.epoch)
+                    Unusable::NeedsKey(*position, part.epoch)
                 }));
             };
             runs.extend(manifest.runs.iter().map(|run| Run {
@@ -182,7 +164,7 @@ impl Batch<'_> {
         }
         if audience == Audience::Store && self.knowledge.keyring.get(audience, Epoch(0)).is_none() {
             // The schema that the founder signed is the measure of the one in the checkpoint.
-            return Ok(Err(Unusable::NeedsKey(Epoch(0))));
+            return Ok(Err(Unusable::NeedsFirstKey));
         }
         let is_jump = start > Position::START;
         let mode = match audience {
@@ -207,37 +189,6 @@ impl Batch<'_> {
             is_jump,
             staged,
         })))
-    }
-
-    /// Looks for another route, without these manifests. If it is `certain` that they are false, others are told.
-    pub fn give_up_transfer(
-        &mut self,
-        audience: Audience,
-        manifests: &[Position],
-        certain: bool,
-    ) -> Result<()> {
-        self.events.push(Event::Trouble(Error::BadCheckpoint(audience).into()));
-        if let Some((shelf, _)) = self.shelf(audience).filter(|_| certain) {
-            manifests.iter().for_each(|manifest| shelf.dispute(*manifest));
-        }
-        self.seek_another_route(audience, manifests)
-    }
-
-    fn seek_another_route(&mut self, audience: Audience, manifests: &[Position]) -> Result<()> {
-        let refused = &mut self.knowledge.setbacks.entry(audience).or_default().refused;
-        refused.extend(manifests);
-        // One that it can no longer refuse would be offered again, and so on without end.
-        let forgotten: Vec<_> = refused.drain(..refused.len().saturating_sub(limits::REFUSED)).collect();
-        if let Some((shelf, _)) = self.shelf(audience) {
-            forgotten.into_iter().for_each(|manifest| shelf.dispute(manifest));
-        }
-        match audience {
-            Audience::Circle(circle) => self.reload(circle, None),
-            Audience::Store => {
-                self.session.over = true;
-                self.drop_transfer(audience)
-            }
-        }
     }
 
     /// Forgets a transfer, and what a first install has put in the tables so far.
