@@ -53,6 +53,13 @@ entry does.
 1503 then had a circle that no reset could cure, with its whole log still there. A circle now gets no floor until the store's has
 passed its first write.
 
+## A device that waited for a key for ever
+
+The stricter checker found this at seed 7680. A device lacked a circle's first key. Its publisher later made a base under an epoch
+that the device could open, and the log was trimmed for that, so no reset could give the old key up. But a load that waited for a
+key never asked the relay again. It now starts over at each base that it can open, and at each opening. Where the log is trimmed,
+it also refuses a manifest that it cannot open, and waits only once no other is offered.
+
 ## What is left
 
 The checker now writes off one audience, and only if no reader's device has its rows and the engine has no true route that

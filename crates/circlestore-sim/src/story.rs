@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use circlestore::{Device, Invitation, NewStore};
+use circlestore::{Audience, Device, Invitation, NewStore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -162,6 +162,9 @@ pub(crate) fn conclude(world: &mut World) -> Checked {
             world.checker.check_healed(phone, world.phones[phone].device())?;
         }
     }
-    world.audit()?;
+    // A device audits only as far as it has read.
+    if !world.checker.beyond_repair.contains(&Audience::Store) {
+        world.audit()?;
+    }
     world.checker.check_secrets()
 }
