@@ -11,11 +11,11 @@ use super::{
 use crate::{
     Error, Result, Rows,
     schema::KeyColumn,
-    state::{indexes::DroppedIndexes, tables::Place},
+    state::{indexes::DroppedIndexes, late_indexes::Sorter, tables::Place},
 };
 
-/// The effort of one step, in small rows: about 20 ms.
-const STEP: usize = 4096;
+/// The effort of one step, in small rows: about 10 ms.
+const STEP: usize = 2048;
 
 /// What an import does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub struct Import {
     stage: Stage,
     /// The indexes that are built last. `None` until the schema is complete.
     dropped: Option<DroppedIndexes>,
+    #[serde(skip)]
+    sorter: Sorter,
     rows: u64,
 }
 
@@ -74,7 +76,15 @@ impl Import {
         digest: Hash,
     ) -> Self {
         let (load, merge) = (Load::new(audience, mode, through), Merge::new(runs));
-        Self { load, digest, merge, stage: Stage::Beginning, dropped: None, rows: 0 }
+        Self {
+            load,
+            digest,
+            merge,
+            stage: Stage::Beginning,
+            dropped: None,
+            sorter: Sorter::default(),
+            rows: 0,
+        }
     }
 
     /// How many of the app's rows it has written or deleted so far.
@@ -89,7 +99,7 @@ impl Import {
 }
 
 impl Rows {
-    /// Loads about 20 ms more, or builds one index of a store that was loaded whole. Tentative writes must be
+    /// Loads about 10 ms more, or builds one index of a store that was loaded whole. Tentative writes must be
     /// undone.
     ///
     /// After an error, roll back. If it was [`Error::BadCheckpoint`], also purge what earlier transactions of an
@@ -160,7 +170,15 @@ impl Rows {
             import.dropped = Some(self.drop_store_indexes()?);
         }
         let table = self.catalog.schema.table(id).filter(|table| table.can_hold(import.load.audience));
-        table.map(table_key).ok_or(Error::BadCheckpoint("it has rows of a table that is not its audience's"))
+        let key = table
+            .map(table_key)
+            .ok_or(Error::BadCheckpoint("it has rows of a table that is not its audience's"))?;
+        if let Some(circle) =
+            import.load.audience.circle().filter(|_| import.load.mode == ImportMode::Aside && import.rows > 0)
+        {
+            self.postpone_indexes(circle, id)?;
+        }
+        Ok(key)
     }
 
     fn finish_some(&mut self, import: &mut Import) -> Result<Step> {
@@ -174,8 +192,12 @@ impl Rows {
         if let Some(dropped) = import.dropped.as_mut().filter(|dropped| !dropped.is_empty()) {
             return self.rebuild_index(dropped).map(|()| Step::More).map_err(super::load::blame);
         }
-        if audience == Audience::Store {
-            self.enforce_uniques().map_err(super::load::blame)?;
+        match audience {
+            Audience::Store => self.enforce_uniques().map_err(super::load::blame)?,
+            Audience::Circle(circle) if !self.build_late_indexes(circle, &mut import.sorter)? => {
+                return Ok(Step::More);
+            }
+            Audience::Circle(_) => {}
         }
         self.forget_changes(audience, through)?;
         if mode == ImportMode::Install {

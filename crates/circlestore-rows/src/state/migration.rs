@@ -25,6 +25,7 @@ impl Rows {
             Ok(migrated) => migrated,
             Err(errors) => return Ok(Err(errors)),
         };
+        self.restore_indexes(None)?;
         self.run("SAVEPOINT circlestore_migration")?;
         let verdict = match self.change_schema(&schema, &statements) {
             Err(Error::Storage(error)) if finds_duplicates(&error) => {
@@ -43,6 +44,7 @@ impl Rows {
     /// Applies a migration from a checkpoint, whose rows are yet to come. The older rows here may hold duplicates
     /// that were gone by then: such an index is left plain until [`enforce_uniques`](Self::enforce_uniques).
     pub(crate) fn migrate_ahead_of_rows(&mut self, schema: &Schema, statements: &[String]) -> Result<()> {
+        self.restore_indexes(None)?;
         self.schema_version = None;
         // The checkpoint's rows will overwrite what it drops.
         let position =

@@ -6,6 +6,7 @@ pub(crate) mod conflicts;
 pub(crate) mod digest;
 pub(crate) mod edit;
 pub(crate) mod indexes;
+pub(crate) mod late_indexes;
 pub(crate) mod ledger;
 pub(crate) mod lives;
 pub(crate) mod lost;

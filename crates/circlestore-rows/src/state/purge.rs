@@ -56,6 +56,7 @@ impl Rows {
     }
 
     pub(super) fn purge_own_tables(&mut self) -> Result<()> {
+        self.restore_indexes(None)?;
         self.drop_caches();
         let by_audience = BY_AUDIENCE.iter().map(|(table, _)| *table);
         by_audience.chain(LEDGER).chain(OTHERS).try_for_each(|table| self.truncate(table))

@@ -13,7 +13,7 @@ use super::{
 use crate::{Result, Rows};
 
 /// So many rows can be copied in about 20 ms.
-const FEW: i64 = 4096;
+pub(super) const FEW: i64 = 4096;
 /// Beyond this many shown rows for each of the circle's, a mirror's time and disk space are not worth it.
 const MIRRORED_PER_ROW: i64 = 8;
 
@@ -24,7 +24,7 @@ impl Rows {
         self.replays.save(&self.connection)?;
         for twins in self.all_twins() {
             let Some(table) = twins.table else { continue };
-            if self.wants_mirror(&twins, circle)? && !self.extend_mirror(table, FEW)? {
+            if self.wants_mirror(&twins, circle)? && !self.extend_mirror(table, FEW / 4)? {
                 return Ok(false);
             }
         }
@@ -91,7 +91,7 @@ impl Rows {
             }
             self.delete(&twins, Place::Shown, own)?;
         }
-        Ok(())
+        self.restore_indexes(Some(circle))
     }
 
     fn stop_loading(&mut self, circle: CircleId) -> Result<()> {

@@ -13,10 +13,11 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 6] = [
+const OWN: [&str; 7] = [
     "circlestore_conflicts",
     "circlestore__aside_conflicts",
     "circlestore__changes",
+    "circlestore__late_indexes",
     "circlestore__lifted",
     "circlestore__mirrors",
     "circlestore__versions",

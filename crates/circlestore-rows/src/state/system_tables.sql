@@ -32,6 +32,9 @@ CREATE TABLE IF NOT EXISTS circlestore__aside (
 -- The tables whose shown rows are being copied into their twins, and how far that has come.
 CREATE TABLE IF NOT EXISTS circlestore__mirrors (id INTEGER PRIMARY KEY, progress BLOB NOT NULL);
 
+-- The indexes that twins lack while a large circle is imported.
+CREATE TABLE IF NOT EXISTS circlestore__late_indexes (name TEXT PRIMARY KEY, circle TEXT NOT NULL, record BLOB NOT NULL);
+
 -- The parts that lost. A dishonest device can use one write id twice, so they are told apart by position.
 CREATE TABLE IF NOT EXISTS circlestore__lost (
   audience TEXT NOT NULL,

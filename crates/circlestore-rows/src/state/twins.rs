@@ -6,7 +6,7 @@
 use std::iter;
 
 use circlestore_protocol::CircleId;
-use rusqlite::config::DbConfig;
+use rusqlite::{Connection, config::DbConfig};
 
 use super::{conflicts, tables::Place};
 use crate::{
@@ -144,6 +144,7 @@ impl Rows {
     }
 
     fn exchange(&mut self, twins: &Twins) -> Result<()> {
+        self.restore_indexes(None)?;
         let (shown, aside) = (self.root_pages(&twins.shown)?, self.root_pages(&twins.aside)?);
         let mut roots = Vec::new();
         for (name, root) in &shown {
@@ -151,13 +152,24 @@ impl Rows {
             let found = aside.iter().find(|(other, _)| *other == twin).filter(|_| shown.len() == aside.len());
             roots.extend([(name.clone(), found.ok_or(Error::Damaged("schema"))?.1), (twin, *root)]);
         }
+        let update = "UPDATE sqlite_schema SET rootpage = ?2 WHERE name = ?1 AND type IN ('table', 'index')";
+        self.edit_schema(|connection| {
+            roots.iter().try_for_each(|(name, root)| connection.execute(update, (name, root)).map(drop))
+        })
+    }
+
+    /// Lets `edit` write to SQLite's own schema table.
+    pub(super) fn edit_schema(
+        &mut self,
+        edit: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> Result<()> {
         self.schema_version = None;
         self.connection.execute_batch(TOUCH_SCHEMA)?;
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
-        let update = "UPDATE sqlite_schema SET rootpage = ?2 WHERE name = ?1 AND type IN ('table', 'index')";
-        let edited = self.connection.execute_batch("PRAGMA writable_schema = ON").and_then(|()| {
-            roots.iter().try_for_each(|(name, root)| self.connection.execute(update, (name, root)).map(drop))
-        });
+        let edited = self
+            .connection
+            .execute_batch("PRAGMA writable_schema = ON")
+            .and_then(|()| edit(&self.connection));
         let reloaded = self.connection.execute_batch("PRAGMA writable_schema = RESET");
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         self.connection.flush_prepared_statement_cache();

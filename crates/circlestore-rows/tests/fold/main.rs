@@ -11,6 +11,7 @@ mod golden;
 mod histories;
 mod large_circles;
 mod late_circles;
+mod late_indexes;
 mod merge_rules;
 mod migrations;
 mod model;

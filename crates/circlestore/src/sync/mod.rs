@@ -78,7 +78,7 @@ impl Standing {
 
 /// Keeps one device in step with its store, over one connection at a time. A device has at most one.
 ///
-/// After an error, close the connection. Nothing of the messages that caused it has been applied, and the syncer can
+/// After an error, close the connection. Nothing of the transaction that it arose in has been applied, and the syncer can
 /// go on with the next connection.
 pub struct Syncer {
     device: Device,
@@ -147,8 +147,9 @@ impl Syncer {
             }
         }
         if !steps.is_empty() {
-            let steps = inbound::verify(steps, &self.knowledge.rosters)?;
-            self.transact(|batch| steps.into_iter().try_for_each(|step| batch.apply(step)))?;
+            for steps in inbound::in_transactions(inbound::verify(steps, &self.knowledge.rosters)?) {
+                self.transact(|batch| steps.into_iter().try_for_each(|step| batch.apply(step)))?;
+            }
         }
         farewell.map_or(Ok(()), |reason| self.take_leave(reason))
     }

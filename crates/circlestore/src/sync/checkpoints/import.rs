@@ -152,6 +152,6 @@ impl Batch<'_> {
     }
 }
 
-const STEPS_OF_AN_INSTALL: usize = 16;
+const STEPS_OF_AN_INSTALL: usize = 32;
 /// How many of the latest manifests that it loaded a device watches for disputes of.
 const SOURCES_KEPT: usize = 256;
