@@ -14,7 +14,11 @@ use crate::{Result, Rows};
 
 /// So many rows can be copied in about 20 ms.
 pub(super) const FEW: i64 = 4096;
-/// Beyond this many shown rows for each of the circle's, a mirror's time and disk space are not worth it.
+/// Copying in so many would hold the lock too long, whatever a mirror costs.
+const MANY: i64 = 4 * FEW;
+/// Each of these rows may dirty a page of every index.
+const MIRROR_STEP: i64 = 512;
+/// Short of that, beyond this many shown rows for each of the circle's, a mirror's time and disk space are not worth it.
 const MIRRORED_PER_ROW: i64 = 8;
 
 impl Rows {
@@ -24,7 +28,7 @@ impl Rows {
         self.replays.save(&self.connection)?;
         for twins in self.all_twins() {
             let Some(table) = twins.table else { continue };
-            if self.wants_mirror(&twins, circle)? && !self.extend_mirror(table, FEW / 4)? {
+            if self.wants_mirror(&twins, circle)? && !self.extend_mirror(table, MIRROR_STEP)? {
                 return Ok(false);
             }
         }
@@ -40,7 +44,7 @@ impl Rows {
         self.lives = Default::default();
         for table in self.all_twins().into_iter().filter_map(|twins| twins.table) {
             if self.is_mirrored(Some(table))? {
-                return self.shrink_mirror(table, FEW / 4).map(|()| false);
+                return self.shrink_mirror(table, MIRROR_STEP).map(|()| false);
             }
         }
         Ok(true)
@@ -101,18 +105,16 @@ impl Rows {
     }
 
     fn wants_mirror(&mut self, twins: &Twins, circle: CircleId) -> Result<bool> {
-        if self.count(twins, Place::Aside, Whose::Circle(circle), FEW)? < FEW {
-            return Ok(false);
-        }
-        if self.is_mirrored(twins.table)? {
-            return Ok(true);
+        let own = self.count(twins, Place::Aside, Whose::Circle(circle), FEW)?;
+        if own < FEW || self.is_mirrored(twins.table)? {
+            return Ok(own == FEW);
         }
         let shown = |limit| self.count(twins, Place::Shown, Whose::AllBut(circle), limit);
         if shown(FEW)? < FEW {
             return Ok(false);
         }
-        let most = MIRRORED_PER_ROW * self.count(twins, Place::Aside, Whose::Circle(circle), i64::MAX)?;
-        Ok(shown(most)? < most)
+        let own = self.count(twins, Place::Aside, Whose::Circle(circle), MANY)?;
+        Ok(own == MANY || shown(MIRRORED_PER_ROW * own)? < MIRRORED_PER_ROW * own)
     }
 
     /// Whether it takes fewer writes to replace the table by its twin, after copying `copies` there, than to

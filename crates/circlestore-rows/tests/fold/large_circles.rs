@@ -144,7 +144,7 @@ fn a_mirror_follows_writes_migrations_joins_and_restarts_until_the_swap() {
     let mut pair = Pair::new([LARGE, LARGE, LARGE, 50]);
     [A, C].into_iter().for_each(|circle| pair.load(circle));
     let (root, mut steps) = (pair.root_page(), 0);
-    while !pair.joiner.rows.prepare_swap(A).unwrap() || steps < 7 {
+    while !(0..8).any(|_| pair.joiner.rows.prepare_swap(A).unwrap()) || steps < 7 {
         steps += 1;
         pair.joiner.rows.commit().unwrap();
         pair.joiner.rows = pair.bystander().rows;

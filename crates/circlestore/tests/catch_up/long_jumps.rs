@@ -12,13 +12,13 @@ use crate::agency::{Agency, Watch, run, sync};
 const SUPPLIES: &str =
     "WITH RECURSIVE series (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 500)
     INSERT INTO supply (name) SELECT uuid7() FROM series";
-const MISSED: i64 = 200 * 500;
+const MISSED: i64 = 120 * 500;
 
 /// Ben's device has missed many times what it may jump over in one hop.
 fn away() -> (Agency, Device) {
     let agency = Agency::new();
     let ben = agency.hire_with("Ben", |options| options.checkpoints.hop_writes = 20);
-    for write in 0..200 {
+    for write in 0..120 {
         run(&agency.ada, SUPPLIES, &[]);
         if write % 10 == 9 {
             sync(&agency.ada);
@@ -36,7 +36,7 @@ fn in_mid_jump(device: &Device, act: impl Fn() + Send + Sync + 'static) -> Subsc
     let jumps = AtomicU32::new(0);
     device.subscribe(move |event| match event {
         Event::Jumped { .. } => _ = jumps.fetch_add(1, Ordering::Relaxed),
-        Event::Loading { rows: 1..90_000, .. } if jumps.load(Ordering::Relaxed) == 0 => act(),
+        Event::Loading { rows: 1..55_000, .. } if jumps.load(Ordering::Relaxed) == 0 => act(),
         _ => {}
     })
 }

@@ -1,5 +1,7 @@
 //! Putting downloaded checkpoints into the tables, in short transactions between which the app goes on writing.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::Audience;
 use circlestore_rows::Step;
 use rusqlite::{Connection, OptionalExtension};
@@ -71,6 +73,7 @@ impl Syncer {
 impl Batch<'_> {
     pub(super) fn import_step(&mut self, audience: Audience) -> Result<()> {
         self.take_writes_off()?;
+        self.drop_used_chunks(audience)?;
         let Some(transfer) = self.knowledge.transfers.get_mut(&audience) else { return Ok(()) };
         let (runs, name) = (&transfer.runs, audience.to_string());
         let mut staged = |connection: &Connection, run: usize, index: usize| {
@@ -100,6 +103,25 @@ impl Batch<'_> {
                 self.session.downloads.needed.insert(audience, runs[run].chunks[index].hash);
             }
             Step::Done => return self.arrive(audience),
+        }
+        Ok(())
+    }
+
+    /// Deleting overwrites them, so all at once at the end would hold the lock for long.
+    fn drop_used_chunks(&self, audience: Audience) -> Result<()> {
+        let Some(transfer) = self.knowledge.transfers.get(&audience) else { return Ok(()) };
+        let runs = transfer.runs.iter().enumerate();
+        let ahead = runs.flat_map(|(index, run)| run.chunks.iter().skip(transfer.import.position_in(index)));
+        let (ahead, name): (BTreeSet<_>, _) =
+            (ahead.map(|chunk| chunk.hash.0).collect(), audience.to_string());
+        let kept = self.database.select(
+            "SELECT hash FROM circlestore__chunks WHERE audience = ?",
+            [&name],
+            |row| row.get::<_, [u8; 32]>(0),
+        )?;
+        for hash in kept.iter().filter(|hash| !ahead.contains(*hash)) {
+            self.database
+                .run("DELETE FROM circlestore__chunks WHERE audience = ? AND hash = ?", (&name, hash))?;
         }
         Ok(())
     }
