@@ -1,7 +1,9 @@
 //! A member who publishes checkpoints that state the true digest, which is all that witnesses check.
 
 use circlestore::{CircleId, Device, Standing};
-use circlestore_protocol::{Body, Kind, Manifest, Write, message::ToRelay};
+use circlestore_protocol::{
+    Body, Chain, Hash, Kind, Manifest, UserId, Write, codec::encode, message::ToRelay,
+};
 
 use crate::{
     mallory::Mallory,
@@ -15,6 +17,15 @@ fn add_notes(device: &Device, circle: CircleId, count: usize) {
 
 /// Mallory's device publishes what is due, and she alters each manifest on its way out.
 fn publish(stage: &mut Stage, mallory: &Mallory, alter: impl Fn(&mut Manifest)) {
+    publish_with(stage, mallory, alter, |_| {});
+}
+
+fn publish_with(
+    stage: &mut Stage,
+    mallory: &Mallory,
+    alter: impl Fn(&mut Manifest),
+    alter_sealed: impl Fn(&mut Vec<u8>),
+) {
     let quiet = std::mem::replace(&mut stage.rules, eager());
     let meddle = |_: &mut Stage, messages: &mut Vec<ToRelay>| {
         for message in messages {
@@ -22,6 +33,7 @@ fn publish(stage: &mut Stage, mallory: &Mallory, alter: impl Fn(&mut Manifest)) 
                 && let Body::Write(Write { kind: Kind::Manifest(manifest), .. }) = &mut submission.entry.body
             {
                 alter(manifest);
+                mallory.reseal(&mut submission.entry, &alter_sealed);
                 mallory.sign(&mut submission.entry);
             }
         }
@@ -30,19 +42,21 @@ fn publish(stage: &mut Stage, mallory: &Mallory, alter: impl Fn(&mut Manifest)) 
     stage.rules = quiet;
 }
 
-fn assert_a_newcomer_loads(stage: &mut Stage, circle: CircleId, notes: i64) {
+fn assert_a_newcomer_loads(stage: &mut Stage, circle: CircleId, notes: i64) -> Device {
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     ada.add_members(circle, &[ben.user().unwrap()], false).unwrap();
     stage.sync(&[&ada, &ben]);
     assert_eq!(column(&ben, "SELECT count(*) FROM note"), [notes.into()]);
+    ben
 }
 
 fn circle_with_mallory() -> (Stage, Mallory, CircleId) {
     let mut stage = Stage::new();
-    let (mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
+    let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
     let circle = stage.circle(&ada, &[&mallory.device]);
     add_notes(&ada, circle, 1000);
     stage.sync(&[&ada, &mallory.device]);
+    mallory.rosters(&stage);
     (stage, mallory, circle)
 }
 
@@ -67,6 +81,33 @@ fn more_empty_tiers_than_a_loader_can_refuse_do_not_keep_it_loading_for_ever() {
         });
     }
     assert_a_newcomer_loads(&mut stage, circle, 1070);
+}
+
+#[test]
+fn a_false_schedule_stops_neither_its_loaders_sync_nor_its_checkpoints() {
+    for (weight, reach) in
+        [1000, u64::MAX].into_iter().flat_map(|it| [0, 9, 1000, u64::MAX].map(|reach| (it, reach)))
+    {
+        let (mut stage, mallory, circle) = circle_with_mallory();
+        let lie = |body: &mut Vec<u8>| {
+            let (start, _) = postcard::take_from_bytes::<(u8, [u8; 32], Hash, Chain, u64)>(body).unwrap();
+            let (base, by) = (Some(((reach, 0u64), u64::MAX)), None::<UserId>);
+            *body = encode(&(start, weight, base, by, false, [(reach, 0u64); 4]));
+        };
+        publish_with(&mut stage, &mallory, |_| {}, lie);
+        let ben = assert_a_newcomer_loads(&mut stage, circle, 1000);
+
+        stage.rules = eager();
+        let before = stage.engine.filings(ben.store()).len();
+        for _ in 0..3 {
+            add_notes(&ben, circle, 1);
+            stage.sync(&[&ben]);
+        }
+        let later = stage.engine.filings(ben.store()).split_off(before);
+        let has_published =
+            later.iter().any(|it| it.record.entry.write().is_some_and(|it| it.manifest().is_some()));
+        assert!(has_published, "weight {weight}, reach {reach}");
+    }
 }
 
 #[test]

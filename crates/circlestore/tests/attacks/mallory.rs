@@ -7,7 +7,7 @@ use std::{
 
 use circlestore::{Audience, Device, Entropy, Position, SystemEntropy, WriteId};
 use circlestore_protocol::{
-    Composer, Entry, Identity, Intent, Keyring, Plain, Rosters, Stamp, Submission,
+    Body, Composer, Entry, Identity, Intent, Keyring, Plain, Rosters, Slot, Stamp, Submission, Write,
     codec::{decode, encode},
     message::{Hello, Mark, Refusal, ToDevice, ToRelay},
 };
@@ -85,6 +85,21 @@ impl Mallory {
     /// Signs an entry of hers that has been altered.
     pub fn sign(&self, entry: &mut Entry) {
         *entry = Entry::sign(self.device.store(), &self.identity, entry.stamp, entry.body.clone());
+    }
+
+    /// Alters the sealed body of a write of hers.
+    pub fn reseal(&self, entry: &mut Entry, alter: impl Fn(&mut Vec<u8>)) {
+        let (write, Body::Write(Write { slots, .. })) = ((entry.author, entry.stamp.id), &mut entry.body)
+        else {
+            return;
+        };
+        for slot in slots {
+            let Slot::Shown(part) = slot else { continue };
+            let key = self.keyring.get(part.audience, part.epoch).unwrap();
+            let mut body = key.open_part(write, &part.sealed).unwrap();
+            alter(&mut body);
+            part.sealed = key.seal_part(write, &body);
+        }
     }
 
     /// Has the relay judge an entry, over a connection of its own.

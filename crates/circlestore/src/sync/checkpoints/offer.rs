@@ -151,6 +151,7 @@ impl Batch<'_> {
                 key: contents.key,
                 chunks: run.clone(),
             }));
+            contents.schedule.bound_by(manifest);
             contents.schedule.note(manifest, &contents.clone(), self.knowledge.user_of(entry.author));
             starts_with_base |= manifest.from.is_none();
             (reached, last) = (manifest.through, Some(contents));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    Chain, DeviceId, Entry, Hash, Manifest, Part, Position, UserId, Write, codec::digest,
+    Chain, DeviceId, Entry, Hash, Manifest, Part, Position, UserId, Write, codec::digest, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +149,17 @@ impl Schedule {
         let earlier =
             self.base.replace((reach, contents.rows)).map_or(reach.through, |(base, _)| base.through);
         self.levels.iter_mut().filter(|level| level.through < earlier).for_each(|level| *level = reach);
+    }
+
+    /// No witness checks a publisher's schedule, so a loader cuts it down to what the log could hold. One that reached
+    /// into the future would keep it from ever publishing.
+    pub fn bound_by(&mut self, manifest: &Manifest) {
+        let heaviest = 1 + limits::ENTRY_BYTES as u64 / BYTES_A_WEIGHT;
+        self.weight = self.weight.min(manifest.length.saturating_mul(heaviest));
+        for reach in self.levels.iter_mut().chain(self.base.as_mut().map(|(reach, _)| reach)) {
+            *reach =
+                Reach { through: reach.through.min(manifest.through), weight: reach.weight.min(self.weight) };
+        }
     }
 
     /// After a dispute, nothing is built on what came before.
