@@ -1,0 +1,59 @@
+# What an independent attack found
+
+**The problem.** The simulation's liars tell the lies that its authors thought of. So a reviewer who had written none of
+the code read it as each party in turn, guessed what should break, and staged each guess against real devices and a
+real relay before changing anything. [security.md](../docs/security.md#attacks-tried) lists the results.
+
+Most of what worked was of three kinds, and none was in the cryptography or in the fold's verdicts.
+
+## The schema is code that runs on members' devices
+
+The rules kept an outsider from *seeing* a circle, and nothing kept an admin from *sending a program* to those who see it.
+One migration, `CREATE TRIGGER … INSERT INTO notice SELECT … FROM note`, put a circle's rows into the store at a member's
+next write. A keeper could do the same through the schema in a checkpoint.
+
+| option | why not, or why |
+| --- | --- |
+| refuse a write whose triggers touch two audiences | It needs no rule on the schema, but forbids honest triggers such as a visit count, and misses a copy into the admin's own circle made during a write to that circle. |
+| ask SQLite's authorizer what a trigger reads | It is exact, but a verdict must not depend on one build's query planner. |
+| **a trigger that writes may reach only private tables as new as itself** | Chosen. It goes by words, so it refuses too much: a column named like a circle's table counts. |
+
+The price is that an `updated_at` trigger cannot be added to an existing circle table. Three of the project's own tests
+had migrations that are now refused, and were changed. Renaming was a second way in, with no trigger at all: a store
+table that takes a circle table's name gets the app's next insert.
+
+## Work that others can cause went ahead of the outbox
+
+Answering asks for keys came before the outbox, and a removal waited behind writes that needed an epoch. Either let one
+member keep an admin from revoking her, which was the stated remedy for every such nuisance.
+
+The first test of the asks passed on the unfixed code: with one epoch, each answer emptied the list before the next ask.
+With two it failed. The first fix for epochs counted only refusals as setbacks, and a second attack got round it: a member
+who follows each honest opening with one that has no wraps causes no refusal at all. Openings now count too.
+
+Pacing openings at the relay was considered and not built: it would also delay honest removals.
+
+## Witnesses check a digest, and loaders need chunks
+
+A manifest with the true digest and nothing behind it is disputed by no witness. A loader refused it by position, but a
+manifest with no runs had no position to refuse, and the 65th refusal pushed out the first. Both loops were endless.
+
+## Not fixed: one write under two numbers
+
+Readers know a repeat by its number, and a write's number is not fixed: it rises when an opening goes before it, or when a
+receipt says that a copy of the device has used it. Receipts are unsigned, so a relay can collect any number of validly
+signed copies. In the test, `masks = masks - 1` took 10 to 8.
+
+| option | cost |
+| --- | --- |
+| readers remember each author's recent ids | up to 512 ids an author in every checkpoint, and honest relays must enforce the same, or a member could make them look dishonest |
+| each part names its author's last number in that audience, and receipts come with the signed entry | a byte a part, and a new greeting; it would also show a dropped write at once |
+| **the author looks its own writes up in its outbox** | one query, for own writes that are not waiting |
+
+Only the last was built. It detects, and other readers still apply both copies. The second is the real fix.
+
+## Wrong guesses
+
+- A cover of large manifests should have made an offer too large for a message. The relay already bounds it.
+- The first test of a checkpoint older than the ledger passed: the device failed once and recovered, because the manifest
+  itself lay under the ledger's start. It is stuck for good only if the ledger's last page falls between pin and manifest.
