@@ -17,6 +17,8 @@ use crate::{
 /// What a record and a wrap take in memory beside their encodings, with their places in the indexes.
 const RECORD_WEIGHT: usize = 560;
 const WRAP_WEIGHT: usize = 120;
+/// Passing over a record takes about as long as sending this many bytes.
+const PASSING_OVER: usize = 4;
 
 pub(crate) struct Tail {
     /// The position before the oldest record.
@@ -36,7 +38,7 @@ pub(crate) struct Kept {
     shown: Shown,
     bytes: usize,
     /// Of all the records that this tail has had, up to and including this one.
-    total_bytes: usize,
+    total_cost: usize,
     weight: usize,
 }
 
@@ -58,11 +60,16 @@ impl Kept {
     pub fn new(filing: Arc<Filing>) -> Self {
         let (shown, bytes) = (Shown::of([&filing.record].into_iter()), filing.record.bytes());
         let weight = RECORD_WEIGHT + filing.bytes() + shown.bytes() + WRAP_WEIGHT * filing.wraps.len();
-        Self { filing, shown, bytes, total_bytes: 0, weight }
+        Self { filing, shown, bytes, total_cost: 0, weight }
     }
 
     pub fn record(&self) -> &Record {
         &self.filing.record
+    }
+
+    /// Its share of a page, for a reader who is in none of its circles.
+    fn cost(&self) -> usize {
+        self.shown.bytes().max(PASSING_OVER)
     }
 
     fn keys(&self) -> impl Iterator<Item = Key> {
@@ -102,7 +109,7 @@ impl Tail {
         for mut kept in records {
             let position = kept.record().position();
             kept.keys().for_each(|key| self.index.entry(key).or_default().push_back(position));
-            kept.total_bytes = self.kept.back().map_or(0, |last| last.total_bytes) + kept.bytes;
+            kept.total_cost = self.kept.back().map_or(0, |last| last.total_cost) + kept.cost();
             self.weight += kept.weight;
             self.shown_bytes += kept.shown.bytes() as u64;
             self.kept.push_back(kept);
@@ -145,28 +152,34 @@ impl Tail {
         self.any_roster > after && (is_admin || self.news.get(&user).is_some_and(|news| news.roster > after))
     }
 
-    /// In order, every write between two positions with a circle part that the user may read, and perhaps a few more.
-    pub fn circle_writes_for(
+    /// A user's next page from a position that it reaches back to: how far towards `end` it goes, and in order every
+    /// write there with a circle part that the user may read, and perhaps a few more.
+    pub fn page_for(
         &self,
         user: UserId,
         after: Position,
-        through: Position,
-    ) -> impl Iterator<Item = &Record> {
+        end: Position,
+        page_bytes: usize,
+    ) -> (Position, Vec<&Record>) {
+        let through = self.block_end(after, end, page_bytes);
         let circles = self.news.get(&user).into_iter().flat_map(|news| news.writes.iter().rev());
         let written = circles.take_while(|(_, latest)| *latest > after);
         let keys = written.map(|(circle, _)| Key::Stream(Stream::Writes((*circle).into())));
         let positions: BTreeSet<_> = keys.flat_map(|key| self.indexed(key, after, through)).collect();
-        positions.into_iter().filter_map(|position| self.record_at(position))
+        let writes =
+            positions.into_iter().filter_map(|at| self.get(at).map(|it| (it.record(), at, it.bytes)));
+        let Page { items, is_last } = Page::fill(writes, page_bytes);
+        (items.last().filter(|_| !is_last).map_or(through, |last| last.position()), items)
     }
 
-    /// As far towards `end` as one page of the whole log goes, from a position that it reaches back to.
-    pub fn page_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
+    /// Other people's circles hardly count, so a flood of writes to them leaves a live session one block behind.
+    fn block_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
         let (Some(first), Some(last)) = (self.get(after.next()), self.get(end)) else { return after };
-        let full = first.total_bytes - first.bytes + page_bytes;
-        if last.total_bytes <= full {
+        let full = first.total_cost - first.cost() + page_bytes;
+        if last.total_cost <= full {
             return end.max(after);
         }
-        let short_of_full = self.kept.partition_point(|kept| kept.total_bytes < full);
+        let short_of_full = self.kept.partition_point(|kept| kept.total_cost < full);
         self.kept[short_of_full].record().position()
     }
 

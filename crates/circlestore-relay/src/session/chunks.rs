@@ -8,7 +8,7 @@ use circlestore_protocol::{
 };
 use tokio::sync::{Semaphore, oneshot};
 
-use super::{Allowance, offers::reads};
+use super::{Allowance, offers::reads, replies::ChunkReply};
 use crate::{Unserved, engine::Upload, log::Log, sequencer::Holding};
 
 /// How many of one session's uploads can be on their way to the engine.
@@ -34,14 +34,18 @@ impl ChunkDesk {
         Self { log, device, allowance, uploading: Semaphore::new(UPLOADS_AT_ONCE as usize).into() }
     }
 
-    /// The encoded answer to `GetChunk`.
-    pub async fn get(self, audience: Audience, hash: Hash) -> Result<Bytes, Unserved> {
+    /// The answer to `GetChunk`.
+    pub async fn get(self, audience: Audience, hash: Hash) -> Result<ChunkReply, Unserved> {
         let message = match self.publisher(audience, hash) {
             Some(publisher) => self.log.chunk_message(publisher, hash).await?,
             None => None,
         };
         self.log.site.metrics.sent_chunks.inc_by(message.is_some().into());
-        Ok(message.unwrap_or_else(|| encode(&ToDevice::Chunk { hash, bytes: None }).into()))
+        let refusal = || ChunkReply {
+            message: encode(&ToDevice::Chunk { hash, bytes: None }).into(),
+            after: self.log.head().position,
+        };
+        Ok(message.map_or_else(refusal, ChunkReply::from))
     }
 
     /// Starts an upload, so that the requests behind it wait for no disk.

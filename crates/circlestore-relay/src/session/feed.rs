@@ -13,7 +13,7 @@ use futures_util::{FutureExt, Sink};
 use super::{
     Allowance, Arrival, End, Outlet, Reader, audit,
     offers::survey,
-    replies::{Replies, Reply},
+    replies::{ChunkReply, Replies, Reply},
     rosters::send_rosters,
     writes::{Cursor, Delivery, history, revocation},
 };
@@ -77,7 +77,7 @@ impl Feed {
         arrival: &Arrival,
     ) -> Result<Infallible, End> {
         let mut waves = self.log.waves.join();
-        let mut pulse = self.log.pulse();
+        let (mut pulse, mut chunk) = (self.log.pulse(), None);
         self.check_not_revoked()?;
         loop {
             if !pulse.is_serving || self.allowance.has_replaced(self.number, &self.log.site.limits) {
@@ -87,11 +87,14 @@ impl Feed {
                 let Some(Some(reply)) = replies.answers.next().now_or_never() else { break };
                 self.reply(reply?, outlet).await?;
             }
-            let has_more = self.advance(pulse, outlet).await?;
-            let chunk = replies.chunks.next().now_or_never().flatten().transpose()?;
-            let has_more = has_more || chunk.is_some();
-            if let Some(chunk) = chunk {
-                Box::pin(outlet.send_missed(chunk)).await?;
+            let mut has_more = self.advance(pulse, outlet).await?;
+            if chunk.is_none() {
+                chunk = replies.chunks.next().now_or_never().flatten().transpose()?;
+            }
+            self.owed = self.owed.max(chunk.as_ref().map_or(Position::START, |chunk| chunk.after));
+            if let Some(ChunkReply { message, .. }) = chunk.take_if(|chunk| chunk.after <= self.roster) {
+                Box::pin(outlet.send_missed(message)).await?;
+                has_more = true;
             }
             outlet.flush().await?;
             if has_more {
@@ -106,7 +109,10 @@ impl Feed {
                 Some(reply) = replies.answers.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
                 () = self.log.reach(self.owed), if self.is_owed() => self.log.pulse(),
                 _ = waves.changed() => *waves.borrow_and_update(),
-                Some(chunk) = replies.chunks.next() => Box::pin(outlet.send_missed(chunk?)).await.map(|()| self.log.pulse())?,
+                Some(next) = replies.chunks.next(), if chunk.is_none() => {
+                    chunk = Some(next?);
+                    self.log.pulse()
+                }
             };
         }
     }

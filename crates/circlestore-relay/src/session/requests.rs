@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use super::{
     Allowance, Arrival, End,
     chunks::ChunkDesk,
-    replies::{Awaited, Lane, Replies, Reply},
+    replies::{Awaited, ChunkReply, Lane, Replies, Reply},
 };
 use crate::{
     host::millis,
@@ -31,7 +31,7 @@ pub(super) struct Requests {
     allowance: Arc<Allowance>,
     desk: ChunkDesk,
     answers: mpsc::Sender<Awaited<Reply>>,
-    chunks: mpsc::Sender<Awaited<Bytes>>,
+    chunks: mpsc::Sender<Awaited<ChunkReply>>,
 }
 
 impl Requests {
@@ -105,7 +105,7 @@ impl Requests {
         let reply = match request {
             ToRelay::GetChunk { audience, hash } => self.desk.clone().get(audience, hash).err_into().boxed(),
             ToRelay::PutChunk(bytes) if bytes.len() <= limits::CHUNK_BYTES => {
-                let kept = self.desk.put(bytes).await.map_ok(|answer| encode(&answer).into());
+                let kept = self.desk.put(bytes).await.map_ok(|answer| Bytes::from(encode(&answer)).into());
                 kept.map_err(|_| Farewell::Unavailable.into()).boxed()
             }
             _ => return Err(Farewell::BadMessage),

@@ -43,9 +43,9 @@ impl Delivery {
         let changes_store = view.state.end_of(Stream::Roster(Audience::Store)) > after;
         let end =
             changes_store.then(|| revocation(rosters, reader)).flatten().map_or(head, |it| it.min(head));
-        let through = tail.mark_at(tail.page_end(after, end, log.site.limits.page()))?;
-        let writes = tail.circle_writes_for(reader.user, after, through.position);
-        let private = writes.filter_map(|record| private_copy(rosters, reader, record)).collect();
+        let (through, writes) = tail.page_for(reader.user, after, end, log.site.limits.page());
+        let through = tail.mark_at(through)?;
+        let private = writes.into_iter().filter_map(|record| private_copy(rosters, reader, record)).collect();
         let may_have_rosters =
             changes_store || tail.may_have_rosters_for(reader.user, reader.is_admin, after);
         let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));

@@ -97,3 +97,33 @@ fn queued_writes_wait_while_blocks_are_unsent_and_live_ones_do_not() {
     world.send(bob, &ToRelay::Submit { attempt: 2, submission: queued });
     assert!(matches!(world.answer(bob), Some(ToDevice::Saved(_))));
 }
+#[test]
+fn a_device_hears_that_it_is_removed_before_it_is_refused_a_chunk() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    let slow_waves = Limits { blocks_per_second: 1, ..Limits::default() };
+    world.relay = circlestore_relay::Stepped::new(world.engine.clone(), slow_waves, 1);
+    [bob, cy].into_iter().for_each(|who| _ = world.reconnect(who));
+    world.write(bob, &[STORE]);
+    world.remove(bob, circle, cy);
+
+    let (connection, hash) = (world.devices[cy].1, circlestore_protocol::Hash::default());
+    world.send(cy, &ToRelay::GetChunk { audience: circle.into(), hash });
+    let told: Vec<_> = std::iter::from_fn(|| world.receive(connection)).collect();
+    assert!(
+        matches!(
+            told[..],
+            [.., ToDevice::Rosters { .. }, ToDevice::Block(_), ToDevice::Chunk { bytes: None, .. }]
+        ),
+        "{told:?}"
+    );
+}
+
+#[test]
+fn a_flood_of_writes_to_other_peoples_circles_leaves_a_device_one_block_behind() {
+    let (mut world, bob, _, circle) = World::with_circle(Limits { page_bytes: 2000, ..Limits::default() });
+    world.disconnect(ADA);
+    (0..200).for_each(|_| _ = world.write(bob, &[circle.into()]));
+    let (last, blocks) = (world.write(bob, &[STORE]), world[ADA].blocks);
+    world.reconnect(ADA);
+    assert_eq!((world[ADA].data.position, world[ADA].blocks - blocks), (last, 1));
+}

@@ -21,7 +21,7 @@ use circlestore_protocol::{
     Audience, AudienceKey, CircleId, Epoch, Identity, Keyring, Position, UserId,
     message::{Mark, ToRelay},
 };
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{Semaphore, mpsc::UnboundedReceiver};
 
 pub use self::shared::Shared;
 use self::{blocks::Blocks, jump::Jump, outbox::Outbox};
@@ -30,6 +30,8 @@ use super::{
     world::{Gauge, Timed},
 };
 use crate::history::{self, History, Micros};
+
+const TURNS: usize = 8;
 
 /// A light device that has yet to start.
 pub struct Unstarted {
@@ -41,6 +43,9 @@ pub struct Unstarted {
 struct Light {
     shared: Arc<Shared>,
     blocks: Rc<RefCell<Blocks>>,
+    /// Those of a thread that are catching up take turns. Otherwise a thousand of them would keep the next from
+    /// connecting in time, which they would not on phones of their own.
+    turns: Rc<Semaphore>,
     gauge: Arc<Gauge>,
     identity: Identity,
     user: UserId,
@@ -73,8 +78,11 @@ struct Load {
 pub fn run(shared: &Arc<Shared>, devices: Vec<Unstarted>) -> std::io::Result<History> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (tasks, blocks) = (tokio::task::LocalSet::new(), Rc::<RefCell<Blocks>>::default());
+    let turns = Rc::new(Semaphore::new(TURNS));
     let start = |Unstarted { number, orders, gauge }| {
-        tasks.spawn_local(Light::new(shared.clone(), blocks.clone(), number, gauge).live(orders))
+        tasks.spawn_local(
+            Light::new(shared.clone(), blocks.clone(), turns.clone(), number, gauge).live(orders),
+        )
     };
     let running: Vec<_> = devices.into_iter().map(start).collect();
     let devices = tasks.block_on(&runtime, async {
@@ -88,7 +96,13 @@ pub fn run(shared: &Arc<Shared>, devices: Vec<Unstarted>) -> std::io::Result<His
 }
 
 impl Light {
-    fn new(shared: Arc<Shared>, blocks: Rc<RefCell<Blocks>>, number: u32, gauge: Arc<Gauge>) -> Self {
+    fn new(
+        shared: Arc<Shared>,
+        blocks: Rc<RefCell<Blocks>>,
+        turns: Rc<Semaphore>,
+        number: u32,
+        gauge: Arc<Gauge>,
+    ) -> Self {
         let record = shared.world.record(number);
         let user = shared.directory.users[record.user as usize];
         let mut keyring = Keyring::default();
@@ -103,6 +117,7 @@ impl Light {
             outbox: Outbox::after(shared.stamps[number as usize]),
             shared,
             blocks,
+            turns,
             gauge,
             user,
             keyring,

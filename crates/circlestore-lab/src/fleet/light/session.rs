@@ -29,6 +29,8 @@ const BETWEEN_FIRST_CONNECTIONS: Duration = Duration::from_micros(250);
 const UNANSWERED: Duration = Duration::from_secs(10);
 /// How long a socket that was dropped in silence stays open, with nobody reading it.
 const ABANDONED: Duration = Duration::from_secs(60);
+/// A message of this size takes long enough to wait for one of the thread's turns.
+const LARGE: usize = 32 << 10;
 /// A device that finds this much wrong says no more.
 const COMPLAINTS: usize = 4;
 
@@ -170,7 +172,7 @@ impl Light {
         mut patience: Duration,
         orders: &mut Orders,
     ) -> Result<Break> {
-        let clock = self.shared.world.clock;
+        let (clock, turns) = (self.shared.world.clock, self.turns.clone());
         let (mut heard_at, mut now) = (Instant::now(), Instant::now());
         let mut answered = (heard_at, self.outbox.progress());
         // The timer is moved only when it must fire sooner, or has fired: most messages leave it alone.
@@ -193,8 +195,13 @@ impl Light {
                 biased;
                 order = orders.recv() => if let Some(next) = self.obey(order) { return Ok(next) },
                 bytes = socket.receive_bytes() => {
+                    let bytes = bytes?;
+                    if bytes.len() > LARGE && !self.record.is_live() {
+                        let _turn = turns.acquire().await;
+                        tokio::task::yield_now().await;
+                    }
                     heard_at = Instant::now();
-                    match self.hear(&bytes?, clock.at(heard_at.into())) {
+                    match self.hear(&bytes, clock.at(heard_at.into())) {
                         Ok(Heard::More) => {}
                         Ok(Heard::Welcome { heartbeat_ms }) => {
                             self.record.connections += 1;
