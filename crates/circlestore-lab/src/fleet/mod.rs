@@ -77,9 +77,9 @@ pub struct Arguments {
     /// Where shard 0 listens for the others; without this it starts them on this machine
     #[arg(long, value_name = "HOST:PORT", help_heading = "Shards")]
     coordinator: Option<String>,
-    /// Which of the relays, from 0, this shard's light devices try first; by default each draws one
-    #[arg(long, value_name = "N", help_heading = "Shards")]
-    first_relay: Option<usize>,
+    /// Keeps this shard's light devices to these of the relays, counted from 0
+    #[arg(long, value_name = "N,...", value_delimiter = ',', help_heading = "Shards")]
+    near_relays: Vec<usize>,
     /// Threads for this shard's light devices
     #[arg(long, value_name = "N", help_heading = "Shards")]
     threads: Option<std::num::NonZeroUsize>,

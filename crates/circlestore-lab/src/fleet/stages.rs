@@ -67,7 +67,7 @@ impl<'a> Run<'a> {
             data,
             population,
             dialer,
-            first_relay: arguments.first_relay,
+            near_relays: arguments.near_relays.clone(),
             clock: shards.clock,
         });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

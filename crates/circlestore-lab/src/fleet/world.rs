@@ -21,7 +21,8 @@ pub struct World {
     pub data: Data,
     pub population: Population,
     pub dialer: Dialer,
-    pub first_relay: Option<usize>,
+    /// Unless it is empty, light devices use no others.
+    pub near_relays: Vec<usize>,
     pub clock: Clock,
 }
 

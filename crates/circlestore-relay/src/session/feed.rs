@@ -67,7 +67,7 @@ impl Feed {
     /// A session has no timer, and looks at the time when its store beats, so a heartbeat can be one beat late.
     pub fn longest_silence_ms(&self) -> u32 {
         let beat = self.log.site.limits.beat();
-        millis(self.cadence.max(2 * beat) + beat)
+        millis(self.cadence.max(beat * 3 / 2) + beat)
     }
 
     pub async fn run(

@@ -79,7 +79,8 @@ impl Batch<'_> {
             self.note_own(Receipt { stamp: entry.stamp, position })?;
         }
         if self.session.passing_over {
-            return self.pass_over(through.position);
+            self.pass_over(through.position);
+ return Ok(());
         }
         if self.database.progress.missing.is_none() {
             self.database.progress.missing = self.store_key_missing_for(&writes)?;
@@ -102,16 +103,10 @@ impl Batch<'_> {
         self.settle_circles()
     }
 
-    /// A device that is revoked in the middle of a jump can load no more. If a saved write awaits its verdict, it
-    /// connects again, and is then sent the log up to its revocation.
-    fn pass_over(&mut self, through: Position) -> Result<()> {
-        let is_revoked =
-            self.knowledge.rosters.access(self.identity.id(), Audience::Store, through).is_none();
-        if is_revoked && self.database.outbox.items().iter().any(|item| item.saved.is_some()) {
-            self.session.over = true;
-            return Ok(());
-        }
-        self.purge_if_revoked(through)
+    /// A device that is revoked in the middle of a jump can load no more. It connects again, and is then sent the log
+    /// up to its revocation, like one that was revoked while it was away.
+    fn pass_over(&mut self, through: Position) {
+        self.session.over |= self.knowledge.rosters.access(self.identity.id(), Audience::Store, through).is_none();
     }
 
     /// The data cursor moves by whole blocks, so one that needs a missing key waits whole.

@@ -77,9 +77,11 @@ impl Light {
 
     fn order_of_relays(&self) -> Vec<usize> {
         let world = &self.shared.world;
-        let mut order: Vec<_> = (0..world.dialer.relays()).collect();
+        let mut order = world.near_relays.clone();
+        if order.is_empty() {
+            order.extend(0..world.dialer.relays());
+        }
         order.shuffle(&mut rand::rng());
-        order.sort_by_key(|relay| Some(*relay) != world.first_relay);
         order
     }
 
