@@ -71,7 +71,7 @@ pub fn serve(Arguments { mut config, cores }: Arguments) -> Result<()> {
     let all = std::thread::available_parallelism()?.get();
     let cores = cores.map_or(all, |cores| cores.get().min(all));
     config.limits.blocks_per_second = config.limits.blocks_per_second * cores as u64 / all as u64;
-    config.limits.unsent_bytes = config.limits.unsent_bytes * cores as u64 / all as u64;
+    config.limits.queued_bytes_per_second = config.limits.queued_bytes_per_second * cores as u64 / all as u64;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(cores).enable_all().build()?;
     let relay = runtime.block_on(Relay::start(config))?;
     println!("{}", relay.url());

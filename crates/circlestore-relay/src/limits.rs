@@ -27,9 +27,9 @@ pub struct Limits {
     /// Live blocks a second to all of a store's sockets; beyond it, entries wait to share a block
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().blocks_per_second))]
     pub blocks_per_second: u64,
-    /// Writes that devices queued offline wait while this much of a store's blocks has yet to go to its sockets
-    #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().unsent_bytes))]
-    pub unsent_bytes: u64,
+    /// Bytes a second, over all of a store's sockets, for passing on writes that devices queued while offline
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().queued_bytes_per_second))]
+    pub queued_bytes_per_second: u64,
     /// The time between heartbeats to an idle device
     #[cfg_attr(feature = "clap", arg(long, value_name = "MS", default_value_t = Self::default().heartbeat_ms))]
     pub heartbeat_ms: u64,
@@ -73,7 +73,7 @@ impl Default for Limits {
             device_messages_per_second: 20_000,
             device_bytes_per_second: 32 << 20,
             blocks_per_second: 70_000 * cores,
-            unsent_bytes: (100 << 20) * cores,
+            queued_bytes_per_second: 250_000_000 * cores,
             heartbeat_ms: 500,
             page_bytes: 256 << 10,
             tail_bytes: 128 << 20,
@@ -101,6 +101,11 @@ impl Limits {
     /// How long it takes to wake so many sessions, at [`Self::blocks_per_second`].
     pub(crate) fn time_to_wake(&self, sessions: usize) -> Duration {
         Duration::from_nanos(sessions as u64 * 1_000_000_000 / self.blocks_per_second.max(1))
+    }
+
+    /// How long it takes to pass on a queued write to so many sessions, at [`Self::queued_bytes_per_second`].
+    pub(crate) fn time_to_pass_on(&self, bytes: usize, sessions: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 * sessions as f64 / self.queued_bytes_per_second.max(1) as f64)
     }
 
     /// The time between rounds of trimming.

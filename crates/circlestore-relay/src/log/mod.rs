@@ -3,7 +3,6 @@
 mod blocks;
 mod follower;
 mod heads;
-mod inflow;
 mod reading;
 mod rebuilding;
 mod remains;
@@ -16,7 +15,7 @@ use circlestore_protocol::{Position, StoreId};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use self::{blocks::SharedBlocks, heads::Askers, inflow::Inflow, waves::Waves};
+use self::{blocks::SharedBlocks, heads::Askers, waves::Waves};
 pub(crate) use self::{
     blocks::{Block, Shown, encode_block},
     follower::Follower,
@@ -32,8 +31,6 @@ const OUT_OF_TOUCH: Duration = Duration::from_secs(10);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Pulse {
     pub head: Position,
-    /// Of all the store writes that this relay has followed.
-    pub shown_bytes: u64,
     pub at: Duration,
     pub is_serving: bool,
 }
@@ -59,15 +56,13 @@ pub(crate) struct Log {
     pub blocks: SharedBlocks,
     view: RwLock<View>,
     head_askers: Askers,
-    inflow: Inflow,
     pulse: watch::Sender<Pulse>,
     alarm: std::sync::OnceLock<Alarm>,
 }
 
 impl Log {
     fn new(site: Arc<Site>, view: View, head_askers: Askers) -> Self {
-        let pulse =
-            Pulse { head: view.state.tip().position, shown_bytes: 0, at: site.host.now(), is_serving: true };
+        let pulse = Pulse { head: view.state.tip().position, at: site.host.now(), is_serving: true };
         let id = view.state.rosters().id();
         Self {
             id,
@@ -76,7 +71,6 @@ impl Log {
             blocks: SharedBlocks::default(),
             view: view.into(),
             head_askers,
-            inflow: Inflow::default(),
             pulse: watch::Sender::new(pulse),
             alarm: Default::default(),
         }
@@ -156,11 +150,10 @@ impl Log {
 
     fn beat(&self) {
         let (head, at) = (self.head().position, self.site.host.now());
-        let shown_bytes = self.view().tail.shown_bytes();
         let is_in_touch = self.site.router.is_in_touch(self.id);
         self.pulse.send_modify(|pulse| {
             let is_serving = is_in_touch && self.alarm.get().is_none() && !self.site.is_draining();
-            *pulse = Pulse { head, shown_bytes, at, is_serving };
+            *pulse = Pulse { head, at, is_serving };
         });
     }
 }

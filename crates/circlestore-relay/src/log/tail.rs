@@ -26,7 +26,6 @@ pub(crate) struct Tail {
     kept: VecDeque<Kept>,
     index: HashMap<Key, VecDeque<Position>>,
     weight: usize,
-    shown_bytes: u64,
     news: HashMap<UserId, News>,
     /// No circle's roster changes after this.
     any_roster: Position,
@@ -82,25 +81,12 @@ impl Kept {
 impl Tail {
     pub fn new(start: Tip) -> Self {
         let (kept, index, news) = Default::default();
-        Self {
-            start: start.mark(),
-            kept,
-            index,
-            weight: 0,
-            shown_bytes: 0,
-            news,
-            any_roster: Position::START,
-        }
+        Self { start: start.mark(), kept, index, weight: 0, news, any_roster: Position::START }
     }
 
     /// About how much memory its records take.
     pub fn weight(&self) -> usize {
         self.weight
-    }
-
-    /// What a socket that has been sent all its blocks has been sent.
-    pub fn shown_bytes(&self) -> u64 {
-        self.shown_bytes
     }
 
     /// Adds the next records, which the rosters include already.
@@ -111,7 +97,6 @@ impl Tail {
             kept.keys().for_each(|key| self.index.entry(key).or_default().push_back(position));
             kept.total_cost = self.kept.back().map_or(0, |last| last.total_cost) + kept.cost();
             self.weight += kept.weight;
-            self.shown_bytes += kept.shown.bytes() as u64;
             self.kept.push_back(kept);
         }
     }

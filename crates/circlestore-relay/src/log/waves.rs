@@ -33,22 +33,16 @@ impl Waves {
         self.groups[self.joined.fetch_add(1, Ordering::Relaxed) % GROUPS].subscribe()
     }
 
-    /// How many sessions there are, and how many bytes of blocks they have yet to be woken for.
-    pub fn load(&self, latest: Pulse) -> (u64, u64) {
-        self.groups.iter().fold((0, 0), |(sessions, unsent), group| {
-            let (count, heard) = (group.receiver_count() as u64, group.borrow().shown_bytes);
-            (sessions + count, unsent + count * latest.shown_bytes.saturating_sub(heard))
-        })
+    pub fn sessions(&self) -> usize {
+        self.groups.iter().map(watch::Sender::receiver_count).sum()
     }
 
     pub async fn run(&self, site: &Site, mut pulses: watch::Receiver<Pulse>) {
         let mut due = Duration::ZERO;
         while pulses.changed().await.is_ok() {
-            for group in &self.groups {
+            for group in self.groups.iter().filter(|group| !group.is_closed()) {
                 let pulse = *pulses.borrow();
-                if group.send_if_modified(|heard| std::mem::replace(heard, pulse) != pulse)
-                    && !group.is_closed()
-                {
+                if group.send_if_modified(|heard| std::mem::replace(heard, pulse) != pulse) {
                     let now = site.host.now();
                     due = due.max(now.saturating_sub(TIMER_STEP))
                         + site.limits.time_to_wake(group.receiver_count());

@@ -7,7 +7,7 @@ use circlestore_protocol::{
     VerifiedEntry, Wrap, Write, limits, message::Refusal,
 };
 
-use super::{Answer, Holding, Request, guard_turns::GuardTurns, opening_turn::OpeningTurn};
+use super::{Answer, Holding, Request, guard_turns::GuardTurns, inflow::Inflow, opening_turn::OpeningTurn};
 use crate::{
     host::millis,
     record::{FiledWrap, Filing, Tip, encoded_len},
@@ -31,12 +31,19 @@ pub(crate) struct Admission {
     /// The version of the floors that it was last pruned by.
     floors: u64,
     guard_turns: GuardTurns,
+    inflow: Inflow,
     opening_turn: OpeningTurn,
 }
 
 impl Admission {
     pub fn new(state: LogState) -> Self {
-        Self { state, floors: 0, guard_turns: GuardTurns::default(), opening_turn: OpeningTurn::default() }
+        Self {
+            state,
+            floors: 0,
+            guard_turns: GuardTurns::default(),
+            inflow: Inflow::default(),
+            opening_turn: OpeningTurn::default(),
+        }
     }
 
     pub fn tip(&self) -> Tip {
@@ -55,8 +62,8 @@ impl Admission {
     pub fn handle(&mut self, request: Request, moment: Moment) -> (Answer, Option<Filing>) {
         match request {
             Request::AskTurn(device) => (self.ask_turn(device, moment.now), None),
-            Request::Submit { signer, submission, holding } => self
-                .submit(signer, *submission, holding, moment)
+            Request::Submit { signer, submission, holding, cost } => self
+                .submit(signer, *submission, holding, cost, moment)
                 .unwrap_or_else(|refusal| (Answer::Refused { refusal, at: self.tip().position }, None)),
         }
     }
@@ -66,6 +73,7 @@ impl Admission {
         signer: PublicKeys,
         Submission { entry, wraps }: Submission,
         holding: Holding,
+        cost: Duration,
         moment: Moment,
     ) -> Result<(Answer, Option<Filing>), Refusal> {
         let entry = entry.trust(self.rosters().id(), signer);
@@ -76,6 +84,9 @@ impl Admission {
         }
         require(encoded_len(&*entry) <= limits::ENTRY_BYTES, Denial::Invalid)?;
         self.check_order(&entry)?;
+        if let Some(wait) = self.inflow.wait(cost, moment.now) {
+            return Err(Refusal::Busy { retry_ms: millis(wait) });
+        }
         match (entry.write(), entry.roster()) {
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
             (_, Some(roster)) => self.check_change(&entry, roster, &wraps, moment.unix_ms)?,
@@ -88,6 +99,7 @@ impl Admission {
             Holding::Unknown => return Err(Refusal::Busy { retry_ms: HOLD_RETRY_MS }),
         }
         let filing = self.file(entry, wraps, moment)?;
+        self.inflow.admitted(cost, moment.now);
         Ok((Answer::Saved(filing.record.receipt()), Some(filing)))
     }
 

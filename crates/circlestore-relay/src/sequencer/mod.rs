@@ -6,10 +6,11 @@
 
 mod admission;
 mod guard_turns;
+mod inflow;
 mod local;
 mod opening_turn;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use circlestore_protocol::{
@@ -32,6 +33,8 @@ pub enum Request {
         submission: Box<Submission>,
         /// What has become of what it relies on outside the log.
         holding: Holding,
+        /// If it is a store write that its device queued while offline, how long its relay takes to pass it on.
+        cost: Duration,
     },
     /// Let this device open the store's closed epoch.
     AskTurn(DeviceId),

@@ -34,6 +34,9 @@ pub(super) async fn enrol(
         None => return refuse(Refusal::MayNotCreate),
     };
     let submission = Submission { entry, wraps }.into();
-    let ticket = store.sequencer.ask(Request::Submit { signer, submission, holding: Holding::Held }).await;
+    let ticket = store
+        .sequencer
+        .ask(Request::Submit { signer, submission, holding: Holding::Held, cost: Default::default() })
+        .await;
     Ok(reply_to(ticket.await.or(Err(Farewell::Unavailable))?, 0, write))
 }

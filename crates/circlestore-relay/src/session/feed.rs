@@ -6,7 +6,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     Position,
     codec::encode,
-    message::{Farewell, Mark, ToDevice},
+    message::{Farewell, Mark, Refusal, ToDevice},
 };
 use futures_util::{FutureExt, Sink};
 
@@ -31,6 +31,7 @@ pub(super) struct Feed {
     log: Arc<Log>,
     reader: Reader,
     allowance: Arc<Allowance>,
+    pub arrival: Arc<Arrival>,
     number: u64,
     cadence: Duration,
     /// The device has been sent every roster change up to here.
@@ -52,6 +53,7 @@ impl Feed {
         head: Position,
     ) -> Self {
         Self {
+            arrival: Arrival::new(log.site.host.now()).into(),
             log,
             reader,
             number: allowance.connect(),
@@ -74,7 +76,6 @@ impl Feed {
         mut self,
         mut replies: Replies,
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
-        arrival: &Arrival,
     ) -> Result<Infallible, End> {
         let mut waves = self.log.waves.join();
         let (mut pulse, mut chunk) = (self.log.pulse(), None);
@@ -98,7 +99,7 @@ impl Feed {
             }
             outlet.flush().await?;
             if has_more {
-                arrival.note_catching_up(self.log.site.host.now());
+                self.arrival.prolong(self.log.site.host.now());
                 tokio::task::coop::consume_budget().await;
                 pulse = self.log.pulse();
                 continue;
@@ -145,6 +146,9 @@ impl Feed {
             let answer = Box::pin(outlet.await_read(self.look_up(reply))).await?;
             return Box::pin(outlet.send_missed(encode(&answer).into())).await;
         };
+        if let ToDevice::Refused { refusal: Refusal::Busy { retry_ms }, .. } = *message {
+            self.arrival.prolong(self.log.site.host.now() + Duration::from_millis(retry_ms.into()));
+        }
         self.owed = self.owed.max(match *message {
             ToDevice::Saved(receipt) => receipt.position,
             ToDevice::Refused { at, .. } => at,

@@ -105,13 +105,13 @@ async fn converse(
     };
     let Some((feed, requests, replies)) = greeted else { return Ok(()) };
     caller.get_or_init(|| requests.caller());
-    let arrival = Arrival::new(site.host.now());
+    let arrival = feed.arrival.clone();
     // This gives the receiving half a waker of its own, so that a wave does not poll the socket for nothing.
     let mut requests = FuturesUnordered::from_iter([requests.run(incoming, &arrival)]);
     let end = tokio::select! {
         biased;
         Some(end) = requests.next() => end,
-        Err(end) = feed.run(replies, outlet, &arrival) => end,
+        Err(end) = feed.run(replies, outlet) => end,
     };
     Err(end)
 }

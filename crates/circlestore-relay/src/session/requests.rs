@@ -1,13 +1,13 @@
 //! The receiving half of a live session. Signatures are verified here, so that they spread over cores and relays.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Denial, DeviceId, Position, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
+    Denial, DeviceId, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
     codec::{decode, encode},
     limits,
-    message::{Farewell, Refusal, ToDevice, ToRelay},
+    message::{Farewell, ToDevice, ToRelay},
 };
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
@@ -18,7 +18,6 @@ use super::{
     replies::{Awaited, ChunkReply, Lane, Replies, Reply},
 };
 use crate::{
-    host::millis,
     sequencer::{Answer, Holding, Request, Ticket},
     store::Store,
     trimming::hold_floor,
@@ -68,14 +67,8 @@ impl Requests {
         let later = |reply| async move { Ok(reply) }.boxed();
         Ok(Some(match decode(&message).or(Err(Farewell::BadMessage))? {
             ToRelay::Submit { attempt, submission } => {
-                let shared_bytes = submission.entry.write().filter(|it| it.in_store).map(|_| message.len());
-                match arrival.admit(&self.store.log, attempt, shared_bytes) {
-                    Ok(()) => self.submit(attempt, submission).await,
-                    Err(wait) => {
-                        let refusal = Refusal::Busy { retry_ms: millis(wait) };
-                        self.refuse(attempt, submission.entry.stamp.id, refusal, Position::START)
-                    }
-                }
+                let cost = self.cost_of(&submission, message.len(), arrival);
+                self.submit(attempt, submission, cost).await
             }
             ToRelay::AskTurn => await_answer(
                 self.store.sequencer.ask(Request::AskTurn(self.device)).await,
@@ -124,7 +117,22 @@ impl Requests {
         }
     }
 
-    async fn submit(&self, attempt: u32, Submission { entry, wraps }: Submission) -> Awaited<Reply> {
+    /// See [`Request::Submit`].
+    fn cost_of(&self, submission: &Submission, bytes: usize, arrival: &Arrival) -> Duration {
+        let (log, is_for_all) =
+            (&self.store.log, submission.entry.write().is_some_and(|write| write.in_store));
+        match is_for_all && arrival.is_under_way(log.site.host.now()) {
+            true => log.site.limits.time_to_pass_on(bytes, log.waves.sessions()),
+            false => Duration::ZERO,
+        }
+    }
+
+    async fn submit(
+        &self,
+        attempt: u32,
+        Submission { entry, wraps }: Submission,
+        cost: Duration,
+    ) -> Awaited<Reply> {
         let (log, id) = (&self.store.log, entry.stamp.id);
         let verified = if entry.author == self.device {
             entry.verify(log.id, self.keys)
@@ -142,19 +150,18 @@ impl Requests {
                 await_answer(
                     self.store
                         .sequencer
-                        .ask(Request::Submit { signer: self.keys, submission, holding })
+                        .ask(Request::Submit { signer: self.keys, submission, holding, cost })
                         .await,
                     attempt,
                     id,
                 )
             }
-            Err(denial) => self.refuse(attempt, id, denial.into(), log.head().position),
+            Err(denial) => {
+                log.site.metrics.count_refusal(denial.into());
+                let answer = Answer::Refused { refusal: denial.into(), at: log.head().position };
+                async move { Ok(Reply::Send(reply_to(answer, attempt, id).into())) }.boxed()
+            }
         }
-    }
-
-    fn refuse(&self, attempt: u32, id: WriteId, refusal: Refusal, at: Position) -> Awaited<Reply> {
-        self.store.log.site.metrics.count_refusal(refusal);
-        async move { Ok(Reply::Send(ToDevice::Refused { attempt, id, refusal, at }.into())) }.boxed()
     }
 }
 

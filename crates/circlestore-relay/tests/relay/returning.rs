@@ -77,26 +77,27 @@ fn say_hello(world: &mut World, who: usize) -> ConnectionId {
 }
 
 #[test]
-fn queued_writes_wait_while_blocks_are_unsent_and_live_ones_do_not() {
-    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
-    let limits = Limits { blocks_per_second: 10, unsent_bytes: 2000, ..Limits::default() };
-    world.relay = circlestore_relay::Stepped::new(world.engine.clone(), limits, 1);
-    [ADA, cy].into_iter().for_each(|who| _ = world.reconnect(who));
+fn queued_writes_to_the_store_are_let_in_at_a_pace_and_no_others_wait() {
+    let (mut world, bob, _, circle) =
+        World::with_circle(Limits { queued_bytes_per_second: 2000, ..Limits::default() });
     world.pass(5000);
-    (0..30).for_each(|_| _ = world.write(ADA, &[STORE]));
-
+    world.disconnect(bob);
     world.reconnect(bob);
-    world.write(bob, &[circle.into()]);
-    let (queued, behind_it) = (world[bob].write(&[STORE]), world[bob].write(&[circle.into()]));
-    for write in [&queued, &behind_it] {
-        assert!(matches!(world.submit(bob, write), Err(Refusal::Busy { .. })));
-    }
-    world.write(ADA, &[STORE]);
+    let offer = |world: &mut World| {
+        let write = world[bob].write(&[STORE]);
+        world.submit(bob, &write).err()
+    };
+    let refusals: Vec<_> = (0..40).map(|_| offer(&mut world)).collect();
+    assert_eq!(refusals[..3], [None; 3]);
+    let Some(Refusal::Busy { retry_ms }) = refusals[39] else { panic!("{refusals:?}") };
 
-    world.pass(500);
-    world.send(bob, &ToRelay::Submit { attempt: 2, submission: queued });
-    assert!(matches!(world.answer(bob), Some(ToDevice::Saved(_))));
+    world.write(bob, &[circle.into()]);
+    (0..40).for_each(|_| _ = world.write(ADA, &[STORE]));
+    world.pass(retry_ms.into());
+    assert_eq!(offer(&mut world), None);
+    assert!((0..40).any(|_| offer(&mut world).is_some()), "waiting does not make its writes live ones");
 }
+
 #[test]
 fn a_device_hears_that_it_is_removed_before_it_is_refused_a_chunk() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits::default());

@@ -80,7 +80,7 @@ impl Batch<'_> {
         }
         if self.session.passing_over {
             self.pass_over(through.position);
- return Ok(());
+            return Ok(());
         }
         if self.database.progress.missing.is_none() {
             self.database.progress.missing = self.store_key_missing_for(&writes)?;
@@ -106,7 +106,8 @@ impl Batch<'_> {
     /// A device that is revoked in the middle of a jump can load no more. It connects again, and is then sent the log
     /// up to its revocation, like one that was revoked while it was away.
     fn pass_over(&mut self, through: Position) {
-        self.session.over |= self.knowledge.rosters.access(self.identity.id(), Audience::Store, through).is_none();
+        self.session.over |=
+            self.knowledge.rosters.access(self.identity.id(), Audience::Store, through).is_none();
     }
 
     /// The data cursor moves by whole blocks, so one that needs a missing key waits whole.
