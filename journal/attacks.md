@@ -29,7 +29,8 @@ member keep an admin from revoking her, which was the stated remedy for every su
 
 The first test of the asks passed on the unfixed code: with one epoch, each answer emptied the list before the next ask.
 With two it failed. The first fix for epochs counted only refusals as setbacks, and a second attack got round it: a member
-who follows each honest opening with one that has no wraps causes no refusal at all. Openings now count too.
+who follows each honest opening with one that has no wraps causes no refusal at all. Openings now count too. A third
+came with a later change, which made a device that lacks a key connect again at each opening: it never got as far as sending.
 
 Pacing openings at the relay was considered and not built: it would also delay honest removals.
 

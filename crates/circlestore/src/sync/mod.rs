@@ -131,7 +131,8 @@ impl Syncer {
         self.recover()?;
         self.left_unanswered =
             !self.session.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
-        self.session = Session::default();
+        // Whoever causes them can also make the device connect again.
+        self.session.pipeline.setbacks = std::mem::take(&mut self.session).pipeline.setbacks;
         self.greeting.connected();
         Ok(())
     }

@@ -68,6 +68,17 @@ fn a_base_with_no_runs_does_not_keep_a_newcomer_loading_for_ever() {
 }
 
 #[test]
+fn a_base_that_names_a_chunk_twice_does_not_keep_a_newcomer_loading_for_ever() {
+    let (mut stage, mallory, circle) = circle_with_mallory();
+    add_notes(&mallory.device, circle, 9000);
+    publish(&mut stage, &mallory, |manifest| {
+        let first = manifest.runs[0][0];
+        manifest.runs[0].push(first);
+    });
+    assert_a_newcomer_loads(&mut stage, circle, 10_000);
+}
+
+#[test]
 fn more_empty_tiers_than_a_loader_can_refuse_do_not_keep_it_loading_for_ever() {
     let (mut stage, mallory, circle) = circle_with_mallory();
     publish(&mut stage, &mallory, |_| {});

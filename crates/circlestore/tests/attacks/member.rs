@@ -1,6 +1,6 @@
 //! One member against the others, with an honest relay.
 
-use circlestore::{Audience, Device, Epoch, Invitation, Position, Standing, Value};
+use circlestore::{Audience, Device, Epoch, Invitation, Position, Standing, Value, WriteId};
 use circlestore_protocol::{Body, Change, Denial, Intent, Role, Submission};
 use circlestore_rows::{Part, schema::TableId};
 
@@ -20,7 +20,7 @@ fn open(audience: Audience) -> Intent {
     Intent::Open { audience, void: Vec::new() }
 }
 
-fn state(device: &Device, id: circlestore::WriteId) -> Vec<Value> {
+fn state(device: &Device, id: WriteId) -> Vec<Value> {
     column(device, &format!("SELECT state FROM circlestore_outbox WHERE id = '{id}'"))
 }
 
@@ -150,6 +150,30 @@ fn a_member_who_follows_each_opening_with_a_keyless_one_can_be_revoked_from_behi
     });
     assert_eq!(standing.unwrap(), Standing::Current);
     assert_eq!(column(&ada, "SELECT DISTINCT state FROM circlestore_outbox"), ["applied".into()]);
+}
+
+#[test]
+fn a_member_who_withholds_a_key_and_keeps_opening_epochs_can_be_revoked() {
+    let mut stage = Stage::new();
+    let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
+    let mut keyless = mallory.change(&stage, &open(STORE));
+    keyless.wraps.iter_mut().filter(|wrap| wrap.recipient == ada.id()).for_each(|wrap| wrap.bytes.clear());
+    mallory.submit(&mut stage, keyless).unwrap();
+    let write = mallory.write(&stage, WriteId([1; 8]), [(STORE, Vec::new())].into());
+    mallory.submit(&mut stage, write).unwrap();
+    let stuck = Standing::BadKey(STORE, Epoch(1));
+    assert_eq!(stage.sync_with(&ada, |_, _| {}).unwrap(), stuck);
+
+    let revocation = ada.revoke(&[mallory.device.user().unwrap()], &[]).unwrap();
+    let standing = stage.sync_with(&ada, |stage, messages| {
+        if !messages.is_empty() && mallory.is_in(stage) {
+            let mut unchained = mallory.change(stage, &open(STORE));
+            let Change::Open(opening) = change_in(&mut unchained) else { unreachable!() };
+            opening.back.clear();
+            mallory.submit(stage, unchained).unwrap();
+        }
+    });
+    assert_eq!((standing.unwrap(), state(&ada, revocation)), (stuck, vec!["applied".into()]));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use circlestore_protocol::{Audience, Chain, Epoch, Position, Terms, limits};
 
 use crate::{
     Error, Event, Result,
+    database::Task,
     sync::{batch::Batch, knowledge::Knowledge},
 };
 
@@ -87,12 +88,23 @@ impl Batch<'_> {
     /// Starts again with an audience that is waiting for a key, since a later checkpoint may do without that one.
     pub fn look_past_missing_key(&mut self, audience: Audience) -> Result<()> {
         let Some(circle) = audience.circle() else {
-            // The store's offer comes only with a greeting.
-            self.session.over |= self.database.progress.missing.is_some();
+            self.greet_again_if_keyless();
             return Ok(());
         };
         let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
         if load.is_some_and(|load| load.missing.is_some()) { self.reload(circle, None) } else { Ok(()) }
+    }
+
+    /// The store's offer comes only with a greeting. Any member can cause this, so a waiting change gets time to go out.
+    fn greet_again_if_keyless(&mut self) {
+        if self.database.progress.missing.is_none() {
+            return;
+        }
+        if self.database.outbox.items().iter().any(|item| matches!(item.task, Task::Change(_))) {
+            self.session.downloads.rest(Audience::Store);
+        } else {
+            self.session.over = true;
+        }
     }
 
     pub(super) fn await_key(&mut self, audience: Audience, epoch: Epoch) {
