@@ -119,6 +119,14 @@ pub enum Command {
         audience: String,
     },
 
+    /// Only where there is a file system.
+    #[cfg(feature = "native")]
+    Export {
+        file: std::path::PathBuf,
+    },
+    /// The file that `export` would write.
+    ExportBytes,
+
     OutboxItem {
         id: String,
     },

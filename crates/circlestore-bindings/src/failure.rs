@@ -19,7 +19,7 @@ impl Failure {
         Self { name: "BadArgument", message: format!("{problem}; correct the call") }
     }
 
-    /// For a sync while the app has taken the device offline.
+    /// For a sync or an audit while the app has taken the device offline.
     pub fn offline() -> Self {
         Self {
             name: "RelayUnreachable",

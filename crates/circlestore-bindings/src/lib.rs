@@ -6,6 +6,8 @@
 //! The host chooses how the device syncs: `Native` uses the library's own thread and sockets, and a [`Follower`] tells
 //! a host with no threads, such as a browser, what to do with its socket and its timer.
 
+mod audit;
+mod auditor;
 mod command;
 mod failure;
 mod follower;
@@ -18,6 +20,8 @@ mod session;
 mod value;
 mod waiters;
 
+pub use audit::{Log, LogEntry, LogRequest, LoggedChange};
+pub use auditor::Auditor;
 pub use command::Command;
 pub use failure::Failure;
 pub use follower::{Action, Follower};

@@ -8,7 +8,7 @@ use std::{
 
 use circlestore::{Audience, Device, Following, Options};
 
-use crate::{Connection, Enrolment, Failure, Notice, Opening, Session, Tell};
+use crate::{Connection, Enrolment, Failure, Log, LogRequest, Notice, Opening, Session, Tell};
 
 /// What a binding with threads and a file system needs beside a [`Session`]. Any thread may use it.
 pub struct Native {
@@ -56,10 +56,18 @@ impl Native {
 
     /// Blocks as [`Device::sync`] does. One that has begun goes on when the device is taken offline.
     pub fn sync(&self, timeout: Option<Duration>) -> Result<(), Failure> {
-        if self.following().is_none() {
-            return Err(Failure::offline());
-        }
+        self.require_online()?;
         Ok(self.device.sync(timeout)?)
+    }
+
+    /// Blocks as [`Device::log`] does.
+    pub fn log(&self, request: &LogRequest) -> Result<Log, Failure> {
+        self.require_online()?;
+        Ok(self.device.log(&request.query(&self.device)?)?.into())
+    }
+
+    fn require_online(&self) -> Result<(), Failure> {
+        if self.following().is_none() { Err(Failure::offline()) } else { Ok(()) }
     }
 
     fn following(&self) -> MutexGuard<'_, Option<Following>> {

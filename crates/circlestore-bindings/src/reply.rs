@@ -6,8 +6,8 @@ use circlestore::{ResultSet, Value, WriteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failure,
-    value::{read_rows, write_rows},
+    Failure, Log,
+    value::{read_rows, write_bytes, write_rows},
 };
 
 /// What a command returned. Its JSON does not name the variant, since the caller knows what it asked.
@@ -25,6 +25,10 @@ pub enum Reply {
     Invitation(Invitation),
     OutboxItem(OutboxItem),
     Status(Status),
+    Log(Log),
+    Position(u64),
+    /// Base64 in JSON.
+    Bytes(#[serde(serialize_with = "write_bytes")] Vec<u8>),
 }
 
 /// A result whose JSON is `{"value": …}` or `{"failure": {"name": …, "message": …}}`.

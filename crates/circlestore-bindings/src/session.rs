@@ -169,6 +169,9 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             device.trust_keeper(device.find_user(&user)?, trusted)?.into()
         }
         Command::Reset { audience } => device.reset(device.find_audience(&audience)?)?.into(),
+        #[cfg(feature = "native")]
+        Command::Export { file } => Reply::Position(device.export(&file)?.0),
+        Command::ExportBytes => Reply::Bytes(export_in_memory(device)?),
         Command::OutboxItem { id } => {
             let item = device.outbox_item(parse(&id)?)?.ok_or_else(|| Failure::unknown_item(&id))?;
             Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))
@@ -182,6 +185,12 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         | Command::Watch { .. }
         | Command::Unwatch { .. } => unreachable!("the session runs these itself"),
     })
+}
+
+fn export_in_memory(device: &Device) -> circlestore::Result<Vec<u8>> {
+    let mut plain = rusqlite::Connection::open_in_memory()?;
+    device.export_into(&mut plain)?;
+    Ok(plain.serialize(rusqlite::MAIN_DB)?.to_vec())
 }
 
 fn parse<Id: FromStr<Err: Display>>(text: &str) -> Result<Id, Failure> {

@@ -80,6 +80,10 @@ pub(crate) fn write_rows<S: Serializer>(rows: &[Vec<Value>], serializer: S) -> R
     serializer.collect_seq(rows.iter().map(|row| row.iter().map(Outgoing).collect::<Vec<_>>()))
 }
 
+pub(crate) fn write_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&BASE64.encode(bytes))
+}
+
 pub(crate) fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<Value>>, D::Error> {
     #[derive(Deserialize)]
     struct Row(#[serde(deserialize_with = "read_values")] Vec<Value>);

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use circlestore::{Audience, Deed, Device, Log, LogEntry, LogQuery, Position, ResultSet, Subject};
+use circlestore::{Audience, Device, Log, LogEntry, LogQuery, Position, ResultSet, Subject};
 use serde_json::{Value, json};
 
 use crate::{Output, Result, progress, table};
@@ -70,17 +70,6 @@ pub fn export(device: &Device, file: &Path, output: Output) -> Result<()> {
     output.reply(json!({ "file": file.to_string_lossy(), "position": position.0 }), text)
 }
 
-/// The change, its table and its content, for each thing that the entry did.
-fn changes(deed: &Deed) -> Vec<(&str, Option<&str>, String)> {
-    match deed {
-        Deed::Rows(rows) if rows.is_empty() => vec![("none", None, "{}".into())],
-        Deed::Rows(rows) => rows.iter().map(|it| (it.change, Some(&*it.table), it.content.clone())).collect(),
-        Deed::Migration(ddl) => vec![("migrate", None, json!({ "ddl": ddl }).to_string())],
-        Deed::Roster { change, content } => vec![(change, None, content.clone())],
-        Deed::Unreadable => vec![("unreadable", None, "{}".into())],
-    }
-}
-
 /// The time is a relay's word, and so may be any number.
 fn time(entry: &LogEntry) -> String {
     const END_OF_9999: u64 = 253_402_300_799;
@@ -89,7 +78,7 @@ fn time(entry: &LogEntry) -> String {
 }
 
 fn to_json(entry: &LogEntry) -> Value {
-    let changes = changes(&entry.deed).into_iter().map(|(change, table, content)| {
+    let changes = entry.deed.changes().into_iter().map(|(change, table, content)| {
         let content: Value = serde_json::from_str(&content).unwrap_or_default();
         json!({ "change": change, "table": table, "content": content })
     });
@@ -107,7 +96,7 @@ fn to_json(entry: &LogEntry) -> Value {
 
 fn to_table(log: &Log) -> ResultSet {
     let rows = log.entries.iter().flat_map(|entry| {
-        changes(&entry.deed).into_iter().map(move |(change, table, content)| {
+        entry.deed.changes().into_iter().map(move |(change, table, content)| {
             let who = entry.user_name.clone().unwrap_or_else(|| entry.user.to_string());
             let what = table.map_or(change.to_owned(), |table| format!("{change} {table}"));
             let verdict = entry.error.unwrap_or("applied").to_owned();

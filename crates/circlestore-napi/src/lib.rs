@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use circlestore_bindings::{Answer, Failure, Native, Notice};
+use circlestore_bindings::{Answer, Failure, Native, Notice, Reply};
 use napi::{
     Status,
     bindgen_prelude::FnArgs,
@@ -27,6 +27,7 @@ type Callback = ThreadsafeFunction<Message, (), Message, Status, false>;
 enum Job {
     Run(String),
     Sync(Option<Duration>),
+    Log(String),
     SetOnline(bool),
     Close,
 }
@@ -67,6 +68,12 @@ impl Core {
         self.queue(request, Job::Sync(timeout_ms.map(|ms| Duration::from_millis(ms.into()))));
     }
 
+    /// Answers with an audit. Commands go on meanwhile.
+    #[napi]
+    pub fn log(&self, request: u32, query: String) {
+        self.queue(request, Job::Log(query));
+    }
+
     /// Starts or stops following.
     #[napi]
     pub fn set_online(&self, request: u32, online: bool) {
@@ -102,6 +109,11 @@ fn serve(native: Arc<Native>, queue: &mpsc::Receiver<(u32, Job)>, outlet: &Outle
             Job::Sync(timeout) => {
                 let (native, outlet) = (native.clone(), outlet.clone());
                 std::thread::spawn(move || outlet.answer(request, move || native.sync(timeout)));
+            }
+            Job::Log(query) => {
+                let (native, outlet) = (native.clone(), outlet.clone());
+                let read = move || native.log(&serde_json::from_str(&query)?).map(Reply::Log);
+                std::thread::spawn(move || outlet.answer(request, read));
             }
             Job::SetOnline(online) => {
                 native.set_online(online);

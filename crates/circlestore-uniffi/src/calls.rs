@@ -138,6 +138,16 @@ impl Core {
         self.queue.run(Command::Status).await
     }
 
+    /// Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position.
+    pub async fn export_to(&self, file: String) -> Result<u64> {
+        self.queue.run(Command::Export { file: file.into() }).await
+    }
+
+    /// The file that an export would write, in memory.
+    pub async fn export_bytes(&self) -> Result<Vec<u8>> {
+        self.queue.run(Command::ExportBytes).await
+    }
+
     /// The relays that this device tries, in turn.
     pub async fn relays(&self) -> Result<Vec<String>> {
         self.queue.run(Command::Relays).await

@@ -2,7 +2,8 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use circlestore_bindings::{Command, Connection, Enrolment, Identity};
+use circlestore::Value;
+use circlestore_bindings::{Command, Connection, Enrolment, Failure, Identity, Log, LogRequest, Native};
 use futures_timer::Delay;
 use futures_util::future::select;
 use tokio::sync::{RwLock, oneshot};
@@ -25,7 +26,7 @@ pub struct Core {
     pub(crate) queue: Queue,
     pub(crate) listeners: Arc<Listeners>,
     identity: Identity,
-    /// Shared by the syncs under way. Going offline waits for them, or they would open connections of their own.
+    /// Shared by the syncs and audits under way. Going offline waits for them, or they would open connections of their own.
     syncs: Arc<RwLock<()>>,
 }
 
@@ -50,7 +51,7 @@ impl Core {
         let ready = async {
             if is_new {
                 set_online(&queue, true).await?;
-                sync(&queue, &syncs, None).await?;
+                on_a_thread(&queue, &syncs, |native| native.sync(None)).await?;
             }
             set_online(&queue, options.online).await?;
             queue.run(Command::Identity).await
@@ -104,7 +105,27 @@ impl Core {
     /// timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
     #[uniffi::method(default(timeout = None))]
     pub async fn sync(&self, timeout: Option<Duration>) -> Result<()> {
-        sync(&self.queue, &self.syncs, timeout).await
+        on_a_thread(&self.queue, &self.syncs, move |native| native.sync(timeout)).await
+    }
+
+    /// Asks a relay who changed an audience's rows, and when, as far as this device has synced.
+    pub async fn log_values(
+        &self,
+        audience: String,
+        table: Option<String>,
+        key: Vec<Value>,
+        after: u64,
+        limit: u32,
+    ) -> Result<Log> {
+        let request = LogRequest { audience, table, key, after, limit, roster: false };
+        on_a_thread(&self.queue, &self.syncs, move |native| native.log(&request)).await
+    }
+
+    /// Asks a relay who changed an audience's members, devices and keys, and when.
+    #[uniffi::method(default(audience = "store", after = 0, limit = 1000))]
+    pub async fn roster_log(&self, audience: String, after: u64, limit: u32) -> Result<Log> {
+        let request = LogRequest { audience, after, limit, roster: true, ..LogRequest::default() };
+        on_a_thread(&self.queue, &self.syncs, move |native| native.log(&request)).await
     }
 
     /// Waits until an item is durable on the relays, and fails with its reason if it is rejected instead.
@@ -142,13 +163,17 @@ async fn set_online(queue: &Queue, online: bool) -> Result<()> {
         .await
 }
 
-/// It blocks, so it gets a thread of its own, and commands go on meanwhile.
-async fn sync(queue: &Queue, syncs: &Arc<RwLock<()>>, timeout: Option<Duration>) -> Result<()> {
+/// What blocks on the network gets a thread of its own, and commands go on meanwhile.
+async fn on_a_thread<T: Send + 'static>(
+    queue: &Queue,
+    syncs: &Arc<RwLock<()>>,
+    wait: impl FnOnce(&Native) -> std::result::Result<T, Failure> + Send + 'static,
+) -> Result<T> {
     let under_way = gated(syncs.clone().read_owned()).await;
     let native = queue.ask(|worker| Ok(worker.native.clone())).await?;
     let (answer, synced) = oneshot::channel();
     std::thread::spawn(move || {
-        let result = native.sync(timeout);
+        let result = wait(&native);
         drop((native, under_way));
         let _ = answer.send(result);
     });

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use circlestore::Value;
-use circlestore_bindings::{self as bindings, Connection, Failure, Identity, Invitation, Reply, Rows};
+use circlestore_bindings::{
+    self as bindings, Connection, Failure, Identity, Invitation, Log, LogEntry, LoggedChange, Reply, Rows,
+};
 
 use crate::error::{CirclestoreError, Result};
 
@@ -39,6 +41,36 @@ pub struct Identity {
 pub struct Invitation {
     pub code: String,
     pub id: String,
+}
+
+/// What an audit found: the entries after the position `after`, oldest first, but for so many `left_out`.
+#[uniffi::remote(Record)]
+pub struct Log {
+    pub entries: Vec<LogEntry>,
+    pub after: u64,
+    pub left_out: u64,
+    pub proven_whole: bool,
+}
+
+/// One write or roster change. `saved_at` is in seconds since 1970, by the relay's clock, and `error` is why it lost.
+#[uniffi::remote(Record)]
+pub struct LogEntry {
+    pub position: u64,
+    pub saved_at: u64,
+    pub id: String,
+    pub user: String,
+    pub name: Option<String>,
+    pub device: String,
+    pub error: Option<String>,
+    pub changes: Vec<LoggedChange>,
+}
+
+/// One thing that an entry asked for. `content` is a JSON object.
+#[uniffi::remote(Record)]
+pub struct LoggedChange {
+    pub change: String,
+    pub table: Option<String>,
+    pub content: String,
 }
 
 /// Offline is by request. A device that has lost its relay is connecting.
@@ -109,6 +141,8 @@ macro_rules! replies {
 
 replies! {
     (): Reply::Nothing => (),
+    u64: Reply::Position(position) => position,
+    Vec<u8>: Reply::Bytes(bytes) => bytes,
     bool: Reply::Flag(flag) => flag,
     String: Reply::Id(id) => id,
     Vec<String>: Reply::Texts(texts) => texts,

@@ -4,6 +4,7 @@
 //! which must not call back into the core. During a transaction, the worker may call only `Core::run`.
 #![cfg(all(target_family = "wasm", target_os = "unknown"))]
 
+mod audit;
 mod entropy;
 mod storage;
 
@@ -14,7 +15,7 @@ use circlestore_bindings::{Action, Answer, Enrolment, Failure, Follower, Notice,
 use js_sys::Uint8Array;
 use wasm_bindgen::prelude::*;
 
-use crate::entropy::BrowserEntropy;
+use crate::{audit::Audit, entropy::BrowserEntropy};
 
 #[wasm_bindgen]
 extern "C" {
@@ -108,6 +109,16 @@ impl Core {
             Some(follower) => follower.sync(now() as u64, id, timeout_ms.map(Into::into)),
             None => self.act(vec![Action::Synced(id, Err(Failure::offline()))]),
         }
+    }
+
+    /// Prepares an audit, for which the worker opens another socket. What it throws is an answer's JSON.
+    pub fn audit(&self, query: &str) -> Result<Audit, String> {
+        let audit = self
+            .follower
+            .as_ref()
+            .ok_or_else(Failure::offline)
+            .and_then(|_| Audit::new(self.session.device(), query));
+        audit.map_err(|failure| Answer::Failure(failure).to_json())
     }
 
     /// Takes in the socket's messages.

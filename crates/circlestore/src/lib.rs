@@ -26,10 +26,13 @@
 
 mod database;
 mod device;
+#[cfg(feature = "encryption")]
+pub mod encryption;
 mod enrolment;
 mod entropy;
 mod error;
 mod event;
+mod export;
 mod live;
 mod local;
 mod membership;
@@ -47,13 +50,15 @@ pub use circlestore_protocol::{
 };
 pub use circlestore_rows::{Entropy, LoggedChange, NewConflicts, ResultSet, Value, schema};
 pub use device::Device;
+#[cfg(feature = "encryption")]
+pub use encryption::FolderKey;
 pub use enrolment::NewStore;
 pub use error::{Error, KeyProblem, Result, Tampering};
 pub use event::Event;
 pub use live::{Subscription, Watch};
 pub use membership::Invitation;
 #[cfg(feature = "native")]
-pub use net::{FolderKey, Following, Milestone, Options, SystemEntropy};
+pub use net::{Following, Milestone, Options, SystemEntropy};
 pub use open_transaction::OpenTransaction;
 pub use receipt::{Receipt, Ticket};
 pub use status::{AudienceState, AudienceStatus, ItemState, OutboxItem, Status};

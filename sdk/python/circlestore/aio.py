@@ -158,6 +158,22 @@ class Device:
         """Moves a row and its descendants to another audience. `key` leaves out the audience."""
         return await self._core.move_row_values(table, to_core(key), source, destination)
 
+    async def log(
+        self,
+        table: str | None = None,
+        key: Sequence[Value] = (),
+        *,
+        audience: str = "store",
+        after: int = 0,
+        limit: int = 1000,
+    ) -> core.Log:
+        """Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced."""
+        return await self._core.log_values(audience, table, to_core(key), after, limit)
+
+    async def export(self, file: Folder) -> int:
+        """Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position."""
+        return await self._core.export_to(os.fspath(file))
+
     @property
     def connection(self) -> core.Connection:
         """Whether the device is in touch with a relay."""
@@ -192,6 +208,8 @@ class Device:
     saved = _as_it_is(core.Core.saved)
     verdict = _as_it_is(core.Core.verdict)
     dismiss = _as_it_is(core.Core.dismiss)
+    roster_log = _as_it_is(core.Core.roster_log)
+    export_bytes = _as_it_is(core.Core.export_bytes)
     status = _as_it_is(core.Core.status)
     relays = _as_it_is(core.Core.relays)
     set_relays = _as_it_is(core.Core.set_relays)

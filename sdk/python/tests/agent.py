@@ -38,6 +38,10 @@ def table(rows):
     return [[to_json(value) for value in row.values()] for row in rows]
 
 
+def deeds(log):
+    return [[entry.name, entry.error, *(it.change for it in entry.changes)] for entry in log.entries]
+
+
 class Agent:
     def __init__(self, folder):
         self.folder, self.device, self.live = folder, None, None
@@ -46,7 +50,8 @@ class Agent:
         device = self.device
         match request:
             case {"call": "create", "relays": relays, "schema": schema, "user": user}:
-                self.device = Device.create(self.folder, relays=relays, schema=schema, user=user)
+                token = request.get("token")
+                self.device = Device.create(self.folder, relays=relays, schema=schema, user=user, token=token)
             case {"call": "join", "code": code}:
                 self.device = Device.join(self.folder, code)
             case {"call": "open"}:
@@ -81,6 +86,14 @@ class Agent:
                 return device.add_members(circle, users)
             case {"call": "removeMembers", "circle": circle, "users": users}:
                 return device.remove_members(circle, users)
+            case {"call": "migrate", "ddl": ddl}:
+                return device.migrate(ddl)
+            case {"call": "log", "audience": audience, "table": name, "key": key}:
+                return deeds(device.log(name, [from_json(value) for value in key], audience=audience))
+            case {"call": "log", "audience": audience}:
+                return deeds(device.roster_log(audience))
+            case {"call": "export", "file": file}:
+                device.export(file)
             case {"call": "digests"}:
                 return {audience: status.digest for audience, status in device.status().audiences.items()}
             case {"call": "timeCommits", "sql": sql, "count": count}:

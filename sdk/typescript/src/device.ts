@@ -4,7 +4,7 @@ import { isolated, type Listeners } from "./listeners.js";
 import { transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
-import { decodeRows, encodeValue, type JsonRows } from "./values.js";
+import { decodeRows, encodeValue, fromBase64, type JsonRows } from "./values.js";
 
 /** No event comes when another process does the syncing, so whoever waits for an item also looks this often. */
 const LOOK_AGAIN_MS = 1000;
@@ -202,6 +202,23 @@ export class Device {
   /** Where this device stands, read with no network. */
   status(): Promise<T.Status> {
     return this.#run("status");
+  }
+
+  /** Asks a relay who changed some rows or a roster, and when, as far as this device has synced. */
+  async log(query: T.LogQuery = {}): Promise<T.Log> {
+    const request = { ...query, key: query.key?.map(encodeValue) };
+    const started = await this.#inTurn(async () => ({ done: this.#host.log(request) }));
+    return started.done as Promise<T.Log>;
+  }
+
+  /** Node only: writes all that the device shows to a new SQLite file, not encrypted. Returns its position. */
+  export(file: string): Promise<number> {
+    return this.#run("export", { file });
+  }
+
+  /** The file that `export` would write, in memory. */
+  async exportBytes(): Promise<Uint8Array> {
+    return fromBase64(await this.#run("exportBytes"));
   }
 
   /** The relays that this device tries, in turn. */

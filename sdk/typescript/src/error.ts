@@ -85,6 +85,7 @@ export type DeviceErrorName =
   | "InsecureRelay"
   | "AmbiguousName"
   | "UnknownCircle"
+  | "UnknownTable"
   | "UnknownItem";
 
 /** The same words as in Rust and on the command line. */

@@ -42,6 +42,8 @@ export interface Host {
   run(command: Command): Promise<unknown>;
   /** Waits until the device is current. Commands go on meanwhile. */
   sync(timeoutMs: number | undefined): Promise<void>;
+  /** Reads an audit from a relay. Commands go on meanwhile. */
+  log(query: object): Promise<unknown>;
   /** With no argument, connects unless another tab has chosen otherwise. */
   setOnline(online?: boolean): Promise<void>;
   close(): Promise<void>;

@@ -110,6 +110,50 @@ export type DeviceEvent =
   /** The connection changed. `error` says why it was lost. */
   | { type: "connection"; state: Connection; error: CirclestoreError | null };
 
+/** What to read of one audience's log. */
+export interface LogQuery {
+  /** A circle's id or name. By default, the store. */
+  audience?: string;
+  /** Only this table's rows. */
+  table?: string;
+  /** Only the row of `table` with this primary key, less its audience. */
+  key?: readonly Parameter[];
+  /** Changes to members, devices and keys, and not to rows. */
+  roster?: boolean;
+  /** Only what came after this position. */
+  after?: number;
+  /** Only so many of the latest entries: by default, 1,000. */
+  limit?: number;
+}
+
+/** What an audit found. */
+export interface Log {
+  /** Oldest first. */
+  entries: LogEntry[];
+  /** It covers what came after this position: the one asked for, or the last that the relay has trimmed. */
+  after: number;
+  /** How many older entries the limit left out. */
+  leftOut: number;
+  /** Whether it is certain that the relay left nothing out. */
+  provenWhole: boolean;
+}
+
+/** One write or roster change, whose signature has been checked. */
+export interface LogEntry {
+  position: number;
+  /** In seconds since 1970, by the relay's clock. */
+  savedAt: number;
+  id: string;
+  user: string;
+  /** The user's name, also if they have since been revoked. */
+  name: string | null;
+  device: string;
+  /** Why it lost, if it did. */
+  error: ErrorName | null;
+  /** What it asked for. `content` is a JSON object. */
+  changes: { change: string; table: string | null; content: string }[];
+}
+
 /** A one-time code. It works once its outbox item is saved. */
 export interface Invitation {
   code: string;

@@ -14,7 +14,8 @@ use std::{
 use parking_lot::Mutex;
 use rusqlite::{Connection, hooks::Wal, wal::CheckpointMode};
 
-use super::{FolderKey, encryption::unlock};
+use super::folder::unlock;
+use crate::FolderKey;
 
 /// A durable commit syncs all of the log that is unsynced, so no more pages than this are left to gather.
 const UNSYNCED: i32 = 500;

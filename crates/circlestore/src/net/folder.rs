@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 use tokio::sync::Notify;
 
-use super::{Options, encryption::unlock, flusher::Flusher, giving_way::take_down_sign};
-use crate::{Error, Result};
+use super::{Options, flusher::Flusher, giving_way::take_down_sign};
+use crate::{Error, FolderKey, Result, encryption};
 
 pub(super) const DATABASE: &str = "circlestore.db";
 const LOCK: &str = "sync.lock";
@@ -163,7 +163,11 @@ impl Tenancy {
     }
 }
 
-pub(super) fn connect(file: &Path) -> rusqlite::Result<Connection> {
+pub(super) fn unlock(file: &Path, key: Option<&FolderKey>) -> Result<Connection> {
+    encryption::unlock(|| connect(file), key)
+}
+
+fn connect(file: &Path) -> rusqlite::Result<Connection> {
     let mut connection =
         Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
     let file = file.to_owned();

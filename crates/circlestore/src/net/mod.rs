@@ -2,7 +2,6 @@
 
 mod audit;
 mod driver;
-mod encryption;
 mod export;
 mod flusher;
 mod folder;
@@ -11,6 +10,7 @@ mod link;
 mod lookout;
 mod options;
 mod proxy;
+mod rekey;
 
 use std::{
     path::Path,
@@ -25,7 +25,6 @@ use tokio::sync::Notify;
 pub(crate) use self::folder::Folder;
 use self::{driver::Goal, link::Dialer};
 pub use self::{
-    encryption::FolderKey,
     lookout::Milestone,
     options::{Options, SystemEntropy},
 };

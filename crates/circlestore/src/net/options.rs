@@ -11,7 +11,7 @@ use circlestore_rows::Entropy;
 #[derive(Debug, Clone, Default)]
 pub struct Options {
     /// Encrypts a new folder, and opens one that was made with it. [`crate::Device::change_key`] is for the rest.
-    pub key: Option<super::FolderKey>,
+    pub key: Option<crate::FolderKey>,
     /// Allows `ws://` to another machine. Rows stay sealed, but anyone on the path sees what a relay sees, and can
     /// act as a dishonest one.
     pub allow_plain: bool,

@@ -63,6 +63,18 @@ extension Core {
         try await moveRowValues(table: table, key: key.map(\.sqlValue), source: from, destination: to)
     }
 
+    /// Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced.
+    public func log(
+        table: String? = nil, key: [any Parameter] = [], audience: String = "store", after: UInt64 = 0,
+        limit: UInt32 = 1000
+    ) async throws -> Log {
+        try await logValues(audience: audience, table: table, key: key.map(\.sqlValue), after: after, limit: limit)
+    }
+
+    /// Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position.
+    @discardableResult
+    public func export(file: String) async throws -> UInt64 { try await exportTo(file: file) }
+
     /// Finishes the calls made so far, and lets go of the database. Pending writes stay in it.
     public func close() async { await shutDown() }
 }

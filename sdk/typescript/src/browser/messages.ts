@@ -6,6 +6,7 @@ export type Call =
   | { call: "attach"; opening: Opening }
   | { call: "run"; command: string }
   | { call: "sync"; timeoutMs: number | undefined }
+  | { call: "log"; query: string }
   | { call: "setOnline"; online: boolean | undefined }
   | { call: "close" };
 

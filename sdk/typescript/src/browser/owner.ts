@@ -6,6 +6,7 @@ import { Caller } from "./caller.js";
 import type { Core } from "./core/circlestore_wasm.js";
 import { NOTHING, type Request, type Start, type ToTab } from "./messages.js";
 import { callerLock, ownerChannel, requestChannel } from "./names.js";
+import { Reading } from "./reading.js";
 import { Socket } from "./socket.js";
 
 const ROLLBACK = JSON.stringify({ command: "rollback" });
@@ -19,6 +20,7 @@ const READS = new Set([
   "identity",
   "relays",
   "outboxItem",
+  "exportBytes",
   "begin",
   "step",
 ]);
@@ -29,6 +31,7 @@ export class Owner {
   readonly #callers = new Map<string, Caller>();
   readonly #queue: { caller: Caller; request: Request }[] = [];
   readonly #syncs = new Map<number, (answer: string) => void>();
+  readonly #readings = new Set<Reading>();
   readonly #socket: Socket;
   /** A message to itself lets waiting events in first, without a timer's least delay. */
   readonly #nudge = new MessageChannel();
@@ -118,7 +121,9 @@ export class Owner {
   #work(): void {
     try {
       while (this.#serveNext());
-      if (this.#core && !this.#transacting) this.#driveSocket(this.#core);
+      if (!this.#core || this.#transacting) return;
+      for (const reading of this.#readings) if (reading.step()) this.#readings.delete(reading);
+      this.#driveSocket(this.#core);
     } catch (error) {
       // The core's memory cannot be trusted after a panic. Its tab ends this worker, and another tab takes over.
       this.#core = undefined;
@@ -148,8 +153,11 @@ export class Owner {
       case "sync":
         this.#syncs.set(++this.#syncCount, reply);
         return core.sync(this.#syncCount, request.timeoutMs);
+      case "log":
+        return this.#read(core, request.query, reply);
       case "close":
-        // The other tabs' syncs stay unanswered, for the next owner.
+        // The other tabs' syncs and audits stay unanswered, for the next owner.
+        this.#readings.forEach((reading) => reading.end());
         this.#socket.hangUp();
         this.#core = undefined;
         core.free();
@@ -186,6 +194,16 @@ export class Owner {
     // A tab ends its own idle transaction sooner, unless it is stuck.
     if (this.#transacting) this.#after(2 * IDLE_TRANSACTION_MS, () => this.#abandonTransaction());
     return answer;
+  }
+
+  #read(core: Core, query: string, reply: (answer: string) => void): void {
+    try {
+      const allowPlain = this.#start.opening.allowPlain ?? false;
+      this.#readings.add(new Reading(core.audit(query), allowPlain, () => this.#workSoon(), reply));
+    } catch (refusal) {
+      if (typeof refusal !== "string") throw refusal;
+      reply(refusal);
+    }
   }
 
   #abandonTransaction(): void {

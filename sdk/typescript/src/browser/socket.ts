@@ -1,4 +1,4 @@
-/** The worker's one WebSocket. It keeps what arrives until the core is free to take it. */
+/** One of the worker's WebSockets. It keeps what arrives until the core is free to take it. */
 
 import type { ErrorName } from "../error.js";
 

@@ -79,6 +79,10 @@ class Tab implements Host {
     await this.#ask({ call: "sync", timeoutMs });
   }
 
+  log(query: object): Promise<unknown> {
+    return this.#ask({ call: "log", query: JSON.stringify(query) });
+  }
+
   async setOnline(online?: boolean): Promise<void> {
     await this.#ask({ call: "setOnline", online });
   }

@@ -16,6 +16,7 @@ import {
 interface Core {
   run(request: number, command: string): void;
   sync(request: number, timeoutMs: number | undefined): void;
+  log(request: number, query: string): void;
   setOnline(request: number, online: boolean): void;
   close(request: number): void;
 }
@@ -55,13 +56,15 @@ class NodeHost implements Host {
   }
 
   async sync(timeoutMs: number | undefined): Promise<void> {
-    const sync = this.#ask((request) => this.#core.sync(request, timeoutMs));
-    this.#syncs.add(sync);
-    await sync.finally(() => this.#syncs.delete(sync));
+    await this.#askOnline((request) => this.#core.sync(request, timeoutMs));
+  }
+
+  log(query: object): Promise<unknown> {
+    return this.#askOnline((request) => this.#core.log(request, JSON.stringify(query)));
   }
 
   async setOnline(online = true): Promise<void> {
-    // A sync that is under way would open a connection of its own.
+    // A sync or an audit that is under way would open a connection of its own.
     if (!online) await Promise.allSettled(this.#syncs);
     await this.#ask((request) => this.#core.setOnline(request, online));
   }
@@ -69,6 +72,12 @@ class NodeHost implements Host {
   async close(): Promise<void> {
     await this.setOnline(false);
     await this.#ask((request) => this.#core.close(request));
+  }
+
+  #askOnline(send: (request: number) => void): Promise<unknown> {
+    const answer = this.#ask(send);
+    this.#syncs.add(answer);
+    return answer.finally(() => this.#syncs.delete(answer));
   }
 
   async #ask(send: (request: number) => void): Promise<unknown> {

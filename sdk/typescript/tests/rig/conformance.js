@@ -11,7 +11,8 @@ export async function answer(context, line) {
   };
   const toJson = (value) => {
     if (value === null || typeof value === "string") return value;
-    if (value instanceof Uint8Array) return { blob: btoa(String.fromCharCode(...value)) };
+    if (value instanceof Uint8Array)
+      return { blob: btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join("")) };
     return typeof value === "bigint" || Number.isSafeInteger(value)
       ? { integer: String(value) }
       : { real: value };
@@ -20,7 +21,7 @@ export async function answer(context, line) {
   const keep = async (opening) => void devices.push(await opening);
 
   const calls = {
-    create: ({ relays, schema, user }) => keep(sdk.create(name, { relays, schema, user })),
+    create: ({ relays, schema, user, token }) => keep(sdk.create(name, { relays, schema, user, token })),
     join: ({ code }) => keep(sdk.join(name, code)),
     open: () => keep(sdk.open(name, { online: false })),
     setOnline: ({ online }) => device.setOnline(online),
@@ -48,6 +49,13 @@ export async function answer(context, line) {
     createCircle: ({ name }) => device.createCircle(name),
     addMembers: ({ circle, users }) => device.addMembers(circle, users),
     removeMembers: ({ circle, users }) => device.removeMembers(circle, users),
+    migrate: ({ ddl }) => device.migrate(ddl),
+    async log({ audience, table, key }) {
+      const { entries } = await device.log({ audience, table, key: key?.map(fromJson), roster: !table });
+      return entries.map(({ name, error, changes }) => [name, error, ...changes.map(({ change }) => change)]);
+    },
+    export: async ({ file }) =>
+      globalThis.document ? toJson(await device.exportBytes()) : void (await device.export(file)),
     ready() {},
     async timeCommits({ sql, count }) {
       await device.setOnline(false);

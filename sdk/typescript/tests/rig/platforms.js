@@ -56,7 +56,9 @@ export class Browser {
 
   async launch() {
     const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-    this.context = await chromium.launchPersistentContext(this.profile, { executablePath });
+    // Chromium does not read SSL_CERT_FILE, and so cannot check the certificates of somebody's own cluster.
+    const args = process.env.CIRCLESTORE_RELAYS ? ["--ignore-certificate-errors"] : [];
+    this.context = await chromium.launchPersistentContext(this.profile, { executablePath, args });
     this.context.on("weberror", (failure) => console.error(failure.error()));
     this.context.on("console", (message) => message.type() === "error" && console.error(message.text()));
   }

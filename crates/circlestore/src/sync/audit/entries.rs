@@ -53,6 +53,21 @@ pub enum Deed {
     Unreadable,
 }
 
+impl Deed {
+    /// Any deed as a list: for each thing that it did, the kind of change, its table if it has one, and a JSON object.
+    pub fn changes(&self) -> Vec<(&'static str, Option<&str>, String)> {
+        match self {
+            Self::Rows(rows) if rows.is_empty() => vec![("none", None, "{}".into())],
+            Self::Rows(rows) => {
+                rows.iter().map(|it| (it.change, Some(&*it.table), it.content.clone())).collect()
+            }
+            Self::Migration(ddl) => vec![("migrate", None, json!({ "ddl": ddl }).to_string())],
+            Self::Roster { change, content } => vec![(change, None, content.clone())],
+            Self::Unreadable => vec![("unreadable", None, "{}".into())],
+        }
+    }
+}
+
 impl Audit {
     /// `None` for an entry that the audit is not about. Only the others' signatures are worth their time.
     pub(super) fn describe(

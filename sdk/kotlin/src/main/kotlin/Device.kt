@@ -136,6 +136,26 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Where this device stands, read with no network. */
     suspend fun status(): Status = dispatched { core.status() }
 
+    /** Asks a relay who changed an audience's rows, a [table]'s or one row, as far as this device has synced. */
+    suspend fun log(
+        table: String? = null,
+        vararg key: Any?,
+        audience: String = "store",
+        after: ULong = 0u,
+        limit: UInt = 1000u,
+    ): Log = dispatched { core.logValues(audience, table, key.toValues(), after, limit) }
+
+    /** Asks a relay who changed an audience's members, devices and keys, and when. */
+    suspend fun rosterLog(audience: String = "store", after: ULong = 0u, limit: UInt = 1000u): Log = dispatched {
+        core.rosterLog(audience, after, limit)
+    }
+
+    /** Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position. */
+    suspend fun export(file: File): ULong = dispatched { core.exportTo(file.path) }
+
+    /** The file that [export] would write, in memory. */
+    suspend fun exportBytes(): ByteArray = dispatched { core.exportBytes() }
+
     /** The relays that this device tries, in turn. */
     suspend fun relays(): List<String> = dispatched { core.relays() }
 

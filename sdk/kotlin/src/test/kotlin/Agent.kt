@@ -20,7 +20,7 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
     suspend fun answer(request: JsonObject): Any? {
         with(request) {
             when (val call = text("call")) {
-                "create" -> opened = Device.create(folder, texts("relays"), text("schema"), text("user"))
+                "create" -> opened = Device.create(folder, texts("relays"), text("schema"), text("user"), token())
                 "join" -> opened = Device.join(folder, text("code"))
                 "open" -> opened = Device.open(folder, Options(online = false))
                 "setOnline" -> device.setOnline(text("online").toBooleanStrict())
@@ -35,6 +35,9 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
                 "createCircle" -> return device.createCircle(text("name"))
                 "addMembers" -> return device.addMembers(text("circle"), texts("users"))
                 "removeMembers" -> return device.removeMembers(text("circle"), texts("users"))
+                "migrate" -> return device.migrate(text("ddl"))
+                "log" -> return log(request).entries.map { listOf(it.name, it.error) + it.changes.map { it.change } }
+                "export" -> device.export(File(text("file")))
                 "digests" -> return device.status().audiences.mapValues { it.value.digest }
                 "timeCommits" -> return timeCommits(text("sql"), text("count").toInt())
                 // Loads the native library, which the other agents do as they start.
@@ -44,6 +47,10 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
         }
         return null
     }
+
+    private suspend fun log(request: JsonObject) =
+        if ("table" !in request) device.rosterLog(request.text("audience"))
+        else device.log(request.text("table"), *request.parameters("key"), audience = request.text("audience"))
 
     private suspend fun transact(statements: List<JsonObject>) =
         device.transaction { for (each in statements) execute(each.text("sql"), *each.parameters()) }.write
@@ -58,7 +65,10 @@ private fun JsonObject.text(field: String) = getValue(field).jsonPrimitive.conte
 
 private fun JsonObject.texts(field: String) = getValue(field).jsonArray.map { it.jsonPrimitive.content }
 
-private fun JsonObject.parameters() = getValue("parameters").jsonArray.map(::untagged).toTypedArray()
+private fun JsonObject.token() = get("token")?.jsonPrimitive?.content
+
+private fun JsonObject.parameters(field: String = "parameters") =
+    getValue(field).jsonArray.map(::untagged).toTypedArray()
 
 private fun untagged(value: JsonElement): Any? =
     when {

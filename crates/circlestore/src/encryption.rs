@@ -1,21 +1,14 @@
 //! Encryption at rest. SQLCipher encrypts and authenticates each page of the database and of its WAL. Nothing else
-//! in the folder has content, and temporary tables and sorts stay in memory.
+//! in a folder has content, and temporary tables and sorts stay in memory.
+//!
+//! A device in a folder needs only `Options::key`. These functions are for a caller that brings its own connection.
 
-use std::{
-    fs::{File, OpenOptions},
-    io::{self, Read},
-    path::Path,
-    str::FromStr,
-};
+use std::{path::Path, str::FromStr};
 
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use rusqlite::{Connection, ErrorCode};
 
-use super::folder::{DATABASE, Tenancy, create_private};
-use crate::{Device, Error, KeyProblem, Result};
-
-/// The copy under the new key, until it takes the database's place.
-const REKEYED: &str = "circlestore.db.rekeyed";
+use crate::{Error, KeyProblem, Result};
 
 /// The key to a device's folder: 32 random bytes, which the app keeps in the platform's keystore. It is used as it
 /// is, so a password will not do.
@@ -51,10 +44,13 @@ impl std::fmt::Debug for FolderKey {
     }
 }
 
-/// Opens the database and reads its first page, which only the right key can.
-pub(super) fn unlock(file: &Path, key: Option<&FolderKey>) -> Result<Connection> {
+/// Opens a database and reads its first page, which only the right key can. `connect` must read nothing.
+pub fn unlock(
+    connect: impl Fn() -> rusqlite::Result<Connection>,
+    key: Option<&FolderKey>,
+) -> Result<Connection> {
     let open = |key: Option<&FolderKey>| {
-        let connection = super::folder::connect(file)?;
+        let connection = connect()?;
         // SQLCipher would otherwise write to stderr about each page that it cannot read.
         connection.execute_batch("PRAGMA cipher_log_level = NONE")?;
         key.map_or(Ok(()), |key| connection.pragma_update(None, "key", key.raw()))?;
@@ -68,29 +64,8 @@ pub(super) fn unlock(file: &Path, key: Option<&FolderKey>) -> Result<Connection>
     })
 }
 
-impl Device {
-    /// Encrypts a folder, changes its key, or with no new key decrypts it. Nothing may have the folder open.
-    ///
-    /// It writes a copy and renames that, so it needs as much space again, and after a crash exactly one of the two
-    /// keys opens the folder.
-    pub fn change_key(path: &Path, old: Option<&FolderKey>, new: Option<&FolderKey>) -> Result<()> {
-        let (file, copy) = (path.join(DATABASE), path.join(REKEYED));
-        let failed = |source| Error::Io { path: path.into(), source };
-        if !file.exists() {
-            return Err(Error::NoDevice(path.into()));
-        }
-        let tenancy = Tenancy::sole(path)?;
-        let connection = unlock(&file, old)?;
-        create_private(&copy).and_then(|copy| copy.set_len(0)).map_err(failed)?;
-        if let Err(error) = write_copy(connection, &copy, new) {
-            let _ = std::fs::remove_file(&copy);
-            return Err(error);
-        }
-        replace(&file, &copy, &tenancy).map_err(failed)
-    }
-}
-
-fn write_copy(connection: Connection, copy: &Path, key: Option<&FolderKey>) -> Result<()> {
+/// Copies the database into an empty file under another key, or under none, and closes it.
+pub fn write_copy(connection: Connection, copy: &Path, key: Option<&FolderKey>) -> Result<()> {
     // A WAL that outlived its database would be played into the new one.
     connection.execute_batch("PRAGMA journal_mode = DELETE; PRAGMA foreign_keys = OFF")?;
     let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -99,16 +74,4 @@ fn write_copy(connection: Connection, copy: &Path, key: Option<&FolderKey>) -> R
     connection.execute_batch("PRAGMA rekeyed.journal_mode = OFF; SELECT sqlcipher_export('rekeyed')")?;
     connection.pragma_update(Some("rekeyed"), "user_version", format)?;
     Ok(connection.close().map_err(|(_, error)| error)?)
-}
-
-/// Afterwards it overwrites the old file, which is as much as a program can do about what a disk remembers.
-fn replace(file: &Path, copy: &Path, tenancy: &Tenancy) -> io::Result<()> {
-    let mut old = OpenOptions::new().write(true).open(file)?;
-    File::open(copy)?.sync_all()?;
-    std::fs::rename(copy, file)?;
-    tenancy.sync()?;
-    let size = old.metadata()?.len();
-    // The key has changed, whether or not this works.
-    let _ = io::copy(&mut io::repeat(0).take(size), &mut old).and_then(|_| old.sync_all());
-    Ok(())
 }
