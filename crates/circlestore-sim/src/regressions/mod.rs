@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod jumps;
+mod purges;
 mod scene;
 mod withheld_keys;
 

@@ -6,7 +6,7 @@ use circlestore_protocol::{
     Intent, Position, WriteId,
     codec::{decode, encode},
 };
-use circlestore_rows::{Dependencies, Draft};
+use circlestore_rows::{Dependencies, Draft, Purpose};
 use serde::{Deserialize, Serialize};
 
 use super::{Database, overlay::Overlay, parsed};
@@ -28,6 +28,11 @@ pub(crate) enum Task {
 }
 
 impl Task {
+    /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge if it is rejected.
+    fn copies_rows(&self) -> bool {
+        matches!(self, Self::Write { draft, .. } if draft.parts.values().any(|it| it.terms.purpose != Purpose::Edit))
+    }
+
     fn kind(&self) -> &'static str {
         match self {
             Self::Write { .. } => "write",
@@ -169,7 +174,7 @@ impl Database {
         error: Option<&'static str>,
     ) -> Result<Option<Event>> {
         let event = Event::Outbox { id, state, error };
-        let Some(Item { seq, .. }) =
+        let Some(Item { seq, task, .. }) =
             self.outbox.index_of(id).and_then(|index| self.outbox.items.remove(index))
         else {
             let sql = "UPDATE circlestore__finished SET state = ?1, error = ?2 \
@@ -177,6 +182,11 @@ impl Database {
             return Ok((self.run(sql, (state.name(), error, id.to_string()))? > 0).then_some(event));
         };
         self.outbox.changed = true;
+        if state == ItemState::Rejected && task.copies_rows() {
+            let sql = "UPDATE circlestore__queue SET content = (SELECT json_group_array(json(value)) \
+                       FROM json_each(content) WHERE value ->> 'change' = 'delete') WHERE seq = ?";
+            self.run(sql, [seq])?;
+        }
         self.run(
             "INSERT INTO circlestore__finished SELECT seq, id, kind, ?, ?, content FROM circlestore__queue WHERE seq = ?",
             (state.name(), error, seq),

@@ -23,10 +23,18 @@ impl Database {
         self.owe_scrubbing(self.rows.tables_to_scrub(audience))
     }
 
-    /// Follows whatever may have passed a migration's drop, in its transaction. Returns whether it did.
-    pub fn note_erasures(&mut self) -> Result<bool> {
+    /// Follows any step of syncing, in its transaction, and returns whether that has left something to scrub.
+    ///
+    /// It may have passed a migration's drop. And a write to one of the `outlived` audiences, which are purged
+    /// already, may have left the queue only now, with its content and the values that it had read.
+    pub fn note_leftovers(&mut self, device: DeviceId, outlived: &BTreeSet<Audience>) -> Result<bool> {
+        outlived.iter().try_for_each(|audience| self.forget_own_content(device, *audience))?;
         let tables = self.rows.take_erased_tables();
-        if tables.is_empty() { Ok(false) } else { self.owe_scrubbing(tables).map(|()| true) }
+        if tables.is_empty() && outlived.is_empty() {
+            Ok(false)
+        } else {
+            self.owe_scrubbing(tables).map(|()| true)
+        }
     }
 
     fn owe_scrubbing(&mut self, more: Vec<String>) -> Result<()> {
@@ -37,7 +45,8 @@ impl Database {
     }
 
     /// Takes what they said of the audience out of the outbox's finished items. A rejected one keeps it until it is
-    /// dismissed, because it is in no log.
+    /// dismissed, because it is in no log. One that has not applied loses its other parts too: if it was a move, they
+    /// hold the audience's rows.
     fn forget_own_content(&self, device: DeviceId, audience: Audience) -> Result<()> {
         let created =
             self.select("SELECT id FROM circlestore__finished WHERE kind = 'create'", [], |row| {
@@ -45,7 +54,8 @@ impl Database {
             })?;
         let creation = created.into_iter().find(|id| audience == CircleId::created_by(device, *id).into());
         let sql = "UPDATE circlestore__finished SET content = iif(kind <> 'write', '{}',
-                     (SELECT json_group_array(json(value)) FROM json_each(content) WHERE value ->> 'audience' <> ?1))
+                     (SELECT json_group_array(json(value)) FROM json_each(content)
+                      WHERE value ->> 'audience' <> ?1 AND state = 'applied'))
                    WHERE state <> 'rejected' AND (?1 = 'store' OR instr(content, ?1) OR id = ?2)";
         self.run(sql, (audience.to_string(), creation.map(|id| id.to_string()))).map(drop)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, CircleId, Identity, Position, Rejection, UserId, WriteId,
+    Audience, CircleId, Identity, Position, Rejection, Rosters, UserId, WriteId,
     message::{Mark, Receipt},
 };
 use circlestore_rows::Loss;
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Device, Error, Event, ItemState, Result,
-    database::{Database, Settings},
+    database::{Database, Settings, Task},
     entropy::Random,
 };
 
@@ -45,6 +45,8 @@ pub(super) struct Unsaved {
     pub held: BTreeSet<CircleId>,
     pub transfers: BTreeSet<Audience>,
     pub purged: BTreeSet<Audience>,
+    /// The audiences, purged earlier, to which this device still had writes that have now finished.
+    pub outlived: BTreeSet<Audience>,
     pub rosters: bool,
 }
 
@@ -95,7 +97,8 @@ impl<'a> Batch<'a> {
         }
     }
 
-    pub fn finish(mut self) -> Result<Vec<Event>> {
+    /// Sets `has_traces` if it leaves something to scrub.
+    pub fn finish(mut self, has_traces: &mut bool) -> Result<Vec<Event>> {
         self.save_rosters()?;
         self.save_transfers()?;
         self.list_disputes();
@@ -114,7 +117,9 @@ impl<'a> Batch<'a> {
         }
         for audience in &self.unsaved.purged {
             self.database.note_purge(self.identity.id(), *audience)?;
+            *has_traces = true;
         }
+        *has_traces |= self.database.note_leftovers(self.identity.id(), &self.unsaved.outlived)?;
         let progress = &self.database.progress;
         (self.knowledge.store_missing, self.knowledge.revoked) = (progress.missing, progress.revoked);
         self.events.extend(self.database.rows.take_new_conflicts().into_iter().map(Event::Conflicts));
@@ -143,11 +148,26 @@ impl<'a> Batch<'a> {
 
     /// Records the outcome of one of this device's items.
     pub fn finish_item(&mut self, id: WriteId, state: ItemState, error: Option<&'static str>) -> Result<()> {
+        self.unsaved.outlived.extend(self.lost_circles_of(id));
         self.events.extend(self.database.finish_item(id, state, error)?);
         if state == ItemState::Applied && self.writes_off {
             self.applied.insert(id);
         }
         Ok(())
+    }
+
+    /// The circles that an undecided write is for, and that this device is no longer in.
+    fn lost_circles_of(&self, id: WriteId) -> Vec<Audience> {
+        let outbox = &self.database.outbox;
+        let Some(Task::Write { draft, .. }) = outbox.index_of(id).map(|index| &outbox.items()[index].task)
+        else {
+            return Vec::new();
+        };
+        let is_lost = |circle: &CircleId| {
+            !self.knowledge.held.contains_key(circle)
+                && self.knowledge.rosters.access(self.identity.id(), (*circle).into(), Rosters::NOW).is_none()
+        };
+        draft.parts.keys().filter_map(|audience| audience.circle()).filter(is_lost).map(Into::into).collect()
     }
 
     /// Ends an item that can never enter the log. No reader will hear of it, so its dependents are withdrawn here.

@@ -263,9 +263,7 @@ impl Syncer {
         let events = locked.write(durability, |database| {
             let mut batch = Batch::new(&self.device, database, &mut self.knowledge, &mut self.session);
             work(&mut batch)?;
-            let events = batch.finish()?;
-            self.has_traces |= database.note_erasures()?;
-            Ok(events)
+            batch.finish(&mut self.has_traces)
         })?;
         self.follow_commit(locked, events)
     }
@@ -278,7 +276,6 @@ impl Syncer {
                 database.put("circles shown at", &self.device.random().bytes::<8>())
             })?;
         }
-        self.has_traces |= events.iter().any(|event| matches!(event, Event::AccessLost(_)));
         self.device.announce(locked, events);
         if self.has_traces {
             self.has_traces = !self.device.wipe_traces();

@@ -95,9 +95,7 @@ impl Syncer {
                 crate::sync::Batch::new(&device, database, &mut self.knowledge, &mut self.session);
             batch.look_up = Some(look_up);
             batch.import_step(Audience::Store)?;
-            let events = batch.finish()?;
-            self.has_traces |= database.note_erasures()?;
-            Ok(events)
+            batch.finish(&mut self.has_traces)
         })?;
         outcome.map_or(Ok(false), |events| self.follow_commit(device.lock(), events).map(|()| true))
     }

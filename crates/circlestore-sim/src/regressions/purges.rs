@@ -1,0 +1,78 @@
+//! What a purge once left on a disk. The last checks of each scene search it.
+
+use circlestore::{CircleId, Device, Result, WriteId};
+
+use super::scene::{FOUNDER, stage};
+use crate::{actions::writes::committed, check::Made, marker, violation::Checked, world::World};
+
+const NURSE: usize = 2;
+
+impl World {
+    fn commit(&mut self, phone: usize, write: impl FnOnce(&Device) -> Result<Option<WriteId>>) -> Checked {
+        let id = write(self.phones[phone].device())?.unwrap();
+        committed(self, phone, id, &[])?;
+        self.go_on(phone, Ok(()))
+    }
+
+    /// The founder writes a note, which the nurse reads before she goes offline.
+    fn leave_a_secret(&mut self, circle: CircleId) -> Checked {
+        let sql =
+            format!("INSERT INTO note (audience, id, text) VALUES ('{circle}', 'n', '{}')", marker::of(1));
+        self.commit(FOUNDER, |device| Ok(device.execute(&sql, &[])?.write))?;
+        self.settle()?;
+        self.take_offline(NURSE);
+        Ok(())
+    }
+
+    fn let_the_nurse_move_a_secret(&mut self, circle: CircleId) -> Checked {
+        let own = self.team(NURSE)?;
+        self.leave_a_secret(circle)?;
+        let (device, audiences) = (self.phones[NURSE].device(), vec![circle.into(), own.into()]);
+        let moved = device.move_row("note", &["n".into()], audiences[0], audiences[1])?;
+        self.checker.app_made(NURSE, device, moved, Made::Repair { audiences })
+    }
+
+    fn remove_the_nurse(&mut self, circle: CircleId) -> Checked {
+        let nurse = self.user(NURSE);
+        self.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
+        self.settle()
+    }
+}
+
+#[test]
+fn a_strict_write_that_outlives_a_purge_leaves_nothing_of_what_it_read() {
+    stage(3, |world, circle| {
+        world.leave_a_secret(circle)?;
+        world.commit(NURSE, |device| {
+            let strictly =
+                device.transaction(|it| it.strict().and_then(|()| it.execute("DELETE FROM note", &[])));
+            Ok(strictly?.write)
+        })?;
+        world.remove_the_nurse(circle)
+    });
+}
+
+#[test]
+fn a_move_that_lost_keeps_no_rows_of_a_circle_that_is_purged() {
+    stage(3, |world, circle| {
+        world.let_the_nurse_move_a_secret(circle)?;
+        world
+            .commit(FOUNDER, |device| Ok(device.execute("UPDATE note SET origin = 'changed'", &[])?.write))?;
+        world.settle()?;
+        world.stop_faults();
+        world.settle()?;
+        world.remove_the_nurse(circle)
+    });
+}
+
+#[test]
+fn nor_does_a_move_that_was_rejected() {
+    stage(3, |world, circle| {
+        world.let_the_nurse_move_a_secret(circle)?;
+        world.remove_the_nurse(circle)?;
+        world.stop_faults();
+        world.settle()?;
+        assert!(!world.phones[NURSE].disk.image().contains(marker::of(1).as_bytes()));
+        Ok(())
+    });
+}
