@@ -1,6 +1,6 @@
 //! Once all is quiet, a device audits each audience that it reads. It must be told of exactly what is in the log.
 
-use circlestore::{Audit, Log, LogQuery, Position, Subject};
+use circlestore::{Audience, Audit, Log, LogQuery, Position, Subject};
 use circlestore_protocol::{
     Change, Entry,
     codec::{decode, encode},
@@ -35,12 +35,32 @@ impl World {
                     "d{phone} finds {told:?} for {query:?}, and not {logged:?}"
                 );
 
+                log.entries.iter().try_for_each(|entry| self.checker.check_told(audience, entry))?;
+                self.audit_a_row(phone, audience, &log)?;
                 self.diary.count(if log.is_proven_whole { "audit" } else { "audit of a trimmed log" });
                 if log.is_proven_whole && !told.is_empty() {
                     self.withhold(phone, &query, told[told.len() / 2].0)?;
                 }
             }
         }
+        Ok(())
+    }
+
+    /// The log of the last row to be written must be just the changes to it in the whole log.
+    fn audit_a_row(&mut self, phone: usize, audience: Audience, whole: &Log) -> Checked {
+        let Some((_, table, id, _)) = row_changes(whole).pop() else { return Ok(()) };
+        let subject = Subject::Rows { table: table.clone(), key: vec![id.as_str().into()] };
+        let query = LogQuery { audience, subject, after: whole.after, limit: usize::MAX };
+        let log = match self.read_log(phone, &query, |_| {})? {
+            // It has been dropped.
+            Err(error) if error.name() == "UnknownTable" => return Ok(()),
+            log => log?,
+        };
+        let mut expected = row_changes(whole);
+        expected.retain(|change| change.0 > log.after && change.1 == table && change.2 == id);
+        let told = row_changes(&log);
+        ensure!(told == expected, Agreement, "d{phone} finds {told:?} for {query:?}, and not {expected:?}");
+        self.diary.count("audit of a row");
         Ok(())
     }
 
@@ -59,8 +79,11 @@ impl World {
         query: &LogQuery,
         edit: impl Fn(&mut AuditPage),
     ) -> Checked<circlestore::Result<Log>> {
-        let (mut audit, relay) =
-            (Audit::new(self.phones[phone].device(), query)?, &mut self.relays.running[0]);
+        let mut audit = match Audit::new(self.phones[phone].device(), query) {
+            Ok(audit) => audit,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let relay = &mut self.relays.running[0];
         let connection = relay.connect();
         for _ in 0..STEPS {
             if audit.is_done() {
@@ -80,6 +103,18 @@ impl World {
         }
         Err(violation!(Liveness, "d{phone} never ends its audit of {query:?}"))
     }
+}
+
+/// Each change's position, table, row and content, where the row's id is text.
+fn row_changes(log: &Log) -> Vec<(Position, String, String, String)> {
+    let changes = log.entries.iter().flat_map(|entry| {
+        entry.deed.changes().into_iter().filter_map(|(_, table, content)| {
+            // It comes first. A forged update may name it again.
+            let id = content.strip_prefix(r#"{"id":""#)?.split('"').next()?.to_owned();
+            Some((entry.position, table?.to_owned(), id, content))
+        })
+    });
+    changes.collect()
 }
 
 fn is_about(entry: &Entry, query: &LogQuery) -> bool {

@@ -105,6 +105,14 @@ impl Row {
         Self { audience: audience.parse().expect("an audience column holds an audience"), table, id, values }
     }
 
+    /// Every row of a plain database that has the catalog's tables.
+    pub fn all_in(database: &Connection, catalog: &Catalog) -> rusqlite::Result<BTreeSet<Self>> {
+        let mut select = database.prepare_cached(&catalog.all_rows)?;
+        select
+            .query_map([], |row| Ok(Self::from_texts([row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?])))?
+            .collect()
+    }
+
     pub fn key(&self) -> (Audience, &str, &str) {
         (self.audience, &self.table, &self.id)
     }

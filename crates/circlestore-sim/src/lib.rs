@@ -22,6 +22,7 @@ mod coverage;
 mod deceit;
 mod diary;
 mod healing;
+mod marker;
 mod mix;
 mod mutants;
 #[cfg(test)]
@@ -29,6 +30,7 @@ mod regressions;
 mod remedies;
 mod story;
 mod sweep;
+mod theft;
 mod violation;
 mod world;
 

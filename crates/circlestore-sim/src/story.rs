@@ -160,6 +160,7 @@ pub(crate) fn conclude(world: &mut World) -> Checked {
         let is_banished = world.is_liar(phone) && world.phones[phone].has_ended;
         if !is_banished {
             world.checker.check_healed(phone, world.phones[phone].device())?;
+            world.search_disk(phone)?;
         }
     }
     // A device audits only as far as it has read.

@@ -1,6 +1,7 @@
 //! What people and accidents do to the world. Each action picks its own victims, and does nothing if none fits.
 
 mod checkpoints;
+mod copies;
 pub mod faults;
 pub mod forgeries;
 pub mod liar;
@@ -69,6 +70,9 @@ pub const ACTIONS: &[Action] = &[
     action("fail disk", 3, SOMETIMES, faults::fail_disk),
     action("back up", 4, OFTEN, faults::back_up),
     action("restore", 3, SOMETIMES, faults::restore),
+    action("change key", 2, SOMETIMES, copies::change_key),
+    action("steal a disk", 2, OFTEN, copies::steal_a_disk),
+    action("export", 2, OFTEN, copies::export),
     action("crash relay", 2, SOMETIMES, faults::crash_relay),
     action("fail engine", 2, SOMETIMES, faults::fail_engine),
     action("turn a member", 8, SELDOM, liar::turn_a_member),

@@ -9,6 +9,7 @@ use super::{screens, statements::Writer};
 use crate::{
     catalog::{Catalog, Row, select, texts},
     check::Made,
+    marker,
     mix::pick,
     violation::{Checked, ensure},
     world::World,
@@ -135,7 +136,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     let (rows, mut rng) = (catalog.rows_of(world.phones[phone].device())?, world.rng.fork());
     let statements: Vec<_> =
         audiences.iter().flat_map(|audience| vec![*audience; pick(&mut rng, &[1, 1, 2, 3])]).collect();
-    let (marker, diary) = (format!("w{}.", world.writes), world.diary.clone());
+    let (marker, diary) = (marker::of(world.writes), world.diary.clone());
     let mut writer = Writer { rng: &mut rng, catalog: &catalog, rows, marker, keys: world.mix.keys };
     let tally = screens::tally(world, phone);
     let is_strict = world.rng.u8(..8) == 0;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use circlestore::{Deed, LogEntry};
 use circlestore_protocol::{
     Audience, AudienceKey, Change, DeviceId, Entry, Epoch, Hash, Kind, Purpose, RosterChange, Write,
 };
@@ -14,6 +15,7 @@ use super::{
 };
 use crate::{
     diary::describe_entry,
+    marker,
     violation::{Checked, ensure, violation},
 };
 
@@ -176,6 +178,11 @@ impl Checker {
             return self.follow_notice(position, entry, write);
         }
         let opened = self.open(entry, write);
+        for (audience, part) in &opened.parts {
+            let bytes = part.as_ref().map(Part::encode).unwrap_or_default();
+            marker::all_in(&bytes)
+                .for_each(|marker| _ = self.markers.entry(marker).or_default().insert(*audience));
+        }
         let expected =
             self.expected.as_mut().ok_or_else(|| violation!(Order, "the log starts with a write"))?;
         let orphans = expected.orphans;
@@ -231,6 +238,25 @@ impl Checker {
             parts,
             migration,
         }
+    }
+
+    /// An audit must tell of a write's changes and of its verdict as the checker has them.
+    pub fn check_told(&self, audience: Audience, told: &LogEntry) -> Checked {
+        let (position, entry) = (told.position.0, &self.log[told.position.0 as usize - 1].record.entry);
+        let opened = entry.write().map(|write| self.open(entry, write));
+        let part = opened.as_ref().and_then(|opened| opened.parts.get(&audience)?.as_ref());
+        let (Some(part), Deed::Rows(changes)) = (part, &told.deed) else { return Ok(()) };
+        let is_true = self.verdicts.contains(&(position, told.error.is_none()));
+        ensure!(is_true, Agreement, "an audit of {audience} has the wrong verdict in {told:?}");
+        // A forged change may name no table, and is then left out.
+        let is_honest = self.index_of(entry.author).is_some_and(|author| self.watched[author].is_honest);
+        let made = part.changes.iter().map(|change| {
+            let only = Part { changes: vec![change.clone()], ..Part::default() };
+            (change.kind(), marker::all_in(&only.encode()).collect::<Vec<_>>())
+        });
+        let listed = changes.iter().map(|it| (it.change, marker::all_in(it.content.as_bytes()).collect()));
+        ensure!(!is_honest || made.eq(listed), Agreement, "an audit tells of {part:?} as {changes:?}");
+        Ok(())
     }
 
     fn name_users(&mut self) {

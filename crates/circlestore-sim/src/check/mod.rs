@@ -66,6 +66,8 @@ pub struct Checker {
     pub members: Members,
     pub log: Vec<Arc<Filing>>,
     pub keys: BTreeMap<(Audience, Epoch), AudienceKey>,
+    /// The audiences in whose parts each write's marker has been.
+    pub markers: BTreeMap<u32, BTreeSet<Audience>>,
     wrapped: BTreeSet<(DeviceId, Audience, Epoch)>,
     positions: BTreeMap<(DeviceId, WriteId), u64>,
     schema: String,

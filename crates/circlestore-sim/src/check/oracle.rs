@@ -91,10 +91,7 @@ impl Oracle {
     }
 
     pub fn rows(&self) -> rusqlite::Result<BTreeSet<Row>> {
-        let mut select = self.connection.prepare_cached(&self.catalog.all_rows)?;
-        select
-            .query_map([], |row| Ok(Row::from_texts([row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?])))?
-            .collect()
+        Row::all_in(&self.connection, &self.catalog)
     }
 
     /// Applies all of the parts, or none.

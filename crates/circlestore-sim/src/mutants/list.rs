@@ -12,6 +12,7 @@ const ACTIONS: &str = "circlestore-rows/src/schema/actions.rs";
 const ADMISSION: &str = "circlestore-relay/src/sequencer/admission.rs";
 const CIRCLE: &str = "circlestore-protocol/src/roster/circle.rs";
 const COMPOSE: &str = "circlestore-protocol/src/compose.rs";
+const ENCRYPTION: &str = "circlestore/src/encryption.rs";
 const EPOCHS: &str = "circlestore-protocol/src/roster/epochs.rs";
 const OUTBOUND: &str = "circlestore/src/sync/outbound.rs";
 const READS: &str = "circlestore-rows/src/fold/reads.rs";
@@ -118,6 +119,29 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "delete-actions-need-no-admin", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/fold/mod.rs", "self.permit(merged.edits.iter().map(|edit| edit.table))?;", ""),
+    ]},
+
+    Mutant { name: "keys-encrypt-nothing", breaks: Secrecy, edits: &[
+        edit(ENCRYPTION, "key.map_or(Ok(()), |key| connection.pragma_update(None, \"key\", key.raw()))?;", ""),
+        edit(ENCRYPTION, "key.map(FolderKey::raw).unwrap_or_default()", "String::new()"),
+    ]},
+    Mutant { name: "purge-leaves-the-wal", breaks: Secrecy, edits: &[
+        edit("circlestore/src/database/traces.rs", "&& checkpoint(\"TRUNCATE\")?", ""),
+    ]},
+    Mutant { name: "purge-rewrites-no-table", breaks: Secrecy, edits: &[
+        edit("circlestore/src/database/traces.rs", "|table| database.rows.scrub(&table)", "|_| database.rows.scrub(\"\")"),
+    ]},
+    Mutant { name: "purge-leaves-the-outbox", breaks: Secrecy, edits: &[
+        edit("circlestore/src/database/traces.rs", "self.forget_own_content(device, audience)?;", ""),
+    ]},
+    Mutant { name: "drops-only-hide", breaks: Secrecy, edits: &[
+        edit("circlestore-rows/src/fold/erasure.rs", "(new.as_ref() != Some(row)).then(", "false.then("),
+    ]},
+    Mutant { name: "export-has-dropped-columns", breaks: Secrecy, edits: &[
+        edit("circlestore-rows/src/app/plain_copy.rs", "WHERE name NOT GLOB 'circlestore__*'\"", "\""),
+    ]},
+    Mutant { name: "log-hides-losses", breaks: Agreement, edits: &[
+        edit("circlestore/src/sync/audit/entries.rs", "position)?.map(|loss| loss.name())", "position)?.and(None)"),
     ]},
 
     Mutant { name: "trimming-takes-the-manifests-too", breaks: Saved, edits: &[

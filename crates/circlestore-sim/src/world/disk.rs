@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Once},
 };
 
+use circlestore::encryption;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
@@ -53,20 +54,44 @@ impl File {
     }
 }
 
+const DATABASE: &str = "device";
+
 /// A copy of a disk's files.
 #[derive(Clone, Default)]
-pub struct Image(BTreeMap<String, File>);
+pub struct Image {
+    files: BTreeMap<String, File>,
+    /// What the platform's keystore has for them.
+    pub key: Option<[u8; 32]>,
+}
 
 impl Image {
+    pub fn blank(key: Option<[u8; 32]>) -> Self {
+        Self { files: BTreeMap::new(), key }
+    }
+
+    /// Only this file, synced, as the database.
+    pub fn replaced_by(mut self, file: &str, key: Option<[u8; 32]>) -> Self {
+        let bytes = self.files.remove(file).unwrap_or_default().bytes;
+        Self { files: [(DATABASE.into(), File { bytes, unsynced: Vec::new() })].into(), key }
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &[u8]> {
+        self.files.values().map(|file| &file.bytes[..])
+    }
+
+    pub fn contains(&self, bytes: &[u8]) -> bool {
+        self.files().any(|file| memchr::memmem::find(file, bytes).is_some())
+    }
+
     pub fn lose_power(&mut self, rng: &mut Rng) {
         if rng.bool() {
             return self.lose_all_unsynced();
         }
-        self.0.values_mut().for_each(|file| file.lose_after(rng.usize(..=file.unsynced.len())));
+        self.files.values_mut().for_each(|file| file.lose_after(rng.usize(..=file.unsynced.len())));
     }
 
     pub fn lose_all_unsynced(&mut self) {
-        self.0.values_mut().for_each(|file| file.lose_after(0));
+        self.files.values_mut().for_each(|file| file.lose_after(0));
     }
 }
 
@@ -108,19 +133,36 @@ impl Disk {
         Self(Arc::new(Mutex::new(Platter { image, ..Platter::default() })))
     }
 
-    pub fn connect(&self) -> rusqlite::Result<Connection> {
+    pub fn connect(&self) -> circlestore::Result<Connection> {
+        let key = self.0.lock().image.key.map(Into::into);
+        self.with_files(|| {
+            let connection = encryption::unlock(Self::open, key.as_ref())?;
+            connection.execute_batch(
+                "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 300; SELECT 1 FROM sqlite_schema",
+            )?;
+            Ok(connection)
+        })
+    }
+
+    /// Lets SQLite open and delete this disk's files.
+    pub fn with_files<T>(&self, work: impl FnOnce() -> T) -> T {
+        OPENING.set(Some(self.clone()));
+        let outcome = work();
+        OPENING.set(None);
+        outcome
+    }
+
+    /// The database of [`Self::with_files`], of which nothing has been read yet.
+    pub fn open() -> rusqlite::Result<Connection> {
         static REGISTER: Once = Once::new();
         REGISTER.call_once(|| {
             register_static(c"simulated".into(), Simulated, RegisterOpts { make_default: false })
                 .expect("SQLite takes the file system");
         });
-        OPENING.set(Some(self.clone()));
-        let connection = Connection::open_with_flags_and_vfs("device", OpenFlags::default(), "simulated")?;
+        let connection = Connection::open_with_flags_and_vfs(DATABASE, OpenFlags::default(), "simulated")?;
         connection.execute_batch(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 1024; PRAGMA temp_store = MEMORY;
-             PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 300; SELECT 1 FROM sqlite_schema",
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 1024; PRAGMA cipher_default_page_size = 1024",
         )?;
-        OPENING.set(None);
         Ok(connection)
     }
 
@@ -160,13 +202,13 @@ struct Handle {
 
 impl Handle {
     fn look<T>(&self, look: impl FnOnce(&[u8]) -> T) -> VfsResult<T> {
-        self.disk.0.lock().image.0.get(&self.path).map(|file| look(&file.bytes)).ok_or(SQLITE_IOERR)
+        self.disk.0.lock().image.files.get(&self.path).map(|file| look(&file.bytes)).ok_or(SQLITE_IOERR)
     }
 
     fn change(&self, is_write: bool, change: impl FnOnce(&mut File)) -> VfsResult<()> {
         let mut platter = self.disk.0.lock();
         platter.operate(is_write)?;
-        platter.image.0.get_mut(&self.path).map(change).ok_or(SQLITE_IOERR)
+        platter.image.files.get_mut(&self.path).map(change).ok_or(SQLITE_IOERR)
     }
 }
 
@@ -185,17 +227,17 @@ impl Vfs for Simulated {
 
     fn open(&self, path: Option<&str>, _: OpenOpts) -> VfsResult<Handle> {
         let handle = Handle { disk: Disk::opening()?, path: path.ok_or(SQLITE_CANTOPEN)?.to_owned() };
-        handle.disk.0.lock().image.0.entry(handle.path.clone()).or_default();
+        handle.disk.0.lock().image.files.entry(handle.path.clone()).or_default();
         Ok(handle)
     }
 
     fn delete(&self, path: &str) -> VfsResult<()> {
-        Disk::opening()?.0.lock().image.0.remove(path);
+        Disk::opening()?.0.lock().image.files.remove(path);
         Ok(())
     }
 
     fn access(&self, path: &str, _: AccessFlags) -> VfsResult<bool> {
-        Ok(Disk::opening()?.0.lock().image.0.contains_key(path))
+        Ok(Disk::opening()?.0.lock().image.files.contains_key(path))
     }
 
     fn file_size(&self, handle: &mut Handle) -> VfsResult<usize> {

@@ -1,6 +1,6 @@
 //! The loop around each device's [`circlestore::Syncer`], as a real app runs it, and what a crash does to it.
 
-use circlestore::{Device, Error, Standing, Tampering};
+use circlestore::{Device, Error, Event, Standing, Tampering};
 use circlestore_protocol::message::ToDevice;
 
 use super::{World, disk::Failure};
@@ -79,6 +79,9 @@ impl World {
             (Some(failure), _) => return self.suffer(phone, failure),
             (None, Ok(messages)) => messages.into_iter().for_each(|message| self.send(phone, message)),
             (None, Err(error)) => self.sync_failed(phone, &error)?,
+        }
+        if events.iter().any(|event| matches!(event, Event::AccessLost(_))) {
+            self.search_disk(phone)?;
         }
         let standing = self.phones[phone].standing();
         if is_connected && matches!(standing, Standing::Reconnect | Standing::Revoked) {

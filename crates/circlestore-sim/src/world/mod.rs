@@ -86,13 +86,14 @@ impl World {
         self.clock.now()
     }
 
-    /// Adds a device on a new disk, unless `make` refuses.
+    /// Adds a device on a new disk, unless `make` refuses. One in four is encrypted from the start.
     pub fn add_phone(
         &mut self,
         make: impl FnOnce(Connection, Arc<dyn Entropy>) -> circlestore::Result<Device>,
     ) -> Checked<circlestore::Result<usize>> {
+        let key = (self.phones.len() % 4 == 1).then_some([0x80 | self.phones.len() as u8; 32]);
         let (disk, dice) =
-            (Disk::holding(Image::default()), Arc::new(Dice::new(&mut self.rng, self.clock.clone())));
+            (Disk::holding(Image::blank(key)), Arc::new(Dice::new(&mut self.rng, self.clock.clone())));
         let device = match make(disk.connect()?, dice.clone()) {
             Ok(device) => device,
             Err(error) => return Ok(Err(error)),
