@@ -1,9 +1,19 @@
 //! What a purge once left on a disk. The last checks of each scene search it.
 
-use circlestore::{CircleId, Device, Result, WriteId};
+use circlestore::{CircleId, Device, Epoch, Invitation, Result, WriteId};
+use circlestore_protocol::message::ToDevice;
 
 use super::scene::{FOUNDER, stage};
-use crate::{actions::writes::committed, check::Made, marker, violation::Checked, world::World};
+use crate::{
+    actions::{
+        membership::{join_with, link_from},
+        writes::committed,
+    },
+    check::Made,
+    marker,
+    violation::Checked,
+    world::World,
+};
 
 const NURSE: usize = 2;
 
@@ -73,6 +83,29 @@ fn nor_does_a_move_that_was_rejected() {
         world.stop_faults();
         world.settle()?;
         assert!(!world.phones[NURSE].disk.image().contains(marker::of(1).as_bytes()));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_device_wipes_the_key_of_a_circle_that_its_user_left_before_it_could_load_it() {
+    stage(4, |world, circle| {
+        link_from(world, NURSE, Invitation::WEEK)?;
+        world.settle()?;
+        let code = world.codes.remove(0);
+        join_with(world, &code)?;
+        let newcomer = world.phones.len() - 1;
+        let has_key = |world: &mut World| {
+            world.phones[newcomer].keys_on_disk().unwrap().iter().any(|(it, ..)| *it == circle.into())
+        };
+        world.intercept(newcomer, |message| matches!(message, ToDevice::Welcome { .. }))?;
+        world.until(has_key)?;
+        world.take_offline(newcomer);
+        world.remove_the_nurse(circle)?;
+        world.stop_faults();
+        world.until(|world| !has_key(world))?;
+        let key = &world.checker.keys[&(circle.into(), Epoch(0))];
+        assert!(!world.phones[newcomer].disk.image().contains(key.as_bytes()));
         Ok(())
     });
 }

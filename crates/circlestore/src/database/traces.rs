@@ -25,8 +25,8 @@ impl Database {
 
     /// Follows any step of syncing, in its transaction, and returns whether that has left something to scrub.
     ///
-    /// It may have passed a migration's drop. And a write to one of the `outlived` audiences, which are purged
-    /// already, may have left the queue only now, with its content and the values that it had read.
+    /// It may have passed a migration's drop. And the `outlived` circles, which need no purge or have had it, have
+    /// only now lost a key, or a queued write with its content and the values that it had read.
     pub fn note_leftovers(&mut self, device: DeviceId, outlived: &BTreeSet<Audience>) -> Result<bool> {
         outlived.iter().try_for_each(|audience| self.forget_own_content(device, *audience))?;
         let tables = self.rows.take_erased_tables();

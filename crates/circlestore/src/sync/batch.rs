@@ -45,7 +45,7 @@ pub(super) struct Unsaved {
     pub held: BTreeSet<CircleId>,
     pub transfers: BTreeSet<Audience>,
     pub purged: BTreeSet<Audience>,
-    /// The audiences, purged earlier, to which this device still had writes that have now finished.
+    /// The circles that this device does not hold, and of which it has only now let go of a key or an own write.
     pub outlived: BTreeSet<Audience>,
     pub rosters: bool,
 }

@@ -298,6 +298,7 @@ impl Batch<'_> {
     fn drop_unused_keys(&mut self) -> Result<()> {
         let keyed = self.knowledge.keyring.iter().filter_map(|(audience, ..)| audience.circle());
         let unused: BTreeSet<_> = keyed.filter(|circle| !self.knowledge.held.contains_key(circle)).collect();
+        self.unsaved.outlived.extend(unused.iter().copied().map(Audience::from));
         unused.into_iter().try_for_each(|circle| self.drop_keys(circle.into()))
     }
 
