@@ -42,7 +42,14 @@ use crate::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// With them, what each thread has allocated is rounded up to megabytes, and a relay takes four times the memory.
+fn forgo_huge_pages() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 fn main() -> ExitCode {
+    forgo_huge_pages();
     signals::survive_file_size_limit();
     // A line that does not parse must still fail as JSON.
     let output =
