@@ -62,6 +62,7 @@ func try(t *testing.T, scenario Scenario) {
 	t.Logf("%s", figures)
 	must(t, err)
 	must(t, trial.JudgeMemory())
+	must(t, trial.JudgeLogs())
 }
 
 func must(t *testing.T, err error) {

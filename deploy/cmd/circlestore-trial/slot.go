@@ -90,7 +90,8 @@ func (o options) serve(ctx context.Context, scenario trial.Scenario, s slot) err
 	err = inOrder(breakNodes,
 		func() error { return s.sleepUntil(ctx, s.forget) },
 		func() error { return t.Forget(ctx) },
-		func() error { fmt.Println(scenario.Name, "relay_peak_mb", t.RelayPeakMB()); return t.JudgeMemory() })
+		func() error { fmt.Println(scenario.Name, "relay_peak_mb", t.RelayPeakMB()); return t.JudgeMemory() },
+		t.JudgeLogs)
 	<-ctx.Done()
 	return errors.Join(err, t.Dismantle(), o.keepLogs(scenario))
 }
