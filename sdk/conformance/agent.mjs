@@ -17,9 +17,7 @@ export class Agent {
   }
 
   start() {
-    this.#process = spawn(this.program, [this.#folder], {
-      stdio: ["pipe", "pipe", "inherit"],
-    });
+    this.#process = spawn(this.program, [this.#folder], { stdio: ["pipe", "pipe", "inherit"] });
     this.#lines = createInterface(this.#process.stdout)[Symbol.asyncIterator]();
   }
 
@@ -30,10 +28,7 @@ export class Agent {
     if (done) throw new Error(`${this.program} ended during ${call}`);
     const answer = JSON.parse(line);
     if (!("error" in answer)) return answer.value;
-    throw Object.assign(
-      new Error(`${this.program}, in ${call}: ${answer.message}`),
-      { name: answer.error },
-    );
+    throw Object.assign(new Error(`${this.program}, in ${call}: ${answer.message}`), { name: answer.error });
   }
 
   query(sql, ...parameters) {
@@ -45,8 +40,7 @@ export class Agent {
   }
 
   async stop() {
-    if (this.#process.exitCode !== null || this.#process.signalCode !== null)
-      return;
+    if (this.#process.exitCode !== null || this.#process.signalCode !== null) return;
     this.#process.stdin.end();
     await once(this.#process, "exit");
   }

@@ -10,39 +10,27 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 
 export const BINARY =
-  process.env.CIRCLESTORE ??
-  fileURLToPath(new URL("../../target/release/circlestore", import.meta.url));
+  process.env.CIRCLESTORE ?? fileURLToPath(new URL("../../target/release/circlestore", import.meta.url));
 
 /** A folder that goes when this process does. */
 export function scratch() {
   const folder = mkdtempSync(join(tmpdir(), "circlestore-"));
   process.setMaxListeners(process.getMaxListeners() + 1);
-  process.on("exit", () =>
-    rmSync(folder, { recursive: true, force: true, maxRetries: 3 }),
-  );
+  process.on("exit", () => rmSync(folder, { recursive: true, force: true, maxRetries: 3 }));
   return folder;
 }
 
 /** Somebody else's relays, if the environment names any. They are never killed. */
 export function givenRelays() {
   const { CIRCLESTORE_RELAYS: urls, CIRCLESTORE_TOKEN: token } = process.env;
-  return (
-    urls && {
-      urls: urls.split(","),
-      token: token?.trim(),
-      start() {},
-      kill() {},
-    }
-  );
+  return urls && { urls: urls.split(","), token: token?.trim(), start() {}, kill() {} };
 }
 
 export class Relay {
   data = scratch();
   /** Linux has many loopback addresses. On its own one, nothing else is given its port while it is down. */
   url =
-    process.platform === "linux"
-      ? `ws://127.${randomInt(1, 255)}.${randomInt(255)}.2:0`
-      : "ws://127.0.0.1:0";
+    process.platform === "linux" ? `ws://127.${randomInt(1, 255)}.${randomInt(255)}.2:0` : "ws://127.0.0.1:0";
   #process;
 
   get urls() {
@@ -52,13 +40,9 @@ export class Relay {
   /** After `kill`, it comes back at the same address. */
   async start(...flags) {
     const listen = ["--listen", new URL(this.url).host];
-    this.#process = spawn(
-      BINARY,
-      ["relay", "--json", "--data", this.data, ...listen, ...flags],
-      {
-        stdio: ["ignore", "pipe", "ignore"],
-      },
-    );
+    this.#process = spawn(BINARY, ["relay", "--json", "--data", this.data, ...listen, ...flags], {
+      stdio: ["ignore", "pipe", "ignore"],
+    });
     for await (const line of createInterface(this.#process.stdout)) {
       this.url = JSON.parse(line).url;
       return this;

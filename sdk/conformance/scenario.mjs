@@ -25,303 +25,193 @@ const VALUES = [
   "",
   'naïve 看護 🩺 "quoted"\n',
   { blob: "" },
-  {
-    blob: Buffer.from(Array.from({ length: 256 }, (_, byte) => byte)).toString(
-      "base64",
-    ),
-  },
+  { blob: Buffer.from(Array.from({ length: 256 }, (_, byte) => byte)).toString("base64") },
 ];
 const ADD_NOTE = "INSERT INTO note (circle, author, body) VALUES (?, ?, ?)";
 const integer = (number) => ({ integer: String(number) });
 const each = (agents, work) => Promise.all(agents.map(work));
 
 for (const program of programs) {
-  describe(
-    `a store founded by ${relative(process.cwd(), program)}`,
-    { timeout: 300_000 },
-    () => {
-      const relay = givenRelays() || new Relay();
-      let admin, nurses, outsider, insiders, everyone, circle;
+  describe(`a store founded by ${relative(process.cwd(), program)}`, { timeout: 300_000 }, () => {
+    const relay = givenRelays() || new Relay();
+    let admin, nurses, outsider, insiders, everyone, circle;
 
-      /** Twice, since the first round only makes sure that everyone has sent. */
-      async function syncAll() {
-        for (const _ of ["send", "receive"])
-          await each(everyone, (agent) => agent.call("sync"));
+    /** Twice, since the first round only makes sure that everyone has sent. */
+    async function syncAll() {
+      for (const _ of ["send", "receive"]) await each(everyone, (agent) => agent.call("sync"));
+    }
+
+    before(async () => {
+      await relay.start();
+      const named = (name, program) => Object.assign(new Agent(program), { name });
+      [admin, outsider] = [named("Admin", program), named("Outsider", program)];
+      nurses = programs.map((program, at) => named(`Nurse ${at}`, program));
+      insiders = [admin, ...nurses];
+      everyone = [...insiders, outsider];
+    });
+
+    after(async () => {
+      await each(everyone, (agent) => agent.stop());
+      await relay.kill();
+    });
+
+    test("a schema that cannot hold is refused by name", async () => {
+      const keyless = { relays: relay.urls, schema: "CREATE TABLE t (a)", user: admin.name };
+      await assert.rejects(admin.call("create", keyless), { name: "MissingPrimaryKey" });
+    });
+
+    test("everyone joins, and has the first rows", async () => {
+      await admin.call("create", { relays: relay.urls, token: relay.token, schema, user: admin.name });
+      for (const agent of [...nurses, outsider]) {
+        await agent.call("join", { code: await admin.call("invite", { name: agent.name }) });
+        assert.deepEqual(await agent.query("SELECT name, qty FROM supply"), [["gloves", integer(100)]]);
       }
+      await admin.call("sync");
+      circle = await admin.call("createCircle", { name: "Care team" });
+      const added = await admin.call("addMembers", { circle, users: nurses.map((nurse) => nurse.name) });
+      assert.deepEqual(await admin.call("verdict", { id: added }), { state: "applied", error: null });
+      await syncAll();
+    });
 
-      before(async () => {
-        await relay.start();
-        const named = (name, program) =>
-          Object.assign(new Agent(program), { name });
-        [admin, outsider] = [
-          named("Admin", program),
-          named("Outsider", program),
-        ];
-        nurses = programs.map((program, at) => named(`Nurse ${at}`, program));
-        insiders = [admin, ...nurses];
-        everyone = [...insiders, outsider];
-      });
-
-      after(async () => {
-        await each(everyone, (agent) => agent.stop());
-        await relay.kill();
-      });
-
-      test("a schema that cannot hold is refused by name", async () => {
-        const keyless = {
-          relays: relay.urls,
-          schema: "CREATE TABLE t (a)",
-          user: admin.name,
-        };
-        await assert.rejects(admin.call("create", keyless), {
-          name: "MissingPrimaryKey",
-        });
-      });
-
-      test("everyone joins, and has the first rows", async () => {
-        await admin.call("create", {
-          relays: relay.urls,
-          token: relay.token,
-          schema,
-          user: admin.name,
-        });
-        for (const agent of [...nurses, outsider]) {
-          await agent.call("join", {
-            code: await admin.call("invite", { name: agent.name }),
-          });
-          assert.deepEqual(await agent.query("SELECT name, qty FROM supply"), [
-            ["gloves", integer(100)],
-          ]);
-        }
-        await admin.call("sync");
-        circle = await admin.call("createCircle", { name: "Care team" });
-        const added = await admin.call("addMembers", {
-          circle,
-          users: nurses.map((nurse) => nurse.name),
-        });
-        assert.deepEqual(await admin.call("verdict", { id: added }), {
-          state: "applied",
-          error: null,
-        });
-        await syncAll();
-      });
-
-      test("every kind of value goes from each language to each other without loss", async () => {
-        await each(insiders, (agent) => {
-          const statements = VALUES.map((value) => ({
-            sql: ADD_NOTE,
-            parameters: [circle, agent.name, value],
-          }));
-          return agent.call("transaction", { statements });
-        });
-        await syncAll();
-        for (const reader of insiders) {
-          for (const { name } of insiders) {
-            const rows = await reader.query(
-              "SELECT body FROM note WHERE author = ? ORDER BY id",
-              name,
-            );
-            assert.deepEqual(
-              rows.flat(),
-              VALUES,
-              `${reader.program} reading ${name}`,
-            );
-          }
-        }
-      });
-
-      test("the outsider has no note, and cannot add one", async () => {
-        assert.deepEqual(await outsider.query("SELECT * FROM note"), []);
-        await assert.rejects(outsider.execute(ADD_NOTE, circle, "x", null), {
-          name: "NotAMember",
-        });
-      });
-
-      test("a transaction that fails changes nothing", () =>
-        each(everyone, async (agent) => {
-          const insert = {
-            sql: "INSERT INTO supply VALUES ('masks', 1)",
-            parameters: [],
-          };
-          await assert.rejects(
-            agent.call("transaction", { statements: [insert, insert] }),
-            {
-              name: "DuplicateKey",
-            },
-          );
-          assert.deepEqual(await agent.query("SELECT name FROM supply"), [
-            ["gloves"],
-          ]);
+    test("every kind of value goes from each language to each other without loss", async () => {
+      await each(insiders, (agent) => {
+        const statements = VALUES.map((value) => ({
+          sql: ADD_NOTE,
+          parameters: [circle, agent.name, value],
         }));
-
-      test("offline claims survive a restart, and everyone sees one winner", async () => {
-        await each(everyone, (agent) =>
-          agent.call("setOnline", { online: false }),
-        );
-        const claims = await each(everyone, async (agent) => {
-          await agent.execute("INSERT INTO supply VALUES (?, 1)", agent.name);
-          const claim = await agent.execute(
-            "INSERT INTO claim (shift, nurse) VALUES ('Monday', ?)",
-            agent.name,
-          );
-          await agent.stop();
-          agent.start();
-          await agent.call("open");
-          assert.deepEqual(
-            await agent.query(
-              "SELECT state FROM circlestore_outbox WHERE id = ?",
-              claim,
-            ),
-            [["pending"]],
-          );
-          return claim;
-        });
-        await each(everyone, (agent) =>
-          agent.call("setOnline", { online: true }),
-        );
-        const verdicts = await each(everyone, (agent, at) =>
-          agent.call("verdict", { id: claims[at] }),
-        );
-        const winner = verdicts.findIndex(({ state }) => state === "applied");
-        const losses = Array(everyone.length - 1).fill({
-          state: "lost",
-          error: "UniqueTaken",
-        });
-        assert.deepEqual(verdicts.toSpliced(winner, 1), losses);
-        await syncAll();
-        for (const agent of everyone) {
-          const sql =
-            "SELECT nurse, (SELECT sum(qty) FROM supply), (SELECT count(*) FROM circlestore_conflicts) FROM claim";
-          const expected = [
-            everyone[winner].name,
-            integer(100 + everyone.length),
-            integer(losses.length),
-          ];
-          assert.deepEqual(await agent.query(sql), [expected]);
+        return agent.call("transaction", { statements });
+      });
+      await syncAll();
+      for (const reader of insiders) {
+        for (const { name } of insiders) {
+          const rows = await reader.query("SELECT body FROM note WHERE author = ? ORDER BY id", name);
+          assert.deepEqual(rows.flat(), VALUES, `${reader.program} reading ${name}`);
         }
-      });
+      }
+    });
 
-      test("a live query hears of another language's write", async () => {
-        await each(nurses, async (nurse) => {
-          await nurse.call("watch", {
-            sql: "SELECT body FROM note WHERE author = 'live'",
-          });
-          assert.deepEqual(await nurse.call("nextRows"), []);
+    test("the outsider has no note, and cannot add one", async () => {
+      assert.deepEqual(await outsider.query("SELECT * FROM note"), []);
+      await assert.rejects(outsider.execute(ADD_NOTE, circle, "x", null), { name: "NotAMember" });
+    });
+
+    test("a transaction that fails changes nothing", () =>
+      each(everyone, async (agent) => {
+        const insert = { sql: "INSERT INTO supply VALUES ('masks', 1)", parameters: [] };
+        await assert.rejects(agent.call("transaction", { statements: [insert, insert] }), {
+          name: "DuplicateKey",
         });
-        await admin.execute(ADD_NOTE, circle, "live", "hello");
-        await each(nurses, async (nurse) =>
-          assert.deepEqual(await nurse.call("nextRows"), [["hello"]]),
-        );
-      });
+        assert.deepEqual(await agent.query("SELECT name FROM supply"), [["gloves"]]);
+      }));
 
-      test("writes made while the relay is dead arrive when it is back, and all digests agree", async () => {
-        await relay.kill();
-        await each(insiders, (agent) =>
-          agent.execute(ADD_NOTE, circle, "outage", agent.name),
+    test("offline claims survive a restart, and everyone sees one winner", async () => {
+      await each(everyone, (agent) => agent.call("setOnline", { online: false }));
+      const claims = await each(everyone, async (agent) => {
+        await agent.execute("INSERT INTO supply VALUES (?, 1)", agent.name);
+        const claim = await agent.execute(
+          "INSERT INTO claim (shift, nurse) VALUES ('Monday', ?)",
+          agent.name,
         );
-        await relay.start();
-        await syncAll();
-        const digests = await each(everyone, (agent) => agent.call("digests"));
-        assert.deepEqual(digests.pop(), { store: digests[0].store });
-        for (const digest of digests) assert.deepEqual(digest, digests[0]);
-        const arrived = await admin.query(
-          "SELECT count(*) FROM note WHERE author = 'outage'",
-        );
-        assert.deepEqual(arrived, [[integer(insiders.length)]]);
+        await agent.stop();
+        agent.start();
+        await agent.call("open");
+        assert.deepEqual(await agent.query("SELECT state FROM circlestore_outbox WHERE id = ?", claim), [
+          ["pending"],
+        ]);
+        return claim;
       });
+      await each(everyone, (agent) => agent.call("setOnline", { online: true }));
+      const verdicts = await each(everyone, (agent, at) => agent.call("verdict", { id: claims[at] }));
+      const winner = verdicts.findIndex(({ state }) => state === "applied");
+      const losses = Array(everyone.length - 1).fill({ state: "lost", error: "UniqueTaken" });
+      assert.deepEqual(verdicts.toSpliced(winner, 1), losses);
+      await syncAll();
+      for (const agent of everyone) {
+        const sql =
+          "SELECT nurse, (SELECT sum(qty) FROM supply), (SELECT count(*) FROM circlestore_conflicts) FROM claim";
+        const expected = [everyone[winner].name, integer(100 + everyone.length), integer(losses.length)];
+        assert.deepEqual(await agent.query(sql), [expected]);
+      }
+    });
 
-      test("writes made offline under an older schema apply after a migration", async () => {
-        await each(nurses, (nurse) =>
-          nurse.call("setOnline", { online: false }),
-        );
-        const writes = await each(nurses, (nurse) =>
-          nurse.execute("INSERT INTO claim (shift, nurse) VALUES (?1, ?1)", nurse.name),
-        );
-        const ddl =
-          "ALTER TABLE claim RENAME nurse TO carer; ALTER TABLE claim ADD seen INTEGER DEFAULT 7";
-        const applied = { state: "applied", error: null };
+    test("a live query hears of another language's write", async () => {
+      await each(nurses, async (nurse) => {
+        await nurse.call("watch", { sql: "SELECT body FROM note WHERE author = 'live'" });
+        assert.deepEqual(await nurse.call("nextRows"), []);
+      });
+      await admin.execute(ADD_NOTE, circle, "live", "hello");
+      await each(nurses, async (nurse) => assert.deepEqual(await nurse.call("nextRows"), [["hello"]]));
+    });
+
+    test("writes made while the relay is dead arrive when it is back, and all digests agree", async () => {
+      await relay.kill();
+      await each(insiders, (agent) => agent.execute(ADD_NOTE, circle, "outage", agent.name));
+      await relay.start();
+      await syncAll();
+      const digests = await each(everyone, (agent) => agent.call("digests"));
+      assert.deepEqual(digests.pop(), { store: digests[0].store });
+      for (const digest of digests) assert.deepEqual(digest, digests[0]);
+      const arrived = await admin.query("SELECT count(*) FROM note WHERE author = 'outage'");
+      assert.deepEqual(arrived, [[integer(insiders.length)]]);
+    });
+
+    test("writes made offline under an older schema apply after a migration", async () => {
+      await each(nurses, (nurse) => nurse.call("setOnline", { online: false }));
+      const writes = await each(nurses, (nurse) =>
+        nurse.execute("INSERT INTO claim (shift, nurse) VALUES (?1, ?1)", nurse.name),
+      );
+      const ddl = "ALTER TABLE claim RENAME nurse TO carer; ALTER TABLE claim ADD seen INTEGER DEFAULT 7";
+      const applied = { state: "applied", error: null };
+      assert.deepEqual(await admin.call("verdict", { id: await admin.call("migrate", { ddl }) }), applied);
+      await each(nurses, async (nurse, at) => {
+        await nurse.call("setOnline", { online: true });
+        assert.deepEqual(await nurse.call("verdict", { id: writes[at] }), applied);
+      });
+      await syncAll();
+      const expected = nurses.map(({ name }) => [name, integer(7)]);
+      for (const agent of insiders) {
         assert.deepEqual(
-          await admin.call("verdict", {
-            id: await admin.call("migrate", { ddl }),
-          }),
-          applied,
+          await agent.query("SELECT carer, seen FROM claim WHERE shift = carer ORDER BY 1"),
+          expected,
         );
-        await each(nurses, async (nurse, at) => {
-          await nurse.call("setOnline", { online: true });
-          assert.deepEqual(
-            await nurse.call("verdict", { id: writes[at] }),
-            applied,
-          );
-        });
-        await syncAll();
-        const expected = nurses.map(({ name }) => [name, integer(7)]);
-        for (const agent of insiders) {
-          assert.deepEqual(
-            await agent.query(
-              "SELECT carer, seen FROM claim WHERE shift = carer ORDER BY 1",
-            ),
-            expected,
-          );
-        }
-      });
+      }
+    });
 
-      test("the log says who changed a row and a roster, to those who may read them", async () => {
-        await nurses[0].execute(
-          "UPDATE supply SET qty = 5 WHERE name = 'gloves'",
-        );
-        await syncAll();
-        const roster = { audience: circle };
-        await each(insiders, async (agent) => {
-          assert.deepEqual(
-            await agent.call("log", {
-              audience: "store",
-              table: "supply",
-              key: ["gloves"],
-            }),
-            [
-              [admin.name, null, "insert"],
-              [nurses[0].name, null, "update"],
-            ],
-          );
-          assert.deepEqual(await agent.call("log", roster), [
-            [admin.name, null, "create"],
-            [admin.name, null, "add"],
-          ]);
-          await assert.rejects(
-            agent.call("log", { audience: "store", table: "none", key: [] }),
-            { name: "UnknownTable" },
-          );
-        });
-        await assert.rejects(outsider.call("log", roster), {
-          name: "NotAMember",
+    test("the log says who changed a row and a roster, to those who may read them", async () => {
+      await nurses[0].execute("UPDATE supply SET qty = 5 WHERE name = 'gloves'");
+      await syncAll();
+      const roster = { audience: circle };
+      await each(insiders, async (agent) => {
+        assert.deepEqual(await agent.call("log", { audience: "store", table: "supply", key: ["gloves"] }), [
+          [admin.name, null, "insert"],
+          [nurses[0].name, null, "update"],
+        ]);
+        assert.deepEqual(await agent.call("log", roster), [
+          [admin.name, null, "create"],
+          [admin.name, null, "add"],
+        ]);
+        await assert.rejects(agent.call("log", { audience: "store", table: "none", key: [] }), {
+          name: "UnknownTable",
         });
       });
+      await assert.rejects(outsider.call("log", roster), { name: "NotAMember" });
+    });
 
-      test("an export is a plain SQLite file of what the device may read", () =>
-        each(everyone, async (agent) => {
-          const file = join(scratch(), "export.db");
-          const returned = await agent.call("export", { file });
-          const bytes = returned
-            ? Buffer.from(returned.blob, "base64")
-            : readFileSync(file);
-          const held = ["SQLite format 3", "gloves", "naïve 看護"].map((text) =>
-            bytes.includes(text),
-          );
-          assert.deepEqual(held, [true, true, agent !== outsider]);
-        }));
+    test("an export is a plain SQLite file of what the device may read", () =>
+      each(everyone, async (agent) => {
+        const file = join(scratch(), "export.db");
+        const returned = await agent.call("export", { file });
+        const bytes = returned ? Buffer.from(returned.blob, "base64") : readFileSync(file);
+        const held = ["SQLite format 3", "gloves", "naïve 看護"].map((text) => bytes.includes(text));
+        assert.deepEqual(held, [true, true, agent !== outsider]);
+      }));
 
-      test("removal hides a circle's rows, and deletes none", async () => {
-        const notes = await admin.query("SELECT count(*) FROM note");
-        await admin.call("removeMembers", {
-          circle,
-          users: nurses.map((nurse) => nurse.name),
-        });
-        await syncAll();
-        await each(nurses, async (nurse) =>
-          assert.deepEqual(await nurse.query("SELECT * FROM note"), []),
-        );
-        assert.deepEqual(await admin.query("SELECT count(*) FROM note"), notes);
-      });
-    },
-  );
+    test("removal hides a circle's rows, and deletes none", async () => {
+      const notes = await admin.query("SELECT count(*) FROM note");
+      await admin.call("removeMembers", { circle, users: nurses.map((nurse) => nurse.name) });
+      await syncAll();
+      await each(nurses, async (nurse) => assert.deepEqual(await nurse.query("SELECT * FROM note"), []));
+      assert.deepEqual(await admin.query("SELECT count(*) FROM note"), notes);
+    });
+  });
 }

@@ -18,26 +18,12 @@ const ADD_CLAIMS = `
 export async function stockedStore(relay, rows) {
   const flags = ["-C", scratch()];
   const founder = async (...command) =>
-    JSON.parse(
-      (await promisify(execFile)(BINARY, [...flags, "--json", ...command]))
-        .stdout,
-    );
-  await founder(
-    "init",
-    "--relay",
-    relay.url,
-    "--schema",
-    SCHEMA,
-    "--user",
-    "Ada",
-  );
-  for (let added = 0; added < rows; added += ROWS_IN_A_WRITE)
-    await founder("sql", ADD_CLAIMS);
+    JSON.parse((await promisify(execFile)(BINARY, [...flags, "--json", ...command])).stdout);
+  await founder("init", "--relay", relay.url, "--schema", SCHEMA, "--user", "Ada");
+  for (let added = 0; added < rows; added += ROWS_IN_A_WRITE) await founder("sql", ADD_CLAIMS);
   await founder("sync");
 
-  const keeper = spawn(BINARY, [...flags, "keeper"], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
+  const keeper = spawn(BINARY, [...flags, "keeper"], { stdio: ["ignore", "pipe", "inherit"] });
   for await (const line of createInterface(keeper.stdout)) {
     if (!line.includes("Published a base")) continue;
     keeper.kill();
