@@ -12,7 +12,7 @@
 //! arrive before the block that covers their position.
 //!
 //! A device that is far behind, and gives its terms in `Hello`, is sent an `Offer` just before `Welcome`. Blocks then
-//! start at the head, to keep its rosters current, and it passes over their writes. It fetches the offer's chunks and
+//! start at the head, only to keep its rosters current, and hold no writes. It fetches the offer's chunks and
 //! its circles' share of the gap, jumps, and connects again.
 
 use bytes::Bytes;

@@ -1,10 +1,11 @@
 //! How long each write took to be saved, decided and seen.
 //!
 //! A wait starts when the write was due, not when a busy device got round to it, and leaves out the delay of the
-//! links that it crossed. It counts only if the apps at both ends were open and current; a relay's failure excuses
-//! nothing. What never arrived counts, as infinite, whoever it was for.
+//! links that it crossed. It counts only if the apps at both ends were open and current, and the author had got
+//! through the outbox that it came back with, which `opened_to_current_ms` times. A relay's failure excuses nothing.
+//! What never arrived counts, as infinite, whoever it was for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use crate::{
     check::{Access, Log, missed_in_circles},
@@ -23,6 +24,8 @@ pub struct Series {
 #[derive(Default)]
 pub struct Waits {
     began: Micros,
+    /// For each device and time that its app was closed, when it was next current with nothing left to save.
+    settled: HashMap<(u32, Micros), Micros>,
     pub late_start: Latency,
     pub saved: Series,
     pub verdict: Series,
@@ -45,7 +48,11 @@ impl Series {
 
 impl Waits {
     pub fn new(history: &History, log: &Log, access: &Access) -> Self {
-        let mut waits = Self { began: history.began, ..Self::default() };
+        let mut waits = Self {
+            began: history.began,
+            settled: history.devices.iter().flat_map(settlings).collect(),
+            ..Self::default()
+        };
         let mut behind = BTreeMap::<_, u64>::new();
         for device in &history.devices {
             let is_full = device.database.is_some();
@@ -74,8 +81,9 @@ impl Waits {
     fn add_authors(&mut self, device: &Device, sent: &Sent, log: &Log) {
         self.late_start.record_micros(sent.made.saturating_sub(sent.due), 1);
         let (second, ended) = (self.second(sent), sent.ended.as_ref().map(|(at, _)| *at));
+        let was_settled = self.was_settled(device, sent.due);
         let record = |series: &mut Series, at: Option<Micros>| {
-            if at.is_none_or(|at| was_live(device, sent.due, at)) {
+            if at.is_none_or(|at| was_settled && was_live(device, sent.due, at)) {
                 series.record(second, at.map(|at| at.saturating_sub(sent.due + 2 * device.one_way)), 1);
             }
         };
@@ -106,7 +114,7 @@ impl Waits {
 
     fn add_arrivals(&mut self, log: &Log, position: Position, is_full: bool, arrivals: &[(Micros, u32)]) {
         let Some((author, sent @ Sent { class: Some(class), .. })) = log.sent_at(position) else { return };
-        if was_live(author, sent.due, sent.saved.unwrap_or(sent.due)) {
+        if self.was_settled(author, sent.due) && was_live(author, sent.due, sent.saved.unwrap_or(sent.due)) {
             let (second, left) = (self.second(sent), sent.due + author.one_way);
             let series = self.seen(*class, is_full);
             arrivals.iter().for_each(|(at, count)| {
@@ -126,9 +134,26 @@ impl Waits {
         if is_full { &mut self.on_full } else { &mut self.on_light }.entry(class).or_default()
     }
 
+    fn was_settled(&self, device: &Device, at: Micros) -> bool {
+        let latest = device.spells.iter().rfind(|spell| spell.closed <= at);
+        latest.is_none_or(|it| self.settled.get(&(device.number, it.closed)).is_some_and(|since| *since < at))
+    }
+
     fn second(&self, sent: &Sent) -> u64 {
         sent.due.saturating_sub(self.began) / 1_000_000
     }
+}
+
+fn settlings(device: &Device) -> impl Iterator<Item = ((u32, Micros), Micros)> {
+    device.spells.iter().filter_map(|spell| {
+        let mut settled = spell.current?;
+        for sent in &device.sent {
+            if sent.due <= settled {
+                settled = settled.max(sent.saved.or(sent.ended.as_ref().map(|(at, _)| *at))?);
+            }
+        }
+        Some(((device.number, spell.closed), settled))
+    })
 }
 
 fn was_live(device: &Device, from: Micros, until: Micros) -> bool {

@@ -11,21 +11,36 @@ const LONGEST: Duration = Duration::from_secs(300);
 
 pub(super) struct Arrival {
     began: Duration,
-    ends: Mutex<Duration>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    is_level: bool,
+    /// When the device could last send what it had held back.
+    free_at: Duration,
 }
 
 impl Arrival {
     pub fn new(now: Duration) -> Self {
-        Self { began: now, ends: Mutex::new(now + SENT_WITHIN) }
+        Self { began: now, progress: Mutex::default() }
     }
 
     pub fn is_under_way(&self, now: Duration) -> bool {
-        now < *self.ends.lock()
+        let progress = self.progress.lock();
+        (!progress.is_level || now < progress.free_at + SENT_WITHIN) && now < self.began + LONGEST
     }
 
-    /// The device is held up until then, by catching up or by being told to wait.
-    pub fn prolong(&self, until: Duration) {
-        let mut ends = self.ends.lock();
-        *ends = (*ends).max(until + SENT_WITHIN).min(self.began + LONGEST);
+    /// The device has been sent all that it missed. Falling behind later does not make it a newcomer again.
+    pub fn note_level(&self, now: Duration) {
+        let mut progress = self.progress.lock();
+        *progress = Progress { is_level: true, free_at: progress.free_at.max(now) };
+    }
+
+    pub fn note_told_to_wait(&self, now: Duration, wait: Duration) {
+        if self.is_under_way(now) {
+            let mut progress = self.progress.lock();
+            progress.free_at = progress.free_at.max(now + wait);
+        }
     }
 }

@@ -37,6 +37,8 @@ pub(super) struct Feed {
     /// The device has been sent every roster change up to here.
     roster: Position,
     data: Cursor,
+    /// It was offered checkpoints, and would pass over any write. Its blocks only keep its rosters current.
+    is_jumping: bool,
     /// When its last block was sent.
     sent_at: Option<Duration>,
     /// Blocks up to here go out at once, whatever the cadence, and even if empty.
@@ -44,14 +46,16 @@ pub(super) struct Feed {
 }
 
 impl Feed {
+    /// Blocks start at `data`, or for a device that jumps at `head`.
     pub fn new(
         log: Arc<Log>,
         reader: Reader,
         allowance: Arc<Allowance>,
         cadence_ms: u32,
-        data: Mark,
-        head: Position,
+        data: Option<Mark>,
+        head: Mark,
     ) -> Self {
+        let (is_jumping, data, head) = (data.is_none(), data.unwrap_or(head), head.position);
         Self {
             arrival: Arrival::new(log.site.host.now()).into(),
             log,
@@ -61,6 +65,7 @@ impl Feed {
             cadence: Duration::from_millis(cadence_ms.into()),
             roster: head,
             data: Cursor { sent: data.position, scanned: data },
+            is_jumping,
             sent_at: None,
             owed: head,
         }
@@ -77,8 +82,9 @@ impl Feed {
         mut replies: Replies,
         outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
     ) -> Result<Infallible, End> {
-        let mut waves = self.log.waves.join();
-        let (mut pulse, mut chunk) = (self.log.pulse(), None);
+        let log = self.log.clone();
+        let mut waves = log.waves.join();
+        let (mut pulse, mut chunk, mut has_been_level) = (self.log.pulse(), None, false);
         self.check_not_revoked()?;
         loop {
             if !pulse.is_serving || self.allowance.has_replaced(self.number, &self.log.site.limits) {
@@ -99,17 +105,19 @@ impl Feed {
             }
             outlet.flush().await?;
             if has_more {
-                self.arrival.prolong(self.log.site.host.now());
                 tokio::task::coop::consume_budget().await;
                 pulse = self.log.pulse();
                 continue;
+            }
+            if !self.is_jumping && !std::mem::replace(&mut has_been_level, true) {
+                self.arrival.note_level(self.log.site.host.now());
             }
             // A device that waits for a verdict does not wait for its wave.
             pulse = tokio::select! {
                 biased;
                 Some(reply) = replies.answers.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
                 () = self.log.reach(self.owed), if self.is_owed() => self.log.pulse(),
-                _ = waves.changed() => *waves.borrow_and_update(),
+                pulse = waves.next() => pulse,
                 Some(next) = replies.chunks.next(), if chunk.is_none() => {
                     chunk = Some(next?);
                     self.log.pulse()
@@ -147,7 +155,7 @@ impl Feed {
             return Box::pin(outlet.send_missed(encode(&answer).into())).await;
         };
         if let ToDevice::Refused { refusal: Refusal::Busy { retry_ms }, .. } = *message {
-            self.arrival.prolong(self.log.site.host.now() + Duration::from_millis(retry_ms.into()));
+            self.arrival.note_told_to_wait(self.log.site.host.now(), Duration::from_millis(retry_ms.into()));
         }
         self.owed = self.owed.max(match *message {
             ToDevice::Saved(receipt) => receipt.position,
@@ -192,11 +200,13 @@ impl Feed {
             }
             self.owed = pulse.head;
         }
-        let delivery = match Delivery::from_tail(&self.log, self.reader, self.data, pulse.head) {
-            Some(delivery) => delivery,
-            None => {
-                Box::pin(outlet.await_read(Delivery::from_records(&self.log, self.reader, self.data))).await?
-            }
+        let (log, reader, cursor) = (&*self.log, self.reader, self.data);
+        let delivery = if self.is_jumping {
+            Box::pin(outlet.await_read(Delivery::without_writes(log, reader, cursor, pulse.head))).await?
+        } else if let Some(delivery) = Delivery::from_tail(log, reader, cursor, pulse.head) {
+            delivery
+        } else {
+            Box::pin(outlet.await_read(Delivery::from_records(log, reader, cursor))).await?
         };
         self.data.scanned = delivery.through;
         let through = delivery.through.position;

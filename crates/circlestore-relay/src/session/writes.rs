@@ -53,6 +53,14 @@ impl Delivery {
         Some(Self { through, block, private, may_have_rosters })
     }
 
+    /// A block with no writes, for a device that only keeps its rosters current. It is not shared, as it is not whole.
+    pub async fn without_writes(log: &Log, reader: Reader, cursor: Cursor, head: Position) -> Result<Self, Unserved> {
+        let end = revocation(log.view().state.rosters(), reader).map_or(head, |it| it.min(head));
+        let through = log.mark_at(end.max(cursor.scanned.position)).await?;
+        let block = encode_block(cursor.sent, through, std::iter::empty());
+        Ok(Self { through, block, private: Vec::new(), may_have_rosters: true })
+    }
+
     /// A page after `cursor`, from anywhere in the log. The last ends where the view does, or at the reader's revocation.
     pub async fn from_records(log: &Log, reader: Reader, cursor: Cursor) -> Result<Self, Unserved> {
         let (sent, cursor) = (cursor.sent, cursor.scanned.position);

@@ -134,7 +134,7 @@ fn one_members_manifests_take_bounded_memory_and_stop_nobody_else() {
 }
 
 #[test]
-fn a_device_is_offered_the_cheapest_cover_and_then_blocks_from_the_head() {
+fn a_device_is_offered_the_cheapest_cover_and_then_empty_blocks_from_the_head() {
     let mut world = World::with(eager());
     let (fresh, away) = (world.user(), world.user());
     world.writes(ADA, &[STORE], 3);
@@ -164,8 +164,10 @@ fn a_device_is_offered_the_cheapest_cover_and_then_blocks_from_the_head() {
     let told = world.reconnect(away);
     assert!(matches!(told[..], [ToDevice::Offer(_), ToDevice::Welcome { .. }]));
     let next = world.write(ADA, &[STORE]);
+    world.pass(500);
     world.read(away);
-    assert!(world[away].shown(last.position).is_empty() && world[away].shown(next) == [STORE]);
+    assert!(world[away].shown(last.position).is_empty() && world[away].shown(next).is_empty());
+    assert_eq!(world[away].roster.position, next);
 }
 
 #[test]

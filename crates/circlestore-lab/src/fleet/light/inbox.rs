@@ -63,7 +63,8 @@ impl Light {
 
     /// Returns false if no block with this hash has been checked.
     fn read_block(&mut self, hash: blake3::Hash, now: Micros) -> Result<bool> {
-        let timed = self.record.is_live().then(|| now.saturating_sub(self.record.one_way));
+        let is_timed = self.record.is_live() && self.data.position >= self.timed_after;
+        let timed = is_timed.then(|| now.saturating_sub(self.record.one_way));
         let Some((after, end, writes)) = self.blocks.borrow_mut().arrive(hash, timed) else {
             return Ok(false);
         };
@@ -80,7 +81,8 @@ impl Light {
             .extend(self.private.drain(..).map(|delivery| Delivery { at: now, ..delivery }));
         self.read_own_entries(now);
         self.ask_for_history();
-        if self.welcome.is_some_and(|head| head <= through) {
+        if self.welcome.is_some_and(|head| head <= through) && !self.record.is_live() {
+            self.timed_after = self.shared.latest();
             self.record.became_current(now);
         }
         self.gauge.position.store(through.0, Ordering::Release);

@@ -54,6 +54,8 @@ struct Light {
     data: Mark,
     /// About how many writes the store has had up to `data`, from which a relay tells what a replay would cost.
     length: u64,
+    /// The writes up to here were made while it was catching up, so their arrival is not that of a live write.
+    timed_after: Position,
     jump: Option<Jump>,
     /// The head of this connection's `Welcome`, once that has come.
     welcome: Option<Position>,
@@ -124,6 +126,7 @@ impl Light {
             roster: mark,
             data: mark,
             length,
+            timed_after: Position::START,
             jump: None,
             welcome: None,
             loads: BTreeMap::new(),

@@ -44,6 +44,11 @@ impl Shared {
         Self { world, directory, store, secret, rosters, stamps, away_at, head, keys, verified, sightings }
     }
 
+    /// The last position that any device of this process has been sent.
+    pub fn latest(&self) -> Position {
+        Position(self.sightings.lock().last().map_or(0, |(position, _)| *position))
+    }
+
     pub fn first_key(&self, audience: Audience) -> &[u8] {
         &self.keys[self.directory.scope(audience).0.wrapping_add(1) as usize]
     }
