@@ -1,4 +1,4 @@
-# Installs what ./run lacks on Debian 12: system packages with apt, the rest under .tools/.
+# Installs what ./run lacks on Debian 12 or 13: system packages with apt, the rest under .tools/.
 # Sourced with $root set to the checkout. Progress goes to stderr, so stdout stays the command's own.
 
 tools=$root/.tools
@@ -40,6 +40,7 @@ install_packages() {
 
 # SQLite's bindings need libclang, SQLCipher needs OpenSSL, and the etcd client needs protoc.
 need_rust_build() {
+  command -v cargo >/dev/null || { echo "There is no cargo. Install Rust 1.95 or later: https://rustup.rs" >&2 && return 1; }
   need_packages build-essential pkg-config libclang-dev libssl-dev protobuf-compiler libprotobuf-dev
 }
 

@@ -1,0 +1,38 @@
+# The time of the test command
+
+**Problem.** It took 27 minutes on 32 cores, and the aim is 15. A timed log showed one thing happening at a time: 7.7 minutes in two
+suites that start one cluster after another and mostly wait, 2.3 in a WebAssembly build that uses one core, 1.8 installing two tools,
+and 2.3 in release builds that repeated an earlier one, since Cargo chooses features for each set of packages.
+
+**Chosen.** No test changed. All compiling comes first, in five stages side by side, and every release build names the same packages.
+Then the tests run side by side. The fault trials wait for those that use many cores, and overlap those that wait. There is one stage at a
+time for every four cores, so a small machine does one thing after another.
+
+I did not make the cluster suites parallel inside: with them in the background it was not needed. Nor did I take a test runner from the
+registry, which would have to be compiled on each new machine. Clusters of different test programs could now be given the same ports
+while one's nodes are down, so a cluster claims its ports for as long as its folder exists.
+
+| one run each, at d46f7e2, in seconds | a new 32-core machine, nothing built | bare Debian 12, 8 busy cores, after the demo |
+| --- | --- | --- |
+| release build | 240 | 324 |
+| tests' build, lints and docs | 264 | 518 |
+| WebAssembly | 309 | 161 |
+| Go, PostgreSQL and Patroni | 96 | 151 |
+| the SDKs' tools | 168 | 231 |
+| clustered relays; their engine | 356; 194 | 364; 230 |
+| SDKs and the app | 296 | 346 |
+| other Rust tests; examples; nodes | 142; 17; 105 | 211; 25; 118 |
+| fault trials | 229 | 495, without those that need root |
+| **in all** | **693** | **1,941** |
+
+The price is in the stalls that the trials print. Ten at once, beside other tests, take the whole machine: 17 stalled for over 3 s, where
+eight are meant to. They are figures and fail nothing; measure them with fewer at once.
+
+## A bare Debian
+
+In a minimal Debian 12 of 97 packages, with only Rust, certificates and `sudo`, a new user ran `./run demo` (12 minutes on a busy machine),
+`./run test` and the README's ten lines. All passed at the first try. What confused: apt printed thousands of lines, the README named
+neither `sudo`, nor Rust's version, nor the disk needed, and its ten lines left a relay running. On Debian 13, with PostgreSQL 17, only
+`./run test deploy` was run, and passed.
+
+Chinook is still skipped unless `CHINOOK_SQL` is set. I found its script in no registry that the project uses.
