@@ -21,7 +21,8 @@ remote access, and a partition cannot cut the way to its own repair. The price i
 short: founding a cluster took up to 20 of the 22 s allowed, and a primary that had been cut off for 15 s was whole again 20 s after
 the repair, where I had allowed 18. Patroni noticed only 27 s after the cut that it had been deposed. It commits nothing meanwhile,
 having no standby. Trials that missed their slot gave no verdict, and were run again in longer slots with the same faults and load.
-On one machine a trial waits for conditions, and has no slots.
+On one machine a trial waits for conditions, and has no slots. The first slots have since been restored, and
+[the system made to fit them](recovery-times.md).
 
 ## What they found
 

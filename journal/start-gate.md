@@ -48,7 +48,7 @@ The write gap over 15 faults of the leader each, on one busy machine, with four 
 | 300 ms | 0.63 s, 1.03 s | 0.62 s, 0.94 s |
 
 The default leaves the relays too little of the 3 s. At 300 ms the worst case is hardly better, since the client's timeout
-dominates it, and a shorter hiccup would cause an election.
+dominates it, and a shorter hiccup would cause an election. With relays, which hedge, it [became 300 ms](recovery-times.md) after all.
 
 ## On separate machines
 
