@@ -8,6 +8,7 @@ pub mod liar;
 pub mod membership;
 mod migrations;
 mod misleader;
+mod races;
 mod repairs;
 pub mod screens;
 mod statements;
@@ -44,7 +45,8 @@ pub const ACTIONS: &[Action] = &[
     action("spanning write", 30, OFTEN, writes::spanning_write),
     action("run of writes", 8, OFTEN, writes::run_of_writes),
     action("crowd a guard", 2, SELDOM, writes::crowd_a_guard),
-    action("race on a rule", 12, OFTEN, writes::race_on_a_rule),
+    action("race on a rule", 12, OFTEN, races::race_on_a_rule),
+    action("delete under a guard", 6, SOMETIMES, races::delete_under_a_guard),
     action("forbidden write", 3, OFTEN, writes::forbidden_write),
     action("resolve", 10, OFTEN, repairs::resolve),
     action("move", 6, OFTEN, repairs::move_row),

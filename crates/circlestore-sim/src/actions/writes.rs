@@ -72,46 +72,6 @@ pub fn crowd_a_guard(world: &mut World) -> Checked {
     Ok(())
 }
 
-/// Several devices change one column that has a merge rule, some in a write that spans, while another deletes a parent.
-pub fn race_on_a_rule(world: &mut World) -> Checked {
-    let Some(phone) = world.any_usable_phone() else { return Ok(()) };
-    let Some(catalog) = catalog_of(world, phone)? else { return Ok(()) };
-    let rows = catalog.rows_of(world.phones[phone].device())?;
-    let crates: Vec<_> = rows.iter().filter(|row| row.table == "crate").collect();
-    let Some(Row { audience, id, .. }) = world.rng.choice(crates) else { return Ok(()) };
-    let this = format!("audience = '{audience}' AND id = {id}");
-    let edits = [
-        format!("UPDATE crate SET total = iif(total > 0, 0, 2) WHERE {this}"),
-        format!(
-            "UPDATE crate SET first_depot = (SELECT max(id) FROM depot WHERE id IS NOT first_depot) WHERE {this}"
-        ),
-        format!("UPDATE crate SET first_label = uuid7() WHERE {this}"),
-        format!("DELETE FROM depot WHERE id = (SELECT first_depot FROM crate WHERE {this})"),
-    ];
-    for _ in 0..3 {
-        let Some(rival) = world.any_usable_phone() else { break };
-        let is_there = ready_audiences(world, rival)?.contains(audience);
-        let sql = edits[world.rng.usize(..edits.len())].clone()
-            + pick(&mut world.rng, &["", "; INSERT INTO depot DEFAULT VALUES"]);
-        if is_there && catalog_of(world, rival)?.is_some_and(|catalog| has_the_first_names(&catalog)) {
-            world.diary.note(|| format!("d{rival} runs {sql}"));
-            let result = world.use_app(rival, |device| device.execute(&sql, &[]))?;
-            let result =
-                result.map(|result| result.map(|it| Committed { value: Vec::new(), write: it.write }));
-            take_outcome(world, rival, &[*audience], result)?;
-        }
-    }
-    Ok(())
-}
-
-/// Whether no migration has renamed or dropped what that race is about.
-fn has_the_first_names(catalog: &Catalog) -> bool {
-    let has = |table: &str, column: &str| {
-        catalog.tables.iter().any(|it| it.name == table && it.columns.iter().any(|it| it.name == column))
-    };
-    ["total", "first_depot", "first_label"].iter().all(|column| has("crate", column)) && has("depot", "id")
-}
-
 pub fn ready_audiences(world: &World, phone: usize) -> Checked<Vec<Audience>> {
     let audiences = world.phones[phone].device().status()?.audiences.into_iter();
     Ok(audiences.filter(|(_, it)| it.state == AudienceState::Ready).map(|(audience, _)| audience).collect())
@@ -167,7 +127,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     take_outcome(world, phone, audiences, result)
 }
 
-fn take_outcome(
+pub(super) fn take_outcome(
     world: &mut World,
     phone: usize,
     audiences: &[Audience],
