@@ -67,6 +67,10 @@ impl Checker {
     pub fn device_said(&mut self, phone: usize, message: &ToRelay) {
         match message {
             ToRelay::Hello(_) => self.watched[phone].routes.is_publishing = false,
+            ToRelay::Submit { submission, .. } => {
+                let change = submission.entry.roster().map(|roster| &roster.change);
+                self.watched[phone].setbacks += u32::from(matches!(change, Some(Change::Open(_))));
+            }
             ToRelay::PutChunk(bytes) => {
                 self.watched[phone].routes.is_publishing = true;
                 self.shelves.chunks.insert(Chunk::of(bytes).hash, bytes.clone());

@@ -55,6 +55,8 @@ struct Watched {
     items: BTreeMap<WriteId, outbox::Item>,
     sight: readers::Sight,
     routes: checkpoints::Routes,
+    /// How often it has had to open an epoch, wait for a turn to, or build an entry again.
+    setbacks: u32,
 }
 
 #[derive(Default)]
@@ -96,8 +98,19 @@ impl Checker {
 
     pub fn add_device(&mut self, id: DeviceId, dice: Arc<Dice>) {
         self.diary.name(id, format!("d{}", self.watched.len()));
-        let (user, codes, held, items, sight, routes) = Default::default();
-        self.watched.push(Watched { id, user, dice, is_honest: true, codes, held, items, sight, routes });
+        let (user, codes, held, items, sight, routes, setbacks) = Default::default();
+        self.watched.push(Watched {
+            id,
+            user,
+            dice,
+            is_honest: true,
+            codes,
+            held,
+            items,
+            sight,
+            routes,
+            setbacks,
+        });
     }
 
     #[cfg(test)]

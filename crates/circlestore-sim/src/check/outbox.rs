@@ -14,6 +14,9 @@ use crate::{
     violation::{Checked, ensure, violation},
 };
 
+/// After so many, a removal goes out ahead of its turn.
+const SETBACKS_OF_A_STALL: u32 = 16;
+
 /// What an app asked for.
 #[derive(Debug, Clone)]
 pub enum Made {
@@ -248,10 +251,16 @@ impl Checker {
                 && !it.is_forgotten
                 && self.position_of(phone, **id).is_none()
         };
-        // A reset is no write, and may have to pass those that wait for it.
-        let is_reset = entry.roster().is_some_and(|roster| matches!(roster.change, Change::Open(_)));
+        // These are no writes, and may have to pass those that wait for what they bring about.
+        let may_pass = entry.roster().is_some_and(|roster| match roster.change {
+            Change::Open(_) | Change::Keeper { .. } => true,
+            Change::Remove { .. } | Change::Revoke { .. } => {
+                self.watched[phone].setbacks >= SETBACKS_OF_A_STALL
+            }
+            _ => false,
+        });
         let overtaken =
-            self.watched[phone].items.iter().find(is_open).filter(|_| !is_reset).map(|(id, _)| id);
+            self.watched[phone].items.iter().find(is_open).filter(|_| !may_pass).map(|(id, _)| id);
         ensure!(
             overtaken.is_none(),
             Order,

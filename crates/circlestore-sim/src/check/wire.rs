@@ -9,7 +9,13 @@ use super::Checker;
 use crate::violation::{Checked, ensure};
 
 impl Checker {
-    pub fn relay_said(&self, phone: usize, message: &ToDevice) -> Checked {
+    pub fn relay_said(&mut self, phone: usize, message: &ToDevice) -> Checked {
+        let is_setback = matches!(
+            message,
+            ToDevice::Refused { refusal: Refusal::Denied(Denial::Stale), .. }
+                | ToDevice::Turn { retry_ms: 1.. }
+        );
+        self.watched[phone].setbacks += u32::from(is_setback);
         match message {
             _ if !self.is_watching => {}
             ToDevice::Saved(receipt) => self.check_receipt(phone, receipt)?,
