@@ -98,7 +98,15 @@ fn happened(history: &History) -> BTreeMap<&'static str, u64> {
     };
     BTreeMap::from([
         ("entries", in_log(|_| 1)),
-        ("connections_lost_by_open_apps", history.devices.iter().filter(|it| it.spells.is_empty()).map(|it| u64::from(it.connections.saturating_sub(1))).sum()),
+        (
+            "connections_lost_by_open_apps",
+            history
+                .devices
+                .iter()
+                .filter(|it| it.spells.is_empty())
+                .map(|it| u64::from(it.connections.saturating_sub(1)))
+                .sum(),
+        ),
         ("connections", on_devices(|device| device.connections)),
         ("epochs_opened", in_log(|body| matches!(body, Body::Open { .. }).into())),
         ("pins_and_manifests", in_log(|body| matches!(body, Body::Write { changes: false, .. }).into())),

@@ -54,7 +54,12 @@ impl Delivery {
     }
 
     /// A block with no writes, for a device that only keeps its rosters current. It is not shared, as it is not whole.
-    pub async fn without_writes(log: &Log, reader: Reader, cursor: Cursor, head: Position) -> Result<Self, Unserved> {
+    pub async fn without_writes(
+        log: &Log,
+        reader: Reader,
+        cursor: Cursor,
+        head: Position,
+    ) -> Result<Self, Unserved> {
         let end = revocation(log.view().state.rosters(), reader).map_or(head, |it| it.min(head));
         let through = log.mark_at(end.max(cursor.scanned.position)).await?;
         let block = encode_block(cursor.sent, through, std::iter::empty());

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Promise,
     actions::{
-        Misleader,
+        Misleader, faults,
         membership::{join_with, link_from},
     },
     violation::Checked,
@@ -196,5 +196,18 @@ fn a_checkpoint_with_a_false_chain_is_disputed_and_not_taken_for_tampering() {
             .until(|world| world.has_counted("member: false chain") && world.has_counted("dispute: just"))?;
         world.misleader = None;
         Ok(())
+    });
+}
+
+#[test]
+fn an_admin_who_cannot_load_the_store_names_a_keeper_ahead_of_a_write_that_waits_for_it() {
+    stage_with_checkpoints(2, SOON, |world, circle| {
+        world.phones[FOUNDER].backup = Some(world.phones[FOUNDER].disk.image());
+        world.misleader = Some(Misleader::of_chunk_keys(FOUNDER));
+        world.fill(Store)?;
+        world.misleader = None;
+        world.take_offline(FOUNDER);
+        faults::restore(world)?;
+        world.insert(FOUNDER, &[Store, circle.into()])
     });
 }

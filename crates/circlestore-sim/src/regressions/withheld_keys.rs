@@ -219,3 +219,23 @@ fn a_loader_of_a_trimmed_circle_asks_for_another_route_before_it_waits_for_a_key
         world.checker.check_healed(GUEST, world.phones[GUEST].device())
     });
 }
+
+#[test]
+fn a_manager_who_got_past_a_withheld_key_can_still_reset_it_for_a_member_who_did_not() {
+    stage_with_checkpoints(4, NEVER, |world, circle| {
+        world.close_epoch(circle, GUEST)?;
+        world.set_rules(NURSE, |rules| rules.load = false);
+        world.let_the_liar_publish(circle)?;
+        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
+        let guest = world.user(GUEST);
+        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
+        world.let_pass(500)?;
+        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
+        world.send_the_liar_away();
+        world.settle()?;
+        assert_eq!(world.lacking(), [(NURSE, circle.into())]);
+        world.change(FOUNDER, |device| device.reset(circle.into()))?;
+        world.settle()?;
+        world.checker.check_healed(NURSE, world.phones[NURSE].device())
+    });
+}

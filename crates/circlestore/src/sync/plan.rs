@@ -49,8 +49,10 @@ impl Planner<'_> {
                 break;
             }
         }
-        if plans.is_empty() && pipeline.is_empty() && self.database.progress.missing.is_some() {
-            plans.extend(self.waiting_reset(pipeline).map(|(id, reset)| (pipeline.sent_seq, id, reset)));
+        let lacks_store =
+            self.database.progress.missing.is_some() || self.knowledge.is_stuck(Audience::Store);
+        if plans.is_empty() && pipeline.is_empty() && lacks_store {
+            plans.extend(self.waiting_remedy(pipeline).map(|(id, remedy)| (pipeline.sent_seq, id, remedy)));
         }
         plans
     }
@@ -81,28 +83,31 @@ impl Planner<'_> {
         })
     }
 
-    /// A write that waits for the store's key must not hold up the reset that alone can end the wait.
-    fn waiting_reset(&self, pipeline: &Pipeline) -> Option<(WriteId, Plan)> {
-        self.database.outbox.items().iter().find_map(|item| match &item.task {
-            Task::Change(Intent::Open { audience: Audience::Store, void }) if item.saved.is_none() => {
+    /// A write that waits for the store must not hold up the reset, or the naming of a keeper, that can end the wait.
+    fn waiting_remedy(&self, pipeline: &Pipeline) -> Option<(WriteId, Plan)> {
+        let mut unsaved = self.database.outbox.items().iter().filter(|item| item.saved.is_none());
+        unsaved.find_map(|item| match &item.task {
+            Task::Change(Intent::Open { audience: Audience::Store, void }) => {
                 Some((item.id, self.plan_reset(Audience::Store, void, pipeline.must_spare(item.id))))
             }
+            Task::Change(keeper @ Intent::Keeper { .. }) => Some((item.id, Plan::Change(keeper.clone()))),
             _ => None,
         })
     }
 
     /// Giving up an epoch spoils every checkpoint made since it began, and what was trimmed has no other copy. So a
-    /// reset leaves alone the epochs that this device has got past without their keys, and those that it could not
-    /// replay around.
+    /// reset leaves alone the epochs that nobody is waiting for, and those that this device could not replay around.
     fn plan_reset(&self, audience: Audience, lacking: &[Epoch], must_spare: Position) -> Plan {
         let held = audience.circle().and_then(|circle| self.knowledge.held.get(&circle));
         let trimmed =
             held.map_or(self.database.progress.shelf.trimmed, |held| held.shelf.trimmed).max(must_spare);
         let epochs = self.knowledge.rosters.epochs(audience);
         let awaited = self.knowledge.missing_keys().find(|(of, _)| *of == audience).map(|(_, epoch)| epoch);
+        let is_member = |device| self.knowledge.rosters.access(device, audience, Rosters::NOW).is_some();
+        let asked = epochs.and_then(|it| it.asks().iter().find(|(_, device)| is_member(*device)));
+        let first = [awaited, asked.map(|(epoch, _)| *epoch), epochs.and_then(|it| it.newest())];
         // The store's first key seals the schema, and cannot be given up.
-        let first =
-            awaited.or_else(|| epochs?.newest()).max((audience == Audience::Store).then_some(Epoch(1)));
+        let first = first.into_iter().flatten().min().max((audience == Audience::Store).then_some(Epoch(1)));
         let is_untrimmed =
             |epoch| epochs.and_then(|it| it.get(epoch)).is_some_and(|it| it.span.from > trimmed);
         let void =
