@@ -30,6 +30,11 @@ impl Latency {
         self.micros.record_n(micros, count).expect("the histogram grows as it needs");
     }
 
+    pub fn absorb(&mut self, other: &Self) {
+        self.micros.add(&other.micros).expect("the histogram grows as it needs");
+        self.missing += other.missing;
+    }
+
     pub fn record_missing(&mut self, count: u64) {
         self.missing += count;
     }

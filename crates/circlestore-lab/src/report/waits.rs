@@ -7,10 +7,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use rayon::prelude::*;
+
 use crate::{
     check::{Access, Log, missed_in_circles},
     data::Class,
-    history::{Device, History, Micros, Outcome, Position, Scope, Sent},
+    history::{Block, Device, History, Micros, Outcome, Position, Scope, Sent},
     latency::Latency,
 };
 
@@ -36,6 +38,21 @@ pub struct Waits {
 }
 
 impl Series {
+    fn record_arrivals(&mut self, second: u64, left: Micros, arrivals: &[(Micros, u32)]) {
+        for latency in [&mut self.all, self.by_second.entry(second).or_insert_with(Latency::coarse)] {
+            arrivals
+                .iter()
+                .for_each(|(at, count)| latency.record_micros(at.saturating_sub(left), (*count).into()));
+        }
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.all.absorb(&other.all);
+        for (second, latency) in &other.by_second {
+            self.by_second.entry(*second).or_insert_with(Latency::coarse).absorb(latency);
+        }
+    }
+
     fn record(&mut self, second: u64, wait: Option<Micros>, count: u64) {
         for latency in [&mut self.all, self.by_second.entry(second).or_insert_with(Latency::coarse)] {
             match wait {
@@ -69,11 +86,8 @@ impl Waits {
                 waits.add_missing(log, *position, is_full, devices);
             }
         }
-        for block in &history.blocks {
-            block
-                .positions
-                .iter()
-                .for_each(|position| waits.add_arrivals(log, *position, false, &block.arrivals));
+        for (class, series) in waits.of_blocks(&history.blocks, log) {
+            waits.seen(class, false).absorb(&series);
         }
         waits
     }
@@ -105,22 +119,40 @@ impl Waits {
         for delivery in reader.deliveries.iter().filter(|delivery| !delivery.replayed) {
             let Some((author, sent)) = log.sent_at(delivery.position) else { continue };
             let counts = Some(&delivery.scope) == sent.scopes.last() && author.number != reader.number;
-            if counts && was_live(reader, sent.due, delivery.at) {
+            if counts
+                && was_live(reader, sent.due, delivery.at)
+                && let Some((class, second, left)) = self.departure(log, delivery.position)
+            {
                 let at = delivery.at.saturating_sub(reader.one_way);
-                self.add_arrivals(log, delivery.position, reader.database.is_some(), &[(at, 1)]);
+                self.seen(class, reader.database.is_some()).record_arrivals(second, left, &[(at, 1)]);
             }
         }
     }
 
-    fn add_arrivals(&mut self, log: &Log, position: Position, is_full: bool, arrivals: &[(Micros, u32)]) {
-        let Some((author, sent @ Sent { class: Some(class), .. })) = log.sent_at(position) else { return };
-        if self.was_settled(author, sent.due) && was_live(author, sent.due, sent.saved.unwrap_or(sent.due)) {
-            let (second, left) = (self.second(sent), sent.due + author.one_way);
-            let series = self.seen(*class, is_full);
-            arrivals.iter().for_each(|(at, count)| {
-                series.record(second, Some(at.saturating_sub(left)), (*count).into())
-            });
-        }
+    /// There are hundreds of millions of arrivals, so each core takes some of the blocks.
+    fn of_blocks(&self, blocks: &[Block], log: &Log) -> Vec<(Class, Series)> {
+        let share = |blocks: &[Block]| {
+            let mut by_class = BTreeMap::<_, Series>::new();
+            for block in blocks {
+                for (class, second, left) in block.positions.iter().filter_map(|at| self.departure(log, *at))
+                {
+                    by_class.entry(class).or_default().record_arrivals(second, left, &block.arrivals);
+                }
+            }
+            by_class
+        };
+        blocks
+            .par_chunks(blocks.len() / (4 * rayon::current_num_threads()) + 1)
+            .flat_map_iter(share)
+            .collect()
+    }
+
+    /// A live write's class, its second of the load, and when it would have reached a relay over an instant link.
+    fn departure(&self, log: &Log, position: Position) -> Option<(Class, u64, Micros)> {
+        let (author, sent) = log.sent_at(position)?;
+        let is_live =
+            self.was_settled(author, sent.due) && was_live(author, sent.due, sent.saved.unwrap_or(sent.due));
+        sent.class.filter(|_| is_live).map(|class| (class, self.second(sent), sent.due + author.one_way))
     }
 
     fn add_missing(&mut self, log: &Log, position: Position, is_full: bool, count: u64) {

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use circlestore_protocol::message::Hello;
 use parking_lot::Mutex;
+
+use crate::log::Log;
 
 /// A device sends its outbox when it is welcomed, and the rest of it when it has caught up. This allows for a slow link.
 const SENT_WITHIN: Duration = Duration::from_secs(2);
+const A_MOMENT: Duration = Duration::from_secs(30);
 /// After this a session's writes count as live whatever has happened, so that no load starves them.
 const LONGEST: Duration = Duration::from_secs(300);
 
 pub(super) struct Arrival {
-    began: Duration,
+    ends_by: Duration,
     progress: Mutex<Progress>,
 }
 
@@ -22,13 +26,19 @@ struct Progress {
 }
 
 impl Arrival {
-    pub fn new(now: Duration) -> Self {
-        Self { began: now, progress: Mutex::default() }
+    /// A device that was following the log a moment ago has only lost its connection, and has queued next to nothing.
+    pub fn new(log: &Log, hello: &Hello) -> Self {
+        let (host, view) = (&log.site.host, log.view());
+        let first_missed = view.tail.record_at(hello.data.position.next());
+        let is_recent =
+            first_missed.is_some_and(|it| it.saved_at + A_MOMENT.as_secs() > host.unix_ms() / 1000);
+        let longest = if is_recent && hello.roster == hello.data { Duration::ZERO } else { LONGEST };
+        Self { ends_by: host.now() + longest, progress: Mutex::default() }
     }
 
     pub fn is_under_way(&self, now: Duration) -> bool {
         let progress = self.progress.lock();
-        (!progress.is_level || now < progress.free_at + SENT_WITHIN) && now < self.began + LONGEST
+        (!progress.is_level || now < progress.free_at + SENT_WITHIN) && now < self.ends_by
     }
 
     /// The device has been sent all that it missed. Falling behind later does not make it a newcomer again.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     Position,
     codec::encode,
-    message::{Farewell, Mark, Refusal, ToDevice},
+    message::{Farewell, Hello, Mark, Refusal, ToDevice},
 };
 use futures_util::{FutureExt, Sink};
 
@@ -46,23 +46,23 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    /// Blocks start at `data`, or for a device that jumps at `head`.
+    /// Blocks start at its data cursor, or for a device that jumps at `head`.
     pub fn new(
         log: Arc<Log>,
         reader: Reader,
         allowance: Arc<Allowance>,
-        cadence_ms: u32,
-        data: Option<Mark>,
+        hello: &Hello,
+        is_jumping: bool,
         head: Mark,
     ) -> Self {
-        let (is_jumping, data, head) = (data.is_none(), data.unwrap_or(head), head.position);
+        let (data, head) = (if is_jumping { head } else { hello.data }, head.position);
         Self {
-            arrival: Arrival::new(log.site.host.now()).into(),
+            arrival: Arrival::new(&log, hello).into(),
             log,
             reader,
             number: allowance.connect(),
             allowance,
-            cadence: Duration::from_millis(cadence_ms.into()),
+            cadence: Duration::from_millis(hello.cadence_ms.into()),
             roster: head,
             data: Cursor { sent: data.position, scanned: data },
             is_jumping,

@@ -47,11 +47,11 @@ pub(super) async fn greet(
     } else {
         None
     };
-    let data = offer.is_none().then_some(hello.data);
+    let is_jumping = offer.is_some();
     if let Some(offer) = offer {
         outlet.send(&ToDevice::Offer(offer.into())).await?;
     }
-    let feed = Feed::new(log.clone(), reader, allowance.clone(), hello.cadence_ms, data, head);
+    let feed = Feed::new(log.clone(), reader, allowance.clone(), &hello, is_jumping, head);
     outlet.send(&ToDevice::Welcome { head, heartbeat_ms: feed.longest_silence_ms() }).await?;
     outlet.flush().await?;
     tracing::debug!(store = %log.id, device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");

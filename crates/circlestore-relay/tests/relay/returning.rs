@@ -96,6 +96,12 @@ fn queued_writes_to_the_store_are_let_in_at_a_pace_and_no_others_wait() {
     world.pass(retry_ms.into());
     assert_eq!(offer(&mut world), None);
     assert!((0..40).any(|_| offer(&mut world).is_some()), "waiting does not make its writes live ones");
+
+    world.read(ADA);
+    world.disconnect(ADA);
+    world.write(bob, &[circle.into()]);
+    world.reconnect(ADA);
+    (0..40).for_each(|_| _ = world.write(ADA, &[STORE]));
 }
 
 #[test]
