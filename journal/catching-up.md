@@ -28,9 +28,8 @@ A tier has the final value of each key touched in its stretch, not the steps. So
 the stretch, and several merge into one pass in key order. That matters more than the download: 288,000 scattered rows
 among 2M touch nearly every page, and applying tiers one after another would write those pages once for each.
 
-The price is that the rows in between are in no consistent state, so **a jump is one transaction**, and holds the write
-lock for all of it: about 10 s for three days of Larkspur. The design wanted no load to do that. Building a copy aside
-would cost the size of the store and not of the change. This is not solved.
+The price is that the rows in between are in no consistent state, so **a jump is one transaction**: about 10 s for
+three days of Larkspur. How the app is kept from waiting for that is in [long-jumps.md](long-jumps.md).
 
 Ready circles are brought along inside that transaction, from writes fetched beforehand. Sending them through
 `reloading` would have been simpler, but would hide a nurse's notes just as she opens the app.
@@ -42,8 +41,25 @@ By reading, a new device verified the whole roster twice, once as its code and o
 proof on one core; and wrote a snapshot of the rosters after every page. All three were changed at once, so their shares
 are not known. With 2M rows and 30,000 devices it then measured 1.4 to 1.6 times.
 
+## Reopening
+
+It took 414 to 565 ms against a target of 300. A profile at full size, with the machine at a load of 75, gave these shares
+of the processor's time. Waiting for the disk came on top.
+
+| | share | what was done |
+| --- | --- | --- |
+| moving the write-ahead log into the database | 17%, and two syncs | It is now on another thread. |
+| importing tiers, folding the tail, committing | 38% | Nothing: this is the work. |
+| signatures | 15%, on all cores | Nothing. |
+| decoding the roster | 11% | Users and devices are decoded as they are asked for. Only their ids are read at the start. |
+| AWS-LC gathering entropy for the first TLS connection | 9% | It starts on another thread, before the roster is read. |
+
+The roster had been the suspect, and was a ninth of it.
+
 ## Wrong guesses
 
+- **"A position says how far a load has come."** A young circle's writes all lie at the end of the log, so its replay went
+  from nothing to 99% in its first page. An offer now says how many bytes are left to replay.
 - **"The digest covers everything in a checkpoint."** The chain of writes is sealed beside it. A member could publish
   true rows with a false chain, and every later write then looked like a fork, so the loader stopped for good and
   blamed an honest relay. A review found it. The relay now states the chain's digest in its offer.

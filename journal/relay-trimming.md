@@ -79,7 +79,13 @@ loop for not yielding between chunks. The benchmark's own readers were holding t
 longest wait in three runs was 6 to 37 ms with the relay as it was, and 9 to 70 ms with a yield after each chunk, which
 I took out again.
 
-## Not done
+## Wraps
 
-Old wraps are never deleted, though the back chain makes most of them needless: which ones a member with a bad key might
-still want is not something that a relay can see. Each rotation of a store with 30,000 devices leaves 2.7 MB.
+Each rotation of a store with 30,000 devices leaves 30,000 wraps of 112 bytes, and at first they were kept for ever: which
+ones a member with a bad key might still want is not something that a relay can see. The options were weighed on paper.
+
+| delete a wrap | |
+| --- | --- |
+| when its device has read past it | Needs a durable cursor for every device, and a lost phone's would never go. |
+| when its device is revoked or removed | It may still need that key for the verdicts on its last writes, and it is one wrap, where rotations leave one each. |
+| **when the device's wrap of the next epoch is under the store's floor** | Chosen. Whoever has been away for so long is no worse off than a newcomer. |
