@@ -28,9 +28,10 @@ pub(super) fn take_down_sign(database: &Path) {
 }
 
 impl Device {
-    /// Runs `work` in a transaction, and returns nothing if that gave way to another writer.
-    pub(crate) fn write_giving_way<T>(
+    /// Runs `work` in a transaction. If that `gives_way`, and another writer comes, it returns nothing.
+    pub(crate) fn write_on_second_connection<T>(
         &self,
+        gives_way: bool,
         work: impl FnOnce(&mut Database, &LookUp<'_>) -> Result<T>,
     ) -> Result<Option<T>> {
         let folder = self.folder()?;
@@ -46,7 +47,7 @@ impl Device {
         let look_up = move |event: Option<Event>| {
             event.into_iter().for_each(|event| drop(progress.send(event)));
             let interrupted = || rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_INTERRUPT), None);
-            if sign.exists() { Ok(()) } else { Err(interrupted().into()) }
+            if !gives_way || sign.exists() { Ok(()) } else { Err(interrupted().into()) }
         };
         let outcome = std::thread::scope(|scope| {
             scope.spawn(|| self.accompany(&file, news));

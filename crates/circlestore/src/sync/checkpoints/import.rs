@@ -33,11 +33,11 @@ impl Syncer {
             }
             return self.tidy(now_ms);
         };
-        let is_long_jump = self.is_long_jump(transfer)?;
+        let takes_second_connection = self.takes_second_connection(transfer)?;
         // Another process that waits for the write lock gets it in this pause.
         self.session.wake_by(now_ms + 1);
         self.device.lock().set_loading(true)?;
-        let outcome = match is_long_jump {
+        let outcome = match takes_second_connection {
             true => self.try_long_jump(),
             false => self.transact(|batch| batch.import_step(audience)),
         };

@@ -62,10 +62,12 @@ impl Syncer {
         Some(self.rules.hop_writes)
     }
 
-    /// What a relay offers as a hop is made whatever its length, since there is no shorter way.
-    pub(super) fn is_long_jump(&self, transfer: &Transfer) -> Result<bool> {
+    /// Hops are made on the second connection too, so that reads go on, and so does all else while their log is moved.
+    /// A base that cannot be hopped over is not, since a writer may wait for only so long there.
+    pub(super) fn takes_second_connection(&self, transfer: &Transfer) -> Result<bool> {
+        let is_hop = self.interruptions.count >= TRIES;
         if !transfer.is_jump || self.hop().is_some() {
-            return Ok(false);
+            return Ok(transfer.is_jump && is_hop && !transfer.starts_with_base);
         }
         let held = self.device.lock().read(|database| Ok(database.progress.chain.head().length))?;
         Ok(transfer.chain.head().length.saturating_sub(held) > self.rules.hop_writes)
@@ -89,8 +91,8 @@ impl Syncer {
     #[cfg(feature = "native")]
     fn jump_on_second_connection(&mut self) -> Result<bool> {
         self.ahead_of_disk = true;
-        let device = self.device.clone();
-        let outcome = device.write_giving_way(|database, look_up| {
+        let (device, gives_way) = (self.device.clone(), self.hop().is_none());
+        let outcome = device.write_on_second_connection(gives_way, |database, look_up| {
             let mut batch =
                 crate::sync::Batch::new(&device, database, &mut self.knowledge, &mut self.session);
             batch.look_up = Some(look_up);
