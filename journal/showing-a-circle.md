@@ -32,9 +32,9 @@ twin in steps, and the fold keeps the copies true until the exchange. A purge ta
 Editing the schema has a trap of its own: SQLite must know that the transaction changed it, or after a rollback it could
 keep the wrong pages. So real DDL follows the edit, and a test rolls an exchange back under a second process.
 
-## What still misses
+## Indexes last
 
-**The join takes 3.5 to 4.7 times the floor with the index, not 3.** The exchange was expected to halve it, and took off
+**With the exchange alone, the join took 3.5 to 4.7 times the floor with the index, not 3.** The exchange was expected to halve it, and took off
 a quarter. The cost is not the rows but the short transactions: each inserts a few thousand entries all over the index,
 and so writes most of its pages again. On a busy machine, one run each:
 
@@ -45,10 +45,33 @@ and so writes most of its pages again. On a busy machine, one run each:
 | every 16,000, and a 48 MB cache | 3.1 s | 181 ms |
 | no fsync at all, to see what is left | 2.2 s | 46 ms |
 
-The device and the example now use 16,000 while they load. Building the index last would remove the rewriting, but
-`CREATE INDEX` cannot be cut into steps: it took 340–460 ms for these rows on that machine, and grows with the circle.
-What should work, and is not built: sort the entries outside SQLite, fill a table of the index's shape in order, and
-give the index that table's pages.
+In the whole benchmark the app's commits then waited up to 227 ms. A profile put a third of the processor's time in
+writing pages to the log and moving them, and the app's own commit had to sync them all.
 
-**Where both sides are large**, the swap frees the old pages in one go, and a purge deletes row by row under the lock.
-Two large circles that load at once share a twin, so the first to appear copies the other's rows back.
+Building the index last removes the rewriting, but `CREATE INDEX` cannot be cut into steps: it took 340–460 ms for these
+rows, and grows with the circle. A table without a rowid whose key is all its columns has the same b-tree as an index,
+though. So the twin's index is dropped, its entries are sorted in memory and put into such a table in steps, and one edit
+of `sqlite_schema` makes that the index. It takes no NULL and checks no claim, so other indexes are still kept row by row.
+
+One run each, on a machine at a load of 60 to 90. The middle row had a small store.
+
+| about 200,000 rows | ratio | commits' p99 | longest |
+| --- | --- | --- | --- |
+| before (ef6ef03, under the profiler) | 2.3 | 277 ms | 277 ms |
+| indexes last, steps half as long, the log still moved inside a commit | 2.6 | 397 ms | 397 ms |
+| the same, with the log moved on another thread (d119645) | 2.2 | 34 ms | 66 ms |
+
+So the late index did not help the waits by itself: one move of a long log was all of the p99. The other thread without
+the late index was not measured on this join. The mirror below is such a load, and outruns it.
+
+Timing each transaction found two more long ones. Deleting 41 MB of used chunks at the end took 99 ms, since deleting
+overwrites; they now go as they are used. Counting both sides, to choose whether to mirror, took 352 ms; counts now stop early.
+
+## What still misses
+
+**Beside another large circle** the ratio is 6.8 and the commits' p99 176 ms, though the longest, 224 ms, is now within the
+limit: the old table stays as a mirror after the swap, and is freed in steps. Mirroring inserts all over the index, as the
+load used to. Giving it a late index means following live writes into a half-built one, and was not built.
+
+A purge there still deletes row by row under the lock. Two large circles that load at once share a twin, so the first to
+appear copies the other's rows back.
