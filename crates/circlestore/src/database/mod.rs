@@ -26,6 +26,10 @@ use crate::{Error, Result, enrolment::Enrolment, sync::Shelf};
 /// The layout of the tables, kept in SQLite's `user_version`.
 const FORMAT: u32 = 1;
 
+/// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes live writes dearer.
+const CACHE_KIB: i32 = 8 << 10;
+const LOADING_CACHE_KIB: i32 = 16 << 10;
+
 /// Who this device is.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Settings {
@@ -82,6 +86,7 @@ impl Database {
         // A process that was killed in mid-commit can leave a write that shows as pending and was never synced. A
         // checkpoint syncs it, and costs nothing after a clean close. A disk too full for it must still be readable.
         let _ = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
         if format(&connection)? == 0 {
             connection.execute_batch("BEGIN IMMEDIATE")?;
             if format(&connection)? == 0 {
@@ -126,11 +131,13 @@ impl Database {
         Ok(self.rows.begin()?)
     }
 
-    /// While checkpoints load, SQLite sorts new indexes on disk, where they take no memory.
+    /// While checkpoints load, SQLite has a larger cache, and sorts new indexes on disk, where they take no memory.
     pub fn set_loading(&mut self, is_loading: bool) -> Result<()> {
         if self.is_loading != is_loading {
             let place = if is_loading && self.may_use_temporary_files { "FILE" } else { "MEMORY" };
+            let cache_kib = if is_loading { LOADING_CACHE_KIB } else { CACHE_KIB };
             self.rows.connection().pragma_update(None, "temp_store", place)?;
+            self.rows.connection().pragma_update(None, "cache_size", -cache_kib)?;
             self.is_loading = is_loading;
         }
         Ok(())

@@ -91,9 +91,7 @@ impl Folder {
 
     pub(super) fn connect(&self) -> Result<Connection> {
         let connection = unlock(&self.database(), self.options.key.as_ref())?;
-        connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 67108864",
-        )?;
+        connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 67108864")?;
         Ok(connection)
     }
 
