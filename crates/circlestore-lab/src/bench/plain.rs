@@ -1,4 +1,4 @@
-//! Plain SQLite with the app's schema, and the durability, cache and reference checks of a device.
+//! Plain SQLite with the app's schema, and a device's durability and reference checks, and its largest cache.
 
 use std::path::Path;
 
