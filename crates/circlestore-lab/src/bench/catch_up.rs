@@ -57,9 +57,10 @@ pub(super) fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Res
         plain.add(
             Command::new(&program).arg("replay").arg(rig.path("reader.db")).arg("--plain").arg(&backlog),
         )?;
-        let after = rig.reader.status()?.position;
-        ensure!(after == rig.writer.status()?.position, "the reader stopped short of the writer");
-        entries += after.0 - before.0;
+        // The reader is ahead if it has published a checkpoint. That takes its time, and counts as no entry.
+        let (after, written) = (rig.reader.status()?.position, rig.writer.status()?.position);
+        ensure!(after >= written, "the reader stopped at {after}, short of the writer at {written}");
+        entries += written.0 - before.0;
     }
     figures.add_beside("applied_per_s", entries as f64 / ours.seconds, entries as f64 / plain.seconds);
     figures.add_beside("device_peak_mb", ours.peak_mb, plain.peak_mb);
