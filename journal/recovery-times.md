@@ -59,10 +59,10 @@ one. Most writes went on, and the relays logged uploads that failed. A relay ask
 reads anything more from that device, and would wait for the whole failover. It now gives up after a second, and the device's writes go
 first. A test shows the wait and its end. Neither stall's history was kept, so that this was their cause is an inference.
 
-**Busy processors.** A device waits 2.25 s, greets another relay, and may send guarded writes two or three times, so a slow machine
-uses up the 3 s. I tried a patience of 1.9 s, and it was lost in that noise: 2.4 to 3.6 s in eight trials, with the median write at about
-100 ms in the worst. I did not keep it. At real-time priority, with a median of 5 ms, the 16 single faults that silence a relay all took
-2.33 to 2.41 s.
+**Busy processors.** A device waited 2.25 s, greeted another relay, and might send guarded writes two or three times, so a slow machine
+used up the 3 s. I tried a patience of 1.9 s, and it was lost in that noise: 2.4 to 3.6 s in eight trials, with the median write at about
+100 ms in the worst. At real-time priority, with a median of 5 ms, the 16 single faults that silence a relay all took
+2.33 to 2.41 s with the longer patience, and 1.95 to 2.02 s with the shorter, which stays.
 
 **Left.** A device that uploads more than four chunks at once, or sends a reset, still waits for a primary with its writes behind it.
 
