@@ -104,7 +104,7 @@ impl Race<'_> {
     /// It dies either with everything waiting for it, or once some of Ben's writes are through.
     fn send_while_the_sequencer_dies(&self, watch: &mut Process) {
         let (sequencer, shown) = (self.relays.sequencer(), self.visits_before(self.rounds) + 1);
-        let is_frozen = self.rounds % 2 == 1 && sequencer.is_some();
+        let is_frozen = self.rounds % 2 == 1;
         self.relays.tell("pause", sequencer.as_deref().filter(|_| is_frozen));
         let bens = self.ben.spawn(SYNC);
         if !is_frozen {
