@@ -27,6 +27,18 @@ write. So they use versions where a table keeps them, and compare values elsewhe
 - `sum` uses the same field: the part carries the old and the new value, and the fold adds the difference. With no
   concurrent change it takes the new value as it is, so reals do not drift.
 
+What versions cost: millions of instructions under callgrind, for the `fold_speed` example cut to 1,000 writes of each of its
+five kinds, three of which are to a table with a `first` column. Release profile, without LTO.
+
+| | before (80dd764's parent) | after (197b780), the schema without `first` | after, with it |
+| --- | --- | --- | --- |
+| local commits | 851 | 853 | 922 |
+| the confirmed fold | 596-598 | 599 | 738 |
+
+The main job's benchmark has no `first` column. Its user CPU, in three alternating runs at a load of 60 to 90, was 39.7, 40.9
+and 41.1 s before and 46.5, 43.0 and 40.4 s after, which could have hidden a cost. So I counted instructions on a smaller size
+of it (600 commits, 1,500 writes to catch up): 11.03 and 11.11 billion before, 11.05 and 11.16 after.
+
 ## The guard does not stop the store
 
 A guard keeps other writes to the circle away, but an outsider's delete can still null a `first` reference or cascade to

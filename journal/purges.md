@@ -32,3 +32,18 @@ A large table that holds both store and circle rows gets no such saving, and is 
 
 Two more places held the text: the outbox's record of the device's own applied writes, and the WAL, which is now
 checkpointed and truncated last. The list of tables still owed is committed with the purge, so a crash only delays it.
+
+## What the simulation's thief found
+
+The tests above staged one purge each. The simulation now reads a disk's raw bytes after every purge, and at once found
+four more places. Each has a test in `regressions/purges.rs`, which was seen to fail without its fix.
+
+| what was left | why | fix |
+| --- | --- | --- |
+| Other people's values, in the WAL. | A strict write carries what it read. One that was still queued at the purge was rejected a moment later, after the scrubbing. A write that lost then kept its whole content too. | The outbox is scrubbed again when such a write finishes. |
+| The rows of a move that had lost. | Its inserts are listed under the *new* audience, and the purge took out only the old one's changes. | A write that did not apply loses all its content. |
+| The same for a rejected move, found by reading that fix. | Rejected items are kept, since they are in no log. But these rows were not the writer's. | It keeps only its deletes, which are keys. |
+| A circle's key, in the WAL. | A new device had the key, and its user left before it began to load. There was nothing to purge, so nothing was scrubbed. | Dropping a key is followed by a scrubbing. |
+
+The thief was wrong once. She saw the text of write 6 in a staged chunk of the store, where zstd had put the start of one
+marker next to the end of `w56`'s. Markers now carry their number twice.

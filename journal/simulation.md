@@ -131,5 +131,18 @@ Three more came with checkpoints. Their edits were made by hand at 7639899, and 
 | `jump-takes-own-writes-as-applied` | 11 | Outcome: d3 shows d3.8, at 40, as applied, and the oracle disagrees |
 | `one-key-for-all-chunks` | 1 | Secrecy: d1 can decrypt the entry at 94, written while it was out of c8cf |
 
+Eight more came with versions, erasure, encryption, scrubbing and audits, and were run by `circlestore-sim mutants` as they were added.
+
+| rule dropped | seed | the checker's words |
+| --- | --- | --- |
+| `undone-writes-leave-their-versions` | 1 | Agreement: d3 at 12 has another digest of store than others |
+| `keys-encrypt-nothing` | 0 | Secrecy: d1 has a key, and its disk can be read without it |
+| `purge-leaves-the-wal` | 1 | Secrecy: d3 keeps on its disk the key of c429, epoch 0 |
+| `purge-rewrites-no-table` | 8 | Secrecy: d1 keeps on its disk the text of the writes {2, 20, 27, 31, 36, 37} |
+| `purge-leaves-the-outbox` | 2 | Secrecy: d2 keeps on its disk the text of the writes {1} |
+| `drops-only-hide` | 7 | Secrecy: d0 keeps what was dropped: SELECT 1 FROM circlestore__dropped_3 |
+| `export-has-dropped-columns` | 13 | Secrecy: d0 exports a table or a column that its app cannot read |
+| `log-hides-losses` | 6 | Agreement: an audit of store has the wrong verdict in … |
+
 The two schema rules take longest. One run in eight offers such a schema, and a hidden child must then be there just when an outsider
 deletes.
