@@ -60,6 +60,11 @@ impl LogState {
         self.chains.get(&audience)
     }
 
+    /// How many devices have ever joined.
+    pub fn devices(&self) -> usize {
+        self.last.len()
+    }
+
     /// A device's latest entry.
     pub fn last(&self, device: DeviceId) -> Option<Receipt> {
         self.last.get(&device).copied()

@@ -13,6 +13,10 @@ use super::{
 };
 use crate::{Alarm, Unserved, engine::Batch, hub::Site};
 
+/// A long tail is for when thousands return at once. The engine can serve the few devices of a small store.
+const LEAST_TAIL: usize = 24 << 20;
+const TAIL_A_DEVICE: usize = 4 << 10;
+
 pub(crate) struct Follower {
     log: Arc<Log>,
     /// When the log was last known to be level with the engine, or moving.
@@ -156,8 +160,12 @@ impl Follower {
         let Site { limits, metrics, .. } = &*self.log.site;
         let others = (metrics.tail_bytes.get() as usize).saturating_sub(self.tail_weight);
         let share = limits.tail_bytes / metrics.open_stores.get().max(1) as usize;
-        let (most, weight) =
-            (share.max(limits.tail_bytes.saturating_sub(others)), self.log.view().tail.weight());
+        let (devices, weight) = {
+            let view = self.log.view();
+            (view.state.devices(), view.tail.weight())
+        };
+        let most =
+            share.max(limits.tail_bytes.saturating_sub(others)).min(LEAST_TAIL + TAIL_A_DEVICE * devices);
         if weight > most {
             self.log.view.write().tail.shrink_to(most);
         }
