@@ -36,7 +36,7 @@ checkpointed and truncated last. The list of tables still owed is committed with
 ## What the simulation's thief found
 
 The tests above staged one purge each. The simulation now reads a disk's raw bytes after every purge, and at once found
-four more places. Each has a test in `regressions/purges.rs`, which was seen to fail without its fix.
+four more places, and a longer run two more. Each has a test in `regressions/purges.rs`, which was seen to fail without its fix.
 
 | what was left | why | fix |
 | --- | --- | --- |
@@ -44,6 +44,8 @@ four more places. Each has a test in `regressions/purges.rs`, which was seen to 
 | The rows of a move that had lost. | Its inserts are listed under the *new* audience, and the purge took out only the old one's changes. | A write that did not apply loses all its content. |
 | The same for a rejected move, found by reading that fix. | Rejected items are kept, since they are in no log. But these rows were not the writer's. | It keeps only its deletes, which are keys. |
 | A circle's key, in the WAL. | A new device had the key, and its user left before it began to load. There was nothing to purge, so nothing was scrubbed. | Dropping a key is followed by a scrubbing. |
+| Rows on free pages, in 2 of the first 10,000 seeds. | A page that was taken from the free list goes back to it unzeroed when a savepoint is rolled back. | A scrubbing ends by using every free page once. Its cost is not measured. |
+| The rows of a second move, in 2 more. | It lost because the first was rejected, and named neither the purged circle nor its rows' origin. | A move that lost keeps only its deletes too, and the outbox is scrubbed after it. |
 
 The thief was wrong once. She saw the text of write 6 in a staged chunk of the store, where zstd had put the start of one
 marker next to the end of `w56`'s. Markers now carry their number twice.

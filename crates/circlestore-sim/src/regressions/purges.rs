@@ -9,6 +9,7 @@ use crate::{
         membership::{join_with, link_from},
         writes::committed,
     },
+    catalog::select,
     check::Made,
     marker,
     violation::Checked,
@@ -84,6 +85,40 @@ fn nor_does_a_move_that_was_rejected() {
         world.settle()?;
         assert!(!world.phones[NURSE].disk.image().contains(marker::of(1).as_bytes()));
         Ok(())
+    });
+}
+
+#[test]
+fn nor_does_a_second_move_of_the_same_row_that_lost_because_the_first_was_rejected() {
+    stage(3, |world, circle| {
+        let own = world.team(NURSE)?;
+        world.let_the_nurse_move_a_secret(circle)?;
+        let device = world.phones[NURSE].device();
+        let [from] = select(device, "SELECT audience FROM note", &[])?.remove(0);
+        let audiences = vec![from.parse().unwrap(), own.into()];
+        let moved = device.move_row("note", &["n".into()], audiences[0], audiences[1])?;
+        world.checker.app_made(NURSE, device, moved, Made::Repair { audiences })?;
+        world.remove_the_nurse(circle)
+    });
+}
+
+#[test]
+fn a_purge_wipes_the_free_pages_that_a_savepoint_had_filled() {
+    stage(3, |world, circle| {
+        world.leave_a_secret(circle)?;
+        let many = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100)";
+        let copy = format!(
+            "{many} INSERT INTO note (audience, text) SELECT audience, text || hex(zeroblob(200)) FROM note, n"
+        );
+        let filler = format!("{many} INSERT INTO patient (text) SELECT hex(zeroblob(1000)) FROM n");
+        world.phones[NURSE].offline_until = 0;
+        for sql in [&filler, "DELETE FROM patient"] {
+            world.commit(NURSE, |device| Ok(device.execute(sql, &[])?.write))?;
+            world.settle()?;
+        }
+        let undone = format!("SAVEPOINT s; {copy}; ROLLBACK TO s; INSERT INTO patient DEFAULT VALUES");
+        world.commit(NURSE, |device| Ok(device.execute(&undone, &[])?.write))?;
+        world.remove_the_nurse(circle)
     });
 }
 

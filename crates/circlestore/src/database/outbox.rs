@@ -28,7 +28,7 @@ pub(crate) enum Task {
 }
 
 impl Task {
-    /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge if it is rejected.
+    /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge if it fails.
     fn copies_rows(&self) -> bool {
         matches!(self, Self::Write { draft, .. } if draft.parts.values().any(|it| it.terms.purpose != Purpose::Edit))
     }
@@ -182,7 +182,7 @@ impl Database {
             return Ok((self.run(sql, (state.name(), error, id.to_string()))? > 0).then_some(event));
         };
         self.outbox.changed = true;
-        if state == ItemState::Rejected && task.copies_rows() {
+        if matches!(state, ItemState::Rejected | ItemState::Lost) && task.copies_rows() {
             let sql = "UPDATE circlestore__queue SET content = (SELECT json_group_array(json(value)) \
                        FROM json_each(content) WHERE value ->> 'change' = 'delete') WHERE seq = ?";
             self.run(sql, [seq])?;

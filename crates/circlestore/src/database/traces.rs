@@ -37,7 +37,8 @@ impl Database {
         }
     }
 
-    fn owe_scrubbing(&mut self, more: Vec<String>) -> Result<()> {
+    /// Notes that the library's own tables, and `more`, are to be scrubbed.
+    pub fn owe_scrubbing(&mut self, more: Vec<String>) -> Result<()> {
         let mut tables: BTreeSet<String> = self.get(OWED)?.unwrap_or_default();
         tables.extend(more);
         tables.extend(OWN.map(|name| format!("circlestore{name}")));
@@ -68,9 +69,22 @@ impl Database {
             Some(_) => self.write(Durability::Recomputable, |database| {
                 let Some(mut tables) = database.get::<Vec<String>>(OWED)? else { return Ok(false) };
                 tables.pop().map_or(Ok(()), |table| database.rows.scrub(&table))?;
+                if tables.is_empty() {
+                    database.zero_free_pages()?;
+                }
                 database.put(OWED, &tables).map(|()| true)
             }),
         }
+    }
+
+    /// A page that was taken from the free list goes back to it as it is when a savepoint is rolled back, with the rows
+    /// that were put on it. So each free page is used once more, and then freed in the way that zeroes it.
+    fn zero_free_pages(&self) -> Result<()> {
+        let sql =
+            "INSERT INTO circlestore__gaps SELECT '', zeroblob(min(freelist_count, 256) * page_size * 7 / 8)
+                   FROM pragma_freelist_count, pragma_page_size WHERE freelist_count > 0";
+        while self.run(sql, [])? > 0 {}
+        self.run("DELETE FROM circlestore__gaps WHERE circle = ''", []).map(drop)
     }
 
     /// A reader in another process can need the old pages. The WAL then stays owed.

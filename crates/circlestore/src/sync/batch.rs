@@ -40,6 +40,8 @@ pub(crate) type LookUp<'a> = dyn Fn(Option<Event>) -> Result<()> + 'a;
 /// What is written once, at the end of the batch.
 #[derive(Default)]
 pub(super) struct Unsaved {
+    /// Such a write was built on a rejected one, and so may have held rows of a circle that it does not name.
+    pub ended_a_doomed_write: bool,
     pub users: BTreeSet<UserId>,
     pub members: BTreeSet<CircleId>,
     pub held: BTreeSet<CircleId>,
@@ -119,6 +121,10 @@ impl<'a> Batch<'a> {
             self.database.note_purge(self.identity.id(), *audience)?;
             *has_traces = true;
         }
+        if self.unsaved.ended_a_doomed_write {
+            self.database.owe_scrubbing(Vec::new())?;
+            *has_traces = true;
+        }
         *has_traces |= self.database.note_leftovers(self.identity.id(), &self.unsaved.outlived)?;
         let progress = &self.database.progress;
         (self.knowledge.store_missing, self.knowledge.revoked) = (progress.missing, progress.revoked);
@@ -149,6 +155,9 @@ impl<'a> Batch<'a> {
     /// Records the outcome of one of this device's items.
     pub fn finish_item(&mut self, id: WriteId, state: ItemState, error: Option<&'static str>) -> Result<()> {
         self.unsaved.outlived.extend(self.lost_circles_of(id));
+        let item = self.database.outbox.index_of(id).map(|index| &self.database.outbox.items()[index]);
+        self.unsaved.ended_a_doomed_write |=
+            item.is_some_and(|it| matches!(it.task, Task::Write { doomed: true, .. }));
         self.events.extend(self.database.finish_item(id, state, error)?);
         if state == ItemState::Applied && self.writes_off {
             self.applied.insert(id);
