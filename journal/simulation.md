@@ -26,9 +26,8 @@ a test in `crates/circlestore-sim/src/regressions`, staged by hand.
 
 The first 200 seeds showed four of them. The last three first came at seeds 7,566, 8,884 and 10,939.
 
-**One limit is left.** If a dishonest member breaks the store's back chain before an invite is made, and every holder of the first key
-is revoked before one has answered the newcomer's ask, then the schema is lost with that key, and no reset helps. The device says
-`BadKey`. The checker still counts that as a failure. Honest members could mend the chain if an opening carried more than one link.
+**One limit was left.** A dishonest member could break the store's back chain, and the schema was lost with the last holder of the first
+key. [An invite now mends the chain](trusting-checkpoints.md).
 
 The checker was wrong three times before it was first committed. It expected the store on a device whose code had failed; it
 wanted a removal for a circle that a revoked device had created but never sent; and it did not let a reset pass a write.
@@ -53,7 +52,8 @@ Checkpoints came later, and were put in the simulation by someone who had writte
 
 **What trimming costs.** A replay could always get round a lie. Now one that stands for the whole retention is final: if the log was
 trimmed for a false checkpoint and no publisher has the rows, or for one whose key only a liar has, then newcomers get `BadCheckpoint`
-or `BadKey` for good. With retentions of 0.2 and 1.5 s, 44 of 5,000 runs ended so. Each needs its cause in the log.
+or `BadKey` for good. With retentions of 0.2 and 1.5 s, 44 of 5,000 runs ended so. Relays have since
+come to [trim on no one user's word](trusting-checkpoints.md), and about one run in a thousand ends so.
 
 The new checks were wrong three times. Two relays were moved on by up to 50 ms in turn, so one saw the other's future and seemed to
 trim early; they now go in step. A grace of 300 ms for uploads let no publication on a slow link end, so it now counts as a fault,
@@ -91,8 +91,13 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | 3e48647 | 100,000, with 5,671,895 writes, 661,988 of them guarded | **Three failed**, from two causes. Seed 35328: a power cut took back a circle that had appeared, and a write to it was refused as `NotAMember`. Seeds 45408 and 71503: a join landed after its device had been told `InviteEnded`. Each cause now has a fix and a staged test, but those seeds mean other runs on later code, and were not replayed with the fixes. |
 | 7639899 | 1,000 to 5,999, with checkpoints | One failed: the reset of the store, above. |
 | e1923fa | 1,500 to 11,499 | **Two failed.** Seeds 3280 and 7049: a device gave no error when a relay repeated an entry. In 3280 it had jumped to a checkpoint, which did not carry each author's last number. 7049 failed with the same words, and was not traced. [Checkpoints now carry them](authors-numbers.md), with staged tests. |
+| 61d5464 | about 8,000, from 1,000 | One failed. Seed 7680: a device waited for a key although a later base did without it. Fixed. |
+| cef1559 | 4,668, from 0 | One failed, by the checker's fault: it had a device audit a store that was beyond repair. |
+| 08cf0a1 | 19,313, from 100,000 | Three failed. Seeds 110672 and 112358: a manager had got past a lost key, so her reset spared it while a member waited. Seed 113008: the checker did not know that a removal may go ahead of its turn. All three hold on that commit with the fixes. |
+| e6c2393 | 12,667, from 0 | Five failed, each with text of a purged audience on a disk: [free pages, and second moves](purges.md). Seeds 2520, 4074, 5358 and 9050 hold on that commit with the fixes. |
 
-The run of 100,000 came before checkpoints, merge rules and the later migrations. With those, no run has been longer than 10,000 seeds.
+Each of the last four runs was stopped early, on a busy machine. **No run of 100,000 has been made since checkpoints came, and no
+long run has been clean to its end on the latest commit.** One takes about seven hours of one core.
 
 ## The checker can fail
 
@@ -143,6 +148,11 @@ Eight more came with versions, erasure, encryption, scrubbing and audits, and we
 | `drops-only-hide` | 7 | Secrecy: d0 keeps what was dropped: SELECT 1 FROM circlestore__dropped_3 |
 | `export-has-dropped-columns` | 13 | Secrecy: d0 exports a table or a column that its app cannot read |
 | `log-hides-losses` | 6 | Agreement: an audit of store has the wrong verdict in … |
+
+All 32 of the list at 61d5464 were run again there, and 31 were caught, each by seed 101. **`store-delete-beats-a-guard` survived the thousand
+seeds.** It needs a store delete in the instant before a guarded write to a `first` column, so an action now aims at that. The mutant
+then failed first at seed 264. Its author always hears the wrong verdict before any reader's rows are looked at, so the promise that
+it breaks is now listed as Outcome. The new action also found that an admin who could not load the store could not name a keeper.
 
 The two schema rules take longest. One run in eight offers such a schema, and a hidden child must then be there just when an outsider
 deletes.

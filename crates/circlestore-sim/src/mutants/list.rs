@@ -111,7 +111,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/app/guard.rs", "|| part.terms.strict", ""),
         edit("circlestore-rows/src/app/guard.rs", "|| column.merge != MergeRule::Later", ""),
     ]},
-    Mutant { name: "store-delete-beats-a-guard", breaks: Agreement, edits: &[
+    Mutant { name: "store-delete-beats-a-guard", breaks: Outcome, edits: &[
         edit(READS, "self.fold.orphan_rule && self.audience != Audience::Store", "false"),
     ]},
     Mutant { name: "restores-apply-twice", breaks: Agreement, edits: &[
