@@ -6,7 +6,7 @@ The benchmark's wire stage, 300 one-row writes that each pay for a whole block, 
 | | store, up | store, down | circle, up | circle, down |
 | --- | --- | --- | --- | --- |
 | before | 153 | 161 | 166 | 177 |
-| ec0de65 | 133 | 140 | 145 | **156** |
+| ec0de65 | 133 | 140 | 146 | **156** |
 
 A circle's write on the way down was the worst: 64 bytes of signature, 28 of nonce and tag, 26 to name the write, 12 for the circle,
 10 for the head that it saw, 24 of block and frames, and 13 of tags and counts. Encoding alone could take off about 9 of the 17 needed.
