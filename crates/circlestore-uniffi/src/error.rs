@@ -46,9 +46,9 @@ errors! {
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded
     // Trouble with the device itself, or with an argument.
-    NoDevice DeviceExists NotJoined NewerFormat WrongKey DatabaseDamaged DiskFull StorageFailed Busy Closed
-    Crashed BadArgument BadCertificate BadCode BadName BadRelayUrl InsecureRelay AmbiguousName UnknownCircle
-    UnknownItem UnknownTable BadLocalSchema
+    NoDevice DeviceExists NotJoined NewerFormat OlderFormat WrongKey DatabaseDamaged DiskFull StorageFailed
+    Busy Closed Crashed BadArgument BadCertificate BadCode BadName BadRelayUrl InsecureRelay AmbiguousName
+    UnknownCircle UnknownItem UnknownTable BadLocalSchema
 }
 
 impl CirclestoreError {

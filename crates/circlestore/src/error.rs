@@ -57,6 +57,8 @@ pub enum Error {
     NotJoined,
     #[error("this folder was written by a newer version (format {0}); update the app")]
     NewerFormat(u32),
+    #[error("this folder was written by an older version (format {0}); export it with that version")]
+    OlderFormat(u32),
     #[error("the device's database is damaged ({0}); restore the folder from a backup, or link a new device")]
     Damaged(#[from] Undecodable),
     #[error(transparent)]
@@ -163,6 +165,7 @@ impl Error {
             Self::DeviceExists => "DeviceExists",
             Self::NotJoined => "NotJoined",
             Self::NewerFormat(_) => "NewerFormat",
+            Self::OlderFormat(_) => "OlderFormat",
             Self::WrongKey(_) => "WrongKey",
             Self::FolderInUse(_) => "Busy",
             Self::Damaged(_) => "DatabaseDamaged",

@@ -69,6 +69,7 @@ export type DeviceErrorName =
   | "DeviceExists"
   | "NotJoined"
   | "NewerFormat"
+  | "OlderFormat"
   | "WrongKey"
   | "BadLocalSchema"
   | "DatabaseDamaged"

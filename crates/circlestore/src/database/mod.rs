@@ -23,8 +23,8 @@ use self::outbox::Outbox;
 pub(crate) use self::outbox::{Item, Task};
 use crate::{Error, Result, enrolment::Enrolment, sync::Shelf};
 
-/// The layout of the tables, kept in SQLite's `user_version`.
-const FORMAT: u32 = 1;
+/// The layout of the tables and of the records in them, kept in SQLite's `user_version`.
+const FORMAT: u32 = 2;
 
 /// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes live writes dearer.
 const CACHE_KIB: i32 = 8 << 10;
@@ -106,6 +106,7 @@ impl Database {
                 durability: None,
                 is_loading: false,
             }),
+            older if older < FORMAT => Err(Error::OlderFormat(older)),
             newer => Err(Error::NewerFormat(newer)),
         }
     }
@@ -273,4 +274,20 @@ where
     T: std::str::FromStr<Err = circlestore_protocol::BadId>,
 {
     Ok(row.get_ref(column)?.as_str()?.parse().map_err(rusqlite::types::FromSqlError::other)?)
+}
+
+#[cfg(all(test, feature = "native"))]
+mod tests {
+    use super::*;
+    use crate::SystemEntropy;
+
+    #[test]
+    fn a_database_of_another_format_is_refused_by_name() {
+        for (format, name) in [(1, "OlderFormat"), (FORMAT + 1, "NewerFormat")] {
+            let connection = Connection::open_in_memory().unwrap();
+            connection.pragma_update(None, "user_version", format).unwrap();
+            let error = Database::open(connection, Arc::new(SystemEntropy)).err();
+            assert_eq!(error.map(|error| error.name()), Some(name));
+        }
+    }
 }
