@@ -2,8 +2,8 @@
 //! the time is passed in.
 //!
 //! What comes in is checked and merged (`inbound`), then applied in one transaction (`batch`, with `rosters`,
-//! `writes` and `circles`). What goes out is chosen from the outbox (`plan`) or noticed in the rosters (`chores`),
-//! then sealed and tracked (`outbound`, `pipeline`). `checkpoints` is the short cut through a long log.
+//! `writes`, `circles` and `replay`). What goes out is chosen from the outbox (`plan`) or noticed in the rosters
+//! (`chores`), then sealed and tracked (`outbound`, `pipeline`). `checkpoints` is the short cut through a long log.
 
 mod audit;
 mod batch;
@@ -19,6 +19,7 @@ mod numbers;
 mod outbound;
 mod pipeline;
 mod plan;
+mod replay;
 mod rosters;
 mod rotation;
 mod session;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, AudienceKey, Chunk, Hash, Purpose, codec::decode, message::ToRelay};
 
-use super::offer::Transfer;
+use super::transfer::Transfer;
 use crate::{
     Event, Result,
     sync::{Syncer, batch::Batch, meter::Meter},

@@ -6,7 +6,7 @@ use circlestore_protocol::Audience;
 use circlestore_rows::Step;
 use rusqlite::{Connection, OptionalExtension};
 
-use super::offer::Transfer;
+use super::transfer::Transfer;
 use crate::{
     Error, Result,
     sync::{Syncer, batch::Batch},

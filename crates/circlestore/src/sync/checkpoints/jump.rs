@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Event, Result, Tampering,
-    sync::{Syncer, batch::Batch, circles::FETCHES, inbound::Verified, writes::writes_between},
+    sync::{Syncer, batch::Batch, inbound::Verified, replay::FETCHES, writes::writes_between},
 };
 
 /// A circle that has had more writes than this leaves the view, and comes back from a checkpoint of its own.

@@ -1,10 +1,11 @@
 //! Checkpoints on a device, so that catching up costs what changed and not the entries that changed it.
 //!
 //! - `shelf` is what a device knows of an audience's checkpoints, and when another is due.
-//! - `publish` makes them, and `witness` compares each with the state that this device reached by itself.
-//! - `offer` checks what a relay proposes, `download` fetches it, and `import` and `jump` put it in place.
+//! - `publish` makes them, and `publisher` is how far that has come.
+//! - `witness` compares each with the state that this device reached by itself.
+//! - `offer` checks what a relay proposes and makes a `transfer` of it, which `download` fetches.
+//! - `import` and `jump` put it in place, and `long_jump` keeps the app from waiting for that.
 //! - `setback` is what follows when a route fails.
-//! - `long_jump` keeps the app from waiting for that.
 
 mod download;
 mod import;
@@ -12,12 +13,14 @@ mod jump;
 mod long_jump;
 mod offer;
 mod publish;
+mod publisher;
 mod setback;
 mod shelf;
+mod transfer;
 mod witness;
 
 pub use self::shelf::CheckpointRules;
 pub(crate) use self::shelf::{Contents, Shelf};
 pub(super) use self::{
-    download::Downloads, long_jump::Interruptions, offer::Transfer, publish::Publisher, setback::Setback,
+    download::Downloads, long_jump::Interruptions, publisher::Publisher, setback::Setback, transfer::Transfer,
 };

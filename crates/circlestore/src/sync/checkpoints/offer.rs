@@ -1,48 +1,17 @@
 //! Taking up a relay's offer of checkpoints.
 
-use circlestore_protocol::{
-    Audience, Chain, Chunk, Epoch, Hash, Offer, Position, codec::encode, message::Mark,
-};
+use circlestore_protocol::{Audience, Epoch, Offer, Position};
 use circlestore_rows::{Import, ImportMode};
-use serde::{Deserialize, Serialize};
 
 use super::{
     jump::Gaps,
-    shelf::{Contents, Schedule},
+    shelf::Contents,
+    transfer::{Run, Transfer},
 };
 use crate::{
     Result, Tampering,
     sync::{batch::Batch, inbound::Verified},
 };
-
-/// One run of one manifest.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Run {
-    pub manifest: Position,
-    pub key: [u8; 32],
-    pub chunks: Vec<Chunk>,
-}
-
-/// Checkpoints on their way into this device. It is on disk, so it goes on after a crash.
-#[derive(Serialize, Deserialize)]
-pub(in crate::sync) struct Transfer {
-    pub(super) runs: Vec<Run>,
-    pub(super) through: Mark,
-    pub(super) chain: Chain,
-    /// What the relay says that the digest of the authors' numbers will be.
-    pub(super) numbers: Hash,
-    pub(super) schedule: Schedule,
-    /// For a circle: what is left to replay afterwards.
-    pub(super) tail_bytes: u64,
-    pub(super) starts_with_base: bool,
-    pub(super) import: Import,
-    /// For the store: what its ready circles have missed.
-    pub(super) gaps: Gaps,
-    /// The store is in view, so it must go from one position to the other in a single transaction.
-    pub(super) is_jump: bool,
-    /// The chunks that have been downloaded.
-    pub(super) staged: std::collections::BTreeSet<Hash>,
-}
 
 /// Why a manifest is of no use.
 enum Unusable {
@@ -52,14 +21,6 @@ enum Unusable {
     Garbage(Position),
     /// A reset has spoiled it. An honest relay can have made its offer just before that.
     Voided(Position),
-}
-
-impl Transfer {
-    pub(super) fn manifests(&self) -> Vec<Position> {
-        let mut manifests: Vec<_> = self.runs.iter().map(|run| run.manifest).collect();
-        manifests.dedup();
-        manifests
-    }
 }
 
 impl Batch<'_> {
@@ -156,17 +117,31 @@ impl Batch<'_> {
             starts_with_base |= manifest.from.is_none();
             (reached, last) = (manifest.through, Some(contents));
         }
-        let Some(Contents { digest, chain, schedule, .. }) = last else { return Ok(Ok(None)) };
+        let Some(last) = last else { return Ok(Ok(None)) };
         if reached != offer.through.position {
             return Err(Tampering::Disorder(reached).into());
         }
-        if let Some((manifest, _)) = cover.last().filter(|_| chain.digest() != offer.chain) {
+        if let Some((manifest, _)) = cover.last().filter(|_| last.chain.digest() != offer.chain) {
             return Ok(Err(Unusable::Garbage(*manifest)));
         }
         if audience == Audience::Store && self.knowledge.keyring.get(audience, Epoch(0)).is_none() {
             // The schema that the founder signed is the measure of the one in the checkpoint.
             return Ok(Err(Unusable::NeedsFirstKey));
         }
+        Ok(Ok(Some(self.new_transfer(offer, start, runs, starts_with_base, last))))
+    }
+
+    /// The transfer of a cover that has been checked, and whose last manifest holds `last`.
+    fn new_transfer(
+        &self,
+        offer: &Offer,
+        start: Position,
+        runs: Vec<Run>,
+        starts_with_base: bool,
+        last: Contents,
+    ) -> Transfer {
+        let Contents { digest, chain, schedule, .. } = last;
+        let (audience, reached) = (offer.audience, offer.through.position);
         let is_jump = start > Position::START;
         let mode = match audience {
             Audience::Circle(_) => ImportMode::Aside,
@@ -176,10 +151,9 @@ impl Batch<'_> {
         let import =
             Import::new(audience, mode, runs.iter().map(|run| run.chunks.len()).collect(), reached, digest);
         let gaps = if audience == Audience::Store { self.gaps(reached) } else { Gaps::default() };
-        let (through, staged) = (offer.through, Default::default());
-        Ok(Ok(Some(Transfer {
+        Transfer {
             runs,
-            through,
+            through: offer.through,
             chain,
             numbers: offer.numbers,
             schedule,
@@ -188,43 +162,7 @@ impl Batch<'_> {
             import,
             gaps,
             is_jump,
-            staged,
-        })))
-    }
-
-    /// Forgets a transfer, and what a first install has put in the tables so far.
-    pub fn drop_transfer(&mut self, audience: Audience) -> Result<()> {
-        let Some(transfer) = self.take_transfer(audience)? else { return Ok(()) };
-        if audience == Audience::Store && !transfer.is_jump {
-            self.take_writes_off()?;
-            self.database.rows.purge_all()?;
+            staged: Default::default(),
         }
-        Ok(())
-    }
-
-    pub fn take_transfer(&mut self, audience: Audience) -> Result<Option<Transfer>> {
-        let Some(transfer) = self.knowledge.transfers.remove(&audience) else { return Ok(None) };
-        self.session.downloads.needed.remove(&audience);
-        self.database.run("DELETE FROM circlestore__chunks WHERE audience = ?", [audience.to_string()])?;
-        if audience == Audience::Store {
-            self.database.clear(&["_gaps"])?;
-        }
-        self.unsaved.transfers.insert(audience);
-        Ok(Some(transfer))
-    }
-
-    pub fn save_transfers(&self) -> Result<()> {
-        for audience in &self.unsaved.transfers {
-            match self.knowledge.transfers.get(audience) {
-                Some(transfer) => {
-                    let row = (audience.to_string(), encode(transfer));
-                    self.database.run("INSERT OR REPLACE INTO circlestore__transfers VALUES (?, ?)", row)?
-                }
-                None => self
-                    .database
-                    .run("DELETE FROM circlestore__transfers WHERE audience = ?", [audience.to_string()])?,
-            };
-        }
-        Ok(())
     }
 }

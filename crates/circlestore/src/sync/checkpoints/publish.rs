@@ -1,19 +1,18 @@
 //! Publishing a checkpoint: export in slices while the log goes on, pin, close at the pin, and log the manifest.
-//!
-//! None of it is on disk. A publication that is cut short is simply made again, by this device or another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Chunk, Hash, Kind, Manifest, Position, Purpose, Rosters, Terms, codec::encode,
-    message::ToRelay,
+    Audience, AudienceKey, Hash, Kind, Manifest, Position, Rosters, Terms, message::ToRelay,
 };
 use circlestore_rows::Export;
 
-use super::shelf::{Contents, Due, Shelf};
+use super::{
+    publisher::{Publication, Sending, Stage},
+    shelf::{Contents, Due, Shelf},
+};
 use crate::{
     Error, Event, Result,
-    entropy::Random,
     sync::{Syncer, batch::Batch, body::Body},
 };
 
@@ -23,111 +22,6 @@ const UPLOADS: usize = 4;
 const TRIES: u32 = 3;
 /// How many spreads an audience is left alone for, after another device's pin, a failure or a dispute.
 const SPREADS_OF_REST: u64 = 6;
-
-#[derive(Default)]
-pub(in crate::sync) struct Publisher {
-    /// The audiences that have changed since they were last looked at.
-    changed: BTreeSet<Audience>,
-    /// Those with a checkpoint due, and when this device will start it if no other has.
-    start_at: BTreeMap<Audience, u64>,
-    resting: BTreeSet<Audience>,
-    publication: Option<Publication>,
-    disputes: BTreeMap<(Audience, Position), Sending>,
-}
-
-struct Publication {
-    audience: Audience,
-    due: Due,
-    key: AudienceKey,
-    stage: Stage,
-    runs: Vec<Vec<Chunk>>,
-    uploading: BTreeSet<Hash>,
-    ledger_after: Position,
-}
-
-enum Stage {
-    AskingHorizon,
-    Starting,
-    Exporting(Export),
-    Pinning(Export, Sending),
-    Closed(Box<(Manifest, Contents)>, Sending),
-}
-
-/// An entry that is in no outbox. It is sent again when the pipeline has started again.
-#[derive(Default)]
-struct Sending {
-    attempt: Option<u32>,
-    tries: u32,
-}
-
-impl Sending {
-    fn is_due(&self, attempt: u32) -> bool {
-        self.attempt != Some(attempt)
-    }
-}
-
-impl Publisher {
-    pub fn consider(&mut self, audiences: impl IntoIterator<Item = Audience>) {
-        self.changed.extend(audiences);
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.publication.is_some() || !self.changed.is_empty()
-    }
-
-    pub fn yield_to_another(&mut self, audience: Audience) {
-        if self.start_at.contains_key(&audience) {
-            self.resting.insert(audience);
-        }
-    }
-
-    /// A member who disputes everything must not keep the others exporting.
-    pub fn calm_down(&mut self, audience: Audience) {
-        self.abandon(audience);
-        self.resting.insert(audience);
-    }
-
-    pub fn abandon(&mut self, audience: Audience) {
-        self.publication.take_if(|publication| publication.audience == audience);
-    }
-
-    /// A migration has come in the middle of the export.
-    fn start_again(&mut self, audience: Audience) {
-        self.abandon(audience);
-        self.consider([audience]);
-    }
-
-    pub fn published(&mut self, audience: Audience) {
-        self.publication.take_if(|it| it.audience == audience && matches!(it.stage, Stage::Closed(..)));
-        self.consider([audience]);
-    }
-
-    pub fn horizon(&mut self, horizon: Position) {
-        if let Some(it) = self.publication.as_mut().filter(|it| matches!(it.stage, Stage::AskingHorizon)) {
-            (it.ledger_after, it.stage) = (horizon, Stage::Starting);
-        }
-    }
-
-    pub fn chunk_kept(&mut self, hash: Hash, kept: bool) {
-        if let Some(it) = &mut self.publication
-            && it.uploading.remove(&hash)
-            && !kept
-        {
-            let audience = it.audience;
-            self.calm_down(audience);
-        }
-    }
-}
-
-impl Publication {
-    fn upload(&mut self, plain: &[u8], random: &mut Random<'_>) -> ToRelay {
-        let sealed = encode(&self.key.seal(Purpose::Chunk, plain, random));
-        let chunk = Chunk::of(&sealed);
-        self.uploading.insert(chunk.hash);
-        self.runs.last_mut().into_iter().for_each(|run| run.push(chunk));
-        ToRelay::PutChunk(sealed.into())
-    }
-}
 
 impl Syncer {
     /// Starts a checkpoint that is due, or exports one more slice.
