@@ -3,6 +3,7 @@
 mod blocks;
 mod follower;
 mod heads;
+mod news;
 mod reading;
 mod rebuilding;
 mod remains;

@@ -5,10 +5,10 @@ use std::{
     sync::Arc,
 };
 
-use circlestore_protocol::{Audience, CircleId, DeviceId, Position, Rosters, UserId, message::Mark};
+use circlestore_protocol::{DeviceId, Position, Rosters, UserId, message::Mark};
 use itertools::Itertools;
 
-use super::Shown;
+use super::{Shown, news::News};
 use crate::{
     engine::{Page, Stretch},
     record::{FiledWrap, Filing, Record, Stream, Tip},
@@ -26,9 +26,7 @@ pub(crate) struct Tail {
     kept: VecDeque<Kept>,
     index: HashMap<Key, VecDeque<Position>>,
     weight: usize,
-    news: HashMap<UserId, News>,
-    /// No circle's roster changes after this.
-    any_roster: Position,
+    pub news: News,
 }
 
 /// A record, prepared once so that each session has almost nothing left to do.
@@ -45,14 +43,6 @@ pub(crate) struct Kept {
 enum Key {
     Stream(Stream),
     Recipient(DeviceId),
-}
-
-/// Nothing in a user's circles comes after these positions.
-#[derive(Debug, Default)]
-struct News {
-    /// For each circle, the latest last.
-    writes: Vec<(CircleId, Position)>,
-    roster: Position,
 }
 
 impl Kept {
@@ -81,7 +71,7 @@ impl Kept {
 impl Tail {
     pub fn new(start: Tip) -> Self {
         let (kept, index, news) = Default::default();
-        Self { start: start.mark(), kept, index, weight: 0, news, any_roster: Position::START }
+        Self { start: start.mark(), kept, index, weight: 0, news }
     }
 
     /// About how much memory its records take.
@@ -91,7 +81,7 @@ impl Tail {
 
     /// Adds the next records, which the rosters include already.
     pub fn extend(&mut self, records: Vec<Kept>, rosters: &Rosters) {
-        self.tell_readers(&records, rosters);
+        self.news.note(records.iter().map(Kept::record), rosters);
         for mut kept in records {
             let position = kept.record().position();
             kept.keys().for_each(|key| self.index.entry(key).or_default().push_back(position));
@@ -132,11 +122,6 @@ impl Tail {
         kept.or(Some(self.start).filter(|start| start.position == position))
     }
 
-    /// Whether a circle's roster that the user sees may have changed since a position that it reaches back to.
-    pub fn may_have_rosters_for(&self, user: UserId, is_admin: bool, after: Position) -> bool {
-        self.any_roster > after && (is_admin || self.news.get(&user).is_some_and(|news| news.roster > after))
-    }
-
     /// A user's next page from a position that it reaches back to: how far towards `end` it goes, and in order every
     /// write there with a circle part that the user may read, and perhaps a few more.
     pub fn page_for(
@@ -147,9 +132,8 @@ impl Tail {
         page_bytes: usize,
     ) -> (Position, Vec<&Record>) {
         let through = self.block_end(after, end, page_bytes);
-        let circles = self.news.get(&user).into_iter().flat_map(|news| news.writes.iter().rev());
-        let written = circles.take_while(|(_, latest)| *latest > after);
-        let keys = written.map(|(circle, _)| Key::Stream(Stream::Writes((*circle).into())));
+        let keys =
+            self.news.written_circles(user, after).map(|circle| Key::Stream(Stream::Writes(circle.into())));
         let positions: BTreeSet<_> = keys.flat_map(|key| self.indexed(key, after, through)).collect();
         let writes =
             positions.into_iter().filter_map(|at| self.get(at).map(|it| (it.record(), at, it.bytes)));
@@ -216,40 +200,5 @@ impl Tail {
     fn indexed(&self, key: Key, after: Position, through: Position) -> impl Iterator<Item = Position> {
         let later = self.index.get(&key).map(|all| all.range(all.partition_point(|it| *it <= after)..));
         later.into_iter().flatten().copied().take_while(move |position| *position <= through)
-    }
-
-    /// Only a change to its own roster lets anyone into a circle, so these are all who can read any of the records.
-    fn tell_readers(&mut self, records: &[Kept], rosters: &Rosters) {
-        let (Some(first), Some(last)) = (records.first(), records.last()) else { return };
-        let (before, end) = (first.record().previous.position, last.record().position());
-        let (mut written, mut changed) = (BTreeSet::new(), BTreeSet::new());
-        let mut moments = BTreeSet::<(CircleId, Position)>::new();
-        for record in records.iter().map(Kept::record) {
-            for stream in Stream::of(&record.entry) {
-                match stream {
-                    Stream::Writes(Audience::Circle(circle)) => drop(written.insert(circle)),
-                    Stream::Roster(Audience::Circle(circle)) => {
-                        changed.insert(circle);
-                        moments.insert((circle, record.position()));
-                        self.any_roster = end;
-                    }
-                    _ => {}
-                }
-            }
-        }
-        moments.extend(written.union(&changed).map(|circle| (*circle, before)));
-        for (circle, at) in moments {
-            let (has_write, has_change) = (written.contains(&circle), changed.contains(&circle));
-            for user in rosters.circle(circle).into_iter().flat_map(|it| it.members(rosters.store(), at)) {
-                let news = self.news.entry(user).or_default();
-                news.roster = if has_change { end } else { news.roster };
-                if has_write {
-                    if let Some(earlier) = news.writes.iter().rposition(|(it, _)| *it == circle) {
-                        news.writes.remove(earlier);
-                    }
-                    news.writes.push((circle, end));
-                }
-            }
-        }
     }
 }

@@ -47,7 +47,7 @@ impl Delivery {
         let through = tail.mark_at(through)?;
         let private = writes.into_iter().filter_map(|record| private_copy(rosters, reader, record)).collect();
         let may_have_rosters =
-            changes_store || tail.may_have_rosters_for(reader.user, reader.is_admin, after);
+            changes_store || tail.news.may_have_rosters_for(reader.user, reader.is_admin, after);
         let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));
         let block = log.blocks.get_or_encode(cursor.sent, through.position, encode);
         Some(Self { through, block, private, may_have_rosters })
