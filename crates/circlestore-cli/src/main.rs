@@ -38,11 +38,11 @@ use crate::{
     output::Output,
 };
 
-/// The C library's allocator took a sixth of a relay's time while devices were connecting.
+/// The C library's allocator would take a sixth of a relay's time while devices connect.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// With them, what each thread has allocated is rounded up to megabytes, and a relay takes four times the memory.
+/// With huge pages, what each thread has allocated is rounded up to megabytes, and a relay takes four times the memory.
 fn forgo_huge_pages() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);

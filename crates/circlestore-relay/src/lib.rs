@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! connection ─▶ session ─▶ sequencer ─▶ engine          verify, admit, append on condition
-//! connection ◀─ session ◀─ log ◀─────── engine          follow, check, encode once for each tick
+//! connection ◀─ session ◀─ log ◀─────── engine          follow, check, encode each record once
 //! ```
 //!
 //! The [`Hub`] is all of that with no socket, clock or thread. [`Relay`] runs it on Tokio, and [`Stepped`] one

@@ -120,18 +120,18 @@ impl Follower {
             bytes += filing.bytes();
             filings.push(filing);
             if bytes >= self.log.site.limits.page() {
-                self.tick(std::mem::take(&mut filings), std::mem::take(&mut bytes))?;
+                self.publish_page(std::mem::take(&mut filings), std::mem::take(&mut bytes))?;
             }
         }
         if !filings.is_empty() {
-            self.tick(filings, bytes)?;
+            self.publish_page(filings, bytes)?;
         }
         self.beat();
         self.snapshot_if_due();
         Ok(())
     }
 
-    fn tick(&mut self, filings: Batch, bytes: usize) -> Result<(), Alarm> {
+    fn publish_page(&mut self, filings: Batch, bytes: usize) -> Result<(), Alarm> {
         if let Some(damaged) = filings.iter().find(|it| !it.wraps.iter().all(|wrap| wrap.is_intact())) {
             return Err(Alarm::Damaged(damaged.record.position()));
         }

@@ -28,7 +28,7 @@ use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState, trimming::
 /// How long a store waits for a log that does not answer before it sends its devices elsewhere.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(10);
 
-/// What sessions wait on. It changes with each tick, and with each beat of a quiet store that is in touch.
+/// What sessions wait on. It changes as the log grows, and with each beat of a quiet store that is in touch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Pulse {
     pub head: Position,

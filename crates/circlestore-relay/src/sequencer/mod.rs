@@ -54,6 +54,12 @@ pub enum Holding {
     Unknown,
 }
 
+impl Holding {
+    /// How long the engine has to say. A device's writes wait behind the entry, and must not wait for as long as the
+    /// archive takes to fail over.
+    pub(crate) const WITHIN: Duration = Duration::from_secs(1);
+}
+
 /// What a sequencer says, once all that it rests on is durable.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {

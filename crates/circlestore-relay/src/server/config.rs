@@ -90,7 +90,7 @@ fn read_token(path: &Path) -> io::Result<String> {
 
 fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor, Box<dyn std::error::Error + Send + Sync>> {
     let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<_, _>>()?;
-    // SHA-256 has instructions of its own, and SHA-384, which clients prefer, took a tenth of a handshake.
+    // SHA-256 has instructions of its own, and SHA-384, which clients prefer, would take a tenth of a handshake.
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     let mut config = ServerConfig::builder_with_provider(provider.into())

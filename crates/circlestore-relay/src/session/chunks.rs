@@ -17,8 +17,7 @@ const UPLOADS_AT_ONCE: u32 = 4;
 const LEAST_CHARGE: u64 = 16 << 10;
 /// A keeper's allowance is this many times another device's.
 const KEEPER_SHARES: u64 = 8;
-/// A device's writes wait behind its manifest, and must not wait for as long as the archive takes to fail over.
-const HOLD_WITHIN: Duration = Duration::from_secs(1);
+/// What each chunk adds to [`Holding::WITHIN`].
 const HOLD_EACH_CHUNK: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
@@ -75,7 +74,7 @@ impl ChunkDesk {
         let number = number.min(i64::MAX as u64);
         let site = &self.log.site;
         let held = site.engine.hold_chunks(self.log.id, self.device, &chunks, number);
-        match site.host.within(HOLD_WITHIN + HOLD_EACH_CHUNK * chunks.len() as u32, held).await {
+        match site.host.within(Holding::WITHIN + HOLD_EACH_CHUNK * chunks.len() as u32, held).await {
             Some(Ok(true)) => Holding::Held,
             Some(Ok(false)) => Holding::Missing,
             Some(Err(_)) | None => Holding::Unknown,

@@ -4,16 +4,11 @@
 //! log and the floors may be in different engines, so no transaction spans both. A reset is therefore first written
 //! into the floors as a [`Hold`], on the same condition as any raise. Whichever comes second sees the other.
 
-use std::time::Duration;
-
 use circlestore_protocol::{Audience, Change, DeviceId, Epoch, Position, RosterChange, Rosters};
 use serde::{Deserialize, Serialize};
 
 use super::Floors;
 use crate::{Unserved, log::Log, sequencer::Holding};
-
-/// A device's writes wait behind its reset, and must not wait for as long as the archive takes to fail over.
-const HOLD_WITHIN: Duration = Duration::from_secs(1);
 
 /// A reset that may be on its way into the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +32,7 @@ pub(crate) async fn hold_floor(log: &Log, author: DeviceId, roster: &RosterChang
     };
     let Some(since) = since else { return Holding::Missing };
     let placed = place(log, roster.audience, Hold { opens: opening.epoch, since });
-    log.site.host.within(HOLD_WITHIN, placed).await.and_then(Result::ok).unwrap_or(Holding::Unknown)
+    log.site.host.within(Holding::WITHIN, placed).await.and_then(Result::ok).unwrap_or(Holding::Unknown)
 }
 
 async fn place(log: &Log, audience: Audience, hold: Hold) -> Result<Holding, Unserved> {
