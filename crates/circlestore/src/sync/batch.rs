@@ -146,7 +146,7 @@ impl<'a> Batch<'a> {
             && let Some(saved) = self.database.mark_saved(receipt.stamp.id, receipt.position)?
         {
             self.events.push(saved);
-            self.session.pipeline.setbacks = 0;
+            self.session.pipeline.holdups = 0;
         }
         self.session.pipeline.saved(receipt, &mut self.database.progress.last);
         Ok(())

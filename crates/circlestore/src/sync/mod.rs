@@ -133,7 +133,7 @@ impl Syncer {
         self.left_unanswered =
             !self.session.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
         // Whoever causes them can also make the device connect again.
-        self.session.pipeline.setbacks = std::mem::take(&mut self.session).pipeline.setbacks;
+        self.session.pipeline.holdups = std::mem::take(&mut self.session).pipeline.holdups;
         self.greeting.connected();
         Ok(())
     }

@@ -143,7 +143,7 @@ impl Syncer {
         if audience == Audience::Store && is_closed && !self.take_turn(basis.now_ms) {
             return;
         }
-        self.session.pipeline.setbacks = self.session.pipeline.setbacks.saturating_add(1);
+        self.session.pipeline.holdups = self.session.pipeline.holdups.saturating_add(1);
         // This fails only if the device has lost access, and the item that needed it is then rejected.
         let _ = self.send_change(basis, self.new_id(), &Intent::Open { audience, void: Vec::new() });
     }

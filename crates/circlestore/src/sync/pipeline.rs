@@ -13,7 +13,7 @@ const SLOWEST_BYTES_A_MS: u64 = 8;
 /// The longest that a relay can make a device wait.
 const LONGEST_PAUSE_MS: u64 = 30_000;
 /// So many openings, stale entries and refused turns, with no item saved between them, are somebody's doing.
-const SETBACKS_OF_A_STALL: u32 = 16;
+const HOLDUPS_OF_A_STALL: u32 = 16;
 
 struct Flight {
     stamp: Stamp,
@@ -42,7 +42,7 @@ pub(super) struct Pipeline {
     /// Whether this connection has saved an entry.
     pub has_saved: bool,
     /// How often the epochs have held it up since an outbox item was last saved.
-    pub setbacks: u32,
+    pub holdups: u32,
     flights: VecDeque<Flight>,
     bytes: usize,
     /// The roster cursor when the oldest flight was built.
@@ -78,7 +78,7 @@ impl Pipeline {
 
     /// Whether epochs keep ending before anything can be sent in them.
     pub fn is_stalled(&self) -> bool {
-        self.setbacks >= SETBACKS_OF_A_STALL
+        self.holdups >= HOLDUPS_OF_A_STALL
     }
 
     /// When a pause ends.
@@ -152,7 +152,7 @@ impl Pipeline {
         if attempt != self.attempt {
             return false;
         }
-        self.setbacks = self.setbacks.saturating_add((refusal == Denial::Stale.into()).into());
+        self.holdups = self.holdups.saturating_add((refusal == Denial::Stale.into()).into());
         let pause = match refusal {
             Refusal::Busy { retry_ms } => u64::from(retry_ms).clamp(1, LONGEST_PAUSE_MS),
             _ if at > self.built_at => 0,
@@ -170,7 +170,7 @@ impl Pipeline {
     pub fn turn(&mut self, now_ms: u64, retry_ms: u32) {
         let again_at = now_ms + u64::from(retry_ms).min(LONGEST_PAUSE_MS);
         if self.turn == Turn::Asked {
-            self.setbacks = self.setbacks.saturating_add((retry_ms > 0).into());
+            self.holdups = self.holdups.saturating_add((retry_ms > 0).into());
             self.turn = if retry_ms == 0 { Turn::Ours } else { Turn::AskAgainAt(again_at) };
         }
     }
