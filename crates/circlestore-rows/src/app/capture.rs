@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Error, Result, Rows, Value,
     key::Key,
-    local::Touches,
+    local::{Touches, sides},
     schema::{Column, ColumnId, Table, TableId},
     state::{catalog::Catalog, edit::Edit, tables::Place},
     value::Row,
@@ -48,14 +48,7 @@ impl Recording {
         self.local.note(table, case);
         let catalog = self.catalog.clone();
         let Some(table) = catalog.schema.table_named(table) else { return };
-        let (old, new) = match case {
-            PreUpdateCase::Insert(new) => (None, Some(new)),
-            PreUpdateCase::Delete(old) => (Some(old), None),
-            PreUpdateCase::Update { old_value_accessor: old, new_value_accessor: new } => {
-                (Some(old), Some(new))
-            }
-            PreUpdateCase::Unknown => return,
-        };
+        let Some((old, new)) = sides(case) else { return };
         let was = old.and_then(|old| self.read_key(table, |index| old.get_old_column_value(index)));
         let is = new.and_then(|new| self.read_key(table, |index| new.get_new_column_value(index)));
         match (old, &was, &is) {

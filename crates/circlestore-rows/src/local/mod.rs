@@ -9,7 +9,11 @@ mod tables;
 mod touches;
 
 pub use self::declaration::BadLocal;
-pub(crate) use self::{search::Searches, tables::LocalTables, touches::Touches};
+pub(crate) use self::{
+    search::Searches,
+    tables::LocalTables,
+    touches::{Touches, sides},
+};
 
 /// Starts the name of each local table, and of its indexes.
 pub(crate) const LOCAL: &str = "local__";

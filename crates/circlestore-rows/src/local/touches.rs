@@ -4,7 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use rusqlite::{hooks::PreUpdateCase, types::ValueRef};
+use rusqlite::{
+    hooks::{PreUpdateCase, PreUpdateNewValueAccessor, PreUpdateOldValueAccessor},
+    types::ValueRef,
+};
 
 use crate::{
     Value,
@@ -26,6 +29,20 @@ pub(crate) struct Touches {
     pub(super) missed_one: bool,
 }
 
+/// The row before a change and after it, as far as there is one.
+pub(crate) fn sides(
+    case: &PreUpdateCase,
+) -> Option<(Option<&PreUpdateOldValueAccessor>, Option<&PreUpdateNewValueAccessor>)> {
+    match case {
+        PreUpdateCase::Insert(new) => Some((None, Some(new))),
+        PreUpdateCase::Delete(old) => Some((Some(old), None)),
+        PreUpdateCase::Update { old_value_accessor: old, new_value_accessor: new } => {
+            Some((Some(old), Some(new)))
+        }
+        PreUpdateCase::Unknown => None,
+    }
+}
+
 impl Touches {
     pub(super) fn of(tables: impl Iterator<Item = (String, KeyShape)>) -> Self {
         Self { tables: tables.map(|(name, key)| (name, (key, BTreeMap::new()))).collect(), missed_one: false }
@@ -33,14 +50,7 @@ impl Touches {
 
     pub(crate) fn note(&mut self, table: &str, case: &PreUpdateCase) {
         let Some((shape, keys)) = self.tables.get_mut(table) else { return };
-        let (old, new) = match case {
-            PreUpdateCase::Insert(new) => (None, Some(new)),
-            PreUpdateCase::Delete(old) => (Some(old), None),
-            PreUpdateCase::Update { old_value_accessor: old, new_value_accessor: new } => {
-                (Some(old), Some(new))
-            }
-            PreUpdateCase::Unknown => return,
-        };
+        let Some((old, new)) = sides(case) else { return };
         let old = old.map(|old| shape.read(old.get_old_row_id(), |at| old.get_old_column_value(at)));
         let new = new.map(|new| shape.read(new.get_new_row_id(), |at| new.get_new_column_value(at)));
         for key in old.into_iter().chain(new) {
