@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{Figure, Percentiles};
+use super::{Figure, Percentiles, waits::settled};
 use crate::{
     history::{Body, Device, History, Micros, Outcome, Spell},
     latency::Latency,
@@ -20,6 +20,8 @@ pub struct Devices {
 pub struct Tally {
     /// From an app being opened until it is current and its queued writes are saved.
     opened_to_current_ms: Percentiles,
+    /// The same until it has nothing at all left to save. Only from then on are its writes timed one by one.
+    opened_to_settled_ms: Percentiles,
     /// From a device learning that it was added to a circle until it has all of it.
     reload_on_full_ms: Percentiles,
     reload_on_light_ms: Percentiles,
@@ -38,16 +40,9 @@ impl Devices {
 
 impl Tally {
     pub fn new(history: &History) -> Self {
-        let (mut opening, mut reloads) = (Latency::default(), [Latency::default(), Latency::default()]);
+        let mut reloads = [Latency::default(), Latency::default()];
         let (mut writes, mut changes) = (BTreeMap::new(), BTreeMap::new());
         for device in &history.devices {
-            for spell in device.spells.iter().filter(|spell| !spell.cut_short) {
-                match spell.opened.map(|opened| (opened, caught_up(device, spell))) {
-                    Some((opened, Some(done))) => opening.record_micros(done.saturating_sub(opened), 1),
-                    Some((_, None)) => opening.record_missing(1),
-                    None => {}
-                }
-            }
             let latency = &mut reloads[usize::from(device.database.is_some())];
             device.reloads.iter().for_each(|reload| latency.record_micros(reload.ready - reload.began, 1));
             count_outcomes(device, &mut writes, &mut changes);
@@ -56,7 +51,8 @@ impl Tally {
             .sent()
             .filter(|(_, it)| it.class.is_some() && it.saved.is_some_and(|at| at <= history.ended));
         Self {
-            opened_to_current_ms: (&opening).into(),
+            opened_to_current_ms: since_opening(history, caught_up),
+            opened_to_settled_ms: since_opening(history, settled),
             reload_on_full_ms: (&reloads[1]).into(),
             reload_on_light_ms: (&reloads[0]).into(),
             saved_per_second: Figure(saved.count() as f64 * 1e6 / (history.ended - history.began) as f64),
@@ -65,6 +61,20 @@ impl Tally {
             happened: happened(history),
         }
     }
+}
+
+fn since_opening(history: &History, until: fn(&Device, &Spell) -> Option<Micros>) -> Percentiles {
+    let mut latency = Latency::default();
+    for device in &history.devices {
+        for spell in device.spells.iter().filter(|spell| !spell.cut_short) {
+            match spell.opened.map(|opened| (opened, until(device, spell))) {
+                Some((opened, Some(done))) => latency.record_micros(done.saturating_sub(opened), 1),
+                Some((_, None)) => latency.record_missing(1),
+                None => {}
+            }
+        }
+    }
+    (&latency).into()
 }
 
 fn caught_up(device: &Device, spell: &Spell) -> Option<Micros> {

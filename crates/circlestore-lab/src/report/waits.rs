@@ -2,7 +2,7 @@
 //!
 //! A wait starts when the write was due, not when a busy device got round to it, and leaves out the delay of the
 //! links that it crossed. It counts only if the apps at both ends were open and current, and the author had got
-//! through the outbox that it came back with, which `opened_to_current_ms` times. A relay's failure excuses nothing.
+//! through the outbox that it came back with, which `opened_to_settled_ms` times. A relay's failure excuses nothing.
 //! What never arrived counts, as infinite, whoever it was for.
 
 use std::collections::{BTreeMap, HashMap};
@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use crate::{
     check::{Access, Log, missed_in_circles},
     data::Class,
-    history::{Block, Device, History, Micros, Outcome, Position, Scope, Sent},
+    history::{Block, Device, History, Micros, Outcome, Position, Scope, Sent, Spell},
     latency::Latency,
 };
 
@@ -177,15 +177,18 @@ impl Waits {
 }
 
 fn settlings(device: &Device) -> impl Iterator<Item = ((u32, Micros), Micros)> {
-    device.spells.iter().filter_map(|spell| {
-        let mut settled = spell.current?;
-        for sent in &device.sent {
-            if sent.due <= settled {
-                settled = settled.max(sent.saved.or(sent.ended.as_ref().map(|(at, _)| *at))?);
-            }
+    device.spells.iter().filter_map(|spell| Some(((device.number, spell.closed), settled(device, spell)?)))
+}
+
+/// When a device that came back was first current with nothing left to save, however much it wrote meanwhile.
+pub fn settled(device: &Device, spell: &Spell) -> Option<Micros> {
+    let mut settled = spell.current?;
+    for sent in &device.sent {
+        if sent.due <= settled {
+            settled = settled.max(sent.saved.or(sent.ended.as_ref().map(|(at, _)| *at))?);
         }
-        Some(((device.number, spell.closed), settled))
-    })
+    }
+    Some(settled)
 }
 
 fn was_live(device: &Device, from: Micros, until: Micros) -> bool {
