@@ -55,7 +55,7 @@ struct Watched {
     items: BTreeMap<WriteId, outbox::Item>,
     sight: readers::Sight,
     routes: checkpoints::Routes,
-    /// How often it has had to open an epoch, wait for a turn to, or build an entry again.
+    /// How often it has had to open an epoch, wait for a turn to, or build an entry again, since its last item was logged.
     setbacks: u32,
 }
 

@@ -229,7 +229,7 @@ impl Checker {
         Ok(())
     }
 
-    pub(super) fn check_logged(&self, entry: &Entry) -> Checked {
+    pub(super) fn check_logged(&mut self, entry: &Entry) -> Checked {
         let (id, phone) = (entry.stamp.id, self.index_of(entry.author));
         let Some((phone, item)) = phone.and_then(|phone| Some((phone, self.watched[phone].items.get(&id)?)))
         else {
@@ -266,6 +266,7 @@ impl Checker {
             Order,
             "{id} enters the log before {overtaken:?}, which was made earlier"
         );
+        self.watched[phone].setbacks = 0;
         Ok(())
     }
 
