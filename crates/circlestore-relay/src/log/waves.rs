@@ -22,6 +22,10 @@ const TIMER_STEP: Duration = Duration::from_millis(1);
 /// So many woken sessions keep the threads busy while the next group is being woken.
 const STILL_TO_RUN: usize = 24;
 
+/// A round waits no longer than this for its groups to run. Taking turns with a storm of handshakes, a group at a time,
+/// it would last until the live devices took the relay for dead.
+const LONGEST_ROUND: Duration = Duration::from_millis(300);
+
 pub(crate) struct Waves {
     groups: [Group; GROUPS],
     joined: AtomicUsize,
@@ -74,6 +78,7 @@ impl Waves {
     pub async fn run(&self, site: &Site, mut pulses: watch::Receiver<Pulse>) {
         let mut due = Duration::ZERO;
         while pulses.changed().await.is_ok() {
+            let mut latest = site.host.now();
             for group in self.groups.iter().filter(|group| !group.pulse.is_closed()) {
                 let pulse = *pulses.borrow();
                 if *group.pulse.borrow() == pulse {
@@ -86,8 +91,9 @@ impl Waves {
                 if due > now + TIMER_STEP {
                     site.host.sleep_until(due - TIMER_STEP).await;
                 }
-                while self.runnable.load(Ordering::Acquire) > STILL_TO_RUN {
-                    self.have_run.notified().await;
+                latest += LONGEST_ROUND / GROUPS as u32;
+                while self.runnable.load(Ordering::Acquire) > STILL_TO_RUN && site.host.now() < latest {
+                    site.host.within(latest.saturating_sub(site.host.now()), self.have_run.notified()).await;
                 }
             }
         }
