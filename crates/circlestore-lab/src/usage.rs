@@ -21,6 +21,13 @@ pub fn cpu_seconds(pid: u32) -> Result<f64> {
     Ok(user_and_system.sum::<Result<f64, _>>()? / TICKS_A_SECOND)
 }
 
+/// What a process has handed to the kernel to write, to files and sockets alike, in megabytes.
+pub fn written_mb(pid: u32) -> Result<f64> {
+    let io = std::fs::read_to_string(format!("/proc/{pid}/io")).context("writes are read from /proc")?;
+    let bytes = io.lines().find_map(|line| line.strip_prefix("wchar:"));
+    Ok(bytes.context("the process has ended")?.trim().parse::<f64>()? / 1e6)
+}
+
 fn memory_mb(pid: u32, field: &str) -> Result<f64> {
     let status =
         std::fs::read_to_string(format!("/proc/{pid}/status")).context("memory is read from /proc")?;

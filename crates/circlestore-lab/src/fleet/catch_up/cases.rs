@@ -22,6 +22,8 @@ const SECONDS_A_DAY: f64 = 86_400.0;
 /// The slow link goes first, so that the folder which is kept is the one from loopback.
 const LINKS: [&str; 2] = ["slow_", ""];
 
+type Figures = Vec<(String, f64)>;
+
 impl Bench<'_> {
     pub(super) fn run_cases(&mut self, codes: [&Code; 2]) -> Result<()> {
         let floor = Floor::create(&self.path("plain.db"), &self.data.schema)?;
@@ -81,8 +83,10 @@ impl Bench<'_> {
         let missed = self.occasions((self.plan.closed_seconds * self.plan.writes_a_second) as u64, None);
         self.write(&missed, 100)?;
         for link in LINKS {
-            self.copy("nurse", "copy")?;
-            self.time("reopen", link, "copy", Job::Sync, None)?;
+            let reopen =
+                |_| self.copy("nurse", "copy").and_then(|_| self.measure(link, "copy", Job::Sync, None));
+            let runs = (0..self.plan.reopenings.get()).map(reopen).collect::<Result<Vec<_>>>()?;
+            self.note_case("reopen", link, medians(&runs));
             self.compare("copy", Audience::Store)?;
         }
         self.copy("copy", "nurse").map(drop)
@@ -134,7 +138,7 @@ impl Bench<'_> {
         let other = self.founder.directory().circles[1];
         let (plain, rows) = floor.level_with(&self.member, circle.into())?;
         self.note(format!("{case}_rows"), rows as f64);
-        self.time("", "", "nurse", Job::Sync, None)?;
+        self.measure("", "nurse", Job::Sync, None)?;
         self.member.add_members(circle, &self.founder.directory().user_ids(&[NURSE]), false)?;
         self.member.sync(PATIENCE)?;
         for link in links {
@@ -167,24 +171,33 @@ impl Bench<'_> {
         Ok(circle)
     }
 
-    /// Runs a job in a process of its own, and notes its figures unless the case has no name.
     fn time(&mut self, case: &str, link: &str, name: &str, job: Job, plain: Option<Duration>) -> Result<()> {
+        self.measure(link, name, job, plain).map(|figures| self.note_case(case, link, figures))
+    }
+
+    fn note_case(&mut self, case: &str, link: &str, figures: Figures) {
+        for (name, value) in figures {
+            self.note(format!("{case}_{link}{name}"), value);
+        }
+    }
+
+    /// Runs a job in a process of its own.
+    fn measure(&self, link: &str, name: &str, job: Job, plain: Option<Duration>) -> Result<Figures> {
         let proxy = self.proxy((!link.is_empty()).then_some(self.plan.slow_link))?;
         let timing = job.run_apart(&self.path(name), &proxy.url, &self.options)?;
         let figures = [
             ("ms", timing.seconds * 1e3),
+            ("cpu_ms", timing.cpu_seconds * 1e3),
             ("peak_mb", timing.peak_mb),
+            ("written_mb", timing.written_mb),
             ("download_mb", proxy.bytes().1 as f64 / 1e6),
         ];
         let plain = plain.filter(|_| link.is_empty()).map(|plain| plain.as_secs_f64());
         let beside = plain
             .into_iter()
             .flat_map(|plain| [("plain_ms", plain * 1e3), ("ratio", timing.seconds / plain)]);
-        let meanwhile = timing.meanwhile.iter().map(|(name, value)| (name.as_str(), *value));
-        for (name, value) in figures.into_iter().chain(beside).chain(meanwhile).filter(|_| !case.is_empty()) {
-            self.note(format!("{case}_{link}{name}"), value);
-        }
-        Ok(())
+        let figures = figures.into_iter().chain(beside).map(|(name, value)| (name.to_owned(), value));
+        Ok(figures.chain(timing.meanwhile).collect())
     }
 
     fn proxy(&self, class: Option<LinkClass>) -> Result<Proxy> {
@@ -228,6 +241,16 @@ impl Bench<'_> {
         }
         Ok(())
     }
+}
+
+/// The median of each figure, over one or more runs of the same job.
+fn medians(runs: &[Figures]) -> Figures {
+    let median = |index: usize| {
+        let mut values: Vec<_> = runs.iter().map(|run| run[index].1).collect();
+        values.sort_by(f64::total_cmp);
+        values[values.len() / 2]
+    };
+    runs[0].iter().enumerate().map(|(index, (name, _))| (name.clone(), median(index))).collect()
 }
 
 /// A colleague's writes to the store, which must keep arriving while a circle loads.

@@ -9,6 +9,7 @@ mod floor;
 pub mod timed;
 
 use std::{
+    num::NonZero,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -45,6 +46,8 @@ pub struct Plan {
     writes_a_second: f64,
     /// How long her app is closed before it is reopened.
     closed_seconds: f64,
+    /// Reopening is brief, so each of its figures is the median of so many.
+    reopenings: NonZero<usize>,
     /// How long each cadence is listened to, to reckon a day's bytes.
     listening_seconds: f64,
     slow_link: LinkClass,

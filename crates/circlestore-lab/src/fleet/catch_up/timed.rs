@@ -46,6 +46,8 @@ struct Order {
 pub struct Timing {
     pub seconds: f64,
     pub peak_mb: f64,
+    pub cpu_seconds: f64,
+    pub written_mb: f64,
     pub meanwhile: Vec<(String, f64)>,
 }
 
@@ -91,8 +93,10 @@ pub fn child(order: &str) -> Result<()> {
             .sync(PATIENCE)
             .map(|()| Timing { seconds: began.elapsed().as_secs_f64(), ..Timing::default() })?,
     };
-    let peak_mb = usage::peak_memory_mb(std::process::id())?;
-    println!("{}", serde_json::to_string(&Timing { peak_mb, ..timing })?);
+    let me = std::process::id();
+    let (peak_mb, cpu_seconds, written_mb) =
+        (usage::peak_memory_mb(me)?, usage::cpu_seconds(me)?, usage::written_mb(me)?);
+    println!("{}", serde_json::to_string(&Timing { peak_mb, cpu_seconds, written_mb, ..timing })?);
     Ok(())
 }
 
@@ -116,7 +120,8 @@ fn stay_busy(device: &Device, mut writes: u32, began: Instant) -> Result<Timing>
         anyhow::Ok(sync.join().expect("it does not panic")?)
     })?;
     let meanwhile = [("read_longest_ms", reads.quantile_ms(1.0))].into_iter().chain(waits(&commits));
-    Ok(Timing { seconds, peak_mb: 0.0, meanwhile: meanwhile.map(|(name, it)| (name.into(), it)).collect() })
+    let meanwhile = meanwhile.map(|(name, it)| (name.into(), it)).collect();
+    Ok(Timing { seconds, meanwhile, ..Timing::default() })
 }
 
 fn timed<T>(latency: &mut Latency, work: impl FnOnce() -> circlestore::Result<T>) -> Result<()> {
@@ -161,5 +166,5 @@ fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
         heard.ready.zip(heard.began).map(|(ready, began)| ready - began).context("it was there already")?;
     let traffic = [("writes_saved", heard.saved.into()), ("writes_arrived", heard.arrived.into())];
     let meanwhile = waits(&commits).into_iter().chain(traffic).map(|(name, it)| (name.into(), it)).collect();
-    Ok(Timing { seconds: loading.as_secs_f64(), peak_mb: 0.0, meanwhile })
+    Ok(Timing { seconds: loading.as_secs_f64(), meanwhile, ..Timing::default() })
 }
