@@ -63,6 +63,7 @@ pub const REQUIRED: &[&str] = &[
     "in mid-publication: Kill",
     "in mid-publication: PowerLoss",
     "join with no other member online",
+    "jump in hops",
     "jump over an own write that applied",
     "jump over an own write that lost",
     "look at a bad key",

@@ -45,6 +45,8 @@ pub struct Mix {
     pub keepers: usize,
     /// Out of six: how many devices load no checkpoint unless they must.
     pub replayers: u8,
+    /// Whether every other device goes in hops as short as a tier. No run is as long as the usual hop.
+    short_hops: bool,
     weights: Vec<u32>,
 }
 
@@ -70,6 +72,7 @@ impl Mix {
             checkpoints: (rng.u8(..5) > 0).then(|| tiny_checkpoints(rng)),
             keepers: pick(rng, &[0, 1, 1, 1, 2]),
             replayers: 1,
+            short_hops: true,
         }
     }
 
@@ -87,6 +90,7 @@ impl Mix {
             commit: 1,
             limits,
             checkpoints: None,
+            short_hops: false,
             ..drawn
         }
     }
@@ -94,7 +98,13 @@ impl Mix {
     /// The rules of the device with this number.
     pub fn rules_for(&self, phone: usize, rng: &mut Rng) -> CheckpointRules {
         let keeper = self.keepers > usize::from(phone > 0);
-        let own = |rules| CheckpointRules { keeper, load: rng.u8(..6) >= self.replayers, ..rules };
+        let hops = self.short_hops && phone % 2 == 1;
+        let own = |rules: CheckpointRules| CheckpointRules {
+            keeper,
+            load: rng.u8(..6) >= self.replayers,
+            hop_writes: if hops { rules.tier_weight } else { rules.hop_writes },
+            ..rules
+        };
         self.checkpoints.map(own).unwrap_or_default()
     }
 

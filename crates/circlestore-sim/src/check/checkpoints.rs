@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use circlestore::{Audience, AudienceState, DeviceId, Epoch, Error, Event, UserId};
+use circlestore::{Audience, AudienceState, CheckpointRules, DeviceId, Epoch, Error, Event, UserId};
 use circlestore_protocol::{
     Change, Chunk, Entry, Hash, Kind, Manifest, Offer, RosterChange, Write, WriteId,
     message::{ToDevice, ToRelay},
@@ -45,6 +45,11 @@ pub struct Routes {
     /// The positions of the manifests that it was ever offered.
     offered: BTreeSet<u64>,
     latest_cover: BTreeMap<Audience, Vec<u64>>,
+    asks_for_short_hops: bool,
+    /// The end of the log when it was last offered a cover of the store.
+    offered_at: u64,
+    /// Where its latest jump ended, if that may have been a hop, and the end of the log when that was offered.
+    latest_jump: Option<(u64, u64)>,
     /// The audiences of which a chunk did not reach it, or not whole.
     let_down: BTreeSet<Audience>,
     /// The circles of which a relay said that it had trimmed what was asked for.
@@ -66,7 +71,13 @@ impl Checker {
 
     pub fn device_said(&mut self, phone: usize, message: &ToRelay) {
         match message {
-            ToRelay::Hello(_) => self.watched[phone].routes.is_publishing = false,
+            ToRelay::Hello(hello) => {
+                let (routes, hop) =
+                    (&mut self.watched[phone].routes, hello.terms.as_ref().and_then(|it| it.hop));
+                routes.is_publishing = false;
+                routes.asks_for_short_hops =
+                    hop.is_some_and(|hop| hop < CheckpointRules::default().hop_writes);
+            }
             ToRelay::Submit { submission, .. } => {
                 let change = submission.entry.roster().map(|roster| &roster.change);
                 self.watched[phone].setbacks += u32::from(matches!(change, Some(Change::Open(_))));
@@ -96,7 +107,11 @@ impl Checker {
     fn follow_offer(&mut self, phone: usize, Offer { audience, cover, .. }: &Offer) -> Checked {
         let cover: Vec<_> = cover.iter().map(|placed| placed.position.0).collect();
         cover.iter().try_for_each(|manifest| self.check_may_have(phone, *manifest))?;
+        let head = self.head();
         let routes = &mut self.watched[phone].routes;
+        if *audience == Audience::Store {
+            routes.offered_at = head;
+        }
         routes.offered.extend(&cover);
         routes.latest_cover.insert(*audience, cover);
         Ok(())
@@ -204,6 +219,7 @@ impl Checker {
 
     fn count_jump(&mut self, phone: usize, from: u64, to: u64) {
         self.diary.note(|| format!("d{phone} jumps from {from} to {to}"));
+        self.count_hop(phone, from, to);
         self.count_route(phone, Audience::Store, if from == 0 { "load" } else { "jump" });
         let items = self.watched[phone].items.iter().filter(|(_, item)| item.is_write());
         for position in items.filter_map(|(id, _)| self.position_of(phone, *id)) {
@@ -217,6 +233,18 @@ impl Checker {
         }
         if from > 0 && self.trimmed.latest(Audience::Store) > from {
             self.diary.count("return from beyond the retention");
+        }
+    }
+
+    /// A jump was a hop if the next one goes on from its end, by a checkpoint that it could have been offered itself.
+    fn count_hop(&mut self, phone: usize, from: u64, to: u64) {
+        let routes = &mut self.watched[phone].routes;
+        let may_be_hop = from > 0 && routes.asks_for_short_hops;
+        let earlier =
+            std::mem::replace(&mut routes.latest_jump, may_be_hop.then_some((to, routes.offered_at)));
+        let manifest = routes.latest_cover.get(&Audience::Store).and_then(|cover| cover.last());
+        if earlier.zip(manifest).is_some_and(|((end, offered_at), it)| end == from && *it <= offered_at) {
+            self.diary.count("jump in hops");
         }
     }
 
