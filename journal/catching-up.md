@@ -56,6 +56,15 @@ of the processor's time. Waiting for the disk came on top.
 
 The roster had been the suspect, and was a ninth of it.
 
+The cost was meant to be the same for any size of store, and [is not](../docs/performance.md#catching-up). With 20,000, 200,000
+and 2M rows, the same number of missed writes took 200, 310 and 370 ms of the processor, and wrote 8, 43 and 92 MB. This machine
+counts no instructions, and processor time moves with its load, so the bytes are the firmer figure. Each tenfold step adds less in
+proportion, which a pass over the store would not. The likely cause is that changed rows share pages in a small store, and each has
+its own in a large one; the cost would then level off, at a page for each changed row and index entry. No larger store was tried.
+
+On the clustered engine it took 408 ms against 277, with no more of the device's processor. So the rest is waiting, for the relay or
+for a core, as the load was 44 against 31. That was not traced.
+
 ## Wrong guesses
 
 - **"A position says how far a load has come."** A young circle's writes all lie at the end of the log, so its replay went

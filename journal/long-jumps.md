@@ -38,4 +38,9 @@ whose app writes all the time. Giving way alone might never finish.
 - **The last row's waits of seconds** came with hops on the app's own connection, where a commit that finds the log too long
   moves it with the device locked. That is the likely cause, and was not traced. Hops now use the second connection too.
   In one run since, over a quarter of the gap on the clustered engine at a load of 98, the longest read was 190 ms and the
-  longest commit 415 ms. A write still waits for the hop in hand.
+  longest commit 415 ms. Over the whole gap, on tmpfs at a load of 26 to 40, they were 2 and 138 ms, and it took 47 s, or 6.2 times
+  plain SQLite, and 58 MB. A write still waits for the hop in hand.
+- **The simulation's seeds made no short hops** at first, as no run has 4,000 writes. Every other device now asks for hops as short
+  as a tier: 2,000 seeds made 633, and none failed. Counting any two jumps in a row that one could have made was not enough, since
+  500 seeds had 9 of those with no short hop asked for. Simulated devices have one connection, so giving way is left to
+  [the library's tests](../crates/circlestore/tests/catch_up/long_jumps.rs).
