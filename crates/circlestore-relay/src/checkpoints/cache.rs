@@ -11,7 +11,11 @@ use crate::{Unserved, engine::EngineError, log::Log};
 const ENTRY_BYTES: usize = 128;
 
 #[derive(Default)]
-pub(crate) struct ChunkCache(Mutex<Recent>);
+pub(crate) struct ChunkCache {
+    recent: Mutex<Recent>,
+    /// A new checkpoint is asked for by thousands before its first read has ended. They wait here, and then find it.
+    reading: [tokio::sync::Mutex<()>; 32],
+}
 
 #[derive(Default)]
 struct Recent {
@@ -21,11 +25,11 @@ struct Recent {
 
 impl ChunkCache {
     fn get(&self, key: (StoreId, Hash)) -> Option<Bytes> {
-        self.0.lock().messages.to_back(&key).cloned()
+        self.recent.lock().messages.to_back(&key).cloned()
     }
 
     fn insert(&self, key: (StoreId, Hash), message: Bytes, most_bytes: usize) {
-        let mut recent = self.0.lock();
+        let mut recent = self.recent.lock();
         let weight = ENTRY_BYTES + message.len();
         if recent.messages.insert(key, message).is_none() {
             recent.bytes += weight;
@@ -42,6 +46,11 @@ impl Log {
     /// The encoded [`ToDevice::Chunk`] of a chunk that is here and sound.
     pub async fn chunk_message(&self, publisher: DeviceId, hash: Hash) -> Result<Option<Bytes>, Unserved> {
         let (site, key) = (&self.site, (self.id, hash));
+        if let Some(message) = site.chunks.get(key) {
+            return Ok(Some(message));
+        }
+        let _only_reader =
+            site.chunks.reading[usize::from(hash.0[0]) % site.chunks.reading.len()].lock().await;
         if let Some(message) = site.chunks.get(key) {
             return Ok(Some(message));
         }

@@ -63,7 +63,11 @@ impl Delivery {
         let end = revocation(log.view().state.rosters(), reader).map_or(head, |it| it.min(head));
         let through = log.mark_at(end.max(cursor.scanned.position)).await?;
         let block = encode_block(cursor.sent, through, std::iter::empty());
-        Ok(Self { through, block, private: Vec::new(), may_have_rosters: true })
+        let (view, after) = (log.view(), cursor.scanned.position);
+        let may_have_rosters = !view.tail.reaches_back_to(after)
+            || view.state.end_of(Stream::Roster(Audience::Store)) > after
+            || view.tail.news.may_have_rosters_for(reader.user, reader.is_admin, after);
+        Ok(Self { through, block, private: Vec::new(), may_have_rosters })
     }
 
     /// A page after `cursor`, from anywhere in the log. The last ends where the view does, or at the reader's revocation.

@@ -134,3 +134,17 @@ fn a_flood_of_writes_to_other_peoples_circles_leaves_a_device_one_block_behind()
     world.reconnect(ADA);
     assert_eq!((world[ADA].data.position, world[ADA].blocks - blocks), (last, 1));
 }
+
+#[test]
+fn a_chunk_that_many_ask_for_at_once_is_read_once() {
+    let mut world = World::new();
+    let readers = [world.user(), world.user(), world.user()];
+    let hash = world.base(ADA, STORE).chunk;
+    world.engine.allow_reads(0);
+    readers.iter().for_each(|who| world.send(*who, &ToRelay::GetChunk { audience: STORE, hash }));
+    world.engine.allow_reads(usize::MAX);
+    for who in readers {
+        assert!(matches!(world.answer(who), Some(ToDevice::Chunk { bytes: Some(_), .. })));
+    }
+    assert_eq!(world.metric("chunk_reads_total"), 1);
+}

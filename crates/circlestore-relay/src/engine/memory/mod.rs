@@ -108,7 +108,7 @@ impl Memory {
         self.changed.send_replace(());
     }
 
-    /// Answers only so many more reads of records. The others wait for the next call.
+    /// Answers only so many more reads of records and chunks. The others wait for the next call.
     pub fn allow_reads(&self, reads: usize) {
         self.disk.lock().reads_left = Some(reads);
         self.changed.send_replace(());
@@ -134,6 +134,13 @@ impl Memory {
         self.disk.lock().stores.entry(store).or_default().append(batch)?;
         self.changed.send_replace(());
         Ok(())
+    }
+
+    async fn await_read(&self) {
+        let mut changed = self.changed.subscribe();
+        while !self.may_read() {
+            let _ = changed.changed().await;
+        }
     }
 
     fn may_read(&self) -> bool {
@@ -200,10 +207,7 @@ impl Engine for Memory {
         stretches: &[Stretch],
         page_bytes: usize,
     ) -> Result<Page<Record>, EngineError> {
-        let mut changed = self.changed.subscribe();
-        while !self.may_read() {
-            let _ = changed.changed().await;
-        }
+        self.await_read().await;
         let start = stretches.iter().map(|stretch| stretch.after).min().unwrap_or_default();
         self.look(store, |kept| {
             Page::of_records(kept.after(start).iter().map(|filing| &filing.record), stretches, page_bytes)

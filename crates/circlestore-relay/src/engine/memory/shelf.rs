@@ -57,6 +57,7 @@ impl Chunks for Memory {
         publisher: DeviceId,
         hash: Hash,
     ) -> Result<Option<Bytes>, EngineError> {
+        self.await_read().await;
         self.look(store, |kept| kept.shelf.chunks.get(&(publisher, hash)).map(|(_, bytes)| bytes.clone()))
     }
 
