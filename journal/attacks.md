@@ -39,19 +39,33 @@ Pacing openings at the relay was considered and not built: it would also delay h
 A manifest with the true digest and nothing behind it is disputed by no witness. A loader refused it by position, but a
 manifest with no runs had no position to refuse, and the 65th refusal pushed out the first. Both loops were endless.
 
-## Not fixed: one write under two numbers
+## One write under two numbers
 
-Readers know a repeat by its number, and a write's number is not fixed: it rises when an opening goes before it, or when a
+Readers knew a repeat by its number, and a write's number is not fixed: it rises when an opening goes before it, or when a
 receipt says that a copy of the device has used it. Receipts are unsigned, so a relay can collect any number of validly
-signed copies. In the test, `masks = masks - 1` took 10 to 8.
+signed copies. In the test, `masks = masks - 1` took 10 to 8. The second and the last option were built, the rest weighed on paper.
 
-| option | cost |
+| option | why not, or why |
 | --- | --- |
-| readers remember each author's recent ids | up to 512 ids an author in every checkpoint, and honest relays must enforce the same, or a member could make them look dishonest |
-| each part names its author's last number in that audience, and receipts come with the signed entry | a byte a part, and a new greeting; it would also show a dropped write at once |
-| **the author looks its own writes up in its outbox** | one query, for own writes that are not waiting |
+| readers remember each author's recent ids | Up to 512 ids an author in every checkpoint, and false receipts can move a write further than any window. |
+| the author looks its own writes up in its outbox | It detects, and other readers still apply both copies. It stays, since only the author knows whom to blame. |
+| each part names its author's last number in that audience, and receipts come with the signed entry | A new greeting. And a trimmed entry cannot be shown, so after a jump the device is back to the relay's word. |
+| a count that is fixed when the write is made | Two copies of a device give one count to different writes, and one of those would be lost. |
+| **ids come in series, one for each opening of the folder, and readers keep each series' latest step** | Chosen. The id is already signed and never changes, so it takes no byte on the wire and believes nothing that a relay says. |
 
-Only the last was built. It detects, and other readers still apply both copies. The second is the real fix.
+The steps are kept with the [authors' numbers](authors-numbers.md), and so reach every reader by the same routes. A second
+copy loses as `Malformed` and accuses nobody, because a member can make one by herself.
+
+The price is a second row to update for each part, and a record for each series that is never dropped: 30,000 series of
+3,000 authors take 295,889 bytes of a base. Keeping only an author's latest few would let a relay put a copy behind enough
+others. The next id is also the one piece of state that a copy of a running process repeats, which
+[security.md](../docs/security.md#limits) lists as a limit.
+
+A write can also come behind a later one of its series with no copy: one copy of a device rejects it, and another sends
+it. So a circle's part follows the store's verdict where there is one, and a writer withdraws a spanning write that it sees has been passed.
+
+It broke the staged test of a stale checkpoint: its liar took the true numbers from a closing run, which does not have the
+series, so the loader saw through it. The liar now works both out from the log.
 
 ## Wrong guesses
 

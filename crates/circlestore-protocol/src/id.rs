@@ -56,7 +56,8 @@ id!(
     DeviceId, 8
 );
 id!(
-    /// One write or roster change among those of its device. It is random, and survives re-sealing.
+    /// One write or roster change among those of its device. It survives re-sealing. A write's is one of a
+    /// [series](WriteId::series).
     WriteId, 8
 );
 id!(

@@ -45,6 +45,7 @@ pub mod limits;
 pub mod message;
 mod numbers;
 mod roster;
+mod series;
 mod short_forms;
 
 pub use chain::{Chain, Head};
@@ -59,6 +60,6 @@ pub use id::*;
 pub use identity::{Identity, PublicKeys, Signature};
 pub use key::{AudienceKey, Purpose, Sealed, Wrap};
 pub use keyring::Keyring;
-pub use numbers::Numbers;
+pub use numbers::{Counter, Numbers};
 pub use rand_core::{self, CryptoRng};
 pub use roster::*;

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// The version of these messages.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// A position, with the start of the relay's hash of the whole log up to it.
 ///

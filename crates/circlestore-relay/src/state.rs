@@ -17,7 +17,7 @@ use crate::{
 
 /// How many of a store's latest entries a retry is recognised among, beside each device's last.
 const REMEMBERED: usize = 32_768;
-const SNAPSHOT: &str = "circlestore 1 relay snapshot";
+const SNAPSHOT: &str = "circlestore 2 relay snapshot";
 
 /// The state of one store after some prefix of its log.
 #[derive(Debug, Clone, Serialize, Deserialize)]

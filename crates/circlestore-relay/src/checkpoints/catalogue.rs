@@ -134,7 +134,9 @@ impl Catalogue {
             shelf.extent.sealed_bytes += part.sealed.len() as u64;
             shelf.numbers.note(rosters.enrolment(author), record.entry.stamp.number);
             match &write.kind {
-                Kind::Changes | Kind::Withdrawn => {}
+                Kind::Changes | Kind::Withdrawn => {
+                    shelf.numbers.note_id(rosters.enrolment(author), record.entry.stamp.id)
+                }
                 Kind::Pin => {
                     let chain = chains.get(&part.audience).map(Chain::digest).unwrap_or_default();
                     let (through, numbers) = (record.tip().mark(), shelf.numbers.digest());

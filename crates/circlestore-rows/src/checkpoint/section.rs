@@ -24,7 +24,7 @@ pub(super) enum Section {
     Resolved,
     /// A device, a write and a loss.
     Lost,
-    /// The number of an author's latest write. Its position is where the author enrolled.
+    /// How far one of an author's counters has come. Its position is where the author enrolled, its ordinal the counter.
     Numbers,
     /// The body of a page.
     Ledger,

@@ -46,13 +46,14 @@ CREATE TABLE IF NOT EXISTS circlestore__lost (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS circlestore__lost_by_write ON circlestore__lost (audience, device, write);
 
--- Each author's latest write, and a position by which it was made. An author is named by where it enrolled.
+-- How far each of an author's counters has come, and a position by which it had. An author is named by where it enrolled.
 CREATE TABLE IF NOT EXISTS circlestore__numbers (
   audience TEXT NOT NULL,
   author   INTEGER NOT NULL,
+  counter  INTEGER NOT NULL,
   number   INTEGER NOT NULL,
   position INTEGER NOT NULL,
-  PRIMARY KEY (audience, author)
+  PRIMARY KEY (audience, author, counter)
 ) WITHOUT ROWID;
 
 -- The version of each row of the tables that keep them, under its key in sorting order.

@@ -1,6 +1,6 @@
 //! Exports and imports, one behaviour at a time.
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, WriteId};
 use circlestore_rows::{Export, ImportMode, Step, Value};
 
 use crate::{
@@ -160,4 +160,21 @@ fn a_tier_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
     let mut device = Device::blank(&[]);
     device.load(&base.then(&tier), ImportMode::Install).unwrap();
     assert_eq!(device.rows.numbers(STORE).unwrap(), keeper.rows.numbers(STORE).unwrap());
+}
+
+#[test]
+fn a_checkpoint_carries_every_series_at_a_few_bytes_each() {
+    let (mut keeper, mut rng) = (larkspur(&[]).0, fastrand::Rng::with_seed(1));
+    keeper.position.0 += 100_000;
+    let writes: Vec<_> =
+        (0..30_000).map(|it| (Position(1 + it / 10), WriteId(rng.u64(..).to_be_bytes()))).collect();
+    for &(author, id) in &writes {
+        assert!(keeper.rows.count_id(STORE, author, id, keeper.position).unwrap());
+    }
+    let base = keeper.publish(STORE, None);
+    let bytes: usize = base.runs.iter().flatten().map(Vec::len).sum();
+    assert!(bytes < 12 * writes.len());
+    let mut device = Device::blank(&[]);
+    device.load(&base, ImportMode::Install).unwrap();
+    assert!(writes.iter().all(|&(author, id)| device.rows.is_past_id(STORE, author, id).unwrap()));
 }

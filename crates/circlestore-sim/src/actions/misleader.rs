@@ -113,12 +113,11 @@ impl World {
                 };
                 let old = key
                     .open_part((entry.author, entry.stamp.id), &entry.write()?.part(part.audience)?.sealed)?;
-                let closing = std::mem::replace(&mut manifest.runs, first.manifest.runs.clone()).pop()?;
+                manifest.runs = first.manifest.runs.clone();
                 if true_numbers {
-                    // Its publisher is the only author, so the true closing run has all the numbers.
-                    let keys = [&contents[CHUNK_KEY], &old[CHUNK_KEY]];
+                    let closing = self.run_of_numbers(part.audience)?;
                     manifest.runs[1] =
-                        closing.iter().map(|it| self.reseal(it, keys)).collect::<Option<_>>()?;
+                        closing.iter().map(|it| self.upload(it, &old[CHUNK_KEY])).collect::<Option<_>>()?;
                 }
                 contents[..DIGEST.end].copy_from_slice(&old[..DIGEST.end]);
                 "stale checkpoint"
@@ -128,18 +127,31 @@ impl World {
         Some(lie)
     }
 
-    /// Uploads a chunk again, under another key.
+    /// A closing run with nothing in it but the true numbers and series of the audience's authors.
     #[cfg(test)]
-    fn reseal(
-        &mut self,
-        chunk: &circlestore_protocol::Chunk,
-        [from, to]: [&[u8]; 2],
-    ) -> Option<circlestore_protocol::Chunk> {
+    fn run_of_numbers(&self, audience: circlestore::Audience) -> Option<Vec<Vec<u8>>> {
+        use circlestore::Position;
+        use circlestore_rows::{Export, Rows};
+        let dice = self.phones[self.misleader.as_ref()?.phone].dice.clone();
+        let mut rows = Rows::open(rusqlite::Connection::open_in_memory().ok()?, dice).ok()?;
+        for (position, entry) in self.checker.entries() {
+            let Some(write) = entry.write().filter(|write| write.part(audience).is_some()) else { continue };
+            let author = Position(self.checker.entries().find(|(_, it)| it.author == entry.author)?.0);
+            rows.count_write(audience, author, entry.stamp.number, Position(position)).ok()?;
+            if write.has_changes() {
+                rows.count_id(audience, author, entry.stamp.id, Position(position)).ok()?;
+            }
+        }
+        rows.track(audience, Position::START).ok()?;
+        let export = Export::new(audience, None, Position::START, Position::START);
+        rows.export_patch(&export, Position(self.checker.head())).ok()
+    }
+
+    #[cfg(test)]
+    fn upload(&mut self, plain: &[u8], key: &[u8]) -> Option<circlestore_protocol::Chunk> {
         use circlestore_protocol::{AudienceKey, Chunk, Purpose, codec};
         use rand::{SeedableRng, rngs::StdRng};
-        let sealed = codec::decode(self.checker.shelves.chunks.get(&chunk.hash)?).ok()?;
-        let plain = AudienceKey::from_slice(from)?.open(Purpose::Chunk, &sealed)?;
-        let sealed = AudienceKey::from_slice(to)?.seal(Purpose::Chunk, &plain, &mut StdRng::seed_from_u64(0));
+        let sealed = AudienceKey::from_slice(key)?.seal(Purpose::Chunk, plain, &mut StdRng::seed_from_u64(0));
         let bytes = codec::encode(&sealed);
         self.send(self.misleader.as_ref()?.phone, ToRelay::PutChunk(bytes.clone().into()));
         Some(Chunk::of(&bytes))

@@ -24,7 +24,7 @@ pub(crate) use self::outbox::{Item, Task};
 use crate::{Error, Result, enrolment::Enrolment, sync::Shelf};
 
 /// The layout of the tables and of the records in them, kept in SQLite's `user_version`.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes live writes dearer.
 const CACHE_KIB: i32 = 8 << 10;

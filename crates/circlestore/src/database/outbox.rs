@@ -67,6 +67,8 @@ pub(crate) struct Item {
 pub(crate) struct Outbox {
     pub(super) items: VecDeque<Item>,
     last_seq: i64,
+    /// The latest id given out. It is never stored, so that a copy of the folder begins a series of its own.
+    last_id: Option<WriteId>,
     /// The rows that the items insert. Built when a commit first needs it.
     dependencies: Option<Dependencies>,
     /// Whether the open transaction has changed the items, which a rollback must then read again.
@@ -84,6 +86,11 @@ impl Outbox {
 
     pub(super) fn committed(&mut self) {
         self.changed = false;
+    }
+
+    /// The id for a new item. Ids rise in the order of the items, which is the order in which writes are sent.
+    pub fn next_id(&mut self, random: [u8; 8]) -> WriteId {
+        *self.last_id.insert(WriteId::after(self.last_id, random))
     }
 
     /// Items are saved and decided from the front, so the search is short for any that is there.
@@ -106,7 +113,7 @@ impl Database {
         let finished =
             self.select("SELECT coalesce(max(seq), 0) FROM circlestore__finished", [], |row| row.get(0))?;
         let last_seq = finished.into_iter().chain(items.back().map(|item| item.seq)).max().unwrap_or(0);
-        self.outbox = Outbox { items, last_seq, dependencies: None, changed: self.outbox.changed };
+        self.outbox = Outbox { items, last_seq, dependencies: None, ..self.outbox };
         Ok(())
     }
 
@@ -151,6 +158,8 @@ impl Database {
 
     /// Notes that the item, if this device has it, is in the log.
     pub fn mark_saved(&mut self, id: WriteId, position: Position) -> Result<Option<Event>> {
+        // A copy of the running process, as in a virtual machine's snapshot, has gone on with this series.
+        self.outbox.last_id.take_if(|last| last.series() == id.series() && last.step() < id.step());
         let Some(item) = self.outbox.index_of(id).map(|index| &mut self.outbox.items[index]) else {
             return Ok(None);
         };

@@ -155,7 +155,11 @@ impl Planner<'_> {
         if !self.is_current() || circles().any(will_appear) {
             return None;
         }
-        if !item.overlay.is_shown() {
+        // Another copy of this device may have rejected it, and sent a later write of its series.
+        let author = self.knowledge.rosters.enrolment(self.me);
+        let is_past =
+            |audience: &Audience| self.database.rows.is_past_id(*audience, author, item.id).unwrap_or(true);
+        if !item.overlay.is_shown() || draft.parts.keys().any(is_past) {
             return first.then(|| self.withdrawn(draft, &item.overlay.losses));
         }
         let mut parts = self.parts(draft);

@@ -2,6 +2,7 @@
 
 mod admin;
 mod checkpoints;
+mod copies;
 mod keeper;
 mod mallory;
 mod member;

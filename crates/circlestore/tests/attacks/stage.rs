@@ -43,13 +43,16 @@ impl Stage {
     pub fn with_schema(schema: &str) -> Self {
         let new = NewStore { relays: Vec::new(), schema: schema.into(), user: "Ada".into(), token: None };
         let ada = Device::create_in(in_memory(), Arc::new(SystemEntropy), &new).unwrap();
-        let limits = Limits { write_cost_bytes: 1 << 20, least_saving_bytes: 0, ..Limits::default() };
         let engine = Memory::default();
         let rules = CheckpointRules { first_weight: u64::MAX, ..CheckpointRules::default() };
-        let relay = Stepped::new(engine.clone(), limits, 1);
+        let relay = relay_on(&engine);
         let mut stage = Self { relay, engine, ada, rules, lie: Box::new(|_| {}) };
         stage.sync(&[&stage.ada.clone()]);
         stage
+    }
+
+    pub fn restart_relay(&mut self) {
+        self.relay = relay_on(&self.engine);
     }
 
     pub fn hire(&mut self, name: &str) -> Device {
@@ -135,6 +138,11 @@ impl Stage {
 /// A checkpoint after every write.
 pub fn eager() -> CheckpointRules {
     CheckpointRules { first_weight: 1, tier_weight: 1, spread_ms: 1, ..CheckpointRules::default() }
+}
+
+fn relay_on(engine: &Memory) -> Stepped {
+    let limits = Limits { write_cost_bytes: 1 << 20, least_saving_bytes: 0, ..Limits::default() };
+    Stepped::new(engine.clone(), limits, 1)
 }
 
 fn in_memory() -> Connection {

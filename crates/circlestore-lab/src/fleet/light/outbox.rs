@@ -25,6 +25,7 @@ pub struct Outbox {
     /// How many of the first items have been sent on this connection.
     in_flight: usize,
     last: Stamp,
+    last_id: Option<WriteId>,
     attempt: u32,
     /// Nothing is sent until the rosters have been read this far, and this time has come.
     hold: Position,
@@ -113,7 +114,8 @@ impl Light {
     }
 
     fn queue(&mut self, sent: Sent, task: Task) {
-        let id = WriteId(rand::random());
+        let id = WriteId::after(self.outbox.last_id, rand::random());
+        self.outbox.last_id = Some(id);
         let item = Item {
             stamp: Stamp::first(id),
             task,
