@@ -1,6 +1,7 @@
 //! The clustered engine: etcd orders each log and holds its tail, and PostgreSQL holds its history.
 
 mod archiver;
+mod bound;
 mod follow;
 mod merge;
 mod shelf;
@@ -152,17 +153,7 @@ impl Logs {
             let survey = self.etcd.survey().await;
             self.metrics.etcd_members.set(survey.answering as i64);
             if let Some(bytes) = survey.bytes_in_use {
-                let is_full = is_over_the_limit(bytes, self.tail_limit, self.is_full());
-                if self.is_full.swap(is_full, Ordering::Relaxed) != is_full {
-                    tracing::warn!(
-                        bytes,
-                        limit = self.tail_limit,
-                        writes_wait = is_full,
-                        "etcd crossed its limit"
-                    );
-                }
-                self.metrics.etcd_bytes.set(bytes as i64);
-                self.metrics.writes_wait.set(is_full.into());
+                self.weigh(bytes).await;
             }
             sleep(SURVEY_EVERY).await;
         }
@@ -195,11 +186,6 @@ impl Logs {
         }
         Ok(snapshot)
     }
-}
-
-/// etcd's figure includes pages that it is about to free, so it falls a little whenever writes stop. That is no room.
-fn is_over_the_limit(bytes: u64, limit: u64, was_over: bool) -> bool {
-    bytes >= if was_over { limit - limit / 8 } else { limit }
 }
 
 #[async_trait]
@@ -265,20 +251,5 @@ impl Engine for Clustered {
 
     async fn keep_snapshot(&self, store: StoreId, at: Position, snapshot: Bytes) -> Result<(), EngineError> {
         self.logs.announce(store, self.logs.archive.keep_snapshot(store, at, &snapshot).await?).await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::is_over_the_limit;
-
-    #[test]
-    fn writes_that_wait_at_the_limit_go_on_only_once_there_is_real_room() {
-        let mut is_over = false;
-        let verdicts = [4_900_000, 5_021_696, 4_980_736, 4_911_104, 143_360, 4_900_000].map(|bytes| {
-            is_over = is_over_the_limit(bytes, 5_000_000, is_over);
-            is_over
-        });
-        assert_eq!(verdicts, [false, true, true, true, false, false]);
     }
 }

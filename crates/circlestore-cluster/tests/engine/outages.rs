@@ -143,6 +143,26 @@ async fn with_the_archive_down_writes_go_on_to_the_limit_and_then_wait_for_it() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_finds_etcd_just_under_the_limit_waits_too_if_another_saw_it_reached() {
+    let nodes = Nodes::start();
+    let (witness, mut log) =
+        (engine(Storage { etcd_limit_bytes: 8 << 20, ..nodes.storage() }).await, Log::default());
+    let first = log.write(20);
+    witness.append(STORE, first.clone()).await.unwrap();
+    while witness.append(STORE, log.write(100_000)).await.is_ok() {}
+
+    let bytes = etcd(&nodes.storage()).await.status().await.unwrap().raft_used_db_size() as u64;
+    let other = engine(Storage { etcd_limit_bytes: bytes + bytes / 30, ..nodes.storage() }).await;
+    // This batch adds nothing, whatever the answer.
+    let waits = async {
+        while !matches!(other.append(STORE, first.clone()).await, Err(EngineError::Full)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(180), waits).await.expect("its writes go on");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_went_backwards_and_grew_again_is_stopped_and_never_archived() {
     let nodes = Nodes::start();
     let (engine, mut etcd, mut log) =

@@ -1,0 +1,42 @@
+//! Whether etcd holds so much that writes must wait.
+//!
+//! etcd's figure includes pages that it is about to free, so it falls a little whenever writes stop. That is no room:
+//! once the limit is reached, writes wait until an eighth of it is free. A relay may never see the peak for itself,
+//! so whichever does leaves a mark for the others.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use etcd_client::{Txn, TxnOp};
+use tokio::time::timeout;
+
+use super::Logs;
+use crate::etcd::Outcome;
+
+const MARK: &str = "/circlestore/full";
+/// Without the mark each relay still keeps the limit, so no survey waits long for it.
+const MARK_WITHIN: Duration = Duration::from_secs(1);
+
+impl Logs {
+    /// Takes in the bytes that etcd says are in use.
+    pub(super) async fn weigh(&self, bytes: u64) {
+        let (limit, was_full) = (self.tail_limit, self.is_full());
+        let is_near = bytes >= limit - limit / 8;
+        let is_full = bytes >= limit || (is_near && (was_full || self.is_marked_full().await));
+        self.is_full.store(is_full, Ordering::Relaxed);
+        self.metrics.etcd_bytes.set(bytes as i64);
+        self.metrics.writes_wait.set(is_full.into());
+        if is_full != was_full {
+            tracing::warn!(bytes, limit, writes_wait = is_full, "etcd crossed its limit");
+            self.about_the_mark(if is_full { TxnOp::put(MARK, [], None) } else { TxnOp::delete(MARK, None) })
+                .await;
+        }
+    }
+
+    async fn is_marked_full(&self) -> bool {
+        self.about_the_mark(TxnOp::get(MARK, None)).await.is_some_and(|found| !found.read(0).is_empty())
+    }
+
+    async fn about_the_mark(&self, request: TxnOp) -> Option<Outcome> {
+        timeout(MARK_WITHIN, self.etcd.run(Txn::new().and_then([request]), 0, Ok)).await.ok()?.ok()
+    }
+}
