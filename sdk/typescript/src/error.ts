@@ -44,7 +44,13 @@ export type CommitErrorName =
 
 /** Why an outbox item never entered the log. */
 export type RejectionName =
-  "AccessLost" | "NotPermitted" | "UnknownUser" | "Superseded" | "LastAdmin" | "InviteEnded" | "TooManyDevices";
+  | "AccessLost"
+  | "NotPermitted"
+  | "UnknownUser"
+  | "Superseded"
+  | "LastAdmin"
+  | "InviteEnded"
+  | "TooManyDevices";
 
 /** The error of a `saved` write whose verdict this device cannot learn, having lost access first. Do not make it again. */
 export type NoVerdictName = "NoVerdict";
