@@ -41,10 +41,15 @@ Seven relays of two cores, on seven machines that also held the fleet, with 28 f
 | no pacing (5514303) | 74 s | Live devices fell 20 s behind, timed out, and moved to other machines' relays. |
 | each relay holds back queued writes while its own waves are behind (80ce786) | 120 s; 40 s once devices were kept to their own machine's relay | The machines differed threefold in speed. A fast relay let in what a slow one could not pass on, and none saw a backlog that sat in sockets. |
 | the sequencer lets them in at a fixed share of a relay's capacity (31ba071) | 75 s | Relays were sending live blocks to devices that were jumping, and threw them away. |
-| and a device that jumps gets empty blocks (24437ae) | 43 s | |
+| and a device that jumps gets empty blocks (24437ae) | 43 s, then 157 s | In the second, all 20,000 live devices lost their connections. See the wrong guesses. |
+| and a round of waves is bounded (3a2478d) | 96 s, 153 s | Devices jumped four to eight times each, and were behind again after each. |
+| and a chunk is read once (272b4a4) | 35 s | The live devices' p99 is 4 s. |
 
-The fixed share was kept: it is the same for every relay, and an operator can set it for a slow network. The adaptive design is simpler
-to run and failed exactly when machines differ. A queued write is refused with `Busy`, and not held, because a held request would also
+These runs do not show that the fixed share beats the adaptive one: that was never run with the later fixes, and the machines' speed varied
+more than the two designs did.
+
+The fixed share was kept: it is the same for every relay, and an operator can set it for a slow network. The adaptive design needs no setting, but
+has no answer to machines that differ. A queued write is refused with `Busy`, and not held, because a held request would also
 hold up that device's requests for chunks. Who counts as queued is the relay's guess, from when the session caught up. A device that
 only lost its connection is exempt, since a busy writer was otherwise kept waiting for up to 90 s behind its own growing outbox.
 
@@ -53,9 +58,15 @@ only lost its connection is exempt, since a busy writer was otherwise kept waiti
 - **That yielding between groups would hold the waves back.** On a saturated relay the median write took 200 ms to be saved, twice the
   time of a round. Tokio wakes a task that yielded after 61 others, and moves the overflow of its run queue to a second one, so all
   10,000 sessions were runnable at once and each answer waited behind them. Sessions now count themselves out as they run.
-- **That the live devices' p99 of 15 to 20 s was the relays' doing.** Three designs left it unchanged. The report counted a returning
+- **That waiting for each group was then safe.** It cut the saved p99 from 500 ms to 26. But in a storm each of 128 groups then waited
+  for its turn among the handshakes, and a round could outlast the devices' patience. A round now waits 300 ms at most. Fewer connections were
+  lost after that, though runs vary too much to say how many fewer.
+- **That slow machines explained the repeated jumps.** A profile showed PostgreSQL busy, and a counter that I had not been watching
+  showed why: each relay had read some sixty chunks twenty thousand times. The new queue for reads had made it worse, since everyone in it
+  had already missed the cache. After the fix it was 31 to 68 reads, and the reconnect took a quarter of the time.
+- **That the live devices' p99 was all the relays' doing.** Some was the report's. It counted a returning
   device as live once it had read up to its greeting, while its outbox still waited and it was still 20 s behind. It now times such a
-  device under `opened_to_current_ms` until its outbox is empty, and counts no write that was made before a reader became current.
+  device under `opened_to_current_ms` and `opened_to_settled_ms`, and counts no write that was made before a reader became current.
 - **That an empty block was harmless.** Blocks are shared by their two ends, and the first version let a jumping session fill that
   cache with blocks that lacked writes. 13 of 1,000 seeds and the fleet's checker both caught it before it was merged.
 - **That the machines' network was fast enough.** Its tunnels carry about 40,000 packets a second for each machine and stall at 80,000.

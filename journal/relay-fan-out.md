@@ -27,7 +27,11 @@ another at a steady pace, and each takes all the ticks that exist at its moment.
 entry waits for one round at most. Entries are still encoded once; a group shares one block, made by joining its
 ticks' bytes. A device that is waiting for its own verdict does not wait for its wave.
 
-**What limits it now.** A delivery costs about 14 µs, where an earlier experiment had 4.5 µs for the bare socket write.
+This did not hold once a relay was behind its pace, and ticks have since given way to an index:
+see [connection storms](connection-storms.md). Not polling a session's receiving half on every wave (850f514) took the visible p99 of a saturated
+relay from 725, 625 and 670 ms to 649, 585 and 576.
+
+**What limited it then.** A delivery costs about 14 µs, where an earlier experiment had 4.5 µs for the bare socket write.
 `perf` puts 57% in the kernel, which on loopback includes the receiver's side of TCP; the rest is spread thin, with no
 function above 4%. So at 5,000 devices a core both threads are saturated, and **p99 misses 100 ms** in most runs, by up
 to a quarter. TLS was not measured here. Next to try: not polling a session's receiving half and its queue of replies on

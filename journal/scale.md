@@ -1,7 +1,7 @@
 # The first runs of 30,000 devices
 
 **The problem.** No run above 3,000 devices had reached its report, and none at that size had used a cluster or TLS to one.
-[The results](../docs/performance.md) are thin, and this is how they came to be.
+This is how the first runs went.
 
 ## Where to run
 
@@ -49,10 +49,8 @@ Both came from reading the code for the mass reconnect, and not from a profile.
 The relay's tests and 1,000 seeds of the simulation passed with both, and enrolling took half as long. But the case that they were
 for got no better, and the last fault trials had begun without them. A change to how relays read should not follow those unchecked.
 
-## Next, in order
+## What came of it
 
-1. Find why `reconnect` does not end at full size, nor a peak with `--kill-at` (one run, on the shared machine). Start with
-   a profile of a relay and `circlestore_engine_reads_total`.
-2. The two changes above, measured apart.
-3. Guards. At ten times the circle writes, 749 guards failed in 30 s against about 50 at the peak, on a starved machine.
-4. A device's disk: about 30 kB for each live write ([the fleet's journal](fleet.md)). Nothing was done about it.
+The mass reconnect and the loss of a relay both failed by [a storm of connections](connection-storms.md), and that page has the cure. The
+pace of fan-out was to blame for slow saving after all, though not in the way that I had tested. A device's disk and the guards are in
+[the cost of a live write](live-cost.md).
