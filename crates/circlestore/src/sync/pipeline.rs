@@ -81,6 +81,11 @@ impl Pipeline {
         self.holdups >= HOLDUPS_OF_A_STALL
     }
 
+    /// Whether, since anything was last saved, a relay has refused an entry that was built on all that it had.
+    pub fn was_refused_for_no_news(&self) -> bool {
+        self.fruitless > 0
+    }
+
     /// When a pause ends.
     pub fn paused_until(&self, now_ms: u64) -> Option<u64> {
         Some(self.hold.1).filter(|until| *until > now_ms)

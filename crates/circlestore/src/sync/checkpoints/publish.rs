@@ -125,8 +125,11 @@ impl Syncer {
         // One at a time, and the newest first: a relay refuses a second dispute of a manifest, and all that is behind it.
         let may_dispute = self.session.delivered >= self.session.head && self.session.pipeline.is_empty();
         let owed = self.knowledge.disputes.iter().rev().copied().filter(|_| may_dispute);
+        // A refusal that no race explains means that it has been disputed already. Asking again would keep a device
+        // that has no route, and so connects anew every few seconds, from ever saying that it has none.
+        let tries = if self.session.pipeline.was_refused_for_no_news() { 1 } else { TRIES };
         let unsent =
-            |key: &_| publisher.disputes.get(key).is_none_or(|it| it.is_due(attempt) && it.tries < TRIES);
+            |key: &_| publisher.disputes.get(key).is_none_or(|it| it.is_due(attempt) && it.tries < tries);
         if let Some((audience, manifest)) = owed.into_iter().find(unsent) {
             return Some((audience, Kind::Dispute(manifest), Vec::new()));
         }
