@@ -29,7 +29,7 @@ pub(crate) enum Task {
 
 impl Task {
     /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge if it fails.
-    fn copies_rows(&self) -> bool {
+    pub fn copies_rows(&self) -> bool {
         matches!(self, Self::Write { draft, .. } if draft.parts.values().any(|it| it.terms.purpose != Purpose::Edit))
     }
 
@@ -192,9 +192,11 @@ impl Database {
         };
         self.outbox.changed = true;
         if matches!(state, ItemState::Rejected | ItemState::Lost) && task.copies_rows() {
+            // A row that only a lost write had put there is not of the audience that it was to be taken from.
+            let were_there = error != Some(circlestore_rows::Loss::DependsOnLostWrite.name());
             let sql = "UPDATE circlestore__queue SET content = (SELECT json_group_array(json(value)) \
-                       FROM json_each(content) WHERE value ->> 'change' = 'delete') WHERE seq = ?";
-            self.run(sql, [seq])?;
+                       FROM json_each(content) WHERE value ->> 'change' = 'delete' AND ?) WHERE seq = ?";
+            self.run(sql, (were_there, seq))?;
         }
         self.run(
             "INSERT INTO circlestore__finished SELECT seq, id, kind, ?, ?, content FROM circlestore__queue WHERE seq = ?",

@@ -158,6 +158,8 @@ impl<'a> Batch<'a> {
         let item = self.database.outbox.index_of(id).map(|index| &self.database.outbox.items()[index]);
         self.unsaved.ended_a_doomed_write |=
             item.is_some_and(|it| matches!(it.task, Task::Write { doomed: true, .. }));
+        self.unsaved.ended_a_doomed_write |=
+            error == Some(Loss::DependsOnLostWrite.name()) && item.is_some_and(|it| it.task.copies_rows());
         self.events.extend(self.database.finish_item(id, state, error)?);
         if state == ItemState::Applied && self.writes_off {
             self.applied.insert(id);
