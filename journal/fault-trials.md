@@ -40,4 +40,20 @@ No acknowledged write was lost, and no promise broken. Two nodes failed to come 
 On the shared build machine, at a load of 60 to 140 on 32 cores, single faults stalled writes for up to 15 s. So did the loss of a
 PostgreSQL primary, for up to 7.7 s, which is not on a write's path at all, and the median write took up to a second where it takes
 6 ms. I put that down to the machine, and the same programs on separate machines bore it out. That is why the test command prints
-stalls and asserts none. [The figures](../docs/reliability.md) include those runs.
+stalls and asserts none. [The figures](../docs/reliability.md) are from separate machines.
+
+## The bound that moved
+
+At 3a2478d, `archive-down-until-the-bound` failed on separate machines: 454 writes were saved after every relay had said that writes
+wait. The relays' logs showed etcd's size in use going 5,021,696, 4,980,736, 5,267,456, 4,911,104 and 5,263,360 bytes within four seconds,
+around a limit of 5,000,000, with nothing archived. I take that for pages which etcd's file frees a few transactions late. Each dip let the
+backlog in.
+
+My first fix (25501a0) kept writes waiting until an eighth of the limit was free. It passed twice, and failed the third time: a relay samples
+the size twice a second, one had missed the peak, and so it never said that writes wait. Now a relay that sees the peak leaves a mark
+in etcd (df9cc5c). The others look for it only within that last eighth, so a cluster with room does no more than before. The trial was not changed.
+
+## What the trials never did
+
+In 49 trials devices logged 301 pins and manifests, and jumped by a checkpoint once. Nothing was trimmed, since the retention is a week and the
+checker reads the whole log back. No test had real devices use a cluster that trims while it fails, so `trimming.rs` was added. It found nothing.
