@@ -96,8 +96,10 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | 08cf0a1 | 19,313, from 100,000 | Three failed. Seeds 110672 and 112358: a manager had got past a lost key, so her reset spared it while a member waited. Seed 113008: the checker did not know that a removal may go ahead of its turn. All three hold on that commit with the fixes. |
 | e6c2393 | 12,667, from 0 | Five failed, each with text of a purged audience on a disk: [free pages, and second moves](purges.md). Seeds 2520, 4074, 5358, 9050 and 11442 all hold on that commit with the fixes. |
 | 1997bdf | 6,392, from 20,000 | None failed. |
+| 26981dd | 50,000, from 0 | None failed. |
+| f51d56f | 20,000, from 50,000 | Four failed. Seed 54669, a dispute sent for ever, is fixed in ca2ef56, and 58212, a lost move's row that outlasted a purge, in 9a2d8fc. **Two are not fixed.** In 61243 a restored backup sends a write that its device had since rejected, and the conflict is `Malformed`, without its rows. In 69760 a device is still uploading chunks long after the last fault, which was not traced. |
 
-Each of the last five runs was stopped early, on a busy machine. **No run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
+Each of the last seven runs was stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
 
 ## The checker can fail
 
