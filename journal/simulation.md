@@ -97,7 +97,7 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | e6c2393 | 12,667, from 0 | Five failed, each with text of a purged audience on a disk: [free pages, and second moves](purges.md). Seeds 2520, 4074, 5358, 9050 and 11442 all hold on that commit with the fixes. |
 | 1997bdf | 6,392, from 20,000 | None failed. |
 | 26981dd | 50,000, from 0 | None failed. |
-| f51d56f | 20,000, from 50,000 | Four failed. Seed 54669, a dispute sent for ever, is fixed in ca2ef56, and 58212, a lost move's row that outlasted a purge, in 9a2d8fc. **Two are not fixed.** In 61243 a restored backup sends a write that its device had since rejected, and the conflict is `Malformed`, without its rows. In 69760 a device is still uploading chunks long after the last fault, which was not traced. |
+| f51d56f | 20,000, from 50,000 | Four failed. Seed 54669, a dispute sent for ever, is fixed in ca2ef56, and 58212, a lost move's row that outlasted a purge, in 9a2d8fc. **Two are not fixed.** In 61243 a restored backup sends a write that its device had since rejected, and the conflict is `Malformed`, without its rows. In 69760 a device on a slow link is still publishing one circle's checkpoint after another when its time is up; whether it would end was not checked. |
 
 Each of the last seven runs was stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
 
