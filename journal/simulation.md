@@ -98,8 +98,9 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | 1997bdf | 6,392, from 20,000 | None failed. |
 | 26981dd | 50,000, from 0 | None failed. |
 | f51d56f | 20,000, from 50,000 | Four failed. Seed 54669, a dispute sent for ever, is fixed in ca2ef56, and 58212, a lost move's row that outlasted a purge, in 9a2d8fc. **Two are not fixed.** In 61243 a restored backup sends a write that its device had since rejected, and the conflict is `Malformed`, without its rows. In 69760 a device on a slow link is still publishing one circle's checkpoint after another when its time is up; whether it would end was not checked. |
+| 9a2d8fc | 30,000, from 70,000 | One failed, **not fixed or traced**: in 91803 a device is still greeting long after the last fault. |
 
-Each of the last seven runs was stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
+The last three runs cover seeds 0 to 99,999 between them. The five before were stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
 
 ## The checker can fail
 
