@@ -9,7 +9,7 @@ use super::{Reader, rosters::before_creation};
 use crate::{
     Unserved,
     engine::Stretch,
-    log::{Block, Log, Shown, encode_block},
+    log::{Block, Log, Shown, View, encode_block},
     record::{Record, Stream},
 };
 
@@ -46,8 +46,7 @@ impl Delivery {
         let (through, writes) = tail.page_for(reader.user, after, end, log.site.limits.page());
         let through = tail.mark_at(through)?;
         let private = writes.into_iter().filter_map(|record| private_copy(rosters, reader, record)).collect();
-        let may_have_rosters =
-            changes_store || tail.news.may_have_rosters_for(reader.user, reader.is_admin, after);
+        let may_have_rosters = may_have_rosters(&view, reader, after);
         let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));
         let block = log.blocks.get_or_encode(cursor.sent, through.position, encode);
         Some(Self { through, block, private, may_have_rosters })
@@ -63,10 +62,7 @@ impl Delivery {
         let end = revocation(log.view().state.rosters(), reader).map_or(head, |it| it.min(head));
         let through = log.mark_at(end.max(cursor.scanned.position)).await?;
         let block = encode_block(cursor.sent, through, std::iter::empty());
-        let (view, after) = (log.view(), cursor.scanned.position);
-        let may_have_rosters = !view.tail.reaches_back_to(after)
-            || view.state.end_of(Stream::Roster(Audience::Store)) > after
-            || view.tail.news.may_have_rosters_for(reader.user, reader.is_admin, after);
+        let may_have_rosters = may_have_rosters(&log.view(), reader, cursor.scanned.position);
         Ok(Self { through, block, private: Vec::new(), may_have_rosters })
     }
 
@@ -94,6 +90,13 @@ impl Delivery {
         let block = encode_block(sent, through, [&shown].into_iter());
         Ok(Self { through, block, private, may_have_rosters: true })
     }
+}
+
+/// If not, it is certain that no roster that the reader sees has changed after that position.
+fn may_have_rosters(view: &View, reader: Reader, after: Position) -> bool {
+    !view.tail.reaches_back_to(after)
+        || view.state.end_of(Stream::Roster(Audience::Store)) > after
+        || view.tail.news.may_have_rosters_for(reader.user, reader.is_admin, after)
 }
 
 /// Where a reader's log ends, if it has been revoked.
