@@ -21,6 +21,7 @@ mod part;
 mod rows;
 pub mod schema;
 mod state;
+mod sum;
 mod value;
 mod verdict;
 

@@ -12,7 +12,6 @@ use serde_json::{Map, Value as Json};
 use super::Draft;
 use crate::{
     Error, Purpose, Result, Rows, Value,
-    fold::reads::Number,
     key::Key,
     schema::{OnDelete, ReferenceId, Table},
     state::{
@@ -20,6 +19,7 @@ use crate::{
         position_at,
         tables::{Place, Tables},
     },
+    sum::Number,
     value::Row,
 };
 

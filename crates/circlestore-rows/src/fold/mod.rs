@@ -16,7 +16,7 @@ mod confirmed;
 mod dropped;
 mod erasure;
 mod merge;
-pub(crate) mod reads;
+mod reads;
 mod references;
 mod shape;
 mod tentative;

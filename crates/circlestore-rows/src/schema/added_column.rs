@@ -12,7 +12,7 @@ use super::{
     quote,
     renames::check_column_name,
     scratch::{Refusal, Scratch},
-    source::Statement,
+    statement::Statement,
     table::{Places, TableReader},
 };
 use crate::Value;

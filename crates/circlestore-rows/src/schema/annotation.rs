@@ -4,7 +4,7 @@ use sqlite3_parser::lexer::sql::TokenType::{TK_ADD, TK_CREATE, TK_TABLE};
 
 use super::{
     Affinity, ColumnId, MergeRule, draft::DraftTable, head::Head, problem::Problem, report::Report,
-    source::Statement, table::TableReader,
+    statement::Statement, table::TableReader,
 };
 
 /// What a comment declares.

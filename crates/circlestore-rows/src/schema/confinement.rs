@@ -13,11 +13,7 @@ use serde::{Deserialize, Serialize};
 use sqlite3_parser::lexer::sql::TokenType::*;
 
 use super::{
-    ColumnId, Table,
-    draft::Draft,
-    problem::Problem,
-    report::Report,
-    source::{Source, Statement},
+    ColumnId, Table, draft::Draft, problem::Problem, report::Report, source::Source, statement::Statement,
 };
 
 /// The system tables that show what is in circles.

@@ -13,7 +13,8 @@ use super::{
     limits::{self, at_most},
     problem::Problem,
     report::Report,
-    source::{Source, Statement},
+    source::Source,
+    statement::Statement,
 };
 
 const FORMULA_TOKENS: usize = 500;

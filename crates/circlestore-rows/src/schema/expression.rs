@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sqlite3_parser::ast::{Expr, LikeOperator, Literal, Operator};
 
-use super::{ColumnId, Table, source::unquote};
+use super::{ColumnId, Table, statement::unquote};
 
 /// Functions that return a value whatever their arguments are.
 const TOTAL: &str = "coalesce if ifnull iif instr length likelihood likely lower ltrim max min nullif \

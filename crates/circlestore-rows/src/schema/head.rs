@@ -2,7 +2,7 @@
 
 use sqlite3_parser::lexer::sql::{TokenType, TokenType::*};
 
-use super::{expansion, limits, problem::Problem, scratch::Refusal, source::Statement};
+use super::{expansion, limits, problem::Problem, scratch::Refusal, statement::Statement};
 
 /// `CREATE [UNIQUE] INDEX [IF NOT EXISTS] [main.]name`, and the like.
 pub(super) struct Head {

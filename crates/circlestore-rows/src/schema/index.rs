@@ -10,7 +10,7 @@ use super::{
     expression::{bare, column_name},
     nulling::Outcomes,
     problem::Problem,
-    source::unquote,
+    statement::unquote,
     table::{TableReader, collation_named},
 };
 

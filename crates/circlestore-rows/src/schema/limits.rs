@@ -4,7 +4,7 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::{problem::Problem, source::Statement};
+use super::{problem::Problem, statement::Statement};
 
 pub(super) const COLUMNS: i32 = 500;
 pub(super) const EXPRESSION_DEPTH: i32 = 200;

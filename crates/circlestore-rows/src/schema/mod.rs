@@ -32,6 +32,7 @@ mod drops;
 pub(crate) mod edition;
 mod error;
 mod expansion;
+mod explanation;
 mod expression;
 mod head;
 mod index;
@@ -49,6 +50,7 @@ mod renames;
 mod report;
 mod scratch;
 mod source;
+mod statement;
 mod table;
 mod trigger;
 mod unique_constraints;
@@ -62,6 +64,7 @@ use install::StepKind;
 pub use model::*;
 pub use past::{DROPPED_PREFIX, Past};
 use serde::{Deserialize, Serialize};
+pub(crate) use statement::unquote;
 
 /// A schema that keeps every rule. A device stores it serialised, and does not check it again.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use sqlite3_parser::ast::{Expr, Literal, Operator, UnaryOperator};
 use super::{
     expression::{bare, column_name},
     limits::EXPRESSION_DEPTH,
-    source::unquote,
+    statement::unquote,
 };
 
 /// Functions that return NULL when their first argument is NULL.

@@ -21,7 +21,8 @@ use super::{
     problem::Problem,
     report::Report,
     scratch::{Refusal, Scratch},
-    source::{Source, Statement, unquote},
+    source::Source,
+    statement::{Statement, unquote},
     table::TableReader,
     trigger,
 };

@@ -16,7 +16,8 @@ use super::{
     rehearsal::with_system_tables,
     report::Report,
     scratch::Refusal,
-    source::{Source, Statement},
+    source::Source,
+    statement::Statement,
     trigger,
 };
 

@@ -21,7 +21,7 @@ use super::{
     quote,
     report::Report,
     scratch::{DeclaredColumn, Refusal, Scratch},
-    source::{Statement, unquote},
+    statement::{Statement, unquote},
     unique_constraints,
 };
 

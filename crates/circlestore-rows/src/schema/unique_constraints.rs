@@ -5,7 +5,7 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::{quote, source::Statement};
+use super::{quote, statement::Statement};
 
 /// One item of a CREATE TABLE without its UNIQUE constraints, and the parenthesised columns of each.
 /// Nothing may be left of the item.

@@ -13,9 +13,9 @@ use super::{
 };
 use crate::{
     Change, Loss, Part, Purpose, Read, Result, Rows, Value,
-    fold::reads::Number,
     part::value_read,
     schema::{Affinity, ColumnId, MergeRule, Schema, Table},
+    sum::Number,
     value::Row,
 };
 

@@ -1,0 +1,258 @@
+//! The words for each problem: what is wrong, why devices could not agree on it, and what to change.
+
+use super::{SchemaRule, SchemaRule::*, problem::Problem};
+
+pub(super) struct Explanation {
+    pub rule: SchemaRule,
+    pub message: String,
+    pub why: String,
+    pub fix: String,
+}
+
+fn explanation(rule: SchemaRule, message: &str, why: &str, fix: &str) -> Explanation {
+    Explanation { rule, message: message.into(), why: why.into(), fix: fix.into() }
+}
+
+fn unsupported(message: &str, why: &str, fix: &str) -> Explanation {
+    explanation(UnsupportedSchema, message, why, fix)
+}
+
+const MUST_INSTALL: &str = "every device must be able to install the schema and write to its tables";
+const RULE_IGNORED: &str = "writes would not be treated as the comment says";
+const UNSEEN_ROWS: &str = "a migration must succeed on rows that its author cannot see: those of other \
+                           circles, and those that offline devices have yet to send";
+
+impl Problem {
+    /// `subject` is the table or `table.column` concerned.
+    pub fn explain(&self, subject: &str) -> Explanation {
+        match self {
+            Self::KeyLacksAudience { audience } => explanation(
+                KeySpansAudiences,
+                &format!("a key of `{subject}` leaves out its audience column `{audience}`"),
+                "a device cannot tell whether a value is taken in a circle that it cannot read",
+                &format!("add `{audience}` to the key's columns; the key then holds within each audience"),
+            ),
+            Self::StoreReferencesCircle { parent } => explanation(
+                StoreReferencesCircle,
+                &format!(
+                    "`{subject}` is the store's, but references `{parent}`, whose rows can be a circle's"
+                ),
+                "everyone reads the row, but someone outside the circle cannot check that its parent exists",
+                &format!(
+                    "let `{parent}` reference this table instead, or give this table an audience column and \
+                     make it part of the reference"
+                ),
+            ),
+            Self::ReferenceAcrossCircles { parent, audience } => explanation(
+                ReferenceAcrossCircles,
+                &format!("`{subject}` could reference a row of `{parent}` in another circle"),
+                "a member of one circle cannot check that a parent exists in another",
+                &format!(
+                    "pair the two audience columns: FOREIGN KEY ({audience}, …) REFERENCES {parent} (its \
+                     audience column, …)"
+                ),
+            ),
+            Self::HiddenRestrict { parent, origin } => explanation(
+                HiddenVeto,
+                &format!(
+                    "the reference from `{subject}` to `{parent}` could make a delete from `{origin}` fail"
+                ),
+                &format!(
+                    "someone outside the circle may delete from `{origin}`, and cannot see the row that objects"
+                ),
+                "declare the reference ON DELETE CASCADE or ON DELETE SET NULL",
+            ),
+            Self::HiddenNulling { origin, obstacle } => explanation(
+                HiddenVeto,
+                &format!("a delete from `{origin}` would null `{subject}`, but {obstacle}"),
+                &format!(
+                    "someone outside the circle may delete from `{origin}`, and cannot see that this fails"
+                ),
+                "declare the reference ON DELETE CASCADE, or let the column be NULL whatever else the row holds",
+            ),
+            Self::NullsAudience => explanation(
+                HiddenVeto,
+                &format!("a delete action would overwrite the audience column `{subject}`"),
+                "the action changes every column of its reference, and a row without an audience has no readers",
+                "declare the reference ON DELETE CASCADE",
+            ),
+            Self::NonDeterministic(what) => explanation(
+                NonDeterministicRule,
+                &format!("a rule of `{subject}` uses {what}, which may differ between devices"),
+                "each reader evaluates the rule for itself, at another time and on another machine",
+                "store the value in a column with a DEFAULT, or test it in a trigger: both run once, on the writer",
+            ),
+            Self::NoPrimaryKey => explanation(
+                MissingPrimaryKey,
+                &format!("`{subject}` has no primary key"),
+                "a change names its row by key, and a rowid means nothing on another device",
+                "add one, such as `id TEXT PRIMARY KEY DEFAULT (uuid7())`",
+            ),
+
+            Self::Unreadable => unsupported(
+                "this is not SQL",
+                MUST_INSTALL,
+                "look for a stray character, or a quote or a comment that is never closed",
+            ),
+            Self::InvalidSql(message) => unsupported(message, MUST_INSTALL, "correct the statement"),
+            Self::TooLarge(limit) => unsupported(
+                &format!("the schema is over a limit: {limit}"),
+                "every device checks the schema for itself, in bounded time and memory",
+                "simplify it",
+            ),
+            Self::NotADefinition => unsupported(
+                "this statement does not define a table, an index, a view or a trigger",
+                "every device runs the definitions, and nothing else",
+                "remove it; after the store is created, rows are changed by ordinary writes",
+            ),
+            Self::NotShared => unsupported(
+                "temporary, virtual and attached objects are not supported",
+                "what they hold is not made of row changes that every reader applies",
+                "use an ordinary table, view or trigger",
+            ),
+            Self::Reserved(name) => unsupported(
+                &format!("the name `{name}` is reserved"),
+                "names that start with `circlestore_`, `sqlite_`, `pragma_`, `local__` or `search__` belong to \
+                 the system, as do `true` and `false`",
+                "choose another name",
+            ),
+            Self::TableFromQuery => explanation(
+                MissingPrimaryKey,
+                "CREATE TABLE … AS makes a table with no primary key",
+                "a change names its row by key, and each device would fill the table from what it alone can read",
+                "declare the columns and a primary key, then fill the table with INSERT … SELECT",
+            ),
+            Self::UnknownRule(words) => unsupported(
+                &format!("`{words}` is not a rule"),
+                RULE_IGNORED,
+                "write `merge: first`, `merge: sum`, `keep: versions` or `write: admins`, or reword the comment",
+            ),
+            Self::MisplacedRule => unsupported(
+                "this rule belongs to no column or table, or is its column's second",
+                RULE_IGNORED,
+                "put a merge rule after its column's name, and `write: admins` inside CREATE TABLE",
+            ),
+            Self::BadMergeRule(obstacle) => unsupported(
+                &format!("`{subject}` cannot have this merge rule: {obstacle}"),
+                RULE_IGNORED,
+                "remove the rule, or change the column",
+            ),
+            Self::AdminsInCircles => unsupported(
+                &format!("`{subject}` is for admins to write, but its rows can be a circle's"),
+                "an admin need not be in the circle, and anyone's delete in the store can reach its rows",
+                "remove the audience column, or make the circle's other members read-only",
+            ),
+            Self::Autoincrement => unsupported(
+                &format!("`{subject}` uses AUTOINCREMENT"),
+                "devices that are offline cannot agree on the next number",
+                "remove the word: an INTEGER PRIMARY KEY gets random values. For keys in time order, use uuid7()",
+            ),
+            Self::ConflictClause => unsupported(
+                &format!("a constraint of `{subject}` has an ON CONFLICT clause"),
+                "between devices the first claim wins and the later write loses whole, whatever the clause says",
+                "remove the clause, and use INSERT OR REPLACE, INSERT OR IGNORE or an upsert where you write",
+            ),
+            Self::RepeatedKeyColumn => unsupported(
+                &format!("a key or a reference of `{subject}` names a column twice"),
+                "a change carries each value of its key once",
+                "name each column once",
+            ),
+            Self::BadAudienceColumn(demand) => unsupported(
+                &format!("the audience column `{subject}` must {demand}"),
+                "every row has exactly one audience, and every device must read it alike",
+                "declare one column as `TEXT NOT NULL REFERENCES circlestore_circles` (or `circlestore_audiences`)",
+            ),
+            Self::UnknownParent(parent) => unsupported(
+                &format!("`{subject}` references `{parent}`, which is not one of the app's tables"),
+                "every reader of a row must be able to look up its parent",
+                "create that table, or correct the name",
+            ),
+            Self::NoSuchParentKey(parent) => unsupported(
+                &format!("`{subject}` references columns that are not a key of `{parent}`"),
+                "a reference must name one row",
+                "reference the whole primary key, or the columns of a UNIQUE constraint",
+            ),
+            Self::GeneratedInReference => unsupported(
+                &format!("the reference from `{subject}` involves a generated column"),
+                "generated values are not sent, and change when their inputs do",
+                "use ordinary columns on both sides",
+            ),
+            Self::AffinityMismatch { parent } => unsupported(
+                &format!("`{subject}` does not have the type of `{parent}`, which it references"),
+                "a child that stores '1' and a parent that stores 1 would match in one direction only",
+                "declare both columns with the same type",
+            ),
+            Self::SetDefault => unsupported(
+                &format!("the reference from `{subject}` is ON DELETE SET DEFAULT"),
+                "each reader derives delete actions for itself, but a default runs only on the writer",
+                "use SET NULL, CASCADE or RESTRICT",
+            ),
+            Self::NullsImmutable => unsupported(
+                &format!("ON DELETE SET NULL would change `{subject}`, which is a key or is referenced"),
+                "such columns never change, since other devices name the row by them",
+                "use CASCADE or RESTRICT",
+            ),
+
+            Self::AltersConstraint => unsupported(
+                "the CHECK, NOT NULL and key constraints of a table cannot be changed",
+                UNSEEN_ROWS,
+                "add a new column or table with the constraints that you want, and drop the old one",
+            ),
+            Self::UndroppableColumn { column, obstacle } => unsupported(
+                &format!("the column `{column}` cannot be dropped: {obstacle}"),
+                "a dropped column stays on devices with its rules, for those who replay older writes",
+                "stop using the column, or move the rows to a new table and drop this one",
+            ),
+            Self::ReferencesDropped(parent) => unsupported(
+                &format!("`{subject}` references `{parent}`"),
+                "every reader of a row must be able to look up its parent",
+                "drop the referencing column or table in the same migration",
+            ),
+            Self::Duplicates(message) => explanation(
+                UniqueTaken,
+                &format!("the store's rows break a new index: {message}"),
+                "an index is checked against the rows at its migration's place in the log",
+                "change or delete the duplicates, and migrate again",
+            ),
+            Self::AddsGeneratedColumn => unsupported(
+                &format!("a generated column cannot be added to `{subject}`"),
+                UNSEEN_ROWS,
+                "compute the value in a view",
+            ),
+            Self::BadAddedColumn(demand) => unsupported(
+                &format!("the added column `{subject}` must {demand}"),
+                UNSEEN_ROWS,
+                "add a nullable column, or one with a plain literal of its own type as the default",
+            ),
+            Self::IndexCouldFail => unsupported(
+                &format!("this index could fail on rows that `{subject}` already has"),
+                UNSEEN_ROWS,
+                "index plain columns, use UNIQUE only in a table of the store's, or create the index with a new table",
+            ),
+            Self::ReachesIntoCircles(name) => unsupported(
+                &format!(
+                    "with this, a trigger that writes would reach `{name}`, which is older and holds circles' rows"
+                ),
+                "it would run on members' devices, and could copy or delete what its author may not read",
+                "let the app make that write, or create the trigger together with a new table",
+            ),
+            Self::TakesPrivateName => unsupported(
+                &format!(
+                    "apps write circles' rows to `{subject}`, and its audience column would not be the same"
+                ),
+                "their statements would go on working, and put those rows where others can read them",
+                "choose another name, or keep the audience column's name and place",
+            ),
+            Self::DropsRule => unsupported(
+                &format!("`{subject}` can make a circle's write lose, so it cannot be dropped"),
+                "a device that joins a circle and replays its older writes must reach the verdicts that they had",
+                "keep the index",
+            ),
+            Self::ReferencesMutable { parent } => unsupported(
+                &format!("`{subject}` references `{parent}`, which until now could be updated"),
+                "a referenced column never changes, but writes made under the older schema may change this one",
+                "reference the table's primary key",
+            ),
+        }
+    }
+}
