@@ -104,8 +104,7 @@ fn take_string(rest: &mut &[u8]) -> Option<Vec<u8>> {
 impl Table {
     /// The columns by which one audience's rows are sorted: the primary key without the audience column.
     pub(crate) fn sort_columns(&self) -> impl Iterator<Item = KeyColumn> + Clone {
-        let audience = self.audience.map(|audience| audience.column);
-        self.primary_key.iter().copied().filter(move |key| Some(key.column) != audience)
+        self.primary_key.iter().copied().filter(|key| !self.is_audience_column(key.column))
     }
 }
 

@@ -210,8 +210,4 @@ impl Table {
     pub(crate) fn sent_key(&self) -> impl Iterator<Item = ColumnId> {
         self.primary_key.iter().map(|key| key.column).filter(|&id| !self.is_audience_column(id))
     }
-
-    fn is_audience_column(&self, id: ColumnId) -> bool {
-        self.audience.is_some_and(|audience| audience.column == id)
-    }
 }

@@ -9,6 +9,7 @@ use std::{
     sync::Arc,
 };
 
+use circlestore_protocol::CircleId;
 use rusqlite::{hooks::PreUpdateCase, types::ValueRef};
 
 use super::{
@@ -114,7 +115,7 @@ impl Rows {
     }
 
     /// The circles in which the open capture has touched a row, even one that was then rolled back.
-    pub fn captured_circles(&self) -> std::collections::BTreeSet<circlestore_protocol::CircleId> {
+    pub fn captured_circles(&self) -> BTreeSet<CircleId> {
         let state = self.sandbox.state();
         let touched = state.recording.iter().flat_map(|recording| recording.touched.values());
         touched.filter_map(|it| self.catalog.schema[it.table].audience_of(&it.key)?.circle()).collect()

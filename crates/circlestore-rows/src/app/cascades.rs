@@ -38,17 +38,16 @@ pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<Edit>) -> Result<Vec<Edit
     let (mut by_key, mut kept_values, mut dead) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
     let mut written = BTreeMap::<Key, Vec<_>>::new();
     for edit in edits {
-        let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { continue };
+        let Some(row) = edit.row() else { continue };
         if edit.new.is_none() {
             dead.push((edit.table, row.clone()));
         } else if edit.old.is_none() {
             kept_values.extend(catalog.referenced_values(edit.table, row));
         }
-        for (index, reference) in schema[edit.table].references.iter().enumerate() {
-            let link = reference.values(row).map(|values| Key::referenced(reference, &values));
-            link.into_iter().for_each(|link| {
-                written.entry(link).or_default().push((ReferenceId { child: edit.table, index }, row.clone()))
-            });
+        for (id, reference) in schema[edit.table].references_with_ids() {
+            if let Some(values) = reference.values(row) {
+                written.entry(Key::referenced(reference, &values)).or_default().push((id, row.clone()));
+            }
         }
         by_key.insert(Key::primary(&schema[edit.table], row), edit);
     }

@@ -70,10 +70,8 @@ pub(super) fn bury(tables: Tables<'_>, edits: &mut Vec<Edit>, mut dead: Vec<(Tab
     for (at, edit) in edits.iter().enumerate() {
         let Some(row) = &edit.new else { continue };
         born.extend(catalog.referenced_values(edit.table, row));
-        for (index, reference) in catalog.schema[edit.table].references.iter().enumerate() {
-            let (id, Some(values)) = (ReferenceId { child: edit.table, index }, reference.values(row)) else {
-                continue;
-            };
+        for (id, reference) in catalog.schema[edit.table].references_with_ids() {
+            let Some(values) = reference.values(row) else { continue };
             if reference.dropped.is_none() && !tables.has_parent(id, &values)? {
                 children.entry(Key::referenced(reference, &values)).or_default().push((at, id));
             }

@@ -11,7 +11,7 @@ use crate::{
     Change, Error, Loss, Part, Read, Result, Rows, Value,
     key::Key,
     part::{LATEST, brief},
-    schema::{ColumnId, MergeRule, ReferenceId, Table},
+    schema::{ColumnId, MergeRule, Table},
     state::{conflicts, edit::Edit, tables::Tables},
     value::Row,
 };
@@ -55,7 +55,7 @@ impl Draft {
 
     fn add(&mut self, tables: Tables<'_>, edit: Edit, born: &BTreeSet<Key>, strict: bool) -> Result<()> {
         let table = &tables.catalog.schema[edit.table];
-        let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { return Ok(()) };
+        let Some(row) = edit.row() else { return Ok(()) };
         let audience = table.audience_of(row).ok_or_else(|| not_an_audience(table, row))?;
         let fingerprint = Fingerprint::of(table, row);
         if edit.old.is_some() {
@@ -94,11 +94,11 @@ fn existing_parents(
 ) -> Result<Vec<Fingerprint>> {
     let (schema, mut parents) = (&tables.catalog.schema, Vec::new());
     let (table, Some(row)) = (&schema[edit.table], &edit.new) else { return Ok(parents) };
-    for (index, reference) in table.references.iter().enumerate() {
+    for (id, reference) in table.references_with_ids() {
         let kept =
             edit.old.as_ref().is_some_and(|old| reference.columns.iter().all(|&id| old[id] == row[id]));
         let Some(values) = reference.values(row).filter(|_| !kept) else { continue };
-        let (id, parent) = (ReferenceId { child: table.id, index }, &schema[reference.parent]);
+        let parent = &schema[reference.parent];
         if reference.parent_audience(row, audience).is_none() {
             let (table, audience, parent) = (table.name.clone(), audience.to_string(), parent.name.clone());
             return Err(Error::ReferenceOutsideAudience { table, audience, parent });

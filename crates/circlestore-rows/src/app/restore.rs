@@ -13,7 +13,7 @@ use super::Draft;
 use crate::{
     Error, Purpose, Result, Rows, Value,
     key::Key,
-    schema::{OnDelete, ReferenceId, Table},
+    schema::{OnDelete, Table},
     state::{
         edit::Edit,
         position_at,
@@ -189,11 +189,11 @@ impl<'a> Restoration<'a> {
             rows.flat_map(|(table, row)| tables.catalog.referenced_values(table, row)).collect();
         let mut edits: Vec<Edit> = edits.into_values().collect();
         for Edit { table, new, .. } in &mut edits {
-            for (index, reference) in tables.catalog.schema[*table].references.iter().enumerate() {
+            for (id, reference) in tables.catalog.schema[*table].references_with_ids() {
                 if let Some(row) = new.as_mut().filter(|_| reference.on_delete == OnDelete::SetNull)
                     && let Some(values) = reference.values(row)
                     && !present.contains(&Key::referenced(reference, &values))
-                    && !tables.has_parent(ReferenceId { child: *table, index }, &values)?
+                    && !tables.has_parent(id, &values)?
                 {
                     reference.columns.iter().for_each(|&id| row[id] = Value::Null);
                 }

@@ -114,9 +114,9 @@ fn erasure(catalog: &Catalog, table: &Table, row: &Row, position: Position) -> O
 /// that the parents of its older rows existed.
 fn note_deaths(catalog: &Catalog, table: &Table, row: &Row, deaths: &mut Vec<Gone>) {
     for key in catalog.referenced_keys(table.id) {
-        let values: Vec<Value> = key.columns.iter().map(|key| row[key.column].clone()).collect();
+        let Some(values) = key.values(row) else { continue };
         let crossing = key.references.iter().find(|&&id| can_cross(&catalog.schema, id));
-        let crossing = crossing.filter(|_| !values.iter().any(Value::is_null));
+
         deaths.extend(crossing.map(|&reference| Gone { reference, values }));
     }
 }

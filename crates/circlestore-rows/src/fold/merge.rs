@@ -211,14 +211,14 @@ impl<'a> Merge<'a> {
         row: &Row,
         written: impl Fn(ColumnId) -> bool,
     ) -> Result<()> {
-        for (index, reference) in table.references.iter().enumerate() {
+        for (id, reference) in table.references_with_ids() {
             let written = reference.holds_at(self.fold.position)
                 && reference.columns.iter().any(|&column| written(column));
             let Some(values) = written.then(|| reference.values(row)).flatten() else { continue };
             let parent_audience = reference.parent_audience(row, self.audience);
             let parent_audience =
                 parent_audience.ok_or_else(|| malformed(table, "references another audience"))?;
-            let link = (ReferenceId { child: table.id, index }, Key::referenced(reference, &values));
+            let link = (id, Key::referenced(reference, &values));
             let linked = Linked { values, parent_audience, rows: Vec::new() };
             self.written_links.entry(link).or_insert(linked).rows.push(key.clone());
         }

@@ -3,7 +3,7 @@
 //! All cascades run to their end, then surviving children are nulled, then the rest may object. Each stage's
 //! result is a set, so it does not matter which of two paths reaches a row first.
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::Position;
 
 use super::merge::{Link, Linked, Merge};
 use crate::{
@@ -46,9 +46,9 @@ impl Merge<'_> {
     /// A value dies with its row only if no other row has taken it over.
     fn note_deaths(&self, table: &Table, row: &Row, deaths: &mut Vec<Gone>) -> Result<()> {
         for key in self.catalog.referenced_keys(table.id) {
-            let values: Vec<Value> = key.columns.iter().map(|key| row[key.column].clone()).collect();
+            let Some(values) = key.values(row) else { continue };
             let link = (key.references[0], Key::of(table.id, &key.columns, row));
-            if !values.iter().any(Value::is_null) && !self.has_parent(&link, &values)? {
+            if !self.has_parent(&link, &values)? {
                 deaths.extend(
                     key.references.iter().map(|&reference| Gone { reference, values: values.clone() }),
                 );
@@ -85,7 +85,6 @@ impl Merge<'_> {
 
     /// The parents that written rows name and that were gone before this write, if the part can bear it.
     fn missing_parents(&mut self) -> Result<Vec<Gone>> {
-        let orphan_rule = self.fold.orphan_rule && self.audience != Audience::Store;
         let (mut missing, mut foreseen) = (Vec::new(), Vec::new());
         for (link, linked) in &self.written_links {
             let survives = linked.rows.iter().any(|key| self.rows[key].new.is_some());
@@ -97,7 +96,7 @@ impl Merge<'_> {
             }
             match self.catalog.reference(link.0).on_delete {
                 OnDelete::SetNull => {}
-                OnDelete::Cascade if orphan_rule => {}
+                OnDelete::Cascade if self.bears_store_deletes() => {}
                 _ => return Err(self.broken(Loss::ParentMissing, link.0, "which does not exist")),
             }
             missing.push(Gone { reference: link.0, values: linked.values.clone() });

@@ -8,7 +8,10 @@ use sqlite3_parser::{
 };
 
 use super::{LOCAL, SEARCH, search::Source};
-use crate::{Error, Result, Rows, schema::quote};
+use crate::{
+    Error, Result, Rows,
+    schema::{quote, unquote},
+};
 
 /// Why a declaration of local tables or search indexes is refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -102,7 +105,7 @@ impl Rows {
         for option in options {
             let (key, value) = option.split_once('=').unwrap_or_default();
             match key.trim().to_ascii_lowercase().as_str() {
-                "content" => content = Some(unquoted(value)),
+                "content" => content = Some(unquote(value.trim())),
                 "tokenize" | "prefix" => passed_on.push(option.to_owned()),
                 _ => return Err(BadLocal::Argument(option.into()).into()),
             }
@@ -111,8 +114,9 @@ impl Rows {
         let table = content.and_then(|content| schema.table_named(&content));
         let table = table.filter(|table| table.past.dropped.is_none() && !columns.is_empty());
         let table = table.ok_or_else(|| BadLocal::Source(name.into()))?;
-        let id =
-            |column: &&str| table.column_named(&unquoted(column)).ok_or(BadLocal::Argument((*column).into()));
+        let id = |column: &&str| {
+            table.column_named(&unquote(column.trim())).ok_or(BadLocal::Argument((*column).into()))
+        };
         let searched: Vec<_> = columns.iter().map(id).collect::<Result<_, _>>()?;
         let key = table.primary_key.iter().map(|key| key.column).filter(|id| !searched.contains(id));
         let columns: Vec<_> = searched.iter().copied().chain(key).collect();
@@ -145,18 +149,10 @@ fn named(name: &QualifiedName<'_>, prefix: &'static str) -> Result<String, BadLo
 }
 
 fn prefixed(name: &str, prefix: &'static str) -> Result<String, BadLocal> {
-    let name = unquoted(name);
+    let name = unquote(name);
     if name.to_ascii_lowercase().starts_with(prefix) {
         Ok(name)
     } else {
         Err(BadLocal::Name { name, prefix })
     }
-}
-
-fn unquoted(name: &str) -> String {
-    let name = name.trim();
-    let inside = |(open, close): (&str, &str)| {
-        Some(name.strip_prefix(open)?.strip_suffix(close)?.replace(&close.repeat(2), close))
-    };
-    [("\"", "\""), ("'", "'"), ("`", "`"), ("[", "]")].into_iter().find_map(inside).unwrap_or(name.into())
 }

@@ -63,7 +63,7 @@ fn hidden_origins(draft: &Draft, links: &[Link]) -> Vec<Option<usize>> {
 /// `origin` is set if an outsider can cause the nulling. Otherwise it may fail, since the deleter sees why.
 fn nulling_problem(draft: &DraftTable, id: ColumnId, origin: Option<&str>) -> Option<Problem> {
     let column = &draft.table.columns[id];
-    if draft.table.audience.is_some_and(|audience| audience.column == id) {
+    if draft.table.is_audience_column(id) {
         return Some(Problem::NullsAudience);
     }
     let Some(origin) = origin else { return column.immutable.then_some(Problem::NullsImmutable) };

@@ -72,8 +72,7 @@ impl PrivateName {
     /// Whether a statement that was written for this name would still put its rows in the audience that it says.
     fn suits(&self, table: &Table) -> bool {
         self.audience.as_ref().is_some_and(|(column, name)| {
-            table.audience.is_some_and(|audience| audience.column == *column)
-                && table.column_named(name).is_none_or(|named| named == *column)
+            table.is_audience_column(*column) && table.column_named(name).is_none_or(|named| named == *column)
         })
     }
 }

@@ -146,11 +146,10 @@ impl<'a> Target<'a> {
 
     fn lookups(&self) -> Vec<Step> {
         let DraftTable { at, table, indexes, .. } = self.draft;
-        let term = |key: &KeyColumn| {
-            format!("{} COLLATE {}", quote(&table.columns[key.column].name), key.collation.sql())
-        };
+
         let step = |lookup: Vec<KeyColumn>| {
-            let (name, terms): (_, Vec<_>) = (lookup_name(table, &lookup), lookup.iter().map(term).collect());
+            let name = lookup_name(table, &lookup);
+            let terms: Vec<_> = lookup.iter().map(|&key| table.key_term(key)).collect();
             let sql = self.create_index(&name, false, &format!("({})", terms.join(", ")));
             Step { at: *at, sql, kind: StepKind::Lookup(self.index_name(&name)), aside: self.aside }
         };

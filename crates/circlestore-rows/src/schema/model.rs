@@ -54,6 +54,21 @@ impl Table {
         self.primary_key.iter().any(|key| key.column == column)
     }
 
+    /// Whether the column is the one that says who may read a row.
+    pub fn is_audience_column(&self, column: ColumnId) -> bool {
+        self.audience.is_some_and(|audience| audience.column == column)
+    }
+
+    /// Its references, each with its id.
+    pub fn references_with_ids(&self) -> impl Iterator<Item = (ReferenceId, &Reference)> {
+        self.references.iter().enumerate().map(|(index, it)| (ReferenceId { child: self.id, index }, it))
+    }
+
+    /// A column of a key, as ORDER BY or an index writes it.
+    pub(crate) fn key_term(&self, key: KeyColumn) -> String {
+        format!("{} COLLATE {}", super::quote(&self.columns[key.column].name), key.collation.sql())
+    }
+
     /// Whether some of its rows can be the store's.
     pub fn holds_store_rows(&self) -> bool {
         self.audience.is_none_or(|audience| audience.allows_store)

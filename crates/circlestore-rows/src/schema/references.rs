@@ -67,8 +67,7 @@ fn lacks_primary_key(draft: &Draft, table: &str) -> bool {
 
 /// The column by which an error names a reference.
 pub(super) fn subject(table: &Table, columns: &[ColumnId]) -> Option<ColumnId> {
-    let is_audience = |&column: &ColumnId| table.audience.is_some_and(|audience| audience.column == column);
-    columns.iter().copied().min_by_key(is_audience)
+    columns.iter().copied().min_by_key(|&column| table.is_audience_column(column))
 }
 
 fn link(draft: &Draft, child_index: usize, key: &ForeignKey, before: &Schema) -> Result<Link, Problem> {

@@ -44,6 +44,13 @@ pub(crate) struct ReferencedKey {
     pub(crate) in_ledger: bool,
 }
 
+impl ReferencedKey {
+    /// What a reference to this row holds. `None` if a NULL means that nothing can reference it.
+    pub(crate) fn values(&self, row: &Row) -> Option<Vec<Value>> {
+        self.columns.iter().map(|key| Some(&row[key.column]).filter(|it| !it.is_null()).cloned()).collect()
+    }
+}
+
 impl Catalog {
     pub(crate) fn load(connection: &Connection) -> Result<Self> {
         let installing = connection.table_exists(None, INSTALLING)?;

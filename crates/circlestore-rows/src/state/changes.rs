@@ -41,7 +41,7 @@ impl Changes {
         let Some(batch) = batch else { return Ok(()) };
         batch.position = position;
         for edit in edits {
-            let Some(row) = edit.new.as_ref().or(edit.old.as_ref()) else { continue };
+            let Some(row) = edit.row() else { continue };
             let key = SortKey::new(catalog.schema[edit.table].sort_columns(), row);
             batch.keys = pack(std::mem::take(&mut batch.keys), &(edit.table, key));
             if batch.keys.len() >= BATCH_BYTES {

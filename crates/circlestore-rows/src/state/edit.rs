@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     conflicts,
-    tables::{Tables, primary_key},
+    tables::{Tables, primary_key, stored_values},
     versions::{Revision, Versions},
 };
 use crate::{
@@ -31,6 +31,11 @@ pub(crate) struct Step<'e> {
 }
 
 impl Edit {
+    /// The row as it ends up, or as it was if it is deleted.
+    pub(crate) fn row(&self) -> Option<&Row> {
+        self.new.as_ref().or(self.old.as_ref())
+    }
+
     fn step(&self) -> Step<'_> {
         Step { table: self.table, from: self.old.as_ref(), to: self.new.as_ref() }
     }
@@ -133,10 +138,7 @@ impl Tables<'_> {
         match (step.from, step.to) {
             (None, None) => Ok(()),
             (Some(row), None) => self.run(table, &statements.delete, primary_key(table, row)),
-            (None, Some(row)) => {
-                let stored = row.iter().zip(&table.columns).filter(|(_, column)| !column.generated);
-                self.run(table, &statements.insert, stored.map(|(value, _)| value))
-            }
+            (None, Some(row)) => self.run(table, &statements.insert, stored_values(table, row)),
             (Some(from), Some(to)) => {
                 let changed: Vec<ColumnId> = (0..to.len()).filter(|&id| from[id] != to[id]).collect();
                 let params = changed.iter().map(|&id| &to[id]).chain(primary_key(table, to));

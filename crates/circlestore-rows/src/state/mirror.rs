@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     edit::Edit,
-    tables::{Place, Tables, primary_key, read_row},
+    tables::{Place, Tables, primary_key, read_row, stored_values},
     twins::Whose,
 };
 use crate::{
@@ -60,8 +60,7 @@ impl Mirrors {
 }
 
 fn insert_copy(twin: Tables<'_>, table: &Table, row: &Row) -> Result<()> {
-    let stored = row.iter().zip(&table.columns).filter(|(_, column)| !column.generated);
-    twin.execute(&twin.statements(table).insert_if_absent, stored.map(|(value, _)| value))?;
+    twin.execute(&twin.statements(table).insert_if_absent, stored_values(table, row))?;
     Ok(())
 }
 

@@ -105,10 +105,8 @@ impl<'a> Tables<'a> {
         mut visit: impl FnMut(&Row) -> Result<bool>,
     ) -> Result<Option<Row>> {
         let keys: Vec<KeyColumn> = table.sort_columns().collect();
-        let term = |key: &KeyColumn| {
-            format!("{} COLLATE {}", quote(&table.columns[key.column].name), key.collation.sql())
-        };
-        let order: Vec<String> = keys.iter().map(term).collect();
+
+        let order: Vec<String> = keys.iter().map(|&key| table.key_term(key)).collect();
         let order_by = if keys.is_empty() { String::new() } else { format!("ORDER BY {}", order.join(", ")) };
         let audience = Value::from(audience.to_string());
         // One seek for each length of the key that is shared with `after`, longest first. SQLite's comparison of
@@ -175,6 +173,11 @@ pub(crate) fn in_audience(table: &Table) -> String {
 
 pub(crate) fn primary_key<'r>(table: &'r Table, row: &'r Row) -> impl Iterator<Item = &'r Value> + Clone {
     table.primary_key.iter().map(|key| &row[key.column])
+}
+
+/// The values that an insert takes: all but those of generated columns.
+pub(crate) fn stored_values<'r>(table: &'r Table, row: &'r Row) -> impl Iterator<Item = &'r Value> + Clone {
+    row.iter().zip(&table.columns).filter(|(_, column)| !column.generated).map(|(value, _)| value)
 }
 
 pub(crate) fn read_row(row: &rusqlite::Row<'_>) -> Result<Row> {

@@ -156,7 +156,7 @@ impl Tables<'_> {
         for edit in edits {
             let table = &self.catalog.schema[edit.table];
             let is_versioned = table.versioned_since.is_some_and(|since| since <= position);
-            let Some(row) = edit.new.as_ref().or(edit.old.as_ref()).filter(|_| is_versioned) else {
+            let Some(row) = edit.row().filter(|_| is_versioned) else {
                 continue;
             };
             let row = Versioned::new(audience, table, row);
