@@ -14,11 +14,6 @@ impl Keyring {
         self.0.get(&(audience, epoch))
     }
 
-    /// The latest key held for an audience.
-    pub fn latest(&self, audience: Audience) -> Option<(Epoch, &AudienceKey)> {
-        self.latest_first(audience).next()
-    }
-
     /// The audience's keys that no later one here leads back to, latest first. Among honest members there is one.
     pub fn loose_ends(&self, audience: Audience, rosters: &Rosters) -> Vec<(Epoch, &AudienceKey)> {
         let (mut ends, mut reached) = (Vec::new(), BTreeSet::new());

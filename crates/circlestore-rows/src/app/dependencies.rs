@@ -33,15 +33,6 @@ impl Dependencies {
         self.0.extend(draft.inserted.iter().map(|&row| (row, id)));
     }
 
-    /// Takes back [`note`](Self::note), for a write that has been decided.
-    pub fn forget(&mut self, id: WriteId, draft: &Draft) {
-        for row in &draft.inserted {
-            if self.0.get(row) == Some(&id) {
-                self.0.remove(row);
-            }
-        }
-    }
-
     /// Sets each part's `after`. A store part uses only store rows, so it gives no circle's secret away.
     pub fn fill(&self, draft: &mut Draft) {
         for (audience, part) in &mut draft.parts {
