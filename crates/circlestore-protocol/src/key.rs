@@ -41,6 +41,11 @@ pub struct Sealed {
     pub bytes: Bytes,
 }
 
+impl Sealed {
+    /// How much longer [`Self::bytes`] is than what it seals.
+    pub(crate) const TAG_BYTES: usize = 16;
+}
+
 /// One epoch's key, sealed with HPKE for one device.
 ///
 /// A wrap travels beside its entry, unsigned: the commitment in the roster says whether the key is right. So a

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A key and its tag.
-const SEALED_KEY_BYTES: usize = 48;
+const SEALED_KEY_BYTES: usize = 32 + Sealed::TAG_BYTES;
 
 /// What the roster says of one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -308,5 +308,5 @@ impl StoreRoster {
 
 /// Rosters keep names for ever, so their size is a rule.
 pub(super) fn is_name(name: &Sealed) -> bool {
-    name.bytes.len() <= limits::NAME_BYTES + 16
+    name.bytes.len() <= limits::NAME_BYTES + Sealed::TAG_BYTES
 }

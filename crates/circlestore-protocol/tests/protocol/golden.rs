@@ -120,10 +120,18 @@ fn checkpoint_vectors() -> String {
     [kinds.map(line), to_relay.map(line), to_device.map(line)].concat().concat() + &audit.concat()
 }
 
+/// The variants that none of the other vectors happens to hold.
+fn remaining_vectors() -> String {
+    let roles = [Role::Manager, Role::Admin, Role::ReadOnly].map(line);
+    let others =
+        [line(ToDevice::Wait), line(Refusal::Trimmed(Position(300))), line(Rejection::TooManyDevices)];
+    [roles, others].concat().concat()
+}
+
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
-    let now = vectors() + &checkpoint_vectors();
+    let now = vectors() + &checkpoint_vectors() + &remaining_vectors();
     if std::env::var_os("UPDATE_GOLDEN").is_some() {
         std::fs::write(path, &now).unwrap();
     }
