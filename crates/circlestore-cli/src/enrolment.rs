@@ -8,8 +8,9 @@ use serde_json::json;
 use crate::{
     Failure, Output, Result,
     folder::Folder,
+    input,
     output::{counted, printable},
-    progress, schema,
+    progress,
 };
 
 #[derive(clap::Args)]
@@ -38,7 +39,7 @@ pub struct Join {
 }
 
 pub fn init(folder: &Folder, Init { relays, schema, user, token }: Init, output: Output) -> Result<()> {
-    let new = NewStore { relays, schema: schema::read(&schema)?, user, token };
+    let new = NewStore { relays, schema: input::file(&schema)?, user, token };
     let device = Device::prepare_create(&folder.path, &new, folder.options())?;
     folder.remember()?;
     progress::sync(&device, None)?;

@@ -6,6 +6,8 @@ use circlestore::Error;
 use circlestore_relay::engine::TransferError;
 use serde_json::json;
 
+use crate::advice::advice;
+
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -36,10 +38,10 @@ pub enum Failure {
     #[error("the outbox has no finished item {0}; `circlestore outbox --all` lists what it has")]
     UnknownItem(circlestore::WriteId),
     /// A change that had to be saved before the command returned, with the name of its rejection.
-    #[error("the change was rejected: {}", crate::sync::advice(.0))]
+    #[error("the change was rejected: {}", advice(.0))]
     Rejected(String),
     /// A write that was waited for, with the name of the reason.
-    #[error("write {id} is {}: {}", state.name(), crate::sync::advice(name))]
+    #[error("write {id} is {}: {}", state.name(), advice(name))]
     Unapplied { id: circlestore::WriteId, state: circlestore::ItemState, name: String },
     #[error(
         "this device may not publish the store's checkpoints; an admin must run `circlestore keeper trust USER`"

@@ -7,7 +7,7 @@ use std::{
 
 use circlestore::{Device, Error, FolderKey, Options};
 
-use crate::{Failure, Result};
+use crate::{Failure, Result, input};
 
 const ALLOW_PLAIN: &str = "allow-plain";
 const AUTHORITY: &str = "ca.pem";
@@ -66,7 +66,7 @@ impl Folder {
                 .map_err(failed)?;
         }
         if let Some(file) = &self.ca {
-            self.keep(AUTHORITY, crate::schema::read(file)?.as_bytes()).map_err(failed)?;
+            self.keep(AUTHORITY, input::file(file)?.as_bytes()).map_err(failed)?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::{
     sync::mpsc::{self, Receiver},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use circlestore::{AudienceState, Device, Error, Event, Following, ItemState};
@@ -10,14 +10,15 @@ use serde_json::json;
 
 use crate::{
     Output, Result,
+    advice::advice,
     circle::Names,
     output::{counted, printable, to_stderr},
-    signals, sync,
+    signals::Stop,
+    sync,
 };
 
 /// Syncing never waits for a reader of the lines: with this many unread, further events are not printed.
 const UNREAD_EVENTS: usize = 65_536;
-const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
 
 /// What is worth a line.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,8 +29,7 @@ pub enum Detail {
 }
 
 pub fn run(device: &Device, timeout: Option<Duration>, detail: Detail, output: Output) -> Result<()> {
-    let mut stop = signals::catch_stop()?;
-    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let mut stop = Stop::after(timeout)?;
     let (sender, events) = mpsc::sync_channel(UNREAD_EVENTS);
     let _subscription = device.subscribe(move |event| {
         if detail == Detail::Writes || !matches!(event, Event::Decided { .. } | Event::Conflicts(_)) {
@@ -39,9 +39,7 @@ pub fn run(device: &Device, timeout: Option<Duration>, detail: Detail, output: O
     let mut printer = Printer { device, output, names: Names::of(device)?, trouble: None };
 
     let following = device.follow();
-    let has_ended = printer.print_until(&events, &following, || {
-        stop.pending().next().is_some() || deadline.is_some_and(|deadline| deadline <= Instant::now())
-    })?;
+    let has_ended = printer.print_until(&events, &following, &mut stop)?;
     drop(following);
     events.try_iter().try_for_each(|event| printer.print(&event))?;
 
@@ -70,10 +68,10 @@ impl Printer<'_> {
         &mut self,
         events: &Receiver<Event>,
         following: &Following,
-        mut should_stop: impl FnMut() -> bool,
+        stop: &mut Stop,
     ) -> Result<bool> {
-        while !should_stop() {
-            match events.recv_timeout(LOOK_FOR_STOP) {
+        while !stop.is_due() {
+            match events.recv_timeout(Stop::LOOK_AGAIN) {
                 Ok(event) => self.print(&event)?,
                 Err(_) if following.has_ended() => return Ok(true),
                 Err(_) => {}
@@ -109,7 +107,7 @@ impl Printer<'_> {
                 format!("{}: {}", error.name(), printable(&error.to_string()))
             }
             Event::Outbox { id, state, error: Some(error) } => {
-                format!("Your {id} is {}, {error}: {}.", state.name(), sync::advice(error))
+                format!("Your {id} is {}, {error}: {}.", state.name(), advice(error))
             }
             Event::Outbox { state: ItemState::Pending, .. } => return None,
             Event::Outbox { id, state, .. } => format!("Your {id} is {}.", state.name()),

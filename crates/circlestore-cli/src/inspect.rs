@@ -38,7 +38,7 @@ pub fn run(Arguments { data, store, last }: &Arguments, output: Output) -> Resul
     output.list("entries", &ResultSet { columns, rows, changes: 0 })
 }
 
-async fn latest(engine: &dyn Engine, store: StoreId, count: u64) -> Result<Vec<Record>, EngineError> {
+pub async fn latest(engine: &dyn Engine, store: StoreId, count: u64) -> Result<Vec<Record>, EngineError> {
     let through = engine.head(store).await?.position;
     let stretch = Stretch { stream: Stream::Log, after: Position(through.0.saturating_sub(count)), through };
     Ok(engine.read(store, &[stretch], usize::MAX).await?.items)

@@ -3,10 +3,9 @@
 use circlestore::Device;
 use serde_json::json;
 
-use crate::{Failure, Output, Result};
+use crate::{Output, Result, input};
 
 pub fn run(device: &Device, ddl: Option<String>, output: Output) -> Result<()> {
-    let ddl = ddl.map_or_else(|| std::io::read_to_string(std::io::stdin()), Ok);
-    device.declare_local(&ddl.map_err(|source| Failure::Unreadable { path: "stdin".into(), source })?)?;
+    device.declare_local(&ddl.map_or_else(input::stdin, Ok)?)?;
     output.reply(json!({ "declared": true }), "Done, on this device only.")
 }

@@ -1,5 +1,6 @@
-//! The `circlestore` command. `arguments` is its whole surface, and each command's work is in the file of its name.
+//! The `circlestore` command. `arguments` is its whole surface, and `run` leads from each command to its file.
 
+mod advice;
 mod arguments;
 mod audit;
 mod backup;
@@ -10,6 +11,7 @@ mod enrolment;
 mod failure;
 mod folder;
 mod follow;
+mod input;
 mod inspect;
 mod keeper;
 mod local;

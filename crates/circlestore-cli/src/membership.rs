@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use circlestore::{Audience, Device, DeviceId, Invitation, ItemState, UserId};
+use circlestore::{Device, DeviceId, Invitation, ItemState, UserId};
 use serde_json::json;
 
 use crate::{
@@ -48,7 +48,7 @@ pub fn revoke(device: &Device, users: &[String], devices: &[DeviceId], output: O
 }
 
 pub fn reset(device: &Device, name: &str, output: Output) -> Result<()> {
-    output.queued(device.reset(find_audience(device, name)?)?, format_args!("reset {name}"))
+    output.queued(device.reset(device.find_audience(name)?)?, format_args!("reset {name}"))
 }
 
 pub fn users(device: &Device, output: Output) -> Result<()> {
@@ -60,10 +60,6 @@ pub fn users(device: &Device, output: Output) -> Result<()> {
 
 pub fn find_users(device: &Device, names: &[String]) -> circlestore::Result<Vec<UserId>> {
     names.iter().map(|name| device.find_user(name)).collect()
-}
-
-fn find_audience(device: &Device, name: &str) -> circlestore::Result<Audience> {
-    name.parse().or_else(|_| device.find_circle(name).map(Audience::from))
 }
 
 /// Fit to print: the user's name, or their id where this device has none.

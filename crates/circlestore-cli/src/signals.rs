@@ -1,6 +1,9 @@
 //! The signals that would otherwise end the process in the middle of its work.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGXFSZ},
@@ -9,6 +12,25 @@ use signal_hook::{
 };
 
 use crate::{Failure, Result};
+
+/// When a command that stays on is to end: at a signal, or when its time is up.
+pub struct Stop {
+    signals: Signals,
+    deadline: Option<Instant>,
+}
+
+impl Stop {
+    /// How long a command may wait for something else before it asks [`Self::is_due`] again.
+    pub const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+    pub fn after(timeout: Option<Duration>) -> Result<Self> {
+        Ok(Self { signals: catch_stop()?, deadline: timeout.and_then(|it| Instant::now().checked_add(it)) })
+    }
+
+    pub fn is_due(&mut self) -> bool {
+        self.signals.pending().next().is_some() || self.deadline.is_some_and(|at| at <= Instant::now())
+    }
+}
 
 /// Catches the first SIGINT or SIGTERM, so that the caller can stop cleanly. A second one ends the process.
 pub fn catch_stop() -> Result<Signals> {

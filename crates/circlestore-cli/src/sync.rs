@@ -4,13 +4,12 @@
 use std::time::Duration;
 
 use circlestore::{Audience, Device, ResultSet, Status, Value};
-use circlestore_protocol::Rejection;
-use circlestore_rows::Loss;
 use console::style;
 use serde_json::json;
 
 use crate::{
     Output, Result,
+    advice::advice,
     circle::Names,
     output::{counted, objects},
     progress,
@@ -109,36 +108,6 @@ impl Account {
 pub fn hidden(names: &Names, audience: Audience) -> String {
     let (word, name) = (style("Hidden:").yellow().bold(), names.get(audience));
     format!("{word} {name}. This device has lost access; nothing was deleted for others.")
-}
-
-/// What to do about a loss or a rejection, given its name.
-pub fn advice(name: &str) -> String {
-    use {Loss::*, Rejection::*};
-    if name == circlestore::OutboxItem::NO_VERDICT {
-        return "this device lost access before it could learn the verdict; ask a member, and do not write it again"
-            .into();
-    }
-    let rejections = [
-        AccessLost,
-        Rejection::NotPermitted,
-        UnknownUser,
-        Superseded,
-        LastAdmin,
-        InviteEnded,
-        TooManyDevices,
-    ];
-    let rules = [DuplicateKey, UniqueTaken, ParentMissing, RowStillReferenced, CheckFailed];
-    let mut losses = rules.into_iter().chain([
-        DependsOnLostWrite,
-        ChangedSinceRead,
-        AlreadyResolved,
-        Loss::NotPermitted,
-        AnotherPartLost,
-        Malformed,
-    ]);
-    let rejection = rejections.iter().find(|rejection| rejection.name() == name).map(ToString::to_string);
-    let loss = losses.find(|loss| loss.name() == name).map(Loss::advice);
-    rejection.unwrap_or_else(|| loss.unwrap_or("`circlestore outbox` has its content").to_owned())
 }
 
 fn only_in(these: &Status, not_those: &Status) -> Vec<Audience> {

@@ -1,16 +1,12 @@
 //! `watch`: a query's rows, now and whenever they change, until a signal.
 
-use std::{
-    sync::mpsc,
-    time::{Duration, Instant},
-};
+use std::{sync::mpsc, time::Duration};
 
 use circlestore::{Device, ResultSet};
 use serde_json::json;
 
-use crate::{Output, Result, arguments::seconds, output::objects, signals, table};
+use crate::{Output, Result, arguments::seconds, output::objects, signals::Stop, table};
 
-const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
 /// Beyond this many unprinted results, syncing waits for whoever reads them.
 const UNPRINTED: usize = 16;
 
@@ -30,8 +26,7 @@ pub struct Arguments {
 }
 
 pub fn run(device: &Device, arguments: &Arguments, output: Output) -> Result<()> {
-    let mut stop = signals::catch_stop()?;
-    let deadline = arguments.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let mut stop = Stop::after(arguments.timeout)?;
     // Declared before the channel, so that the channel closes first and frees a thread that waits to send.
     let _following;
     let (sender, results) = mpsc::sync_channel(UNPRINTED);
@@ -41,8 +36,8 @@ pub fn run(device: &Device, arguments: &Arguments, output: Output) -> Result<()>
     _following = (!arguments.offline).then(|| device.follow());
 
     let mut left = arguments.count.unwrap_or(usize::MAX);
-    while left > 0 && stop.pending().next().is_none() && deadline.is_none_or(|at| Instant::now() < at) {
-        if let Ok(result) = results.recv_timeout(LOOK_FOR_STOP) {
+    while left > 0 && !stop.is_due() {
+        if let Ok(result) = results.recv_timeout(Stop::LOOK_AGAIN) {
             show(result, output)?;
             left -= 1;
         }

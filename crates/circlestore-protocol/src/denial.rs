@@ -29,6 +29,11 @@ pub enum Rejection {
 }
 
 impl Rejection {
+    /// The rejection with this [name](Self::name).
+    pub fn named(name: &str) -> Option<Self> {
+        (0..).map_while(|variant| crate::codec::decode::<Self>(&[variant]).ok()).find(|it| it.name() == name)
+    }
+
     /// The error's public name.
     pub fn name(self) -> &'static str {
         match self {

@@ -50,7 +50,8 @@ impl Loss {
         }
     }
 
-    pub(crate) fn named(name: &str) -> Option<Self> {
+    /// The loss with this [name](Self::name).
+    pub fn named(name: &str) -> Option<Self> {
         (0..)
             .map_while(|variant| postcard::from_bytes::<Self>(&[variant]).ok())
             .find(|loss| loss.name() == name)

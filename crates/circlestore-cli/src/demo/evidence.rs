@@ -2,16 +2,13 @@
 
 use std::{io, path::Path};
 
-use circlestore::{Audience, AudienceStatus, Position, StoreId, Value};
+use circlestore::{Audience, AudienceStatus, StoreId, Value};
 use circlestore_protocol::{Entry, codec::encode};
-use circlestore_relay::{
-    engine::{Embedded, Engine, Stretch},
-    record::{Record, Stream},
-};
+use circlestore_relay::{engine::Embedded, record::Record};
 use data_encoding::HEXLOWER;
 
 use super::{Mishap, stage::Stage};
-use crate::{Failure, Result, table};
+use crate::{Failure, Result, inspect, table};
 
 const SEALED_SHOWN: usize = 8;
 
@@ -48,11 +45,9 @@ impl Stage {
         let runtime = tokio::runtime::Runtime::new().map_err(Failure::system("start a thread"))?;
         Ok(runtime.block_on(async {
             let engine = Embedded::open(&self.folder.join("relay"))?;
-            let through = engine.head(store).await?.position;
-            let all = [Stretch { stream: Stream::Log, after: Position::START, through }];
-            let page = engine.read(store, &all, 1 << 20).await?;
+            let records = inspect::latest(&engine, store, u64::MAX).await?;
             engine.close().await;
-            Ok::<_, Mishap>(page.items)
+            Ok::<_, Mishap>(records)
         })?)
     }
 }

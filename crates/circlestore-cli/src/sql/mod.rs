@@ -12,7 +12,7 @@ use serde_json::json;
 use self::script::{Script, Statement};
 pub use self::wait::Wait;
 use crate::{
-    Failure, Output, Result,
+    Failure, Output, Result, input,
     output::{counted, objects},
     table,
 };
@@ -23,8 +23,7 @@ pub fn run(device: &Device, sql: Option<String>, strict: bool, wait: &Wait, outp
         None if std::io::stdin().is_terminal() && !output.json && !strict => {
             return shell::run(device, output);
         }
-        None => std::io::read_to_string(std::io::stdin())
-            .map_err(|source| Failure::Unreadable { path: "stdin".into(), source })?,
+        None => input::stdin()?,
     };
     let Committed { value: results, write } =
         execute(device, &Script::read(&sql).in_one_transaction()?, strict)?;

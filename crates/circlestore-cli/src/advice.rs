@@ -1,0 +1,17 @@
+//! What to do about a loss or a rejection, of which the outbox keeps only the name.
+
+use circlestore::OutboxItem;
+use circlestore_protocol::Rejection;
+use circlestore_rows::Loss;
+
+pub fn advice(name: &str) -> String {
+    match (Rejection::named(name), Loss::named(name)) {
+        (Some(rejection), _) => rejection.to_string(),
+        (None, Some(loss)) => loss.advice().into(),
+        _ if name == OutboxItem::NO_VERDICT => {
+            "this device lost access before it could learn the verdict; ask a member, and do not write it again"
+                .into()
+        }
+        _ => "`circlestore outbox` has its content".into(),
+    }
+}

@@ -1,0 +1,14 @@
+//! The text that a command is given in a file, or on stdin.
+
+use std::path::Path;
+
+use crate::{Failure, Result};
+
+pub fn file(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).map_err(|source| Failure::Unreadable { path: path.into(), source })
+}
+
+pub fn stdin() -> Result<String> {
+    std::io::read_to_string(std::io::stdin())
+        .map_err(|source| Failure::Unreadable { path: "stdin".into(), source })
+}
