@@ -5,7 +5,13 @@ use std::{sync::mpsc, time::Duration};
 use circlestore::{Device, ResultSet};
 use serde_json::json;
 
-use crate::{Output, Result, arguments::seconds, output::objects, signals::Stop, table};
+use crate::{
+    Output, Result,
+    arguments::seconds,
+    output::{objects, printable},
+    signals::Stop,
+    table,
+};
 
 /// Beyond this many unprinted results, syncing waits for whoever reads them.
 const UNPRINTED: usize = 16;
@@ -50,8 +56,9 @@ fn show(result: Result<ResultSet, (&str, String)>, output: Output) -> Result<()>
     match result {
         Ok(rows) if rows.rows.is_empty() => output.reply(json!({ "rows": [] }), "No rows.\n"),
         Ok(rows) => output.reply(json!({ "rows": objects(&rows) }), format_args!("{}\n", table::draw(&rows))),
-        Err((name, message)) => {
-            output.reply(json!({ "error": name, "message": message }), format_args!("{name}: {message}\n"))
-        }
+        Err((name, message)) => output.reply(
+            json!({ "error": name, "message": message }),
+            format_args!("{name}: {}\n", printable(&message)),
+        ),
     }
 }

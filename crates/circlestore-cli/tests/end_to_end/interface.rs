@@ -96,6 +96,16 @@ fn a_row_cannot_drive_its_readers_terminal() {
 }
 
 #[test]
+fn a_row_that_a_live_querys_error_quotes_cannot_drive_the_terminal() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.ok(&["sql", "INSERT INTO item (id) VALUES (char(27) || '[2J')"]);
+    let error = ada.text(&["watch", "--offline", "--count", "1", "SELECT json_extract('{}', id) FROM item"]);
+    assert!(error.contains("[2J") && !error.contains('\u{1b}'), "{error}");
+}
+
+#[test]
 fn sync_tells_what_lost_and_the_outbox_keeps_it_until_dismissed() {
     let site = Site::new();
     let relay = site.relay();
