@@ -33,7 +33,8 @@ pub fn run(input: &[u8]) {
 
 fn check(rosters: &Rosters, position: Position) {
     let store = rosters.store();
-    assert!(store.users().any(|(user, _)| store.is_admin(user)));
+    let mut acting = store.holders().filter_map(|(device, _)| store.acting_user(device, position).ok());
+    assert!(acting.any(|user| store.is_admin(user)));
     for audience in rosters.circles().map(|(circle, _)| circle.into()).chain([Audience::Store]) {
         rosters.open_epoch(audience, position);
         for device in rosters.recipients(audience, position) {
