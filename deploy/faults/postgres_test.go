@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
+	"circlestore/deploy/drill"
 	"circlestore/deploy/gate"
 	"circlestore/deploy/process"
 	"circlestore/deploy/topology"
@@ -91,23 +94,40 @@ func TestAStandbyWhoseWALIsGoneIsCopiedAnew(t *testing.T) {
 	r.assertNothingLost()
 }
 
-func TestABitFlippedUnderARunningPostgresNodeIsNeverServedAndGetsItRebuilt(t *testing.T) {
-	r := newRig(t, topology.Postgres)
-	key := r.write(64)
-	r.awaitWrites()
-	primary, standby, _ := r.awaitHealth()
-	r.must(r.administer(primary, "CHECKPOINT"))
-	r.awaitWrites()
-	// The restart empties the server's cache, so that the next read of the page is from the file.
+// plantColdPage puts a value on a page that a standby's next read must take from its file, and returns its key.
+//
+// A sound copy in the server's cache would rightly be served instead. The cache is emptied by a restart, and filled
+// again by the WAL that is replayed from the last restartpoint on. So the page has a table of its own, which no
+// writer fills up and no vacuum visits, and the standby makes a restartpoint after the last change to it.
+func (r *rig) plantColdPage(primary, standby topology.Node) (key string) {
+	key = "cold"
+	r.must(r.administer(primary,
+		"CREATE TABLE cold (value bytea) WITH (autovacuum_enabled = false)",
+		fmt.Sprintf(`INSERT INTO cold VALUES ('\x%x')`, drill.Value(key, 64)),
+		"VACUUM FREEZE cold", "CHECKPOINT", "CREATE TABLE past_the_checkpoint ()"))
+	r.await("the standby to replay the checkpoint", func() error {
+		return r.administer(standby, "TABLE past_the_checkpoint")
+	})
+	r.must(r.administer(standby, "CHECKPOINT"))
 	r.must(r.Stop(standby))
 	r.must(r.Start(standby))
 	r.awaitHealth()
+	return key
+}
+
+func TestABitFlippedUnderARunningPostgresNodeIsNeverServedAndGetsItRebuilt(t *testing.T) {
+	const dataCorrupted = "XX001"
+	r := newRig(t, topology.Postgres)
+	primary, standby, _ := r.awaitHealth()
+	key := r.plantColdPage(primary, standby)
 	if r.flipBit(filepath.Join(r.DataDir(standby), "engine/base"), key) == 0 {
 		r.Fatal("the value is not in the files")
 	}
-	if r.administer(standby, "SELECT * FROM drill") == nil {
-		r.Fatal("the damaged page was served")
+	err := r.administer(standby, "TABLE cold")
+	if refusal, refused := errors.AsType[*pgconn.PgError](err); !refused || refusal.Code != dataCorrupted {
+		r.Fatalf("the damaged page was not refused as such: %v", err)
 	}
 	r.awaitRebuilt(standby)
+	r.must(r.administer(standby, "TABLE cold"))
 	r.assertNothingLost()
 }
