@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"circlestore/deploy/gate"
 	"circlestore/deploy/process"
 	"circlestore/deploy/topology"
@@ -21,6 +23,23 @@ func TestWritesGoOnWhenTheLeaderIsKilled(t *testing.T) {
 		}
 		r.assertNothingLost()
 	})
+}
+
+func TestAKilledPostgresNodeLeavesNoSharedMemory(t *testing.T) {
+	r := newRig(t, topology.Postgres)
+	_, first, second := r.awaitHealth()
+	segments := process.Segments(r.Signal(syscall.SIGCONT, first, second)...)
+	if len(segments) != 2 {
+		r.Fatalf("two servers have the segments %v", segments)
+	}
+	r.must(r.Kill(first))
+	r.Process(second).Signal(syscall.SIGKILL) // Its warden ends the rest.
+	for _, id := range segments {
+		r.await("a segment to be removed", func() error {
+			_, err := unix.SysvShmCtl(id, unix.IPC_STAT, new(unix.SysvShmDesc))
+			return unless(err != nil)
+		})
+	}
 }
 
 func TestALeaderThatWasPausedAcknowledgesNothingWrong(t *testing.T) {

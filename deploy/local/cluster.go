@@ -151,7 +151,9 @@ func (c *Cluster) Signal(signal syscall.Signal, nodes ...topology.Node) (signall
 func (c *Cluster) Kill(nodes ...topology.Node) error {
 	// Paused first, so that none starts a process between being listed and being killed.
 	c.Signal(syscall.SIGSTOP, nodes...)
-	for _, handle := range c.Signal(syscall.SIGKILL, nodes...) {
+	paused := c.Signal(syscall.SIGSTOP, nodes...)
+	process.Kill(paused...)
+	for _, handle := range paused {
 		if !handle.Await(stopPatience) {
 			return fmt.Errorf("process %d outlived SIGKILL", handle.PID)
 		}

@@ -83,7 +83,7 @@ func reapUntil(pid int) int {
 func killDescendants() {
 	for left := Descendants(os.Getpid()); len(left) > 0; left = Descendants(os.Getpid()) {
 		for _, descendant := range left {
-			descendant.Signal(syscall.SIGKILL)
+			Kill(descendant.Handle)
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
