@@ -88,7 +88,7 @@ impl Merge<'_> {
 
     /// A spanning write's guard keeps other writes to the circle away, but not the store's deletes, and outsiders
     /// could not learn of a loss. So the part applies as if it had come just before such a delete.
-    pub(super) fn bears_store_deletes(&self) -> bool {
+    fn bears_store_deletes(&self) -> bool {
         self.fold.orphan_rule && self.audience != Audience::Store
     }
 

@@ -3,7 +3,7 @@
 //! All cascades run to their end, then surviving children are nulled, then the rest may object. Each stage's
 //! result is a set, so it does not matter which of two paths reaches a row first.
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Audience, Position};
 
 use super::merge::{Link, Linked, Merge};
 use crate::{
@@ -85,6 +85,7 @@ impl Merge<'_> {
 
     /// The parents that written rows name and that were gone before this write, if the part can bear it.
     fn missing_parents(&mut self) -> Result<Vec<Gone>> {
+        let orphan_rule = self.fold.orphan_rule && self.audience != Audience::Store;
         let (mut missing, mut foreseen) = (Vec::new(), Vec::new());
         for (link, linked) in &self.written_links {
             let survives = linked.rows.iter().any(|key| self.rows[key].new.is_some());
@@ -96,7 +97,7 @@ impl Merge<'_> {
             }
             match self.catalog.reference(link.0).on_delete {
                 OnDelete::SetNull => {}
-                OnDelete::Cascade if self.bears_store_deletes() => {}
+                OnDelete::Cascade if orphan_rule => {}
                 _ => return Err(self.broken(Loss::ParentMissing, link.0, "which does not exist")),
             }
             missing.push(Gone { reference: link.0, values: linked.values.clone() });
