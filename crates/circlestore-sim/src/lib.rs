@@ -31,6 +31,7 @@ mod remedies;
 mod story;
 mod sweep;
 mod theft;
+mod trace;
 mod violation;
 mod world;
 

@@ -14,8 +14,8 @@ use super::{
     expected::{Expected, Opened},
 };
 use crate::{
-    diary::describe_entry,
     marker,
+    trace::describe_entry,
     violation::{Checked, ensure, violation},
 };
 

@@ -12,6 +12,7 @@ mod oracle;
 mod outbox;
 mod readers;
 mod resolutions;
+mod routes;
 mod rules;
 mod secrecy;
 mod trimming;
@@ -54,7 +55,7 @@ struct Watched {
     held: Vec<secrecy::Held>,
     items: BTreeMap<WriteId, outbox::Item>,
     sight: readers::Sight,
-    routes: checkpoints::Routes,
+    routes: routes::Routes,
     /// How often it has had to open an epoch, wait for a turn to, or build an entry again, since its last item was logged.
     setbacks: u32,
 }

@@ -7,7 +7,7 @@ use super::{World, disk::Failure};
 use crate::{
     actions::screens,
     check::Restart,
-    diary::describe_reply,
+    trace::describe_reply,
     violation::{Checked, ensure},
 };
 

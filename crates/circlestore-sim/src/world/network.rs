@@ -10,7 +10,7 @@ use circlestore_relay::ConnectionId;
 
 use super::World;
 use crate::{
-    diary::{describe_reply, describe_request},
+    trace::{describe_reply, describe_request},
     violation::{Checked, violation},
 };
 

@@ -1,0 +1,252 @@
+//! Which checkpoints each device was offered, and what it made of them.
+//!
+//! The rows that a device reaches through one are judged like any others, in `readers`. What is judged here is blame:
+//! nobody reports trouble with a checkpoint that is true and was delivered whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore::{Audience, AudienceState, CheckpointRules, Error, Event};
+use circlestore_protocol::{
+    Change, Chunk, Hash, Offer,
+    message::{ToDevice, ToRelay},
+};
+
+use super::{
+    Checker,
+    checkpoints::{Shelved, kind_of},
+};
+use crate::violation::{Checked, ensure, violation};
+
+/// One device's dealings with checkpoints.
+#[derive(Default)]
+pub struct Routes {
+    /// The positions of the manifests that it was ever offered.
+    offered: BTreeSet<u64>,
+    latest_cover: BTreeMap<Audience, Vec<u64>>,
+    asks_for_short_hops: bool,
+    /// The end of the log when it was last offered a cover of the store.
+    offered_at: u64,
+    /// Where its latest jump ended, if that may have been a hop, and the end of the log when that was offered.
+    latest_jump: Option<(u64, u64)>,
+    /// The audiences of which a chunk did not reach it, or not whole.
+    let_down: BTreeSet<Audience>,
+    /// The circles of which a relay said that it had trimmed what was asked for.
+    told_trimmed: BTreeSet<Audience>,
+    /// The audiences of which it has some chunks, and not yet the rows.
+    pub loading: BTreeSet<Audience>,
+    /// It has uploaded a chunk that no manifest names yet.
+    pub is_publishing: bool,
+}
+
+impl Checker {
+    pub fn routes(&self, phone: usize) -> &Routes {
+        &self.watched[phone].routes
+    }
+
+    pub fn device_said(&mut self, phone: usize, message: &ToRelay) {
+        match message {
+            ToRelay::Hello(hello) => {
+                let (routes, hop) =
+                    (&mut self.watched[phone].routes, hello.terms.as_ref().and_then(|it| it.hop));
+                routes.is_publishing = false;
+                routes.asks_for_short_hops =
+                    hop.is_some_and(|hop| hop < CheckpointRules::default().hop_writes);
+            }
+            ToRelay::Submit { submission, .. } => {
+                let change = submission.entry.roster().map(|roster| &roster.change);
+                self.watched[phone].setbacks += u32::from(matches!(change, Some(Change::Open(_))));
+            }
+            ToRelay::PutChunk(bytes) => {
+                self.watched[phone].routes.is_publishing = true;
+                self.shelves.chunks.insert(Chunk::of(bytes).hash, bytes.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes in a message as its device will get it.
+    pub fn follow_route(&mut self, phone: usize, message: &ToDevice) -> Checked {
+        match message {
+            _ if !self.is_watching => {}
+            ToDevice::Offer(offer) => self.follow_offer(phone, offer)?,
+            ToDevice::Trimmed(circle) => {
+                self.watched[phone].routes.told_trimmed.extend([Audience::from(*circle)])
+            }
+            ToDevice::Chunk { hash, bytes } => self.follow_chunk(phone, *hash, bytes.as_deref())?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn follow_offer(&mut self, phone: usize, Offer { audience, cover, .. }: &Offer) -> Checked {
+        let cover: Vec<_> = cover.iter().map(|placed| placed.position.0).collect();
+        cover.iter().try_for_each(|manifest| self.check_may_have(phone, *manifest))?;
+        let head = self.head();
+        let routes = &mut self.watched[phone].routes;
+        if *audience == Audience::Store {
+            routes.offered_at = head;
+        }
+        routes.offered.extend(&cover);
+        routes.latest_cover.insert(*audience, cover);
+        Ok(())
+    }
+
+    fn follow_chunk(&mut self, phone: usize, hash: Hash, bytes: Option<&[u8]>) -> Checked {
+        let names = |(_, it): &(&u64, &Shelved)| it.manifest.chunks().any(|chunk| chunk.hash == hash);
+        let (&position, shelved) = (self.shelves.manifests.iter().rfind(names))
+            .ok_or_else(|| violation!(Soundness, "d{phone} asks for a chunk that no manifest names"))?;
+        if bytes.is_none_or(|bytes| Chunk::of(bytes).hash != hash) {
+            self.diary.count(if bytes.is_some() { "chunk: altered on its way" } else { "chunk: missing" });
+            self.watched[phone].routes.let_down.insert(shelved.audience);
+        }
+        bytes.map_or(Ok(()), |_| self.check_may_have(phone, position))
+    }
+
+    /// A manifest and its chunks go only to a device that has been a reader at some time since.
+    fn check_may_have(&self, phone: usize, manifest: u64) -> Checked {
+        let shelved = self.shelves.manifests.get(&manifest);
+        let audience =
+            shelved.ok_or_else(|| violation!(Saved, "{manifest} is offered, and no manifest"))?.audience;
+        let stays = self.members.stays_of(self.watched[phone].id, audience);
+        let has_read = stays.iter().any(|stay| stay.end > manifest);
+        ensure!(
+            has_read,
+            Secrecy,
+            "d{phone} is given the checkpoint at {manifest}, and is out of {audience}"
+        );
+        Ok(())
+    }
+
+    /// Takes in what a device tells its app about checkpoints.
+    pub(super) fn follow_load(&mut self, phone: usize, event: &Event) -> Checked {
+        match *event {
+            Event::Loading { audience, .. } => self.watched[phone].routes.loading.extend([audience]),
+            Event::Jumped { from, to } => self.count_jump(phone, from.0, to.0),
+            Event::Circle { id, state: AudienceState::Ready } => self.count_route(phone, id.into(), "load"),
+            Event::AccessLost(audience) => {
+                let loading = &mut self.watched[phone].routes.loading;
+                if loading.remove(&audience) {
+                    self.diary.count(format!("in mid-load: loss of {}", kind_of(audience)));
+                }
+            }
+            Event::Trouble(ref error) => self.check_trouble(phone, error)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn count_jump(&mut self, phone: usize, from: u64, to: u64) {
+        self.diary.note(|| format!("d{phone} jumps from {from} to {to}"));
+        self.count_hop(phone, from, to);
+        self.count_route(phone, Audience::Store, if from == 0 { "load" } else { "jump" });
+        let items = self.watched[phone].items.iter().filter(|(_, item)| item.is_write());
+        for position in items.filter_map(|(id, _)| self.position_of(phone, *id)) {
+            if from < position && position <= to {
+                let has_applied = self.verdicts.contains(&(position, true));
+                self.diary.count(format!(
+                    "jump over an own write that {}",
+                    if has_applied { "applied" } else { "lost" }
+                ));
+            }
+        }
+        if from > 0 && self.trimmed.latest(Audience::Store) > from {
+            self.diary.count("return from beyond the retention");
+        }
+    }
+
+    /// A jump was a hop if the next one goes on from its end, by a checkpoint that it could have been offered itself.
+    fn count_hop(&mut self, phone: usize, from: u64, to: u64) {
+        let routes = &mut self.watched[phone].routes;
+        let may_be_hop = from > 0 && routes.asks_for_short_hops;
+        let earlier =
+            std::mem::replace(&mut routes.latest_jump, may_be_hop.then_some((to, routes.offered_at)));
+        let manifest = routes.latest_cover.get(&Audience::Store).and_then(|cover| cover.last());
+        if earlier.zip(manifest).is_some_and(|((end, offered_at), it)| end == from && *it <= offered_at) {
+            self.diary.count("jump in hops");
+        }
+    }
+
+    fn count_route(&mut self, phone: usize, audience: Audience, verb: &str) {
+        let routes = &mut self.watched[phone].routes;
+        let cover = routes.latest_cover.remove(&audience).filter(|_| routes.loading.remove(&audience));
+        let cover = cover.unwrap_or_default();
+        let has_base =
+            cover.first().is_some_and(|first| self.shelves.manifests[first].manifest.from.is_none());
+        let means = match (has_base, cover.len()) {
+            (_, 0) => "replay",
+            (true, 1) => "a base",
+            (true, _) => "a base and tiers",
+            (false, _) => "tiers",
+        };
+        self.diary.count(format!("route: {verb} of {} by {means}", kind_of(audience)));
+    }
+
+    fn check_trouble(&mut self, phone: usize, error: &Error) -> Checked {
+        self.diary.note(|| format!("d{phone} reports {}: {error}", error.name()));
+        self.diary.count(format!("trouble: {}", error.name()));
+        let has_cause = match *error {
+            Error::BadCheckpoint(audience) => {
+                self.watched[phone].routes.loading.remove(&audience);
+                let is_spoiled =
+                    |it: &Shelved| it.audience == audience && (it.is_false || it.disputed_at.is_some());
+                self.routes(phone).let_down.contains(&audience) || self.offered_to(phone).any(is_spoiled)
+            }
+            Error::Diverged { audience, position, .. } => (self.shelves.manifests.values())
+                .any(|it| (it.audience, it.manifest.through) == (audience, position) && it.is_false),
+            _ => false,
+        };
+        ensure!(has_cause, Detection, "d{phone} reports {} with no cause: {error}", error.name());
+        Ok(())
+    }
+
+    fn offered_to(&self, phone: usize) -> impl Iterator<Item = &Shelved> {
+        self.routes(phone).offered.iter().map(|position| &self.shelves.manifests[position])
+    }
+
+    /// Whether the log has a dispute, after `position`, of a checkpoint of the audience that the device was offered.
+    pub(super) fn source_was_disputed(&self, phone: usize, audience: Audience, position: u64) -> bool {
+        self.offered_to(phone).any(|it| it.audience == audience && it.disputed_at > Some(position))
+    }
+
+    /// Why an audience that was ready at `before` may have left the view by `now`, to come back from a checkpoint.
+    pub(super) fn reason_to_reload(
+        &self,
+        phone: usize,
+        audience: Audience,
+        before: u64,
+        now: u64,
+    ) -> Option<&'static str> {
+        if [audience, Audience::Store].iter().any(|it| self.source_was_disputed(phone, *it, before)) {
+            return Some("its source was disputed");
+        }
+        audience.circle()?;
+        let covers_gap = |(position, it): (&u64, &Shelved)| {
+            it.audience == audience && it.manifest.through.0 > before && self.is_old(*position)
+        };
+        if self.routes(phone).told_trimmed.contains(&audience)
+            && self.shelves.manifests.iter().any(covers_gap)
+        {
+            return Some("its gap was trimmed");
+        }
+        let lacks_ledger = |Shelved { audience, manifest, .. }: &Shelved| {
+            let was_loaded =
+                *audience == Audience::Store && manifest.from.is_none() && manifest.through.0 <= now;
+            was_loaded && manifest.ledger_after.0 > before
+        };
+        self.offered_to(phone).any(lacks_ledger).then_some("the store's base lacks its ledger")
+    }
+
+    /// Whether a device can be without a route: a checkpoint failed it, and the log before that is past the retention.
+    pub fn may_be_stuck(&self, phone: usize, audience: Audience) -> bool {
+        let was_let_down = self.routes(phone).let_down.contains(&audience);
+        let mut manifests = self.shelves.manifests.iter().filter(|(_, it)| it.audience == audience);
+        manifests.any(|(position, it)| self.is_old(*position) && (it.is_false || was_let_down))
+    }
+
+    pub(super) fn count_in_mid_load(&self, what: &str, audience: Audience) {
+        let is_hit = |loading: &Audience| audience == Audience::Store || *loading == audience;
+        if self.watched.iter().any(|watched| watched.routes.loading.iter().any(is_hit)) {
+            self.diary.count(format!("in mid-load: {what}"));
+        }
+    }
+}
