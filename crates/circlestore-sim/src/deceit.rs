@@ -78,7 +78,7 @@ pub fn deceive(world: &mut World) -> Checked {
     world.diary.note(|| format!("the relay sets out to {name} in {audience}, for d{victim}"));
     world.diary.count(format!("relay: {name}"));
     for phone in world.present().into_iter().filter(|phone| ![victim, cast.witness].contains(phone)) {
-        retire(world, phone);
+        world.retire(phone);
     }
     world.checker.is_watching = false;
     // Both have an open epoch's key from here on, so the log gains nothing but writes.
@@ -131,7 +131,7 @@ fn cast(world: &mut World) -> Checked<Option<Cast>> {
 }
 
 fn drop_a_write(world: &mut World, cast: Cast) -> Checked {
-    send_away(world, cast.victim);
+    world.take_offline(cast.victim);
     let dropped = testify(world, cast.witness, cast.audience)?;
     world.deceit.substitutes.push((dropped.position, None));
     testify(world, cast.witness, cast.audience).map(drop)
@@ -147,7 +147,7 @@ fn reorder(world: &mut World, Cast { victim, witness, audience }: Cast) -> Check
     write(world, victim, audience)?;
     write(world, witness, audience)?;
     world.let_pass(1_500)?;
-    send_away(world, victim);
+    world.take_offline(victim);
     world.settle()?;
     let (first, second) = (placed(world, 1), placed(world, 0));
     world.deceit.substitutes = vec![
@@ -160,7 +160,7 @@ fn reorder(world: &mut World, Cast { victim, witness, audience }: Cast) -> Check
 fn roll_back(world: &mut World, cast: Cast) -> Checked {
     let backup = world.relays.engine.backup();
     testify(world, cast.victim, cast.audience)?;
-    retire(world, cast.witness);
+    world.retire(cast.witness);
     switch_to(world, backup);
     if world.rng.bool() {
         pretend(world);
@@ -171,9 +171,9 @@ fn roll_back(world: &mut World, cast: Cast) -> Checked {
 /// Each of the two writes on a branch of its own. The relay then puts the victim on the witness's.
 fn fork(world: &mut World, Cast { victim, witness, audience }: Cast) -> Checked {
     let other_branch = world.relays.engine.backup();
-    send_away(world, witness);
+    world.take_offline(witness);
     testify(world, victim, audience)?;
-    send_away(world, victim);
+    world.take_offline(victim);
     switch_to(world, other_branch);
     world.phones[witness].offline_until = 0;
     (0..2).try_for_each(|_| testify(world, witness, audience).map(drop))?;
@@ -190,16 +190,6 @@ fn switch_to(world: &mut World, engine: Memory) {
     (0..world.mix.relays).for_each(|relay| world.sever(relay));
     let now = world.now();
     world.relays = Relays::new(engine, world.mix.relays, &world.mix.limits, &mut world.rng, now);
-}
-
-fn send_away(world: &mut World, phone: usize) {
-    world.phones[phone].offline_until = u64::MAX;
-    world.hang_up(phone);
-}
-
-fn retire(world: &mut World, phone: usize) {
-    world.phones[phone].has_ended = true;
-    world.hang_up(phone);
 }
 
 /// Makes a write, waits until it is decided, and returns it from the log.

@@ -99,8 +99,7 @@ impl World {
     }
 
     fn banish(&mut self, liar: usize) -> Checked {
-        self.hang_up(liar);
-        self.phones[liar].has_ended = true;
+        self.retire(liar);
         self.settle()?;
         let id = self.phones[liar].device().id();
         let admin =

@@ -156,8 +156,7 @@ impl World {
 
     fn manager_of(&mut self, audience: Audience) -> Checked<usize> {
         let may = |world: &World, phone: usize| {
-            let (members, id) = (&world.checker.members, world.phones[phone].device().id());
-            audience.circle().map_or(members.is_admin(id), |circle| members.manages(id, circle))
+            world.checker.members.governs(world.phones[phone].device().id(), audience)
         };
         self.any_phone(may).ok_or_else(|| violation!(Liveness, "{audience} has nobody to manage it"))
     }

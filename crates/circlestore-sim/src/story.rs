@@ -137,8 +137,7 @@ fn join_alone(world: &mut World) -> Checked {
     membership::link_from(world, phone, Invitation::WEEK)?;
     world.settle()?;
     for other in world.present() {
-        world.phones[other].offline_until = u64::MAX;
-        world.hang_up(other);
+        world.take_offline(other);
     }
     std::mem::take(&mut world.codes).iter().try_for_each(|code| membership::join_with(world, code))?;
     world.await_routes(|world, phone, audience| world.checker.may_be_stuck(phone, audience))?;

@@ -26,8 +26,7 @@ pub fn fall_behind(world: &mut World) -> Checked {
     };
     (0..world.rng.u8(..4)).try_for_each(|_| write(world))?;
     world.diary.note(|| format!("d{phone} falls behind"));
-    world.phones[phone].offline_until = u64::MAX;
-    world.hang_up(phone);
+    world.take_offline(phone);
     (0..world.rng.u8(..3)).try_for_each(|_| write(world))?;
     for _ in 0..world.rng.u8(4..20) {
         pick(&mut world.rng, &[writes::write, writes::write, writes::spanning_write])(world)?;

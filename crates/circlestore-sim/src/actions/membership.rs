@@ -195,7 +195,6 @@ pub fn reset(world: &mut World) -> Checked {
 }
 
 pub fn reset_from(world: &mut World, phone: usize, audience: Audience) -> Checked {
-    let (members, id) = (&world.checker.members, world.phones[phone].device().id());
-    let may = audience.circle().map_or(members.is_admin(id), |circle| members.manages(id, circle));
+    let may = world.checker.members.governs(world.phones[phone].device().id(), audience);
     queue(world, phone, &format!("reset {audience}"), may, |device| device.reset(audience))
 }

@@ -231,6 +231,11 @@ impl Members {
         self.devices.get(&device).is_some_and(|user| members.contains(&(*user, true)))
     }
 
+    /// Whether it is an admin's, for the store, or a manager's, for a circle.
+    pub fn governs(&self, device: DeviceId, audience: Audience) -> bool {
+        audience.circle().map_or(self.is_admin(device), |circle| self.manages(device, circle))
+    }
+
     pub fn may_remove(&self, device: DeviceId, circle: CircleId, users: &[UserId]) -> bool {
         let leaves =
             self.reads(device, circle.into()) && users.iter().all(|user| *user == self.devices[&device]);

@@ -1,14 +1,11 @@
 //! What a purge once left on a disk. The last checks of each scene search it.
 
-use circlestore::{CircleId, Device, Epoch, Invitation, Result, WriteId};
+use circlestore::{CircleId, Epoch, Invitation};
 use circlestore_protocol::message::ToDevice;
 
 use super::scene::{FOUNDER, stage};
 use crate::{
-    actions::{
-        membership::{join_with, link_from},
-        writes::committed,
-    },
+    actions::membership::{join_with, link_from},
     catalog::select,
     check::Made,
     marker,
@@ -19,17 +16,11 @@ use crate::{
 const NURSE: usize = 2;
 
 impl World {
-    fn commit(&mut self, phone: usize, write: impl FnOnce(&Device) -> Result<Option<WriteId>>) -> Checked {
-        let id = write(self.phones[phone].device())?.unwrap();
-        committed(self, phone, id, &[])?;
-        self.go_on(phone, Ok(()))
-    }
-
     /// The founder writes a note, which the nurse reads before she goes offline.
     fn leave_a_secret(&mut self, circle: CircleId) -> Checked {
         let sql =
             format!("INSERT INTO note (audience, id, text) VALUES ('{circle}', 'n', '{}')", marker::of(1));
-        self.commit(FOUNDER, |device| Ok(device.execute(&sql, &[])?.write))?;
+        self.execute(FOUNDER, &sql)?;
         self.settle()?;
         self.take_offline(NURSE);
         Ok(())
@@ -67,8 +58,7 @@ fn a_strict_write_that_outlives_a_purge_leaves_nothing_of_what_it_read() {
 fn a_move_that_lost_keeps_no_rows_of_a_circle_that_is_purged() {
     stage(3, |world, circle| {
         world.let_the_nurse_move_a_secret(circle)?;
-        world
-            .commit(FOUNDER, |device| Ok(device.execute("UPDATE note SET origin = 'changed'", &[])?.write))?;
+        world.execute(FOUNDER, "UPDATE note SET origin = 'changed'")?;
         world.settle()?;
         world.stop_faults();
         world.settle()?;
@@ -77,7 +67,7 @@ fn a_move_that_lost_keeps_no_rows_of_a_circle_that_is_purged() {
 }
 
 #[test]
-fn nor_does_a_move_that_was_rejected() {
+fn a_move_that_was_rejected_keeps_no_rows_of_a_circle_that_is_purged() {
     stage(3, |world, circle| {
         world.let_the_nurse_move_a_secret(circle)?;
         world.remove_the_nurse(circle)?;
@@ -89,7 +79,7 @@ fn nor_does_a_move_that_was_rejected() {
 }
 
 #[test]
-fn nor_does_a_second_move_of_the_same_row_that_lost_because_the_first_was_rejected() {
+fn a_second_move_that_lost_because_the_first_was_rejected_keeps_no_rows_of_a_purged_circle() {
     stage(3, |world, circle| {
         let own = world.team(NURSE)?;
         world.let_the_nurse_move_a_secret(circle)?;
@@ -113,11 +103,11 @@ fn a_purge_wipes_the_free_pages_that_a_savepoint_had_filled() {
         let filler = format!("{many} INSERT INTO patient (text) SELECT hex(zeroblob(1000)) FROM n");
         world.phones[NURSE].offline_until = 0;
         for sql in [&filler, "DELETE FROM patient"] {
-            world.commit(NURSE, |device| Ok(device.execute(sql, &[])?.write))?;
+            world.execute(NURSE, sql)?;
             world.settle()?;
         }
         let undone = format!("SAVEPOINT s; {copy}; ROLLBACK TO s; INSERT INTO patient DEFAULT VALUES");
-        world.commit(NURSE, |device| Ok(device.execute(&undone, &[])?.write))?;
+        world.execute(NURSE, &undone)?;
         world.remove_the_nurse(circle)
     });
 }

@@ -113,17 +113,23 @@ impl World {
             Audience::Store => "INSERT INTO patient DEFAULT VALUES;".to_owned(),
             circle => format!("INSERT INTO note (audience) VALUES ('{circle}');"),
         };
-        let write = self.phones[phone]
-            .device()
-            .execute(&audiences.iter().map(insert).collect::<String>(), &[])?
-            .write;
-        committed(self, phone, write.unwrap(), &[])?;
-        self.go_on(phone, Ok(()))
+        self.execute(phone, &audiences.iter().map(insert).collect::<String>())
     }
 
-    pub fn take_offline(&mut self, phone: usize) {
-        self.phones[phone].offline_until = u64::MAX;
-        self.hang_up(phone);
+    /// Runs SQL that must make a write.
+    pub fn execute(&mut self, phone: usize, sql: &str) -> Checked {
+        self.commit(phone, |device| Ok(device.execute(sql, &[])?.write))
+    }
+
+    /// Makes a write, and tells the checker of it.
+    pub fn commit(
+        &mut self,
+        phone: usize,
+        write: impl FnOnce(&Device) -> circlestore::Result<Option<WriteId>>,
+    ) -> Checked {
+        let id = write(self.phones[phone].device())?.unwrap();
+        committed(self, phone, id, &[])?;
+        self.go_on(phone, Ok(()))
     }
 
     /// The device loses all that it has not synced, and stays offline.

@@ -1,5 +1,7 @@
 //! A member withholds a key from the others, and publishes checkpoints meanwhile.
 
+use std::time::Duration;
+
 use circlestore::{Audience::Store, CircleId, Position, Standing};
 use circlestore_protocol::message::ToDevice;
 
@@ -7,28 +9,42 @@ use super::{
     LIAR, NURSE,
     scene::{FOUNDER, NEVER, SOON, stage_with_checkpoints},
 };
-use crate::{
-    actions::{liar, writes::committed},
-    violation::Checked,
-    world::World,
-};
+use crate::{actions::liar, violation::Checked, world::World};
 
 const GUEST: usize = 3;
 
-impl World {
-    /// A user joins the circle and is removed, so that its next writer opens an epoch.
-    fn close_epoch(&mut self, circle: CircleId, guest: usize) -> Checked {
-        let user = self.user(guest);
-        self.change(FOUNDER, |device| device.add_members(circle, &[user], false))?;
-        self.change(FOUNDER, |device| device.remove_members(circle, &[user]))?;
-        self.let_pass(500)
-    }
+/// A user joins the circle and is removed before `act`, so that the circle's next writer opens an epoch.
+fn stage_with_a_closed_epoch(retention: Duration, act: impl FnOnce(&mut World, CircleId) -> Checked) {
+    stage_with_checkpoints(4, retention, |world, circle| {
+        let guest = world.user(GUEST);
+        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
+        world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
+        world.let_pass(500)?;
+        act(world, circle)
+    });
+}
 
+impl World {
     /// The liar, who gives nobody a good wrap, writes enough for a checkpoint.
     fn let_the_liar_publish(&mut self, circle: CircleId) -> Checked {
         liar::turn(self, LIAR, 0, 4);
         (0..8).try_for_each(|_| self.insert(LIAR, &[circle.into()]))?;
         self.let_pass(1_000)
+    }
+
+    /// The founder adds the guest again, and so opens an epoch that all can read. The liar will publish only bases.
+    fn open_an_epoch_for_all(&mut self, circle: CircleId) -> Checked {
+        self.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
+        let guest = self.user(GUEST);
+        self.change(FOUNDER, |device| device.add_members(circle, &[guest], false))
+    }
+
+    /// A base in that epoch holds the writes of the withheld one.
+    fn let_the_liar_leave_a_base(&mut self, circle: CircleId) -> Checked {
+        self.let_pass(500)?;
+        (0..2).try_for_each(|_| self.let_the_liar_publish(circle))?;
+        self.send_the_liar_away();
+        Ok(())
     }
 
     /// It is back, and honest, when the faults stop.
@@ -40,8 +56,7 @@ impl World {
 
 #[test]
 fn a_manifest_whose_key_is_missing_is_a_bad_key_and_no_bad_checkpoint() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.let_the_liar_publish(circle)?;
         world.send_the_liar_away();
         let new = world.link_to(NURSE)?;
@@ -54,8 +69,7 @@ fn a_manifest_whose_key_is_missing_is_a_bad_key_and_no_bad_checkpoint() {
 
 #[test]
 fn a_write_with_no_verdict_gets_one_when_its_circle_comes_back_by_a_checkpoint() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         [FOUNDER, NURSE].into_iter().for_each(|phone| world.take_offline(phone));
         world.insert(NURSE, &[circle.into()])?;
         world.let_the_liar_publish(circle)?;
@@ -78,16 +92,11 @@ fn a_write_with_no_verdict_gets_one_when_its_circle_comes_back_by_a_checkpoint()
 
 #[test]
 fn a_device_that_waits_for_a_withheld_key_takes_a_later_checkpoint_that_does_without_it() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.let_the_liar_publish(circle)?;
         assert!(world.phones[NURSE].device().status()?.audiences[&circle.into()].error.is_some());
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
+        world.open_an_epoch_for_all(circle)?;
+        world.let_the_liar_leave_a_base(circle)?;
         world.settle()?;
         world.checker.check_healed(NURSE, world.phones[NURSE].device())
     });
@@ -95,18 +104,12 @@ fn a_device_that_waits_for_a_withheld_key_takes_a_later_checkpoint_that_does_wit
 
 #[test]
 fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.let_the_liar_publish(circle)?;
-        // The founder opens an epoch that all can read, and a checkpoint in it holds the writes of the one before.
         world.set_rules(FOUNDER, |rules| rules.load = false);
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
+        world.open_an_epoch_for_all(circle)?;
         world.take_offline(GUEST);
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
+        world.let_the_liar_leave_a_base(circle)?;
         world.phones[GUEST].offline_until = 0;
         world.settle()?;
         assert!(world.has_counted("route: load of a circle by a base"));
@@ -119,17 +122,12 @@ fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
 
 #[test]
 fn a_device_refuses_a_checkpoint_that_a_reset_has_spoiled_although_a_relay_offers_it() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.let_the_liar_publish(circle)?;
         world.set_rules(FOUNDER, |rules| rules.load = false);
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
+        world.open_an_epoch_for_all(circle)?;
         world.take_offline(GUEST);
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
+        world.let_the_liar_leave_a_base(circle)?;
         world.phones[GUEST].offline_until = 0;
         let is_offer = |it: &ToDevice| matches!(it, ToDevice::Offer(it) if it.audience == circle.into());
         let spoiled = world.intercept(GUEST, is_offer)?;
@@ -148,8 +146,7 @@ fn a_device_refuses_a_checkpoint_that_a_reset_has_spoiled_although_a_relay_offer
 
 #[test]
 fn a_reset_spares_the_checkpoint_that_the_log_was_trimmed_for() {
-    stage_with_checkpoints(4, SOON, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(SOON, |world, circle| {
         [FOUNDER, NURSE].into_iter().for_each(|phone| world.take_offline(phone));
         world.let_the_liar_publish(circle)?;
         world.send_the_liar_away();
@@ -165,13 +162,8 @@ fn a_reset_spares_the_checkpoint_that_the_log_was_trimmed_for() {
 #[test]
 fn a_reset_of_the_store_undoes_its_cascades_in_a_circles_checkpoints() {
     stage_with_checkpoints(4, NEVER, |world, circle| {
-        let run = |world: &mut World, phone: usize, sql: &str| {
-            let write = world.phones[phone].device().execute(sql, &[])?.write;
-            committed(world, phone, write.unwrap(), &[])?;
-            world.go_on(phone, Ok(()))
-        };
-        run(world, FOUNDER, "INSERT INTO visit (id) VALUES ('p')")?;
-        run(world, FOUNDER, &format!("INSERT INTO note (audience, visit) VALUES ('{circle}', 'p')"))?;
+        world.execute(FOUNDER, "INSERT INTO visit (id) VALUES ('p')")?;
+        world.execute(FOUNDER, &format!("INSERT INTO note (audience, visit) VALUES ('{circle}', 'p')"))?;
         world.settle()?;
         let guest = world.user(GUEST);
         world.change(GUEST, |device| device.revoke(&[guest], &[]))?;
@@ -180,7 +172,7 @@ fn a_reset_of_the_store_undoes_its_cascades_in_a_circles_checkpoints() {
             .for_each(|it| world.set_rules(it, |rules| rules.first_weight = u64::MAX));
         world.settle()?;
         liar::turn(world, LIAR, 0, 4);
-        run(world, LIAR, "DELETE FROM visit")?;
+        world.execute(LIAR, "DELETE FROM visit")?;
         world.let_the_liar_publish(circle)?;
         world.send_the_liar_away();
         world.change(FOUNDER, |device| device.reset(Store))?;
@@ -193,8 +185,7 @@ fn a_reset_of_the_store_undoes_its_cascades_in_a_circles_checkpoints() {
 
 #[test]
 fn a_loader_of_a_trimmed_circle_asks_for_another_route_before_it_waits_for_a_key() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.let_the_liar_publish(circle)?;
         world.send_the_liar_away();
         let is_offer = |it: &ToDevice| matches!(it, ToDevice::Offer(it) if it.audience == circle.into());
@@ -204,12 +195,8 @@ fn a_loader_of_a_trimmed_circle_asks_for_another_route_before_it_waits_for_a_key
         [new, GUEST].into_iter().for_each(|phone| world.take_offline(phone));
         liar::turn(world, LIAR, 0, 4);
         world.phones[LIAR].offline_until = 0;
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
+        world.open_an_epoch_for_all(circle)?;
+        world.let_the_liar_leave_a_base(circle)?;
 
         world.phones[GUEST].offline_until = 0;
         world.intercept(GUEST, is_offer)?;
@@ -222,16 +209,11 @@ fn a_loader_of_a_trimmed_circle_asks_for_another_route_before_it_waits_for_a_key
 
 #[test]
 fn a_manager_who_got_past_a_withheld_key_can_still_reset_it_for_a_member_who_did_not() {
-    stage_with_checkpoints(4, NEVER, |world, circle| {
-        world.close_epoch(circle, GUEST)?;
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.set_rules(NURSE, |rules| rules.load = false);
         world.let_the_liar_publish(circle)?;
-        world.set_rules(LIAR, |rules| rules.tier_weight = u64::MAX);
-        let guest = world.user(GUEST);
-        world.change(FOUNDER, |device| device.add_members(circle, &[guest], false))?;
-        world.let_pass(500)?;
-        (0..2).try_for_each(|_| world.let_the_liar_publish(circle))?;
-        world.send_the_liar_away();
+        world.open_an_epoch_for_all(circle)?;
+        world.let_the_liar_leave_a_base(circle)?;
         world.settle()?;
         assert_eq!(world.lacking(), [(NURSE, circle.into())]);
         world.change(FOUNDER, |device| device.reset(circle.into()))?;

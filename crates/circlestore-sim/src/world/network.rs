@@ -85,6 +85,18 @@ impl World {
         self.phones[phone].dial_at = now + self.rng.u64(1..100);
     }
 
+    /// The device stays away until its `offline_until` is set again.
+    pub fn take_offline(&mut self, phone: usize) {
+        self.phones[phone].offline_until = u64::MAX;
+        self.hang_up(phone);
+    }
+
+    /// The device's owner goes for good.
+    pub fn retire(&mut self, phone: usize) {
+        self.phones[phone].has_ended = true;
+        self.hang_up(phone);
+    }
+
     /// Closes every connection of a relay that is about to die.
     pub fn sever(&mut self, relay: usize) {
         let now = self.now();
