@@ -51,21 +51,9 @@ signed copies. In the test, `masks = masks - 1` took 10 to 8. The second and the
 | the author looks its own writes up in its outbox | It detects, and other readers still apply both copies. It stays, since only the author knows whom to blame. |
 | each part names its author's last number in that audience, and receipts come with the signed entry | A new greeting. And a trimmed entry cannot be shown, so after a jump the device is back to the relay's word. |
 | a count that is fixed when the write is made | Two copies of a device give one count to different writes, and one of those would be lost. |
-| **ids come in series, one for each opening of the folder, and readers keep each series' latest step** | Chosen. The id is already signed and never changes, so it takes no byte on the wire and believes nothing that a relay says. |
+| ids come in series, one for each opening of the folder, and readers keep each series' latest step | Chosen at the time. The id is already signed and never changes, so it takes no byte on the wire and believes nothing that a relay says. |
 
-The steps are kept with the [authors' numbers](authors-numbers.md), and so reach every reader by the same routes. A second
-copy loses as `Malformed` and accuses nobody, because a member can make one by herself.
-
-The price is a second row to update for each part, and a record for each series that is never dropped: 30,000 series of
-3,000 authors take 295,889 bytes of a base. Keeping only an author's latest few would let a relay put a copy behind enough
-others. The next id is also the one piece of state that a copy of a running process repeats, which
-[security.md](../docs/security.md#limits) lists as a limit.
-
-A write can also come behind a later one of its series with no copy: one copy of a device rejects it, and another sends
-it. So a circle's part follows the store's verdict where there is one, and a writer withdraws a spanning write that it sees has been passed.
-
-It broke the staged test of a stale checkpoint: its liar took the true numbers from a closing run, which does not have the
-series, so the loader saw through it. The liar now works both out from the log.
+That was 0ab29d9. It grew without bound and could cost an honest user a write, so [serials](serials.md) have replaced it.
 
 ## Wrong guesses
 

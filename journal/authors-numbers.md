@@ -32,6 +32,8 @@ random 8-byte id, and a chunk stores an integer as the difference from the one a
 | a base | 30,000 | 71,289 |
 | a small tier | 1,000 of those | 3,832 |
 
+[Serials](serials.md) have since put two more integers beside each number.
+
 ## What it broke
 
 The staged test of a stale checkpoint stopped working, because the loader now saw through old chunks by their numbers,

@@ -68,12 +68,22 @@ pub struct Composer<'a> {
 
 impl Composer<'_> {
     /// Seals and signs a write. `parts` are in the order of their audiences.
-    pub fn write(&self, stamp: Stamp, withdrawn: bool, parts: &[Plain]) -> Result<Submission, Unready> {
-        self.write_as(stamp, if withdrawn { Kind::Withdrawn } else { Kind::Changes }, parts)
+    pub fn write(
+        &self,
+        stamp: Stamp,
+        serial: u64,
+        withdrawn: bool,
+        parts: &[Plain],
+    ) -> Result<Submission, Unready> {
+        self.seal(stamp, serial, if withdrawn { Kind::Withdrawn } else { Kind::Changes }, parts)
     }
 
-    /// Seals and signs a write of any kind.
+    /// Seals and signs a pin, a manifest or a dispute.
     pub fn write_as(&self, stamp: Stamp, kind: Kind, parts: &[Plain]) -> Result<Submission, Unready> {
+        self.seal(stamp, 0, kind, parts)
+    }
+
+    fn seal(&self, stamp: Stamp, serial: u64, kind: Kind, parts: &[Plain]) -> Result<Submission, Unready> {
         let author = self.identity.id();
         if parts.iter().any(|part| self.rosters.access(author, part.audience, Rosters::NOW).is_none()) {
             return Err(Denial::from(Rejection::AccessLost).into());
@@ -90,7 +100,7 @@ impl Composer<'_> {
             slots.push(Slot::Shown(Part { audience, epoch, guard, seen, sealed }));
         }
         let in_store = parts.first().is_some_and(|part| part.audience == Audience::Store);
-        Ok(self.sign(stamp, Body::Write(Write { kind, in_store, slots }), Vec::new()))
+        Ok(self.sign(stamp, Body::Write(Write { kind, serial, in_store, slots }), Vec::new()))
     }
 
     /// Builds, decides and signs a roster change, with its wraps.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AudienceKey, Change, Denial, DeviceId, Epoch, Hash, Head, Identity, Manifest, Position,
-    PublicKeys, RosterChange, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require, limits,
+    PublicKeys, RosterChange, SerialProof, Signature, StoreId, Wrap, WriteId, codec::digest, denial::require,
+    limits, serial,
 };
 
 /// Where an entry stands among those of its device.
@@ -100,6 +101,9 @@ impl Kind {
 pub struct Write {
     /// What it is for.
     pub kind: Kind,
+    /// Higher than that of its device's earlier writes, however often either is signed: see [`SerialProof`].
+    /// It counts only if the write [has changes](Self::has_changes).
+    pub serial: u64,
     /// Whether the first slot is the store's, so that a relay cannot pass it off as some circle's.
     pub in_store: bool,
     /// One slot for each audience, in the audiences' order.
@@ -143,6 +147,7 @@ impl Write {
                 .is_none_or(|part| (part.audience == Audience::Store) == (index == 0 && self.in_store))
         };
         let holds = (1..=limits::PARTS).contains(&self.slots.len())
+            && self.serial <= serial::HIGHEST
             && self.slots.iter().enumerate().all(in_place)
             && self.parts().is_sorted_by(|a, b| a.audience < b.audience);
         require(holds && (self.has_changes() || !self.is_spanning()), Denial::Invalid)?;
@@ -176,20 +181,21 @@ impl Entry {
     /// Signs a body.
     pub fn sign(store: StoreId, identity: &Identity, stamp: Stamp, body: Body) -> Self {
         let mut entry = Self { author: identity.id(), stamp, body, signature: Signature::default() };
-        entry.signature = identity.sign(entry.signed_digest(store));
+        entry.signature = identity.sign(entry.signed(store).0);
         entry
     }
 
     /// Checks the shape and the signature. [`crate::Rosters`] says which keys to use, and checks again that they were.
     pub fn verify(self, store: StoreId, signer: PublicKeys) -> Result<VerifiedEntry, Denial> {
         self.write().map_or(Ok(()), Write::check_shape)?;
-        require(signer.signed(self.signed_digest(store), self.signature), Denial::BadSignature)?;
-        Ok(self.trust(store, signer))
+        let entry = self.trust(store, signer);
+        require(signer.signed(entry.digest, entry.signature), Denial::BadSignature).map(|()| entry)
     }
 
     /// Skips the signature, for an entry from storage or a peer that the caller trusts to have verified it.
     pub fn trust(self, store: StoreId, signer: PublicKeys) -> VerifiedEntry {
-        VerifiedEntry { digest: self.signed_digest(store), entry: self, signer, voucher: None }
+        let (digest, serial_proof) = self.signed(store);
+        VerifiedEntry { entry: self, signer, digest, serial_proof, voucher: None }
     }
 
     /// The write, if it is one.
@@ -216,20 +222,20 @@ impl Entry {
             _ => Slot::Hidden(slot.hash()),
         };
         let slots = write.slots.iter().map(show).collect();
-        Self {
-            body: Body::Write(Write { kind: write.kind.clone(), in_store: write.in_store, slots }),
-            ..*self
-        }
+        Self { body: Body::Write(Write { kind: write.kind.clone(), slots, ..*write }), ..*self }
     }
 
-    fn signed_digest(&self, store: StoreId) -> Hash {
-        let header = (store, self.author, self.stamp);
+    /// What the signature is over, and the proof of its serial if that counts.
+    fn signed(&self, store: StoreId) -> (Hash, Option<SerialProof>) {
+        let Self { author, stamp, signature, .. } = *self;
         match &self.body {
             Body::Write(write) => {
                 let parts: Vec<_> = write.slots.iter().map(Slot::hash).collect();
-                digest("write", &(header, &write.kind, write.in_store, parts))
+                let rest = digest("rest of a write", &(stamp, &write.kind, write.in_store, parts));
+                let proof = SerialProof { id: stamp.id, serial: write.serial, rest, signature };
+                (proof.signed_digest(store, author), write.has_changes().then_some(proof))
             }
-            Body::Roster(change) => digest("roster change", &(header, change)),
+            Body::Roster(change) => (digest("roster change", &((store, author, stamp), change)), None),
         }
     }
 }
@@ -240,6 +246,7 @@ pub struct VerifiedEntry {
     entry: Entry,
     signer: PublicKeys,
     digest: Hash,
+    serial_proof: Option<SerialProof>,
     /// For a join: the keys of a code that are known to have signed its proof.
     voucher: Option<Box<PublicKeys>>,
 }
@@ -253,6 +260,11 @@ impl VerifiedEntry {
     /// What was signed. It is the same in every reader's copy.
     pub fn digest(&self) -> Hash {
         self.digest
+    }
+
+    /// For a write with changes: what shows another copy of its device that the serial is taken.
+    pub fn serial_proof(&self) -> Option<SerialProof> {
+        self.serial_proof
     }
 
     /// Opens one of its parts. With the key that the roster commits to, `None` means that the author sealed garbage.

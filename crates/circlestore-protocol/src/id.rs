@@ -56,8 +56,7 @@ id!(
     DeviceId, 8
 );
 id!(
-    /// One write or roster change among those of its device. It survives re-sealing. A write's is one of a
-    /// [series](WriteId::series).
+    /// One write or roster change among those of its device. It is random, and survives re-sealing.
     WriteId, 8
 );
 id!(

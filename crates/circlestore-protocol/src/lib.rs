@@ -45,7 +45,7 @@ pub mod limits;
 pub mod message;
 mod numbers;
 mod roster;
-mod series;
+mod serial;
 mod short_forms;
 
 pub use chain::{Chain, Head};
@@ -60,6 +60,7 @@ pub use id::*;
 pub use identity::{Identity, PublicKeys, Signature};
 pub use key::{AudienceKey, Purpose, Sealed, Wrap};
 pub use keyring::Keyring;
-pub use numbers::{Counter, Numbers};
+pub use numbers::{Numbers, Tally};
 pub use rand_core::{self, CryptoRng};
 pub use roster::*;
+pub use serial::SerialProof;

@@ -19,12 +19,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, CircleId, Denial, Entry, Hash, Offer, Position, PublicKeys, Signature, Stamp, StoreId,
-    Submission, Terms, Wrap, WriteId, codec::digest,
+    Audience, CircleId, Denial, Entry, Hash, Offer, Position, PublicKeys, SerialProof, Signature, Stamp,
+    StoreId, Submission, Terms, Wrap, WriteId, codec::digest,
 };
 
 /// The version of these messages.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// A position, with the start of the relay's hash of the whole log up to it.
 ///
@@ -218,6 +218,8 @@ pub enum Refusal {
     /// A reset would spoil the checkpoints that stand in for what the relay has trimmed. It may give up only epochs
     /// that began after this position.
     Trimmed(Position),
+    /// The log has this write of the same device, whose serial is as high.
+    SerialTaken(SerialProof),
 }
 
 impl From<Denial> for Refusal {

@@ -1,40 +1,40 @@
-//! How far each author's numbers and series have come in one audience, by which a reader knows a write that a relay repeats.
+//! How far each author has come in one audience, by which a reader knows a write that a relay repeats.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Hash, Position, Rosters, WriteId, codec::digest};
+use crate::{DeviceId, Entry, Hash, Position, Rosters, codec::digest};
 
 /// An author is named by the position at which it [enrolled](Rosters::enrolment). Those are dense where ids are random,
 /// so in a checkpoint each takes about a byte and not eight.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Numbers(BTreeMap<(Position, Counter), u64>);
+pub struct Numbers(BTreeMap<Position, Tally>);
 
-/// Something of an author's that rises from write to write.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Counter(pub u64);
+/// What one audience has had from one author.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The number of the latest entry.
+    pub number: u64,
+    /// The [serial](crate::Write::serial) of the latest write with changes.
+    pub serial: u64,
+    /// How many writes with changes. An author that has jumped tells by this whether all of its own are there.
+    pub writes: u64,
+}
 
-impl Counter {
-    /// The number in its stamps.
-    pub const NUMBER: Self = Self(0);
-
-    /// The step of the series that this id is in.
-    pub fn of_series(id: WriteId) -> Self {
-        Self(id.series() + 1)
+impl Tally {
+    /// What this entry adds.
+    pub fn of(entry: &Entry) -> Self {
+        let serial = entry.write().filter(|write| write.has_changes()).map(|write| write.serial);
+        Self { number: entry.stamp.number, serial: serial.unwrap_or(0), writes: serial.is_some().into() }
     }
 }
 
 impl Numbers {
     /// Takes an author's next write.
-    pub fn note(&mut self, enrolment: Position, number: u64) {
-        self.0.insert((enrolment, Counter::NUMBER), number);
-    }
-
-    /// Takes the id of a write that has changes.
-    pub fn note_id(&mut self, enrolment: Position, id: WriteId) {
-        let step = self.0.entry((enrolment, Counter::of_series(id))).or_default();
-        *step = id.step().max(*step);
+    pub fn note(&mut self, enrolment: Position, next: Tally) {
+        let tally = self.0.entry(enrolment).or_default();
+        *tally = Tally { serial: tally.serial.max(next.serial), writes: tally.writes + next.writes, ..next };
     }
 
     /// A hash of them all.
@@ -43,9 +43,9 @@ impl Numbers {
     }
 }
 
-impl FromIterator<((Position, Counter), u64)> for Numbers {
-    fn from_iter<I: IntoIterator<Item = ((Position, Counter), u64)>>(numbers: I) -> Self {
-        Self(numbers.into_iter().collect())
+impl FromIterator<(Position, Tally)> for Numbers {
+    fn from_iter<I: IntoIterator<Item = (Position, Tally)>>(tallies: I) -> Self {
+        Self(tallies.into_iter().collect())
     }
 }
 

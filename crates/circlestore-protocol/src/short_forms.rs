@@ -21,6 +21,7 @@ enum Form<'a> {
 
 #[derive(Serialize, Deserialize)]
 struct Lone {
+    serial: u64,
     epoch: Epoch,
     seen: Head,
     sealed: Bytes,
@@ -31,7 +32,7 @@ impl Form<'_> {
         let [Slot::Shown(Part { audience, epoch, guard: None, seen, sealed })] = &write.slots[..] else {
             return None;
         };
-        let lone = Lone { epoch: *epoch, seen: *seen, sealed: sealed.clone() };
+        let lone = Lone { serial: write.serial, epoch: *epoch, seen: *seen, sealed: sealed.clone() };
         match (&write.kind, write.in_store, audience) {
             (Kind::Changes, true, Audience::Store) => Some(Self::ToStore(lone)),
             (Kind::Changes, false, Audience::Circle(circle)) => Some(Self::ToCircle(*circle, lone)),
@@ -42,9 +43,9 @@ impl Form<'_> {
 
 impl Lone {
     fn into_body(self, audience: Audience) -> Body {
-        let Self { epoch, seen, sealed } = self;
+        let Self { serial, epoch, seen, sealed } = self;
         let slots = vec![Slot::Shown(Part { audience, epoch, guard: None, seen, sealed })];
-        Body::Write(Write { kind: Kind::Changes, in_store: audience == Audience::Store, slots })
+        Body::Write(Write { kind: Kind::Changes, serial, in_store: audience == Audience::Store, slots })
     }
 }
 

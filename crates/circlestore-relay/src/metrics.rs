@@ -81,6 +81,7 @@ impl Metrics {
             Refusal::Denied(denial) => format!("{denial:?}"),
             Refusal::Busy { .. } => "Busy".into(),
             Refusal::Trimmed(_) => "Trimmed".into(),
+            Refusal::SerialTaken(_) => "SerialTaken".into(),
             other => format!("{other:?}"),
         };
         self.refused.get_or_create(&[("reason", reason)]).inc();

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chain, Denial, DeviceId, Position, Rosters, StoreId, VerifiedEntry, WriteId, message::Receipt,
+    Audience, Chain, Denial, DeviceId, Position, Rosters, SerialProof, StoreId, VerifiedEntry, WriteId,
+    message::Receipt,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use crate::{
 
 /// How many of a store's latest entries a retry is recognised among, beside each device's last.
 const REMEMBERED: usize = 32_768;
-const SNAPSHOT: &str = "circlestore 2 relay snapshot";
+const SNAPSHOT: &str = "circlestore 3 relay snapshot";
 
 /// The state of one store after some prefix of its log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -26,6 +27,7 @@ pub(crate) struct LogState {
     rosters: Rosters,
     chains: BTreeMap<Audience, Chain>,
     last: BTreeMap<DeviceId, Receipt>,
+    last_serials: BTreeMap<DeviceId, SerialProof>,
     catalogue: Catalogue,
     #[serde(skip)]
     recent: Recent,
@@ -39,8 +41,16 @@ struct Recent {
 
 impl LogState {
     pub fn new(store: StoreId) -> Self {
-        let (chains, last, catalogue, recent) = Default::default();
-        Self { tip: Tip::default(), rosters: Rosters::new(store), chains, last, catalogue, recent }
+        let (chains, last, last_serials, catalogue, recent) = Default::default();
+        Self {
+            tip: Tip::default(),
+            rosters: Rosters::new(store),
+            chains,
+            last,
+            last_serials,
+            catalogue,
+            recent,
+        }
     }
 
     pub fn tip(&self) -> Tip {
@@ -68,6 +78,11 @@ impl LogState {
     /// A device's latest entry.
     pub fn last(&self, device: DeviceId) -> Option<Receipt> {
         self.last.get(&device).copied()
+    }
+
+    /// A device's latest write with changes.
+    pub fn last_serial(&self, device: DeviceId) -> Option<SerialProof> {
+        self.last_serials.get(&device).copied()
     }
 
     /// An entry that is in the log, if it is still remembered.
@@ -130,6 +145,7 @@ impl LogState {
         }
         let receipt = Receipt { stamp: entry.stamp, position };
         self.last.insert(entry.author, receipt);
+        self.last_serials.extend(entry.serial_proof().map(|proof| (entry.author, proof)));
         self.recent.remember(entry.author, receipt);
         Ok(())
     }

@@ -118,6 +118,7 @@ pub const REQUIRED: &[&str] = &[
     "refused: InviteEnded",
     "refused: NotPermitted",
     "refused: OutOfOrder",
+    "refused: SerialTaken",
     "refused: Stale",
     "refused: Superseded",
     "refused: a write in a closed epoch",

@@ -100,8 +100,8 @@ impl Device {
 
     /// Puts something in the outbox, durably and under a new id, and wakes whoever is syncing.
     pub(crate) fn enqueue<T>(&self, work: impl FnOnce(&mut Database, WriteId) -> Result<T>) -> Result<T> {
+        let id = WriteId(self.random().bytes());
         let mut locked = self.lock();
-        let id = locked.outbox.next_id(self.random().bytes());
         let result = locked.write(Durability::Durable, |database| {
             let result = work(database, id)?;
             database.leave_receipt(self.1.as_deref(), id).map(|()| result)

@@ -45,7 +45,7 @@ impl OpenTransaction {
     /// unless it changed no row.
     pub fn commit(self, ticket: Option<&Ticket>) -> Result<Option<WriteId>> {
         let Self { device, mut database } = self;
-        let id = database.0.outbox.next_id(device.random().bytes());
+        let id = WriteId(device.random().bytes());
         let write = database.0.finish(|database| {
             let write = database.queue_write(device.id(), id)?;
             database.leave_receipt(write.and(ticket), id).map(|()| write)

@@ -25,7 +25,12 @@ impl Log {
         let sealed = bytes::Bytes::from(vec![7; bytes]);
         let part =
             Part { audience: Audience::Store, epoch: Epoch(0), guard: None, seen: Head::default(), sealed };
-        let body = Body::Write(Write { kind: Kind::Changes, in_store: true, slots: vec![Slot::Shown(part)] });
+        let body = Body::Write(Write {
+            kind: Kind::Changes,
+            serial: 1,
+            in_store: true,
+            slots: vec![Slot::Shown(part)],
+        });
         let entry = Entry {
             author: DeviceId([1; 8]),
             stamp: Stamp::default(),

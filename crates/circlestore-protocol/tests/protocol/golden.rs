@@ -67,6 +67,9 @@ fn vectors() -> String {
         refused(Denial::Invalid.into()),
         refused(Refusal::Busy { retry_ms: 25 }),
         refused(Refusal::MayNotCreate),
+        refused(Refusal::SerialTaken(
+            write.clone().trust(store, Identity::from_seed([0; 32]).keys()).serial_proof().unwrap(),
+        )),
         ToDevice::History(History {
             circle,
             after: Position(1),

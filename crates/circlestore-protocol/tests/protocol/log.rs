@@ -118,7 +118,10 @@ impl Log {
     pub fn write(&mut self, who: usize, audiences: &[Audience]) -> Entry {
         let plain = |&audience| Plain { audience, guard: None, seen: Head::default(), body: b"a row".into() };
         let (composer, stamp, _) = self.composing(who);
-        composer.write(stamp, false, &audiences.iter().map(plain).collect::<Vec<_>>()).unwrap().entry
+        composer
+            .write(stamp, stamp.number, false, &audiences.iter().map(plain).collect::<Vec<_>>())
+            .unwrap()
+            .entry
     }
 
     /// The same change, altered and signed by `who`.

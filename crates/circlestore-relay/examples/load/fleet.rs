@@ -42,7 +42,8 @@ impl Fleet {
         member.stamp = member.stamp.followed_by(WriteId(id.to_le_bytes()));
         let audience = if rand::random() { Audience::Store } else { member.circle.into() };
         let part = Plain { audience, guard: None, seen: Head::default(), body: vec![0; 100] };
-        let submission = self.composer(&member.identity).write(member.stamp, false, &[part]);
+        let submission =
+            self.composer(&member.identity).write(member.stamp, member.stamp.number, false, &[part]);
         encode(&ToRelay::Submit { attempt: 0, submission: submission.unwrap() })
     }
 

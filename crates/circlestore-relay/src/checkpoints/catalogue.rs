@@ -9,7 +9,7 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Chain, Denial, DeviceId, Hash, Kind, Manifest, Numbers, Position, Rosters, message::Mark,
+    Audience, Chain, Denial, DeviceId, Hash, Kind, Manifest, Numbers, Position, Rosters, Tally, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -132,11 +132,9 @@ impl Catalogue {
             let shelf = self.shelves.entry(part.audience).or_insert_with(first);
             shelf.extent.writes += 1;
             shelf.extent.sealed_bytes += part.sealed.len() as u64;
-            shelf.numbers.note(rosters.enrolment(author), record.entry.stamp.number);
+            shelf.numbers.note(rosters.enrolment(author), Tally::of(&record.entry));
             match &write.kind {
-                Kind::Changes | Kind::Withdrawn => {
-                    shelf.numbers.note_id(rosters.enrolment(author), record.entry.stamp.id)
-                }
+                Kind::Changes | Kind::Withdrawn => {}
                 Kind::Pin => {
                     let chain = chains.get(&part.audience).map(Chain::digest).unwrap_or_default();
                     let (through, numbers) = (record.tip().mark(), shelf.numbers.digest());

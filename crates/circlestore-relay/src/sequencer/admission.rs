@@ -84,6 +84,7 @@ impl Admission {
         }
         require(encoded_len(&*entry) <= limits::ENTRY_BYTES, Denial::Invalid)?;
         self.check_order(&entry)?;
+        self.check_serial(&entry)?;
         if let Some(wait) = self.inflow.wait(cost, moment.now) {
             return Err(Refusal::Busy { retry_ms: millis(wait) });
         }
@@ -115,6 +116,14 @@ impl Admission {
     fn check_order(&self, entry: &VerifiedEntry) -> Result<(), Denial> {
         let last = self.state.last(entry.author).map(|last| last.stamp).unwrap_or_default();
         require(entry.stamp == last.followed_by(entry.stamp.id), Denial::OutOfOrder)
+    }
+
+    fn check_serial(&self, entry: &VerifiedEntry) -> Result<(), Refusal> {
+        match (entry.serial_proof(), self.state.last_serial(entry.author)) {
+            (Some(next), _) if next.serial == 0 => Err(Denial::Invalid.into()),
+            (Some(next), Some(last)) if next.serial <= last.serial => Err(Refusal::SerialTaken(last)),
+            _ => Ok(()),
+        }
     }
 
     fn check_write(&mut self, entry: &VerifiedEntry, write: &Write, now: Duration) -> Result<(), Refusal> {

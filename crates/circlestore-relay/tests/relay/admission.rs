@@ -42,6 +42,25 @@ fn a_restored_device_that_reuses_a_number_is_refused_and_so_is_all_behind_it() {
 }
 
 #[test]
+fn a_write_whose_serial_is_taken_is_refused_with_its_devices_signature_on_the_other() {
+    let mut world = World::new();
+    let taken = world[ADA].write(&[STORE]);
+    let head = world.submit(ADA, &taken).unwrap();
+    let write = world[ADA].write(&[STORE]);
+    let with_serial =
+        |world: &World, serial| world[ADA].forge(write.clone(), |entry| write_of(entry).serial = serial);
+    let serial = taken.entry.write().unwrap().serial;
+    let refusal = world.submit(ADA, &with_serial(&world, serial));
+    let Err(Refusal::SerialTaken(proof)) = refusal else { panic!("{refusal:?}") };
+    assert_eq!((proof.id, proof.serial), (taken.entry.stamp.id, serial));
+    // No reader could store the second.
+    for impossible in [0, 1 << 63] {
+        assert_eq!(world.submit(ADA, &with_serial(&world, impossible)), denied(Denial::Invalid));
+    }
+    assert_eq!(world.head(), head);
+}
+
+#[test]
 fn an_entry_that_skips_a_number_is_refused() {
     let mut world = World::new();
     let write = world[ADA].write(&[STORE]);

@@ -119,7 +119,7 @@ impl Device {
             body: vec![1; bytes],
         };
         let parts: Vec<_> = audiences.iter().map(plain).collect();
-        self.build(|composer, stamp| composer.write(stamp, false, &parts))
+        self.build(|composer, stamp| composer.write(stamp, stamp.number, false, &parts))
     }
 
     pub fn write_as(&mut self, kind: Kind, audience: Audience) -> Submission {

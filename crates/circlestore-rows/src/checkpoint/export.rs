@@ -309,8 +309,8 @@ const RESOLVED: &str = "SELECT position, resolved \
     ORDER BY position, resolved";
 const LOST: &str = "SELECT position, 0, device, write, loss \
     FROM circlestore__lost WHERE audience = ?1 AND position > ?2 AND position <= ?4 ORDER BY position";
-const NUMBERS: &str = "SELECT author, counter, number \
-    FROM circlestore__numbers WHERE audience = ?1 AND (author, counter) > (?2, ?3) AND position > ?4 \
-    ORDER BY author, counter";
+/// The serial is near the number, so their difference compresses well.
+const NUMBERS: &str = "SELECT author, 0, number, number - serial, writes \
+    FROM circlestore__numbers WHERE audience = ?1 AND author > ?2 AND position > ?4 ORDER BY author";
 const LEDGER: &str = "SELECT position, ordinal, body \
     FROM circlestore__ledger WHERE (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";

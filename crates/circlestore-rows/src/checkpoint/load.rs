@@ -3,7 +3,7 @@
 //! The digest's check comes last, and a dishonest publisher can state any digest. So a record is refused here
 //! if holding it could later stop the fold: a wrong type, a position from the future, a broken constraint.
 
-use circlestore_protocol::{Audience, Counter, Position};
+use circlestore_protocol::{Audience, Position};
 use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 
@@ -99,10 +99,10 @@ impl Load {
                 values.insert(0, self.audience.to_string().into());
                 conflicts::insert(&rows.connection, self.place(), &values, rows.digests.of(self.audience))
             }
-            (Section::Numbers, [Integer(number)]) => rows.load_number(
+            (Section::Numbers, &[Integer(number), Integer(lag), Integer(writes)]) => rows.load_tally(
                 self.audience,
-                (position, Counter(ordinal.cast_unsigned())),
-                *number,
+                position,
+                [number, number.wrapping_sub(lag), writes],
                 self.through,
             ),
             (Section::Resolved, []) => {

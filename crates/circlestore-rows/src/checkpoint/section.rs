@@ -24,7 +24,7 @@ pub(super) enum Section {
     Resolved,
     /// A device, a write and a loss.
     Lost,
-    /// How far one of an author's counters has come. Its position is where the author enrolled, its ordinal the counter.
+    /// An author's number, by how much its serial is lower, and its writes. Its position is where the author enrolled.
     Numbers,
     /// The body of a page.
     Ledger,

@@ -1,100 +1,65 @@
-//! The number of each author's latest write in each audience, and the latest step of each of its series. Checkpoints
-//! carry them, so that a device which has jumped still knows a write that a relay repeats.
+//! Each author's [`Tally`] in each audience. Checkpoints carry them, so that a device which has jumped still knows a write
+//! that a relay repeats.
 //!
 //! They are no part of the digest, which would cost every write two more hashes. A relay states theirs instead.
 
-use circlestore_protocol::{Audience, Counter, Numbers, Position, WriteId};
-use rusqlite::OptionalExtension;
+use circlestore_protocol::{Audience, Numbers, Position, Tally};
+use rusqlite::{OptionalExtension, Row};
 
 use super::{position_at, sql};
 use crate::{Result, Rows};
 
 impl Rows {
     /// Notes the write at `position`, by the author that enrolled at `author`. False, and nothing changes, unless its
-    /// number is higher than that of the author's last in the audience.
+    /// number is higher than that of the author's last in the audience, and its serial too if it has changes.
     pub fn count_write(
         &self,
         audience: Audience,
         author: Position,
-        number: u64,
+        write: Tally,
         position: Position,
     ) -> Result<bool> {
-        self.raise(audience, (author, Counter::NUMBER), number, position)
+        let mut raise = self.connection.prepare_cached(
+            "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5, ?6) \
+             ON CONFLICT DO UPDATE SET number = ?3, serial = max(serial, ?4), writes = writes + ?5, position = ?6 \
+             WHERE number < ?3 AND (serial < ?4 OR ?5 = 0)",
+        )?;
+        let [number, serial, writes] = [write.number, write.serial, write.writes].map(u64::cast_signed);
+        Ok(raise.execute((audience.to_string(), sql(author), number, serial, writes, sql(position)))? > 0)
     }
 
-    /// Notes that write's id. False, and nothing changes, if the audience has had it, or a later one of its series.
-    pub fn count_id(
-        &self,
-        audience: Audience,
-        author: Position,
-        id: WriteId,
-        position: Position,
-    ) -> Result<bool> {
-        self.raise(audience, (author, Counter::of_series(id)), id.step(), position)
-    }
-
-    /// The number of the author's latest write in the audience, or 0.
-    pub fn last_number(&self, audience: Audience, author: Position) -> Result<u64> {
-        Ok(self.counted(audience, (author, Counter::NUMBER))?.unwrap_or(0))
-    }
-
-    /// Whether [`Self::count_id`] would say false.
-    pub fn is_past_id(&self, audience: Audience, author: Position, id: WriteId) -> Result<bool> {
-        Ok(self.counted(audience, (author, Counter::of_series(id)))? >= Some(id.step()))
+    /// What the audience has had from the author.
+    pub fn tally(&self, audience: Audience, author: Position) -> Result<Tally> {
+        let select =
+            "SELECT number, serial, writes FROM circlestore__numbers WHERE audience = ? AND author = ?";
+        let mut select = self.connection.prepare_cached(select)?;
+        Ok(select.query_row((audience.to_string(), sql(author)), read_tally).optional()?.unwrap_or_default())
     }
 
     /// Those of all the audience's authors.
     pub fn numbers(&self, audience: Audience) -> Result<Numbers> {
-        let select = "SELECT author, counter, number FROM circlestore__numbers WHERE audience = ?";
+        let select = "SELECT number, serial, writes, author FROM circlestore__numbers WHERE audience = ?";
         let mut select = self.connection.prepare_cached(select)?;
-        let read = |row: &rusqlite::Row<'_>| {
-            let unsigned = |column| row.get(column).map(i64::cast_unsigned);
-            Ok(((position_at(row, 0)?, Counter(unsigned(1)?)), unsigned(2)?))
-        };
+        let read = |row: &Row<'_>| Ok((position_at(row, 3)?, read_tally(row)?));
         Ok(select.query_map([audience.to_string()], read)?.collect::<Result<_, _>>()?)
     }
 
     /// Takes the word of a checkpoint that leads to `through`.
-    pub(crate) fn load_number(
+    pub(crate) fn load_tally(
         &self,
         audience: Audience,
-        (author, counter): (Position, Counter),
-        number: i64,
+        author: Position,
+        [number, serial, writes]: [i64; 3],
         through: Position,
     ) -> Result<()> {
         let mut replace =
-            self.connection.prepare_cached("REPLACE INTO circlestore__numbers VALUES (?, ?, ?, ?, ?)")?;
-        replace.execute((
-            audience.to_string(),
-            sql(author),
-            counter.0.cast_signed(),
-            number,
-            sql(through),
-        ))?;
+            self.connection.prepare_cached("REPLACE INTO circlestore__numbers VALUES (?, ?, ?, ?, ?, ?)")?;
+        replace.execute((audience.to_string(), sql(author), number, serial, writes, sql(through)))?;
         Ok(())
     }
+}
 
-    fn raise(
-        &self,
-        audience: Audience,
-        (author, counter): (Position, Counter),
-        to: u64,
-        position: Position,
-    ) -> Result<bool> {
-        let mut raise = self.connection.prepare_cached(
-            "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5) \
-             ON CONFLICT DO UPDATE SET number = ?4, position = ?5 WHERE number < ?4",
-        )?;
-        let row =
-            (audience.to_string(), sql(author), counter.0.cast_signed(), to.cast_signed(), sql(position));
-        Ok(raise.execute(row)? > 0)
-    }
-
-    fn counted(&self, audience: Audience, (author, counter): (Position, Counter)) -> Result<Option<u64>> {
-        let select =
-            "SELECT number FROM circlestore__numbers WHERE audience = ? AND author = ? AND counter = ?";
-        let key = (audience.to_string(), sql(author), counter.0.cast_signed());
-        let number = self.connection.prepare_cached(select)?.query_row(key, |row| row.get(0)).optional()?;
-        Ok(number.map(i64::cast_unsigned))
-    }
+fn read_tally(row: &Row<'_>) -> rusqlite::Result<Tally> {
+    let unsigned = |column| row.get(column).map(i64::cast_unsigned);
+    Ok(Tally { number: unsigned(0)?, serial: unsigned(1)?, writes: unsigned(2)? })
 }

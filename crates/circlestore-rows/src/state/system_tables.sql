@@ -46,14 +46,15 @@ CREATE TABLE IF NOT EXISTS circlestore__lost (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS circlestore__lost_by_write ON circlestore__lost (audience, device, write);
 
--- How far each of an author's counters has come, and a position by which it had. An author is named by where it enrolled.
+-- What an audience has had from each author, and a position by which it had. An author is named by where it enrolled.
 CREATE TABLE IF NOT EXISTS circlestore__numbers (
   audience TEXT NOT NULL,
   author   INTEGER NOT NULL,
-  counter  INTEGER NOT NULL,
   number   INTEGER NOT NULL,
+  serial   INTEGER NOT NULL,
+  writes   INTEGER NOT NULL,
   position INTEGER NOT NULL,
-  PRIMARY KEY (audience, author, counter)
+  PRIMARY KEY (audience, author)
 ) WITHOUT ROWID;
 
 -- The version of each row of the tables that keep them, under its key in sorting order.

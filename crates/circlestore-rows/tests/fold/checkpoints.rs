@@ -1,6 +1,6 @@
 //! Exports and imports, one behaviour at a time.
 
-use circlestore_protocol::{Audience, Position, WriteId};
+use circlestore_protocol::{Audience, Position, Tally};
 use circlestore_rows::{Export, ImportMode, Step, Value};
 
 use crate::{
@@ -146,13 +146,20 @@ fn a_tier_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
         rng.shuffle(&mut everyone);
         keeper.position.0 += 100_000;
         for &author in &everyone[..authors] {
-            let number = keeper.rows.last_number(STORE, author).unwrap() + rng.u64(1..10_000);
-            assert!(keeper.rows.count_write(STORE, author, number, keeper.position).unwrap());
-            assert!(!keeper.rows.count_write(STORE, author, number, keeper.position).unwrap());
+            let (last, made) = (keeper.rows.tally(STORE, author).unwrap(), rng.u64(1..10_000));
+            let next = Tally {
+                number: last.number + made + rng.u64(..20),
+                serial: last.serial + made,
+                writes: rng.u64(1..=made),
+            };
+            let count = |write| keeper.rows.count_write(STORE, author, write, keeper.position).unwrap();
+            assert!(count(next));
+            assert!(!count(Tally { number: next.number + 1, ..next }));
+            assert!(!count(Tally { serial: next.serial + 1, ..next }));
         }
         let cover = keeper.publish(STORE, from);
         let bytes: usize = cover.runs.iter().flatten().map(Vec::len).sum();
-        assert!(bytes < 4 * authors + 1000);
+        assert!(bytes < 7 * authors + 1000);
         cover
     };
     let base = publish(&mut keeper, 30_000, None);
@@ -160,21 +167,4 @@ fn a_tier_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
     let mut device = Device::blank(&[]);
     device.load(&base.then(&tier), ImportMode::Install).unwrap();
     assert_eq!(device.rows.numbers(STORE).unwrap(), keeper.rows.numbers(STORE).unwrap());
-}
-
-#[test]
-fn a_checkpoint_carries_every_series_at_a_few_bytes_each() {
-    let (mut keeper, mut rng) = (larkspur(&[]).0, fastrand::Rng::with_seed(1));
-    keeper.position.0 += 100_000;
-    let writes: Vec<_> =
-        (0..30_000).map(|it| (Position(1 + it / 10), WriteId(rng.u64(..).to_be_bytes()))).collect();
-    for &(author, id) in &writes {
-        assert!(keeper.rows.count_id(STORE, author, id, keeper.position).unwrap());
-    }
-    let base = keeper.publish(STORE, None);
-    let bytes: usize = base.runs.iter().flatten().map(Vec::len).sum();
-    assert!(bytes < 12 * writes.len());
-    let mut device = Device::blank(&[]);
-    device.load(&base, ImportMode::Install).unwrap();
-    assert!(writes.iter().all(|&(author, id)| device.rows.is_past_id(STORE, author, id).unwrap()));
 }

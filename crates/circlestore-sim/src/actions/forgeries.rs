@@ -158,8 +158,14 @@ fn write_by(
     let sealed = key.seal_part((author.id(), WriteId::default()), &body);
     let mut part = Part { audience, epoch, guard: None, seen: Head::default(), sealed };
     spoil(&mut part)?;
-    let write =
-        Write { kind: Kind::Changes, in_store: audience == Audience::Store, slots: vec![Slot::Shown(part)] };
+    let own = world.checker.entries().filter(|(_, entry)| entry.author == author.id());
+    let serial = own.filter_map(|(_, entry)| entry.write()).map(|write| write.serial).max().unwrap_or(0) + 1;
+    let write = Write {
+        kind: Kind::Changes,
+        serial,
+        in_store: audience == Audience::Store,
+        slots: vec![Slot::Shown(part)],
+    };
     Some(sign(world, &author, Body::Write(write)))
 }
 

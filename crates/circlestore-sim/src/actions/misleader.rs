@@ -127,20 +127,19 @@ impl World {
         Some(lie)
     }
 
-    /// A closing run with nothing in it but the true numbers and series of the audience's authors.
+    /// A closing run with nothing in it but the true numbers of the audience's authors.
     #[cfg(test)]
     fn run_of_numbers(&self, audience: circlestore::Audience) -> Option<Vec<Vec<u8>>> {
-        use circlestore::Position;
+        use circlestore_protocol::Tally;
         use circlestore_rows::{Export, Rows};
         let dice = self.phones[self.misleader.as_ref()?.phone].dice.clone();
         let mut rows = Rows::open(rusqlite::Connection::open_in_memory().ok()?, dice).ok()?;
         for (position, entry) in self.checker.entries() {
-            let Some(write) = entry.write().filter(|write| write.part(audience).is_some()) else { continue };
-            let author = Position(self.checker.entries().find(|(_, it)| it.author == entry.author)?.0);
-            rows.count_write(audience, author, entry.stamp.number, Position(position)).ok()?;
-            if write.has_changes() {
-                rows.count_id(audience, author, entry.stamp.id, Position(position)).ok()?;
+            if entry.write().and_then(|write| write.part(audience)).is_none() {
+                continue;
             }
+            let author = Position(self.checker.entries().find(|(_, it)| it.author == entry.author)?.0);
+            rows.count_write(audience, author, Tally::of(entry), Position(position)).ok()?;
         }
         rows.track(audience, Position::START).ok()?;
         let export = Export::new(audience, None, Position::START, Position::START);
@@ -167,8 +166,12 @@ impl World {
         let (&(_, epoch), key) = self.checker.keys.iter().rfind(|((of, _), _)| *of == audience)?;
         let sealed = key.seal_part(name, &[]);
         let slots = vec![Slot::Shown(Part { audience, epoch, guard: None, seen: Head::default(), sealed })];
-        *write =
-            Write { kind: Kind::Dispute(Position(manifest)), in_store: audience == Audience::Store, slots };
+        *write = Write {
+            kind: Kind::Dispute(Position(manifest)),
+            serial: 0,
+            in_store: audience == Audience::Store,
+            slots,
+        };
         Some("false dispute")
     }
 }

@@ -52,9 +52,24 @@ impl Checker {
         self.diary.count("entry");
         let earlier = self.positions.insert((entry.author, entry.stamp.id), position);
         ensure!(earlier.is_none(), Order, "{} is in the log twice", entry.stamp.id);
+        self.check_serial(entry)?;
         self.check_logged(entry)?;
         entry.write().map(|write| self.follow_write(position, entry, write)).transpose()?;
         entry.roster().map_or(Ok(Vec::new()), |roster| self.follow_change(position, entry.author, roster))
+    }
+
+    /// Readers would take a serial that does not rise for a relay's tampering.
+    fn check_serial(&mut self, entry: &Entry) -> Checked {
+        let Some(write) = entry.write().filter(|write| write.has_changes()) else { return Ok(()) };
+        let last = self.serials.insert(entry.author, write.serial).unwrap_or(0);
+        ensure!(
+            last < write.serial,
+            Order,
+            "{} has the serial {}, after {last}",
+            entry.stamp.id,
+            write.serial
+        );
+        Ok(())
     }
 
     fn follow_change(

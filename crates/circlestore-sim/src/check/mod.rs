@@ -66,6 +66,8 @@ pub struct Checker {
     /// Once a relay has begun to deceive, there is no one log to check against.
     pub is_watching: bool,
     watched: Vec<Watched>,
+    /// That of each device's latest write.
+    serials: BTreeMap<DeviceId, u64>,
     pub members: Members,
     pub log: Vec<Arc<Filing>>,
     pub keys: BTreeMap<(Audience, Epoch), AudienceKey>,

@@ -43,6 +43,7 @@ impl Checker {
                 }
                 Refusal::Denied(Denial::Rejected(rejection)) => format!("refused: {rejection:?}"),
                 Refusal::Denied(denial) => format!("refused: {denial:?}"),
+                Refusal::SerialTaken(_) => "refused: SerialTaken".to_owned(),
                 _ => "refused: another's turn".to_owned(),
             }),
             ToDevice::Turn { .. } => self.diary.count("turn to open the store's epoch"),

@@ -144,6 +144,10 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/audit/entries.rs", "position)?.map(|loss| loss.name())", "position)?.and(None)"),
     ]},
 
+    Mutant { name: "serials-need-not-rise", breaks: Order, edits: &[
+        edit(ADMISSION, "self.check_serial(&entry)?;", ""),
+    ]},
+
     Mutant { name: "trimming-takes-the-manifests-too", breaks: Saved, edits: &[
         edit("circlestore-relay/src/trimming/sweep.rs", "&& !floors.stands_on(audience, position)", ""),
     ]},

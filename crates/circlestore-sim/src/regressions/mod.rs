@@ -1,5 +1,6 @@
 //! The bugs that the simulation has found, each staged by hand so that it stays covered when the seeds change.
 
+mod backups;
 mod checkpoints;
 mod jumps;
 mod purges;

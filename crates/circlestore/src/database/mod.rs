@@ -6,6 +6,7 @@ mod directory;
 mod keys;
 mod outbox;
 mod overlay;
+mod serials;
 mod traces;
 
 use std::sync::Arc;
@@ -24,7 +25,7 @@ pub(crate) use self::outbox::{Item, Task};
 use crate::{Error, Result, enrolment::Enrolment, sync::Shelf};
 
 /// The layout of the tables and of the records in them, kept in SQLite's `user_version`.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes live writes dearer.
 const CACHE_KIB: i32 = 8 << 10;
@@ -52,6 +53,8 @@ pub(crate) struct Progress {
     pub shelf: Shelf,
     /// The latest of this device's entries known to be in the log, with all those before it accounted for.
     pub last: Stamp,
+    /// The highest serial among this device's writes that have been saved or rejected.
+    pub serial: u64,
     /// The store's key that the data cursor is waiting for.
     pub missing: Option<Epoch>,
     pub revoked: bool,

@@ -54,6 +54,8 @@ impl Task {
 pub(crate) struct Item {
     pub seq: i64,
     pub id: WriteId,
+    /// A roster change has none.
+    pub serial: Option<u64>,
     pub task: Task,
     /// The data cursor when it was made.
     pub made_at: Position,
@@ -67,8 +69,8 @@ pub(crate) struct Item {
 pub(crate) struct Outbox {
     pub(super) items: VecDeque<Item>,
     last_seq: i64,
-    /// The latest id given out. It is never stored, so that a copy of the folder begins a series of its own.
-    last_id: Option<WriteId>,
+    /// No item has a higher one.
+    pub(super) last_serial: u64,
     /// The rows that the items insert. Built when a commit first needs it.
     dependencies: Option<Dependencies>,
     /// Whether the open transaction has changed the items, which a rollback must then read again.
@@ -88,11 +90,6 @@ impl Outbox {
         self.changed = false;
     }
 
-    /// The id for a new item. Ids rise in the order of the items, which is the order in which writes are sent.
-    pub fn next_id(&mut self, random: [u8; 8]) -> WriteId {
-        *self.last_id.insert(WriteId::after(self.last_id, random))
-    }
-
     /// Items are saved and decided from the front, so the search is short for any that is there.
     pub fn index_of(&self, id: WriteId) -> Option<usize> {
         self.items.iter().position(|item| item.id == id)
@@ -101,19 +98,23 @@ impl Outbox {
 
 impl Database {
     pub(super) fn load_outbox(&mut self) -> Result<()> {
-        let sql = "SELECT seq, id, saved, made_at, task, overlay FROM circlestore__queue ORDER BY seq";
+        let sql =
+            "SELECT seq, id, saved, made_at, task, overlay, serial FROM circlestore__queue ORDER BY seq";
         let items = self.select(sql, [], |row| {
             let (seq, id) = (row.get(0)?, parsed(row, 1)?);
             let position = |position: i64| Position(position as u64);
             let (saved, made_at) = (row.get::<_, Option<i64>>(2)?.map(position), position(row.get(3)?));
             let (task, overlay) = (decode(row.get_ref(4)?.as_blob()?), decode(row.get_ref(5)?.as_blob()?));
-            Ok(task.and_then(|task| Ok(Item { seq, id, task, made_at, saved, overlay: overlay? })))
+            let serial = row.get::<_, Option<i64>>(6)?.map(i64::cast_unsigned);
+            Ok(task.and_then(|task| Ok(Item { seq, id, serial, task, made_at, saved, overlay: overlay? })))
         })?;
         let items: VecDeque<_> = items.into_iter().collect::<Result<_, _>>()?;
         let finished =
             self.select("SELECT coalesce(max(seq), 0) FROM circlestore__finished", [], |row| row.get(0))?;
         let last_seq = finished.into_iter().chain(items.back().map(|item| item.seq)).max().unwrap_or(0);
-        self.outbox = Outbox { items, last_seq, dependencies: None, ..self.outbox };
+        let last_serial = items.iter().filter_map(|item| item.serial).max().unwrap_or(0);
+        self.outbox =
+            Outbox { items, last_seq, last_serial, dependencies: None, changed: self.outbox.changed };
         Ok(())
     }
 
@@ -143,30 +144,39 @@ impl Database {
         content: &str,
     ) -> Result<()> {
         let (seq, made_at) = (self.outbox.last_seq + 1, self.progress.data.position);
+        let serial = (!matches!(task, Task::Change(_))).then(|| self.next_serial());
         self.run(
-            "INSERT INTO circlestore__queue VALUES (?, ?, ?, NULL, ?, ?, ?, ?)",
-            (seq, id.to_string(), task.kind(), made_at.0 as i64, encode(&task), encode(&overlay), content),
+            "INSERT INTO circlestore__queue VALUES (?, ?, ?, ?, NULL, ?, ?, ?, ?)",
+            (
+                seq,
+                id.to_string(),
+                serial.map(u64::cast_signed),
+                task.kind(),
+                made_at.0 as i64,
+                encode(&task),
+                encode(&overlay),
+                content,
+            ),
         )?;
         self.outbox.changed = true;
         self.outbox.last_seq = seq;
         if let (Task::Write { draft, .. }, Some(dependencies)) = (&task, &mut self.outbox.dependencies) {
             dependencies.note(id, draft);
         }
-        self.outbox.items.push_back(Item { seq, id, task, made_at, saved: None, overlay });
+        self.outbox.items.push_back(Item { seq, id, serial, task, made_at, saved: None, overlay });
         Ok(())
     }
 
     /// Notes that the item, if this device has it, is in the log.
     pub fn mark_saved(&mut self, id: WriteId, position: Position) -> Result<Option<Event>> {
-        // A copy of the running process, as in a virtual machine's snapshot, has gone on with this series.
-        self.outbox.last_id.take_if(|last| last.series() == id.series() && last.step() < id.step());
         let Some(item) = self.outbox.index_of(id).map(|index| &mut self.outbox.items[index]) else {
             return Ok(None);
         };
         if item.saved.replace(position).is_some() {
             return Ok(None);
         }
-        let seq = item.seq;
+        let (seq, serial) = (item.seq, item.serial);
+        self.pass_serial(serial);
         self.outbox.changed = true;
         self.run("UPDATE circlestore__queue SET saved = ? WHERE seq = ?", (position.0 as i64, seq))?;
         Ok(Some(Event::Outbox { id, state: ItemState::Saved, error: None }))
@@ -183,7 +193,7 @@ impl Database {
         error: Option<&'static str>,
     ) -> Result<Option<Event>> {
         let event = Event::Outbox { id, state, error };
-        let Some(Item { seq, task, .. }) =
+        let Some(Item { seq, serial, task, .. }) =
             self.outbox.index_of(id).and_then(|index| self.outbox.items.remove(index))
         else {
             let sql = "UPDATE circlestore__finished SET state = ?1, error = ?2 \
@@ -191,6 +201,7 @@ impl Database {
             return Ok((self.run(sql, (state.name(), error, id.to_string()))? > 0).then_some(event));
         };
         self.outbox.changed = true;
+        self.pass_serial(serial);
         if matches!(state, ItemState::Rejected | ItemState::Lost) && task.copies_rows() {
             // A row that only a lost write had put there is not of the audience that it was to be taken from.
             let were_there = error != Some(circlestore_rows::Loss::DependsOnLostWrite.name());

@@ -14,13 +14,14 @@ CREATE TABLE circlestore__rosters (snapshot BLOB NOT NULL);
 CREATE TABLE circlestore__roster_changes (placed BLOB NOT NULL);
 
 CREATE TABLE circlestore__held (circle TEXT PRIMARY KEY, held BLOB NOT NULL);
--- The number of each device's latest write that had no part in the store.
-CREATE TABLE circlestore__authors (device BLOB PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
+-- The serial of each device's latest write that had no part in the store.
+CREATE TABLE circlestore__authors (device BLOB PRIMARY KEY, serial INTEGER NOT NULL) WITHOUT ROWID;
 
 -- The queue has no index, so that a local commit adds one page to those of its rows.
 CREATE TABLE circlestore__queue (
   seq     INTEGER PRIMARY KEY,
   id      TEXT NOT NULL,
+  serial  INTEGER,
   kind    TEXT NOT NULL,
   saved   INTEGER,
   made_at INTEGER NOT NULL,

@@ -206,7 +206,9 @@ impl<'a> Batch<'a> {
             draft.parts.values_mut().for_each(|part| part.withdrawn_for = Some(Loss::DuplicateKey));
             *doomed = true;
             true
-        })
+        })?;
+        // A write whose receipt is gone has not been passed, even if a later one is known to be saved.
+        self.database.renew_serials_above(0)
     }
 
     fn welcome(&mut self, head: Mark) -> Result<()> {

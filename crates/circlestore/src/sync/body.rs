@@ -13,7 +13,7 @@ pub(super) enum Body {
     Changes(Part),
     Migration(String),
     Contents(Box<Contents>),
-    /// It did not open or did not parse, a reset gave up its epoch, or its audience has had it already.
+    /// It did not open or did not parse, or a reset gave up its epoch.
     Malformed,
 }
 

@@ -66,7 +66,7 @@ impl Batch<'_> {
         if !self.knowledge.can_decide(part.audience, part.epoch) {
             return Ok(None);
         }
-        let body = self.count_write(part.audience, position, entry, body)?;
+        self.count_write(part.audience, position, entry)?;
         if let Some((shelf, chain)) = self.shelf(part.audience) {
             chain.extend(entry, position);
             shelf.schedule.weigh(entry, part);

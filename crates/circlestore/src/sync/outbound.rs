@@ -10,7 +10,7 @@ use super::{
     pipeline::Turn,
     plan::{Plan, Planner},
 };
-use crate::{Error, Result, database::Durability};
+use crate::{Error, Result, Tampering, database::Durability};
 
 /// The devices that an add was last sent with a circle's key for.
 ///
@@ -31,6 +31,7 @@ struct Basis {
 
 impl Syncer {
     pub(super) fn send_entries(&mut self, now_ms: u64) -> Result<()> {
+        self.make_way()?;
         while self.send_planned(now_ms)? {}
 
         let current = self.session.delivered >= self.session.head;
@@ -43,6 +44,16 @@ impl Syncer {
             .chain(self.session.pipeline.paused_until(now_ms))
             .for_each(|at| self.session.wake_by(at));
         Ok(())
+    }
+
+    /// Heeds a refusal which says that another copy of this device has taken a write's serial.
+    fn make_way(&mut self) -> Result<()> {
+        let Some(taken) = self.session.pipeline.taken.take() else { return Ok(()) };
+        if !taken.is_signed_by(self.device.store(), &self.device.0.identity.keys()) {
+            return Err(Tampering::Nonsense.into());
+        }
+        // Undone by a power cut, a write that has gone out under the new serial would pass for another copy's.
+        self.transact_with(Durability::Durable, |batch| batch.database.make_way_for(&taken))
     }
 
     /// Returns true if it rejected an item, and there may be more to do.
@@ -70,9 +81,9 @@ impl Syncer {
         for (seq, id, plan) in plans {
             let is_change = matches!(plan, Plan::Change(_));
             let sent = match plan {
-                Plan::Write { withdrawn, parts } => {
+                Plan::Write { serial, withdrawn, parts } => {
                     let stamp = self.session.pipeline.next_stamp(basis.last, id);
-                    let built = self.composer().write(stamp, withdrawn, &parts);
+                    let built = self.composer().write(stamp, serial, withdrawn, &parts);
                     built.map(|submission| self.submit(basis, submission))
                 }
                 Plan::Change(intent) => self.send_change(basis, id, &intent),

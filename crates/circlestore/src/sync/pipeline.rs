@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Denial, Position, Stamp, WriteId, limits,
+    Denial, Position, SerialProof, Stamp, WriteId, limits,
     message::{Receipt, Refusal},
 };
 
@@ -39,6 +39,8 @@ pub(super) struct Pipeline {
     pub turn: Turn,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     pub refused_reset: Option<(WriteId, Position)>,
+    /// The write whose serial a refused one did not pass.
+    pub taken: Option<SerialProof>,
     /// Whether this connection has saved an entry.
     pub has_saved: bool,
     /// How often the epochs have held it up since an outbox item was last saved.
@@ -156,6 +158,9 @@ impl Pipeline {
     pub fn refused(&mut self, now_ms: u64, attempt: u32, refusal: Refusal, at: Position) -> bool {
         if attempt != self.attempt {
             return false;
+        }
+        if let Refusal::SerialTaken(taken) = refusal {
+            self.taken = Some(taken);
         }
         self.holdups = self.holdups.saturating_add((refusal == Denial::Stale.into()).into());
         let pause = match refusal {

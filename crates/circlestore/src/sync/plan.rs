@@ -10,7 +10,7 @@ use crate::database::{Database, Item, Task};
 
 /// What to do with one item.
 pub(super) enum Plan {
-    Write { withdrawn: bool, parts: Vec<Plain> },
+    Write { serial: u64, withdrawn: bool, parts: Vec<Plain> },
     Change(Intent),
     Reject(Rejection),
 }
@@ -117,35 +117,43 @@ impl Planner<'_> {
 
     /// `first` says that all of the device's earlier writes are decided.
     fn plan_item(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Option<Plan> {
+        let serial = item.serial.unwrap_or(0);
         let (draft, doomed) = match &item.task {
             Task::Change(Intent::Open { audience, void }) => {
                 return Some(self.plan_reset(*audience, void, pipeline.must_spare(item.id)));
             }
             Task::Change(intent) => return Some(Plan::Change(intent.clone())),
+            Task::Migrate(_) if self.database.is_passed(item) => return self.reject(Rejection::NotPermitted),
             Task::Migrate(ddl) => {
                 let parts = vec![self.plain(Audience::Store, Body::of_migration(ddl))];
-                return Some(Plan::Write { withdrawn: false, parts });
+                return Some(Plan::Write { serial, withdrawn: false, parts });
             }
             Task::Write { draft, doomed } => (draft, *doomed),
         };
         if draft.parts.keys().any(|audience| self.has_lost_access(*audience, item)) {
-            // A copy sent earlier may have been saved before the removal. Only a device that is current knows.
-            return self.is_current().then_some(Plan::Reject(Rejection::AccessLost));
+            return self.reject(Rejection::AccessLost);
         }
-        if draft.parts.keys().any(|audience| self.knowledge.rosters.is_read_only(self.me, *audience)) {
-            return self.is_current().then_some(Plan::Reject(Rejection::NotPermitted));
+        // Of the causes for which a write is rejected and then passed, only being read-only can have ended since.
+        let is_read_only = |audience: &Audience| self.knowledge.rosters.is_read_only(self.me, *audience);
+        if draft.parts.keys().any(is_read_only) || self.database.is_passed(item) {
+            return self.reject(Rejection::NotPermitted);
         }
         if doomed {
-            return Some(self.withdrawn(draft, &[]));
+            return Some(self.withdrawn(serial, draft, &[]));
         }
         if draft.parts.len() == 1 {
-            return Some(Plan::Write { withdrawn: false, parts: self.parts(draft) });
+            return Some(Plan::Write { serial, withdrawn: false, parts: self.parts(draft) });
         }
-        self.plan_spanning(item, draft, first)
+        self.plan_spanning(item, serial, draft, first)
+    }
+
+    /// A copy sent earlier may have been saved while it still could be. Only a device that is current knows.
+    fn reject(&self, rejection: Rejection) -> Option<Plan> {
+        self.is_current().then_some(Plan::Reject(rejection))
     }
 
     /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
-    fn plan_spanning(&self, item: &Item, draft: &Draft, first: bool) -> Option<Plan> {
+    fn plan_spanning(&self, item: &Item, serial: u64, draft: &Draft, first: bool) -> Option<Plan> {
         let circles = || draft.parts.keys().filter_map(|audience| audience.circle());
         let will_appear = |circle| {
             self.knowledge.loads().any(|(it, _, load)| {
@@ -155,12 +163,8 @@ impl Planner<'_> {
         if !self.is_current() || circles().any(will_appear) {
             return None;
         }
-        // Another copy of this device may have rejected it, and sent a later write of its series.
-        let author = self.knowledge.rosters.enrolment(self.me);
-        let is_past =
-            |audience: &Audience| self.database.rows.is_past_id(*audience, author, item.id).unwrap_or(true);
-        if !item.overlay.is_shown() || draft.parts.keys().any(is_past) {
-            return first.then(|| self.withdrawn(draft, &item.overlay.losses));
+        if !item.overlay.is_shown() {
+            return first.then(|| self.withdrawn(serial, draft, &item.overlay.losses));
         }
         let mut parts = self.parts(draft);
         for part in &mut parts {
@@ -168,11 +172,14 @@ impl Planner<'_> {
                 part.guard = Some(self.database.progress.data.position);
             }
         }
-        (first || parts.iter().all(|part| part.guard.is_none()))
-            .then_some(Plan::Write { withdrawn: false, parts })
+        (first || parts.iter().all(|part| part.guard.is_none())).then_some(Plan::Write {
+            serial,
+            withdrawn: false,
+            parts,
+        })
     }
 
-    fn withdrawn(&self, draft: &Draft, losses: &[(Audience, Loss)]) -> Plan {
+    fn withdrawn(&self, serial: u64, draft: &Draft, losses: &[(Audience, Loss)]) -> Plan {
         let part = |(audience, part): (&Audience, &Part)| {
             let withdrawn_for = losses
                 .iter()
@@ -181,7 +188,7 @@ impl Planner<'_> {
                 .or(part.withdrawn_for);
             self.plain(*audience, Body::of_changes(&part.withdrawn(withdrawn_for)))
         };
-        Plan::Write { withdrawn: true, parts: draft.parts.iter().map(part).collect() }
+        Plan::Write { serial, withdrawn: true, parts: draft.parts.iter().map(part).collect() }
     }
 
     fn parts(&self, draft: &Draft) -> Vec<Plain> {

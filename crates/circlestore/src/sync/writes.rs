@@ -183,7 +183,7 @@ impl Batch<'_> {
             let body = match part.audience {
                 Audience::Store => {
                     let body = self.knowledge.open(position, entry, part, &self.database.progress.chain)?;
-                    let body = self.count_write(Audience::Store, position, entry, body)?;
+                    self.count_write(Audience::Store, position, entry)?;
                     self.database.progress.chain.extend(entry, position);
                     self.database.progress.shelf.schedule.weigh(entry, part);
                     Some(body)

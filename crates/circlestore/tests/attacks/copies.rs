@@ -2,10 +2,10 @@
 
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
-use circlestore::{CheckpointRules, Device, Position, Syncer, Value, WriteId};
+use circlestore::{CheckpointRules, Device, Position, Result, Syncer, Value, WriteId};
 use circlestore_protocol::{
-    Entry, Stamp,
-    message::{Receipt, ToDevice, ToRelay, VERSION},
+    Entry, Identity, Kind, SerialProof, Stamp,
+    message::{Receipt, Refusal, ToDevice, ToRelay, VERSION},
 };
 use circlestore_relay::record::{Filing, Record, Stream};
 
@@ -19,23 +19,63 @@ const SCHEMA: &str = "
         counted_by TEXT,
         PRIMARY KEY (audience, id));";
 
+/// A connection on which the test plays the relay.
+struct Script {
+    syncer: Syncer,
+    head: Position,
+    now_ms: u64,
+    attempt: u32,
+}
+
+impl Script {
+    /// Returns what the device sends once it has been welcomed with these receipts.
+    fn begin(stage: &Stage, device: &Device, own: Vec<Receipt>) -> (Self, Vec<Entry>) {
+        let head = stage.engine.filings(device.store()).last().unwrap().record.tip().mark();
+        let mut script =
+            Self { syncer: Syncer::new(device).unwrap(), head: head.position, now_ms: 0, attempt: 0 };
+        let challenge = ToDevice::Challenge { version: VERSION, nonce: [0; 16] };
+        let sent =
+            script.tell(vec![challenge, ToDevice::Own(own), ToDevice::Welcome { head, heartbeat_ms: 500 }]);
+        (script, sent.unwrap())
+    }
+
+    fn tell(&mut self, messages: Vec<ToDevice>) -> Result<Vec<Entry>> {
+        self.syncer.handle(self.now_ms, messages)?;
+        self.now_ms += 1000;
+        let mut entries = Vec::new();
+        for message in self.syncer.poll(self.now_ms)? {
+            if let ToRelay::Submit { attempt, submission } = message {
+                self.attempt = attempt;
+                entries.push(submission.entry);
+            }
+        }
+        Ok(entries)
+    }
+
+    fn save(&mut self, stamp: Stamp) -> Vec<Entry> {
+        self.tell(vec![ToDevice::Saved(Receipt { stamp, position: self.head })]).unwrap()
+    }
+
+    fn refuse(&mut self, entry: &Entry, taken: SerialProof) -> Result<Vec<Entry>> {
+        let (attempt, id, refusal) = (self.attempt, entry.stamp.id, Refusal::SerialTaken(taken));
+        self.tell(vec![ToDevice::Refused { attempt, id, refusal, at: self.head }])
+    }
+}
+
+fn proof_of(stage: &Stage, entry: &Entry) -> SerialProof {
+    entry.clone().trust(stage.ada.store(), Identity::from_seed([0; 32]).keys()).serial_proof().unwrap()
+}
+
+fn serials(entries: &[Entry]) -> Vec<u64> {
+    entries.iter().map(|entry| entry.write().unwrap().serial).collect()
+}
+
 /// Two copies of the write that is in the device's outbox.
 fn sign_twice(stage: &Stage, device: &Device) -> [Entry; 2] {
-    let mut syncer = Syncer::new(device).unwrap();
-    let mut tell = |messages| {
-        syncer.handle(0, messages).unwrap();
-        let submitted = syncer.poll(0).unwrap().into_iter().find_map(|message| match message {
-            ToRelay::Submit { submission, .. } => Some(submission.entry),
-            _ => None,
-        });
-        submitted.unwrap()
-    };
-    let head = stage.engine.filings(device.store()).last().unwrap().record.tip().mark();
-    let welcome = ToDevice::Welcome { head, heartbeat_ms: 500 };
-    let first = tell(vec![ToDevice::Challenge { version: VERSION, nonce: [0; 16] }, welcome]);
+    let (mut script, mut sent) = Script::begin(stage, device, Vec::new());
+    let first = sent.remove(0);
     // A receipt is not signed. This one says that a copy of the device has used the number.
-    let stamp = Stamp { id: WriteId([7; 8]), ..first.stamp };
-    let second = tell(vec![ToDevice::Saved(Receipt { stamp, position: head.position })]);
+    let second = script.save(Stamp { id: WriteId([7; 8]), ..first.stamp }).remove(0);
     assert!(second.stamp.id == first.stamp.id && second.stamp.number > first.stamp.number);
     [first, second]
 }
@@ -86,28 +126,29 @@ fn every_reader_takes_it_once(update: &str, expected: [i64; 2]) {
     let lazy = std::mem::replace(&mut stage.rules, CheckpointRules { keeper: true, ..eager() });
     stage.sync(&[&ada, &ada, &ada]);
     stage.rules = lazy;
+    stage.sync(&[&added]);
+    ada.add_members(circle, &[added.user().unwrap()], false).unwrap();
+    let newcomer = stage.link(&ada);
+    stage.sync(&[&ada]);
     force(&mut stage, second);
 
-    let check = |stage: &mut Stage, reader: &Device, loads: bool| {
+    let mut check = |reader: &Device, loads: bool| {
         let loaded = Rc::new(Cell::new(false));
         let seen = loaded.clone();
         stage.lie = Box::new(move |it| seen.set(seen.get() || matches!(it, ToDevice::Chunk { .. })));
         stage.rules.load = loads;
-        stage.sync(&[reader]);
-        let masks = column(reader, "SELECT masks FROM stock WHERE id = 'ward' ORDER BY audience != 'store'");
-        assert_eq!((masks, loaded.get()), (expected.map(Value::from).into(), loads));
-        assert_eq!(column(reader, "SELECT audience FROM stock WHERE counted_by = 'Ben'"), []);
+        let error = stage.sync_with(reader, |_, _| {}).err().map(|error| error.name());
+        assert_eq!((error, loaded.get()), (Some("RelayTampered"), loads));
+        assert_eq!(column(reader, "SELECT id FROM stock WHERE masks = 8"), []);
     };
-    check(&mut stage, &ada, false);
-    check(&mut stage, &replayer, false);
-    let newcomer = stage.link(&replayer);
-    check(&mut stage, &jumper, true);
-    check(&mut stage, &newcomer, true);
-    stage.rules.load = false;
-    stage.sync(&[&added]);
-    ada.add_members(circle, &[added.user().unwrap()], false).unwrap();
-    stage.sync(&[&ada]);
-    check(&mut stage, &added, true);
+    check(&ada, false);
+    check(&replayer, false);
+    check(&jumper, true);
+    check(&newcomer, true);
+    // Where the store has a part, this device is stopped by that before it loads the circle.
+    check(&added, expected[0] == 10);
+    let masks = column(&ada, "SELECT masks FROM stock WHERE id = 'ward' ORDER BY audience != 'store'");
+    assert_eq!(masks, expected.map(Value::from));
 }
 
 #[test]
@@ -124,4 +165,52 @@ fn a_write_to_a_circle_that_is_logged_under_two_numbers_applies_once() {
 fn a_spanning_write_that_is_logged_under_two_numbers_applies_once() {
     // A sum in the circle would bring a guard, which stops the second copy by itself.
     every_reader_takes_it_once("masks = masks - (audience = 'store')", [9, 10]);
+}
+
+/// Ada has one write in the log, and has sent two more.
+fn two_writes_in_flight() -> (Stage, Script, Vec<Entry>) {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO notice VALUES ('first', NULL)");
+    stage.sync(&[&ada]);
+    run(&ada, "INSERT INTO notice VALUES ('second', NULL)");
+    run(&ada, "INSERT INTO notice VALUES ('third', NULL)");
+    let (script, sent) = Script::begin(&stage, &ada, Vec::new());
+    assert_eq!(serials(&sent), [2, 3]);
+    (stage, script, sent)
+}
+
+#[test]
+fn a_relay_cannot_get_a_new_serial_by_showing_a_device_its_own_writes() {
+    let (stage, mut script, sent) = two_writes_in_flight();
+    let logged = stage.engine.filings(stage.ada.store()).last().unwrap().record.entry.clone();
+    for shown in [&logged, &sent[0], &sent[1]] {
+        assert_eq!(serials(&script.refuse(&sent[0], proof_of(&stage, shown)).unwrap()), [2, 3]);
+    }
+}
+
+#[test]
+fn a_relay_cannot_make_up_a_write_that_has_taken_a_serial() {
+    let (stage, mut script, sent) = two_writes_in_flight();
+    let mut forged = proof_of(&stage, &sent[0]);
+    forged.id = WriteId([7; 8]);
+    assert_eq!(script.refuse(&sent[0], forged).unwrap_err().name(), "RelayTampered");
+}
+
+#[test]
+fn a_write_that_a_later_one_has_passed_is_never_signed_again() {
+    let (stage, mut script, sent) = two_writes_in_flight();
+    assert_eq!(script.save(Stamp { id: sent[1].stamp.id, ..sent[0].stamp }), []);
+    let states = column(&stage.ada, "SELECT state FROM circlestore_outbox WHERE kind = 'write'");
+    assert_eq!(states, ["applied", "rejected", "saved"].map(Value::from));
+}
+
+#[test]
+fn a_write_whose_receipt_may_be_forgotten_is_withdrawn_although_a_later_one_is_saved() {
+    let (stage, script, sent) = two_writes_in_flight();
+    let later = Receipt { stamp: sent[1].stamp, position: script.head };
+    drop(script);
+    let (_, again) = Script::begin(&stage, &stage.ada, vec![later]);
+    assert_eq!((again[0].stamp.id, &again[0].write().unwrap().kind), (sent[0].stamp.id, &Kind::Withdrawn));
+    assert_eq!(serials(&again), [4]);
 }

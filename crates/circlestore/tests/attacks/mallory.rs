@@ -79,7 +79,8 @@ impl Mallory {
         self.rosters(stage);
         let plain = |(audience, body)| Plain { audience, guard: None, seen: Default::default(), body };
         let parts: Vec<_> = parts.into_iter().map(plain).collect();
-        self.composer().write(self.last.followed_by(id), false, &parts).unwrap()
+        let stamp = self.last.followed_by(id);
+        self.composer().write(stamp, stamp.number, false, &parts).unwrap()
     }
 
     /// Signs an entry of hers that has been altered.

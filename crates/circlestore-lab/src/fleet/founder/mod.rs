@@ -188,6 +188,6 @@ fn new_id() -> WriteId {
 
 /// The stamp of a device's next entry, which becomes its last.
 fn advance(last: &mut Stamp) -> Stamp {
-    *last = last.followed_by(WriteId::after(Some(last.id), rand::random()));
+    *last = last.followed_by(new_id());
     *last
 }

@@ -1,7 +1,7 @@
 //! The rows and writes that come before a run.
 
 use anyhow::Result;
-use circlestore_protocol::{Composer, Head, Plain};
+use circlestore_protocol::{Composer, Head, Plain, Stamp};
 
 use super::{BATCH, Founder};
 use crate::{
@@ -69,10 +69,10 @@ impl Founder<'_> {
         draw: impl Fn(&T) -> Write + Sync,
     ) -> Result<()> {
         let circles = self.directory.circles.clone();
-        let build = |composer: Composer, stamp, item: &T| {
+        let build = |composer: Composer, stamp: Stamp, item: &T| {
             let bodies = sealing::bodies(draw(item).parts(&data.schema, &circles));
             let plain = |(audience, body)| Plain { audience, guard: None, seen: Head::default(), body };
-            composer.write(stamp, false, &bodies.into_iter().map(plain).collect::<Vec<_>>())
+            composer.write(stamp, stamp.number, false, &bodies.into_iter().map(plain).collect::<Vec<_>>())
         };
         self.submit(items, build).await.map(drop)
     }

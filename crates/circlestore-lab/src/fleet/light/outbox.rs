@@ -25,7 +25,6 @@ pub struct Outbox {
     /// How many of the first items have been sent on this connection.
     in_flight: usize,
     last: Stamp,
-    last_id: Option<WriteId>,
     attempt: u32,
     /// Nothing is sent until the rosters have been read this far, and this time has come.
     hold: Position,
@@ -114,8 +113,7 @@ impl Light {
     }
 
     fn queue(&mut self, sent: Sent, task: Task) {
-        let id = WriteId::after(self.outbox.last_id, rand::random());
-        self.outbox.last_id = Some(id);
+        let id = WriteId(rand::random());
         let item = Item {
             stamp: Stamp::first(id),
             task,
@@ -265,7 +263,12 @@ impl Light {
             let guard = (guarded && audience != Audience::Store).then_some(self.data.position);
             slots.push(Slot::Shown(Part { audience, epoch, guard, seen: Head::default(), sealed }));
         }
-        let write = Write { kind: Kind::Changes, in_store: bodies[0].0 == Audience::Store, slots };
+        let write = Write {
+            kind: Kind::Changes,
+            serial: stamp.number,
+            in_store: bodies[0].0 == Audience::Store,
+            slots,
+        };
         let entry = Entry::sign(self.shared.store, &self.identity, stamp, Body::Write(write));
         Next::Send(Submission { entry, wraps: Vec::new() })
     }

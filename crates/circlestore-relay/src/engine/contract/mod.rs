@@ -74,7 +74,7 @@ impl Sample<'_> {
             })
         };
         let slots = audiences.iter().map(part).collect();
-        let write = Write { kind: Kind::Changes, in_store: audiences.contains(&STORE), slots };
+        let write = Write { kind: Kind::Changes, serial: 1, in_store: audiences.contains(&STORE), slots };
         self.file(author, Body::Write(write), &[], Vec::new())
     }
 

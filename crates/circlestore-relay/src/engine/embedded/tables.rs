@@ -10,7 +10,7 @@ use crate::{
     record::{Record, Stream, Tip},
 };
 
-pub(super) const FORMAT: i64 = 3;
+pub(super) const FORMAT: i64 = 4;
 
 const TABLES: &str = "
     BEGIN;
@@ -23,7 +23,7 @@ const TABLES: &str = "
         key INTEGER, place INTEGER, recipient BLOB NOT NULL, wrap BLOB NOT NULL, PRIMARY KEY (key, place)
     ) WITHOUT ROWID;
     CREATE INDEX wraps_by_recipient ON wraps (recipient, key);
-    PRAGMA user_version = 3;
+    PRAGMA user_version = 4;
     COMMIT;";
 
 /// A key is a store's number and then this many bits of position, so each store's records are side by side.

@@ -1,0 +1,78 @@
+//! A device is restored from a backup, and meets what it went on to write.
+
+use circlestore::{Audience::Store, CircleId, Value};
+
+use super::{
+    NURSE,
+    scene::{FOUNDER, SOON, stage, stage_with_checkpoints},
+};
+use crate::{actions::faults, violation::Checked, world::World};
+
+impl World {
+    fn back_up(&mut self, phone: usize) {
+        self.phones[phone].backup = Some(self.phones[phone].disk.image());
+    }
+
+    /// The nurse is backed up, rejects her write to the circle while she is read-only, makes another, and is restored.
+    fn reject_and_restore(&mut self, circle: CircleId) -> Checked {
+        let nurse = self.user(NURSE);
+        self.back_up(NURSE);
+        self.change(FOUNDER, |device| device.add_read_only(circle, &[nurse]))?;
+        self.settle()?;
+        self.phones[NURSE].offline_until = 0;
+        self.settle()?;
+        self.change(FOUNDER, |device| device.add_members(circle, &[nurse], false))?;
+        self.settle()?;
+        self.insert(NURSE, &[circle.into()])?;
+        self.settle()?;
+        faults::restore(self)
+    }
+
+    fn states_of_writes(&self, phone: usize) -> Vec<Value> {
+        let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'write'";
+        self.phones[phone].device().query(sql, &[]).unwrap().rows.concat()
+    }
+}
+
+#[test]
+fn writes_apply_whose_serials_another_copy_of_their_device_has_taken() {
+    stage_with_checkpoints(2, SOON, |world, circle| {
+        let audiences: [&[_]; 3] = [&[Store], &[circle.into()], &[Store, circle.into()]];
+        world.back_up(FOUNDER);
+        world.fill(Store)?;
+        world.take_offline(FOUNDER);
+        faults::restore(world)?;
+        audiences.iter().try_for_each(|audiences| world.insert(FOUNDER, audiences))?;
+        world.phones[FOUNDER].offline_until = 0;
+        world.settle()?;
+        assert!(world.has_counted("refused: SerialTaken"));
+        assert_eq!(world.states_of_writes(FOUNDER), ["applied"; 3].map(Value::from));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_was_rejected_and_passed_is_rejected_again_by_a_backup() {
+    stage(2, |world, circle| {
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.insert(NURSE, &[Store])?;
+        world.reject_and_restore(circle)?;
+        world.insert(NURSE, &[Store])?;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["rejected", "applied", "applied"].map(Value::from));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_was_rejected_applies_from_a_backup_that_has_nothing_behind_it() {
+    stage(2, |world, circle| {
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.reject_and_restore(circle)?;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["applied".into()]);
+        Ok(())
+    });
+}
