@@ -24,6 +24,11 @@ fn the_benchmark_ends_with_the_rows_of_plain_sqlite_on_both_devices() {
 }
 
 #[test]
+fn the_benchmark_also_runs_on_encrypted_folders() {
+    assert!(lab("bench", "bench.toml", &["--size", "tiny", "--encrypt"]).0);
+}
+
+#[test]
 fn the_smoke_workload_keeps_every_promise_across_two_processes() {
     let (succeeded, report) = lab("run", "smoke.toml", &["--shards", "2"]);
     assert!(succeeded && report["violations"] == 0, "{}", report["broken"]);

@@ -10,11 +10,14 @@ use anyhow::{Context, Result};
 use circlestore::{Device, Event, Options};
 use circlestore_protocol::codec::encode;
 
-use super::{Figures, Rig, Sizes, rig::PATIENCE};
+use super::{
+    Figures, Rig, Sizes,
+    rig::{PATIENCE, options},
+};
 use crate::{data::Class, link::Proxy};
 
 pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
-    let mut unpublishing = Options::default();
+    let mut unpublishing = options(rig.encrypt);
     unpublishing.checkpoints.first_weight = u64::MAX;
     reopen(rig, &unpublishing)?;
     let runtime = tokio::runtime::Runtime::new()?;
@@ -38,7 +41,7 @@ pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()>
         worst = worst.max(up).max(down);
     }
     figures.add("overhead_bytes", worst);
-    reopen(rig, &Options::default())?;
+    reopen(rig, &options(rig.encrypt))?;
     rig.writer.set_relays(std::slice::from_ref(&rig.relay.url))?;
     Ok(rig.reader.set_relays(std::slice::from_ref(&rig.relay.url))?)
 }
