@@ -121,3 +121,15 @@ async fn a_full_disk_is_named_loses_nothing_and_writes_resume_once_there_is_room
         end
     );
 }
+
+#[tokio::test]
+async fn a_folder_of_another_format_is_refused_with_advice_that_fits_it() {
+    for (format, advice) in [(1, "the version that wrote it"), (1000, "upgrade the relay")] {
+        let folder = tempdir().unwrap();
+        Embedded::open(folder.path()).unwrap().close().await;
+        let log = rusqlite::Connection::open(folder.path().join("log.sqlite")).unwrap();
+        log.pragma_update(None, "user_version", format).unwrap();
+        let error = Embedded::open(folder.path()).err().unwrap();
+        assert!(error.name() == "UnknownFormat" && error.to_string().ends_with(advice), "{error}");
+    }
+}

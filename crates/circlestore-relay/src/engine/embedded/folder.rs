@@ -47,8 +47,8 @@ pub enum OpenError {
     /// Its stores have moved, and serving them here too would fork them.
     #[error("the stores in {0} have moved to a cluster; start the relay with --etcd and --postgres")]
     Retired(PathBuf),
-    /// It was written by a later version.
-    #[error("the log in {0} has format {1}, which this version cannot read; upgrade the relay")]
+    /// It was written by an earlier or a later version.
+    #[error("the log in {0} has format {1}, which this version cannot read; {advice}", advice = advice_on_format(*.1))]
     UnknownFormat(PathBuf, i64),
     /// It cannot be read or written, or is damaged.
     #[error("cannot open {0}: {1}")]
@@ -68,6 +68,14 @@ impl OpenError {
             Self::Unusable(_, EngineError::Corrupt(_)) => "LogDamaged",
             Self::Unusable(..) => "FolderUnusable",
         }
+    }
+}
+
+fn advice_on_format(format: i64) -> &'static str {
+    if format < super::tables::FORMAT {
+        "serve it with the version that wrote it"
+    } else {
+        "upgrade the relay"
     }
 }
 

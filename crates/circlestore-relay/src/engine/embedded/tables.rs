@@ -13,7 +13,6 @@ use crate::{
 pub(super) const FORMAT: i64 = 4;
 
 const TABLES: &str = "
-    BEGIN;
     CREATE TABLE commits (count INTEGER NOT NULL);
     INSERT INTO commits VALUES (0);
     CREATE TABLE stores (number INTEGER PRIMARY KEY, id BLOB NOT NULL, position INTEGER NOT NULL, link BLOB NOT NULL);
@@ -22,9 +21,7 @@ const TABLES: &str = "
     CREATE TABLE wraps (
         key INTEGER, place INTEGER, recipient BLOB NOT NULL, wrap BLOB NOT NULL, PRIMARY KEY (key, place)
     ) WITHOUT ROWID;
-    CREATE INDEX wraps_by_recipient ON wraps (recipient, key);
-    PRAGMA user_version = 4;
-    COMMIT;";
+    CREATE INDEX wraps_by_recipient ON wraps (recipient, key);";
 
 /// A key is a store's number and then this many bits of position, so each store's records are side by side.
 const POSITION_BITS: u32 = 40;
@@ -65,7 +62,7 @@ pub(super) fn connect_writer(path: &Path) -> Result<(Connection, i64), EngineErr
     connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
     let format = || connection.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0));
     if format()? == 0 {
-        connection.execute_batch(TABLES)?;
+        connection.execute_batch(&format!("BEGIN; {TABLES} PRAGMA user_version = {FORMAT}; COMMIT"))?;
     }
     let format = format()?;
     Ok((connection, format))
