@@ -1,3 +1,5 @@
+//! Signing, sealing and checking entries.
+
 use circlestore_protocol::{codec::*, *};
 
 use crate::log::*;

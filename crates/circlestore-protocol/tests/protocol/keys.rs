@@ -1,3 +1,5 @@
+//! Epochs, their wraps and the back chain.
+
 use circlestore_protocol::{Rejection::*, *};
 
 use crate::log::*;

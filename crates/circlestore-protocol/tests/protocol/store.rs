@@ -1,3 +1,5 @@
+//! Who may change the store's roster, and what follows.
+
 use circlestore_protocol::{Rejection::*, *};
 
 use crate::log::*;

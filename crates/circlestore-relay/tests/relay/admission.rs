@@ -1,3 +1,5 @@
+//! Which entries a sequencer lets into the log, and how it refuses the others.
+
 use circlestore_protocol::{Role, codec::encode, message::*, *};
 use circlestore_relay::{Creation, Limits, Stepped};
 

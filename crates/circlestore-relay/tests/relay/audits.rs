@@ -1,3 +1,5 @@
+//! Who may read which history again.
+
 use circlestore_protocol::{message::*, *};
 
 use crate::{publishing::*, world::*};

@@ -1,3 +1,5 @@
+//! Admitting manifests, keeping chunks, and choosing what to offer.
+
 use circlestore_protocol::{message::*, *};
 use circlestore_relay::Limits;
 

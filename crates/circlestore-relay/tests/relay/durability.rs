@@ -1,3 +1,5 @@
+//! Nothing is said before it is durable, and damage stops the store.
+
 use std::sync::Arc;
 
 use circlestore_protocol::{message::*, *};

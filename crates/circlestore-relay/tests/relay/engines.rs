@@ -1,3 +1,5 @@
+//! The contract, moving a store between engines, and the embedded engine's files.
+
 use std::{fs, path::Path};
 
 use circlestore_protocol::{Position, message::*};

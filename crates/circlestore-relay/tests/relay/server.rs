@@ -1,3 +1,5 @@
+//! A relay on real sockets: TLS, HTTP, and peers who misbehave.
+
 use std::{path::Path, sync::Arc, time::Duration};
 
 use circlestore_protocol::{limits::*, message::*};

@@ -1,3 +1,5 @@
+//! What each device is sent, and when.
+
 use circlestore_protocol::{codec::encode, message::*, *};
 use circlestore_relay::Limits;
 

@@ -1,3 +1,5 @@
+//! What is deleted, what stands in for it, and readers whom that overtakes.
+
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -1,3 +1,5 @@
+//! Turns for a guard that fails, and for opening the store's epoch.
+
 use circlestore_protocol::{message::*, *};
 use circlestore_relay::Limits;
 
