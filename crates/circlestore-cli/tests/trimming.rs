@@ -17,7 +17,7 @@ use std::{
 
 use circlestore::{CheckpointRules, Options};
 use nodes::Nodes;
-use rig::{Device, Relay, Site, assert_agree};
+use rig::{Device, Relay, SetOnDrop, Site, assert_agree};
 
 /// Each write counts itself, so one that is lost or applied twice shows. Few rows make bases frequent.
 const SCHEMA: &str = "
@@ -37,7 +37,7 @@ fn no_write_is_lost_or_doubled_while_a_failing_cluster_trims() {
     let site = Site::new();
     let mut cluster = env::var("CIRCLESTORE_RELAYS").is_err().then(|| Cluster::start(&site));
     let urls = cluster.as_ref().map_or_else(|| env::var("CIRCLESTORE_RELAYS").unwrap(), Cluster::urls);
-    let ada = found(&site, &urls);
+    let ada = site.store_with_token(&urls, SCHEMA);
     let [ben, cleo, dan, eve] = ["ben", "cleo", "dan", "eve"].map(|name| ada.invite(name));
     let team = ada.circle("team", &["ben", "cleo", "dan", "eve"]);
     let newcomers_code = eve.field(&["link"], "code");
@@ -49,7 +49,7 @@ fn no_write_is_lost_or_doubled_while_a_failing_cluster_trims() {
     println!("the writes begin");
     let is_over = AtomicBool::new(false);
     let made = thread::scope(|scope| {
-        let _ending = Ending(&is_over);
+        let _ending = SetOnDrop(&is_over);
         let writers = [&ada, &ben, &cleo].map(|it| scope.spawn(|| write_until(&is_over, it, &team)));
         commute(&dan, &mut cluster);
         is_over.store(true, Ordering::Relaxed);
@@ -72,14 +72,6 @@ fn no_write_is_lost_or_doubled_while_a_failing_cluster_trims() {
         floors(&dan),
         dan.status()["position"]
     );
-}
-
-fn found(site: &Site, urls: &str) -> Device {
-    let (ada, schema) = (site.device("ada"), site.file("schema.sql", SCHEMA));
-    let token = env::var("CIRCLESTORE_TOKEN").map(|token| format!("--token={}", token.trim()));
-    let init = ["init", "--relay", urls, "--schema", &schema, "--user", "ada"];
-    ada.ok(&init.into_iter().chain(token.as_deref()).collect::<Vec<_>>());
-    ada
 }
 
 /// Returns how many writes it made to each audience. Only the admin may keep the store.
@@ -122,15 +114,6 @@ fn commute(device: &Device, cluster: &mut Option<Cluster>) {
 fn floors(device: &Device) -> [Option<u64>; 2] {
     [&[][..], &["--circle", "team"]]
         .map(|audience| device.run(&[&["log", "--limit", "1"], audience].concat()).json()["after"].as_u64())
-}
-
-/// Ends the writers when the test fails too.
-struct Ending<'a>(&'a AtomicBool);
-
-impl Drop for Ending<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
 }
 
 struct Cluster {

@@ -1,15 +1,10 @@
 //! Reaching a relay: TLS, plain connections, tokens, several URLs, and none that answers.
 
-use std::{
-    io::{Read, Write},
-    net::TcpStream,
-};
-
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
 use crate::{
     NOTES, item,
-    rig::{Relay, Site, assert_agree},
+    rig::{Relay, Site, assert_agree, get},
 };
 
 /// Nothing listens on this port.
@@ -133,11 +128,7 @@ fn a_relay_serves_health_and_metrics_and_shares_neither_folder_nor_port() {
     let site = Site::new();
     let relay = site.relay();
     for path in ["/healthz", "/metrics"] {
-        let (mut stream, mut reply) = (TcpStream::connect(relay.address).unwrap(), String::new());
-        stream
-            .write_all(format!("GET {path} HTTP/1.1\r\nHost: relay\r\nConnection: close\r\n\r\n").as_bytes())
-            .unwrap();
-        stream.read_to_string(&mut reply).unwrap();
+        let reply = get(relay.address, path);
         assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
     }
     assert_eq!(Relay::new(relay.data.clone()).try_start().unwrap_err(), "FolderInUse");

@@ -11,7 +11,7 @@ use fastrand::Rng;
 
 use crate::{
     NOTES, item, many_items, note,
-    rig::{Device, Ran, Relay, Site, assert_agree},
+    rig::{Device, Ran, Relay, SetOnDrop, Site, assert_agree},
 };
 
 /// Each write takes its writer's next number, and puts it in the store and in the circle. The unique claim in the
@@ -113,15 +113,6 @@ fn kill_again_and_again(relay: &mut Relay, reader: &Device, mut random: Rng) {
     }
 }
 
-/// Sets its flag when the thread that holds it ends, even by a panic.
-struct Done<'a>(&'a AtomicBool);
-
-impl Drop for Done<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-}
-
 #[test]
 fn writers_followers_and_the_relay_are_killed_under_load() {
     let site = Site::new();
@@ -135,7 +126,7 @@ fn writers_followers_and_the_relay_are_killed_under_load() {
 
     let (mut random, relay_is_done, reading) = (Rng::with_seed(9), &AtomicBool::new(false), ada.follow());
     let records: Vec<_> = std::thread::scope(|scope| {
-        let done = Done(relay_is_done);
+        let done = SetOnDrop(relay_is_done);
         let writers = devices.iter().zip(WRITERS).map(|(device, name)| {
             let random = random.fork();
             scope.spawn(move || write_under_fire(device, name, relay_is_done, random))

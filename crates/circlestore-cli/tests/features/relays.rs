@@ -24,11 +24,7 @@ impl Relays {
 
     /// A new store, and the device of its admin `ada`.
     pub fn found(&self, site: &Site, schema: &str) -> Device {
-        let (ada, schema, urls) = (site.device("ada"), site.file("schema.sql", schema), self.urls.join(","));
-        let token = env::var("CIRCLESTORE_TOKEN").map(|token| format!("--token={}", token.trim()));
-        let init = ["init", "--relay", &urls, "--schema", &schema, "--user", "ada"];
-        ada.ok(&init.into_iter().chain(token.as_deref()).collect::<Vec<_>>());
-        ada
+        site.store_with_token(&self.urls.join(","), schema)
     }
 
     /// The name of the relay that sequences the only store, if it is ours to break.

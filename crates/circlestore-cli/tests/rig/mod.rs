@@ -13,6 +13,7 @@ mod relay;
 
 use std::{
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
@@ -60,9 +61,28 @@ impl Site {
 
     /// A new store, and the device of its admin `ada`.
     pub fn store(&self, urls: &str, schema: &str) -> Device {
+        self.found(urls, schema, None)
+    }
+
+    /// The same on relays that may be somebody else's, whose token is then in `CIRCLESTORE_TOKEN`.
+    pub fn store_with_token(&self, urls: &str, schema: &str) -> Device {
+        let flag = std::env::var("CIRCLESTORE_TOKEN").map(|token| format!("--token={}", token.trim()));
+        self.found(urls, schema, flag.as_deref().ok())
+    }
+
+    fn found(&self, urls: &str, schema: &str, flag: Option<&str>) -> Device {
         let (ada, schema) = (self.device("ada"), self.file("schema.sql", schema));
-        ada.ok(&["init", "--relay", urls, "--schema", &schema, "--user", "ada"]);
+        ada.ok(&[&["init", "--relay", urls, "--schema", &schema, "--user", "ada"], flag.as_slice()].concat());
         ada
+    }
+}
+
+/// Sets its flag when the thread that holds it ends, even by a panic.
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
     }
 }
 
