@@ -46,6 +46,16 @@ No verdict depends on it, and so no spanning write can lose by halves.
 
 The sizes are with random numbers up to 10,000, and include each author's count of writes.
 
+## A dropped write
+
+A checkpoint lists the writes that lost, so an author who jumped took any other saved write for applied, even one that the relay had dropped.
+Comparing its last serial with the checkpoint's would catch only the dropping of its latest writes. So each author's writes in each audience are
+counted too, by readers and by the relay, and a device keeps the least that its own count can be. That lasts through a reload, because a
+relay can force one by saying that a circle's writes are trimmed.
+
+Staging this showed a second way: the verdict was looked up at the receipt's position, so a false position made a lost write
+`applied`. It is now looked up by id.
+
 ## What is left
 
 - **A dishonest relay and a copied device together** can still get a write applied twice: the proof is real, and the relay hides

@@ -135,6 +135,9 @@ pub enum Tampering {
     /// It sent entries or blocks out of order, or left a gap.
     #[error("its history does not go on from position {0}")]
     Disorder(Position),
+    /// It said that a write of this device was saved, and the audience has not had it.
+    #[error("a write to {0} that it called saved is not in its log")]
+    Dropped(Audience),
     /// It refused an entry for having seen the history that it sent itself.
     #[error("its history differs from the one that it sent this device")]
     Fork,

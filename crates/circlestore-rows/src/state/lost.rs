@@ -71,6 +71,17 @@ impl Rows {
         write: WriteId,
         position: Position,
     ) -> Result<Option<Loss>> {
-        Lost(&self.connection).find(audience, device, write, position..=position)
+        self.loss_of(audience, device, write, position..=position)
+    }
+
+    /// The same, for a write that is at any of these positions.
+    pub fn loss_of(
+        &self,
+        audience: Audience,
+        device: DeviceId,
+        write: WriteId,
+        within: RangeInclusive<Position>,
+    ) -> Result<Option<Loss>> {
+        Lost(&self.connection).find(audience, device, write, within)
     }
 }

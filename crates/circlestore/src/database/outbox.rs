@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use circlestore_protocol::{
-    Intent, Position, WriteId,
+    Audience, Intent, Position, WriteId,
     codec::{decode, encode},
 };
 use circlestore_rows::{Dependencies, Draft, Purpose};
@@ -31,6 +31,15 @@ impl Task {
     /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge if it fails.
     pub fn copies_rows(&self) -> bool {
         matches!(self, Self::Write { draft, .. } if draft.parts.values().any(|it| it.terms.purpose != Purpose::Edit))
+    }
+
+    /// The audiences that it has a part for.
+    pub fn written(&self) -> Vec<Audience> {
+        match self {
+            Self::Write { draft, .. } => draft.parts.keys().copied().collect(),
+            Self::Migrate(_) => vec![Audience::Store],
+            Self::Change(_) => Vec::new(),
+        }
     }
 
     fn kind(&self) -> &'static str {

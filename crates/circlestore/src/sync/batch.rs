@@ -154,6 +154,7 @@ impl<'a> Batch<'a> {
 
     /// Records the outcome of one of this device's items.
     pub fn finish_item(&mut self, id: WriteId, state: ItemState, error: Option<&'static str>) -> Result<()> {
+        self.count_own_write(id);
         self.unsaved.outlived.extend(self.lost_circles_of(id));
         let item = self.database.outbox.index_of(id).map(|index| &self.database.outbox.items()[index]);
         self.unsaved.ended_a_doomed_write |=

@@ -17,6 +17,7 @@ mod knowledge;
 mod meter;
 mod numbers;
 mod outbound;
+mod own_writes;
 mod pipeline;
 mod plan;
 mod replay;

@@ -24,9 +24,10 @@ impl Batch<'_> {
             if ready.is_empty() {
                 self.await_verdict(id, position, &hidden)?;
             } else {
-                self.read_verdict(id, position, &ready)?;
+                self.read_verdict(id, target, &ready)?;
             }
         }
+        self.check_own_writes(Audience::Store, target)?;
         let circles: Vec<_> = self.knowledge.held.keys().copied().collect();
         circles.into_iter().try_for_each(|circle| self.learn_awaited_verdicts(circle, target))
     }
@@ -48,9 +49,12 @@ impl Batch<'_> {
     pub fn learn_awaited_verdicts(&mut self, circle: CircleId, reached: Position) -> Result<()> {
         for (id, position) in self.database.awaited_in(circle)? {
             if position <= reached && self.shows_past(circle, position) {
-                self.read_verdict(id, position, &[circle.into()])?;
+                self.read_verdict(id, reached, &[circle.into()])?;
                 self.database.stop_awaiting(id)?;
             }
+        }
+        if self.knowledge.held.get(&circle).is_some_and(|held| held.load.is_none()) {
+            self.check_own_writes(circle.into(), reached)?;
         }
         Ok(())
     }
@@ -74,8 +78,11 @@ impl Batch<'_> {
         held.is_some_and(|held| self.holds_at(circle, position.max(held.since)))
     }
 
-    fn read_verdict(&mut self, id: WriteId, position: Position, audiences: &[Audience]) -> Result<()> {
-        let verdict = |it: &Audience| self.database.rows.verdict_of(*it, self.identity.id(), id, position);
+    /// Goes by the write's id alone, since its position is only a relay's word.
+    fn read_verdict(&mut self, id: WriteId, reached: Position, audiences: &[Audience]) -> Result<()> {
+        let verdict = |it: &Audience| {
+            self.database.rows.loss_of(*it, self.identity.id(), id, Position::START..=reached)
+        };
         let losses = audiences.iter().map(verdict).collect::<Result<Vec<_>, _>>()?;
         match losses.into_iter().flatten().min_by_key(|loss| *loss == Loss::AnotherPartLost) {
             None => self.finish_item(id, ItemState::Applied, None),

@@ -1,15 +1,17 @@
-//! A relay that has one write signed under two numbers, and logs both copies.
+//! A relay that has one write signed under two numbers or two serials, and logs both copies.
 
-use std::{cell::Cell, rc::Rc, sync::Arc};
+use std::{cell::Cell, rc::Rc};
 
-use circlestore::{CheckpointRules, Device, Position, Result, Syncer, Value, WriteId};
+use circlestore::{CheckpointRules, Device, Value, WriteId};
 use circlestore_protocol::{
     Entry, Identity, Kind, SerialProof, Stamp,
-    message::{Receipt, Refusal, ToDevice, ToRelay, VERSION},
+    message::{Receipt, ToDevice},
 };
-use circlestore_relay::record::{Filing, Record, Stream};
 
-use crate::stage::{Stage, column, eager, run};
+use crate::{
+    script::{Script, force},
+    stage::{Stage, column, eager, run},
+};
 
 const SCHEMA: &str = "
     CREATE TABLE stock (
@@ -18,49 +20,6 @@ const SCHEMA: &str = "
         masks INTEGER /* merge: sum */,
         counted_by TEXT,
         PRIMARY KEY (audience, id));";
-
-/// A connection on which the test plays the relay.
-struct Script {
-    syncer: Syncer,
-    head: Position,
-    now_ms: u64,
-    attempt: u32,
-}
-
-impl Script {
-    /// Returns what the device sends once it has been welcomed with these receipts.
-    fn begin(stage: &Stage, device: &Device, own: Vec<Receipt>) -> (Self, Vec<Entry>) {
-        let head = stage.engine.filings(device.store()).last().unwrap().record.tip().mark();
-        let mut script =
-            Self { syncer: Syncer::new(device).unwrap(), head: head.position, now_ms: 0, attempt: 0 };
-        let challenge = ToDevice::Challenge { version: VERSION, nonce: [0; 16] };
-        let sent =
-            script.tell(vec![challenge, ToDevice::Own(own), ToDevice::Welcome { head, heartbeat_ms: 500 }]);
-        (script, sent.unwrap())
-    }
-
-    fn tell(&mut self, messages: Vec<ToDevice>) -> Result<Vec<Entry>> {
-        self.syncer.handle(self.now_ms, messages)?;
-        self.now_ms += 1000;
-        let mut entries = Vec::new();
-        for message in self.syncer.poll(self.now_ms)? {
-            if let ToRelay::Submit { attempt, submission } = message {
-                self.attempt = attempt;
-                entries.push(submission.entry);
-            }
-        }
-        Ok(entries)
-    }
-
-    fn save(&mut self, stamp: Stamp) -> Vec<Entry> {
-        self.tell(vec![ToDevice::Saved(Receipt { stamp, position: self.head })]).unwrap()
-    }
-
-    fn refuse(&mut self, entry: &Entry, taken: SerialProof) -> Result<Vec<Entry>> {
-        let (attempt, id, refusal) = (self.attempt, entry.stamp.id, Refusal::SerialTaken(taken));
-        self.tell(vec![ToDevice::Refused { attempt, id, refusal, at: self.head }])
-    }
-}
 
 fn proof_of(stage: &Stage, entry: &Entry) -> SerialProof {
     entry.clone().trust(stage.ada.store(), Identity::from_seed([0; 32]).keys()).serial_proof().unwrap()
@@ -78,21 +37,6 @@ fn sign_twice(stage: &Stage, device: &Device) -> [Entry; 2] {
     let second = script.save(Stamp { id: WriteId([7; 8]), ..first.stamp }).remove(0);
     assert!(second.stamp.id == first.stamp.id && second.stamp.number > first.stamp.number);
     [first, second]
-}
-
-/// Appends an entry with no admission.
-fn force(stage: &mut Stage, entry: Entry) {
-    let store = stage.ada.store();
-    stage.engine.damage(store, |log| {
-        let prior = |stream| {
-            let last = log.iter().rfind(|it| Stream::of(&it.record.entry).any(|it| it == stream));
-            last.map_or(Position::START, |it| it.record.position())
-        };
-        let (last, priors) = (&log.last().unwrap().record, Stream::of(&entry).map(prior).collect());
-        let record = Record::new(store, last.tip(), priors, Vec::new(), last.saved_at, entry);
-        log.push(Arc::new(Filing { record, wraps: Vec::new() }));
-    });
-    stage.restart_relay();
 }
 
 /// The store and a circle have 10 masks each, and `expected` after Ben's update.

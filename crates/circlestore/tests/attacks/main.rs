@@ -3,8 +3,10 @@
 mod admin;
 mod checkpoints;
 mod copies;
+mod drops;
 mod keeper;
 mod mallory;
 mod member;
 mod relay;
+mod script;
 mod stage;

@@ -7,6 +7,8 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::sync::own_writes::OwnWrites;
+
 /// Each level of tiers spans this many of the level below.
 const FAN: u64 = 8;
 const LEVELS: usize = 4;
@@ -108,6 +110,7 @@ pub(crate) struct Shelf {
     pub heeded: Position,
     /// How far a relay last said that it had trimmed the audience's writes.
     pub trimmed: Position,
+    pub own: OwnWrites,
 }
 
 impl Shelf {
@@ -124,6 +127,7 @@ impl Shelf {
             disputes: self.disputes.clone(),
             heeded: self.heeded,
             trimmed: self.trimmed,
+            own: self.own,
             ..Self::default()
         }
     }

@@ -1,0 +1,47 @@
+//! Checking that a state which this device did not fold itself has all its saved writes.
+//!
+//! Such a state lists only the writes that lost, so one that a relay dropped would pass for applied. But it also says how many
+//! each author has made, and to change that takes both its publisher and the relay.
+
+use circlestore_protocol::{Audience, Position, WriteId};
+use serde::{Deserialize, Serialize};
+
+use super::batch::Batch;
+use crate::{Result, Tampering};
+
+/// By `through`, an audience has had at least so many of this device's writes. Another copy of it may have made more.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OwnWrites {
+    count: u64,
+    through: Position,
+}
+
+impl Batch<'_> {
+    /// Counts an item that is about to leave the outbox, if it is a write that a relay has called saved.
+    pub fn count_own_write(&mut self, id: WriteId) {
+        let outbox = &self.database.outbox;
+        let item = outbox.index_of(id).map(|index| &outbox.items()[index]);
+        let Some((position, audiences)) = item.and_then(|item| Some((item.saved?, item.task.written())))
+        else {
+            return;
+        };
+        for audience in audiences {
+            if let Some((shelf, _)) = self.shelf(audience) {
+                shelf.own =
+                    OwnWrites { count: shelf.own.count + 1, through: shelf.own.through.max(position) };
+            }
+        }
+    }
+
+    /// The audience's rows have come to `reached`, and no write that is saved by then is left in the outbox.
+    pub fn check_own_writes(&mut self, audience: Audience, reached: Position) -> Result<()> {
+        let author = self.knowledge.rosters.enrolment(self.identity.id());
+        let count = self.database.rows.tally(audience, author)?.writes;
+        match self.shelf(audience).filter(|(shelf, _)| shelf.own.through <= reached) {
+            Some((shelf, _)) if count < shelf.own.count => return Err(Tampering::Dropped(audience).into()),
+            Some((shelf, _)) => shelf.own = OwnWrites { count, through: reached },
+            None => {}
+        }
+        Ok(())
+    }
+}

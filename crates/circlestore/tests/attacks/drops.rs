@@ -1,0 +1,97 @@
+//! A relay that misleads a write's author, who then jumps over the position that it was told.
+
+use circlestore::{CheckpointRules, Device, Error, Position, Result, Standing, Tampering};
+use circlestore_protocol::{
+    Entry,
+    message::{Receipt, ToDevice},
+};
+
+use crate::{
+    script::{Script, force},
+    stage::{Stage, column, eager, run},
+};
+
+/// How Ben's circle comes to the end of the jump.
+#[derive(Clone, Copy, PartialEq)]
+enum Route {
+    BroughtAlong,
+    Reloaded,
+}
+
+/// Ada and Ben, who are in one circle, and what its rows' audience column holds.
+fn ward() -> (Stage, Device, String) {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let circle = stage.circle(&ada, &[&ben]).to_string();
+    stage.sync(&[&ben]);
+    run(&ben, &format!("INSERT INTO note (audience) VALUES ('store'), ('{circle}')"));
+    stage.sync(&[&ben]);
+    (stage, ben, circle)
+}
+
+/// Ada fills both audiences, and publishes them. Ben is then told that his entries are all at `position`.
+fn jump(
+    stage: &mut Stage,
+    ben: &Device,
+    circle: &str,
+    (sent, position): (&[Entry], Position),
+    route: Route,
+) -> Result<Standing> {
+    let ada = stage.ada.clone();
+    (0..20).for_each(|_| run(&ada, &format!("INSERT INTO note (audience) VALUES ('store'), ('{circle}')")));
+    let lazy = std::mem::replace(&mut stage.rules, CheckpointRules { keeper: true, ..eager() });
+    stage.sync(&[&ada, &ada, &ada]);
+    stage.rules = lazy;
+
+    let receipts: Vec<_> = sent.iter().map(|entry| Receipt { stamp: entry.stamp, position }).collect();
+    let (mut receipts, mut may_trim) = (Some(receipts), route == Route::Reloaded);
+    stage.lie = Box::new(move |message| match message {
+        ToDevice::Own(own) => *own = receipts.take().unwrap_or_default(),
+        ToDevice::History(page) if std::mem::take(&mut may_trim) => *message = ToDevice::Trimmed(page.circle),
+        _ => {}
+    });
+    stage.sync_with(ben, |_, _| {})
+}
+
+#[test]
+fn a_dropped_write_does_not_pass_for_applied_with_an_author_who_jumps_over_it() {
+    for (in_store, route) in
+        [(true, Route::BroughtAlong), (false, Route::BroughtAlong), (false, Route::Reloaded)]
+    {
+        let (mut stage, ben, circle) = ward();
+        let audience = if in_store { "store" } else { &circle };
+        let dropped =
+            ben.execute(&format!("INSERT INTO note (audience) VALUES ('{audience}')"), &[]).unwrap().write;
+        run(&ben, &format!("INSERT INTO note (audience) VALUES ('{audience}')"));
+        let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+        let position = script.head.next();
+        drop(script);
+        // With the later write in the log, the author's last number and serial are as it expects.
+        force(&mut stage, sent[1].clone());
+
+        let outcome = jump(&mut stage, &ben, &circle, (&sent, position), route);
+        assert!(matches!(outcome, Err(Error::RelayTampered(Tampering::Dropped(_)))), "{outcome:?}");
+        let state =
+            column(&ben, &format!("SELECT state FROM circlestore_outbox WHERE id = '{}'", dropped.unwrap()));
+        assert_eq!(state, ["saved".into()]);
+    }
+}
+
+#[test]
+fn a_lost_write_does_not_pass_for_applied_by_a_false_position() {
+    let (mut stage, ben, circle) = ward();
+    let ada = stage.ada.clone();
+    run(&ben, "INSERT INTO notice VALUES ('lunch', NULL)");
+    let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+    let position = script.head.next();
+    drop(script);
+    run(&ada, "INSERT INTO notice VALUES ('lunch', NULL)");
+    stage.sync(&[&ada]);
+    force(&mut stage, sent[0].clone());
+
+    jump(&mut stage, &ben, &circle, (&sent, position), Route::BroughtAlong).unwrap();
+    assert_eq!(
+        column(&ben, "SELECT error FROM circlestore_outbox WHERE state = 'lost'"),
+        ["DuplicateKey".into()]
+    );
+}
