@@ -22,6 +22,11 @@ The price is that an `updated_at` trigger cannot be added to an existing circle 
 had migrations that are now refused, and were changed. Renaming was a second way in, with no trigger at all: a store
 table that takes a circle table's name gets the app's next insert.
 
+That left a keeper the tables that migrations made: her checkpoint could make the same table with a trigger beside it, for a new
+device or one that jumped. The log's signed entry is of no use to a loader, since it is trimmed and sealed under a key that may be gone. Having the
+relay vouch for each migration's hash would also bind admins, but shows it a hash of guessable text. So a migration is signed
+a second time, inside its write, and checkpoints carry that original. A loader verifies each against the roster.
+
 ## Work that others can cause went ahead of the outbox
 
 Answering asks for keys came before the outbox, and a removal waited behind writes that needed an epoch. Either let one

@@ -183,10 +183,7 @@ impl Run {
         match section {
             Section::Base => self.write_base(rows, room),
             Section::Schema | Section::Ledger if self.audience != Audience::Store => Ok(()),
-            Section::Schema => {
-                self.write_schema(rows, room);
-                Ok(())
-            }
+            Section::Schema => self.write_schema(rows, room),
             Section::Conflicts => self.write_history(rows, CONFLICTS, from, room),
             Section::Resolved if self.from.is_none() => Ok(()),
             Section::Resolved => self.write_history(rows, RESOLVED, from, room),
@@ -227,17 +224,20 @@ impl Run {
         Ok(())
     }
 
-    fn write_schema(&mut self, rows: &Rows, room: &mut Room) {
+    fn write_schema(&mut self, rows: &Rows, room: &mut Room) -> Result<()> {
         let written = match self.last.as_deref() {
             Some([Value::Integer(position), ..]) => Some(Position(position.cast_unsigned())),
             _ => self.from,
         };
         for (position, definitions) in rows.catalog.schema.history() {
             if Some(*position) > written && *position <= self.through && !room.is_full() {
-                room.block.push(false, &[sql(*position).into(), 0.into(), definitions.as_str().into()]);
+                let original = rows.original(*position)?;
+                room.block
+                    .push(false, &[sql(*position).into(), 0.into(), definitions.as_str().into(), original]);
                 self.last = Some(vec![sql(*position).into()]);
             }
         }
+        Ok(())
     }
 
     fn write_history(&mut self, rows: &Rows, select: &str, after: Position, room: &mut Room) -> Result<()> {

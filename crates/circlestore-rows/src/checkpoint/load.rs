@@ -87,7 +87,10 @@ impl Load {
             (Section::Base, [Blob(hash)]) if self.base.is_none() => {
                 self.start_afresh(rows, Link { position, hash: hash[..].try_into().map_err(|_| MISSHAPEN)? })
             }
-            (Section::Schema, [Text(definitions)]) if is_store => extend_schema(rows, position, definitions),
+            (Section::Schema, [Text(definitions), original @ (Blob(_) | Null)]) if is_store => {
+                extend_schema(rows, position, definitions)?;
+                rows.load_original(position, original)
+            }
             (Section::Ledger, [Blob(body)]) if is_store => {
                 self.extend_ledger(rows, (position, ordinal), body)
             }

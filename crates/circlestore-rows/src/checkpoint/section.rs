@@ -16,7 +16,7 @@ use crate::{
 pub(super) enum Section {
     /// One record, which makes a run a base. Its position and its hash say where the ledger starts.
     Base,
-    /// The definitions of the first schema or of a migration.
+    /// The definitions of the first schema or of a migration, and the latter as its author signed it.
     Schema,
     /// The other columns of `circlestore_conflicts`.
     Conflicts,

@@ -131,9 +131,7 @@ impl Schema {
 
     /// Whether it was first made from this schema file, whatever migrations have followed.
     pub fn began_as(&self, sql: &str) -> bool {
-        self.history
-            .first()
-            .is_some_and(|(_, first)| *first == checker::as_recorded(&source::Source::new(sql)))
+        self.history.first().is_some_and(|(_, first)| *first == recorded(sql))
     }
 
     /// The statements that create this schema, aside twins included, in an empty database.
@@ -176,6 +174,11 @@ impl std::ops::Index<TableId> for Schema {
     fn index(&self, id: TableId) -> &Table {
         &self.tables[usize::from(id.0)]
     }
+}
+
+/// A text's definitions, as a schema's history would hold them.
+pub(crate) fn recorded(sql: &str) -> String {
+    checker::as_recorded(&source::Source::new(sql))
 }
 
 /// An identifier as SQL writes it, whatever characters it holds.

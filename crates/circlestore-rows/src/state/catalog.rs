@@ -208,6 +208,7 @@ impl Rows {
     }
 
     fn drop_schema(&self) -> Result<()> {
+        self.connection.execute("DELETE FROM circlestore__originals", [])?;
         let views = r"SELECT name FROM sqlite_schema WHERE type = 'view' AND name NOT LIKE 'circlestore\_%' ESCAPE '\'";
         let views: Vec<String> =
             self.connection.prepare(views)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;

@@ -13,6 +13,7 @@ pub(crate) mod lost;
 mod migration;
 pub(crate) mod mirror;
 mod numbers;
+mod originals;
 mod purge;
 pub(crate) mod remains;
 mod resolved;

@@ -1,6 +1,9 @@
 -- The checked schema, serialised. At most one row.
 CREATE TABLE IF NOT EXISTS circlestore__schema (body BLOB NOT NULL);
 
+-- Each of its migrations, as its author signed it.
+CREATE TABLE IF NOT EXISTS circlestore__originals (position INTEGER PRIMARY KEY, body BLOB);
+
 -- What lost or was set aside, one row for each row concerned. The same on every reader of the audience.
 CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   audience   TEXT NOT NULL,

@@ -1,8 +1,8 @@
 //! A dishonest member: a real device whose entries are rewritten, and signed again with its own key, as they leave it.
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Body, Change, DeviceId, Entry, Identity, Part, Slot, Submission, Write, WriteId,
-    message::ToRelay,
+    Audience, AudienceKey, Body, Change, DeviceId, Entry, Identity, Migration, Part, Slot, Submission, Write,
+    WriteId, codec::encode, message::ToRelay,
 };
 use circlestore_rows::{Change as RowChange, Value, schema::TableId};
 use fastrand::Rng;
@@ -59,7 +59,9 @@ impl World {
             Body::Write(write) if rng.u8(..4) < liar.writes => {
                 let Ok(expected) = self.checker.expecting() else { return };
                 let key = |part: &Part| self.checker.keys.get(&(part.audience, part.epoch));
-                lies.extend(spoil_write(rng, write, name, key, &expected.at(0).catalog));
+                let migration =
+                    || Migration::sign(self.store, &liar.identity, "CREATE TABLE mine (id TEXT PRIMARY KEY)");
+                lies.extend(spoil_write(rng, write, name, key, migration, &expected.at(0).catalog));
             }
             Body::Roster(roster) => {
                 if let Change::Open(opening) = &mut roster.change
@@ -93,6 +95,7 @@ fn spoil_write<'a>(
     write: &mut Write,
     name: (DeviceId, WriteId),
     key: impl Fn(&Part) -> Option<&'a AudienceKey>,
+    migration: impl Fn() -> Migration,
     catalog: &Catalog,
 ) -> Option<&'static str> {
     let Slot::Shown(part) = rng.choice(&mut write.slots)? else { return None };
@@ -105,10 +108,7 @@ fn spoil_write<'a>(
         1 => return Some("false head").inspect(|_| part.seen.hash[0] ^= 1),
         2 if part.guard.is_some() => return Some("no guard").inspect(|_| part.guard = None),
         3 => (vec![CHANGES, 0xff, rng.u8(..)], "garbage part"),
-        4 => (
-            [&[MIGRATION], &b"CREATE TABLE mine (id TEXT PRIMARY KEY)"[..]].concat(),
-            "migration without the right",
-        ),
+        4 => (encode(&(MIGRATION, migration())), "migration without the right"),
         _ => {
             let mut changes =
                 circlestore_rows::Part::decode(key.open_part(name, &part.sealed)?.get(1..)?).ok()?;

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use circlestore::{Deed, LogEntry};
 use circlestore_protocol::{
-    Audience, AudienceKey, Change, DeviceId, Entry, Epoch, Hash, Kind, Purpose, RosterChange, Write,
+    Audience, AudienceKey, Change, DeviceId, Entry, Epoch, Hash, Kind, Migration, Purpose, RosterChange,
+    Write, codec::decode,
 };
 use circlestore_relay::record::Filing;
 use circlestore_rows::Part;
@@ -238,8 +239,8 @@ impl Checker {
             let mut changes = None;
             match body.as_deref() {
                 Some([CHANGES, bytes @ ..]) => changes = Part::decode(bytes).ok(),
-                Some([MIGRATION, ddl @ ..]) if by_admin => {
-                    migration = Some(String::from_utf8_lossy(ddl).into())
+                Some([MIGRATION, bytes @ ..]) if by_admin => {
+                    migration = decode(bytes).ok().map(|it: Migration| it.ddl)
                 }
                 _ => {}
             }

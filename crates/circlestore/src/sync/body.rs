@@ -1,6 +1,9 @@
 //! What is inside a sealed part: a tag, then row changes, a migration, or the sealed half of a manifest.
 
-use circlestore_protocol::codec::{decode, encode};
+use circlestore_protocol::{
+    Migration,
+    codec::{decode, encode},
+};
 use circlestore_rows::Part;
 
 use super::checkpoints::Contents;
@@ -11,7 +14,7 @@ const CONTENTS: u8 = 2;
 
 pub(super) enum Body {
     Changes(Part),
-    Migration(String),
+    Migration(Migration),
     Contents(Box<Contents>),
     /// It did not open or did not parse, or a reset gave up its epoch.
     Malformed,
@@ -22,8 +25,8 @@ impl Body {
         [&[CHANGES], &part.encode()[..]].concat()
     }
 
-    pub fn of_migration(ddl: &str) -> Vec<u8> {
-        [&[MIGRATION], ddl.as_bytes()].concat()
+    pub fn of_migration(migration: &Migration) -> Vec<u8> {
+        encode(&(MIGRATION, migration))
     }
 
     pub fn of_contents(contents: &Contents) -> Vec<u8> {
@@ -33,9 +36,7 @@ impl Body {
     pub fn decode(bytes: &[u8]) -> Self {
         match bytes {
             [CHANGES, part @ ..] => Part::decode(part).map_or(Self::Malformed, Self::Changes),
-            [MIGRATION, ddl @ ..] => {
-                str::from_utf8(ddl).map_or(Self::Malformed, |ddl| Self::Migration(ddl.into()))
-            }
+            [MIGRATION, migration @ ..] => decode(migration).map_or(Self::Malformed, Self::Migration),
             [CONTENTS, contents @ ..] => decode(contents).map_or(Self::Malformed, Self::Contents),
             _ => Self::Malformed,
         }

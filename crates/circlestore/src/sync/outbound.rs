@@ -58,15 +58,15 @@ impl Syncer {
 
     /// Returns true if it rejected an item, and there may be more to do.
     fn send_planned(&mut self, now_ms: u64) -> Result<bool> {
-        let (me, session, knowledge) = (self.device.id(), &mut self.session, &self.knowledge);
+        let (identity, session, knowledge) = (&self.device.0.identity, &mut self.session, &self.knowledge);
         let planned = self.device.lock().read(|database| {
             let basis =
                 Basis { now_ms, last: database.progress.last, cursor: database.progress.roster.position };
             session.has_work = !database.outbox.items().is_empty();
-            let is_in = knowledge.rosters.access(me, Audience::Store, Rosters::NOW).is_some();
+            let is_in = knowledge.rosters.access(identity.id(), Audience::Store, Rosters::NOW).is_some();
             let is_open =
                 session.pipeline.is_open(now_ms, basis.cursor) && !session.rosters_incomplete && is_in;
-            Ok(is_open.then(|| (basis, Planner { me, database, knowledge }.plan(&session.pipeline))))
+            Ok(is_open.then(|| (basis, Planner { identity, database, knowledge }.plan(&session.pipeline))))
         })?;
         let Some((basis, plans)) = planned else { return Ok(false) };
 
@@ -107,11 +107,11 @@ impl Syncer {
 
     fn send_notice(&mut self, basis: Basis) -> Result<()> {
         let Some((audience, kind, body)) = self.next_notice() else { return Ok(()) };
-        let (me, knowledge) = (self.device.id(), &self.knowledge);
+        let (identity, knowledge) = (&self.device.0.identity, &self.knowledge);
         let part = self
             .device
             .lock()
-            .read(|database| Ok(Planner { me, database, knowledge }.plain(audience, body)))?;
+            .read(|database| Ok(Planner { identity, database, knowledge }.plain(audience, body)))?;
         let stamp = self.session.pipeline.next_stamp(basis.last, self.new_id());
         match self.composer().write_as(stamp, kind.clone(), &[part]) {
             Ok(submission) => {

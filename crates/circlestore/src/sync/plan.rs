@@ -1,7 +1,8 @@
 //! Which items of the outbox may go out now, and in what form. This is where spanning writes are made all or nothing.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Epoch, Head, Intent, Plain, Position, Rejection, Rosters, UserId, WriteId,
+    Audience, DeviceId, Epoch, Head, Identity, Intent, Migration, Plain, Position, Rejection, Rosters,
+    UserId, WriteId,
 };
 use circlestore_rows::{Draft, Loss, Part};
 
@@ -16,7 +17,7 @@ pub(super) enum Plan {
 }
 
 pub(super) struct Planner<'a> {
-    pub me: DeviceId,
+    pub identity: &'a Identity,
     pub database: &'a Database,
     pub knowledge: &'a Knowledge,
 }
@@ -76,8 +77,9 @@ impl Planner<'_> {
                 let is_ours = Some(*user) == self.database.progress.user || added.contains(user);
                 !is_ours && rosters.role(*user, audience, Rosters::NOW).is_some()
             };
-            let is_other_device =
-                |device: &DeviceId| *device != self.me && rosters.store().holder(*device).is_some();
+            let is_other_device = |device: &DeviceId| {
+                *device != self.identity.id() && rosters.store().holder(*device).is_some()
+            };
             (users.iter().all(is_other_user) && devices.iter().all(is_other_device))
                 .then_some((item.id, intent))
         })
@@ -125,7 +127,8 @@ impl Planner<'_> {
             Task::Change(intent) => return Some(Plan::Change(intent.clone())),
             Task::Migrate(_) if self.database.is_passed(item) => return self.reject(Rejection::NotPermitted),
             Task::Migrate(ddl) => {
-                let parts = vec![self.plain(Audience::Store, Body::of_migration(ddl))];
+                let migration = Migration::sign(self.knowledge.rosters.id(), self.identity, ddl);
+                let parts = vec![self.plain(Audience::Store, Body::of_migration(&migration))];
                 return Some(Plan::Write { serial, withdrawn: false, parts });
             }
             Task::Write { draft, doomed } => (draft, *doomed),
@@ -134,7 +137,8 @@ impl Planner<'_> {
             return self.reject(Rejection::AccessLost);
         }
         // Of the causes for which a write is rejected and then passed, only being read-only can have ended since.
-        let is_read_only = |audience: &Audience| self.knowledge.rosters.is_read_only(self.me, *audience);
+        let is_read_only =
+            |audience: &Audience| self.knowledge.rosters.is_read_only(self.identity.id(), *audience);
         if draft.parts.keys().any(is_read_only) || self.database.is_passed(item) {
             return self.reject(Rejection::NotPermitted);
         }
@@ -210,7 +214,7 @@ impl Planner<'_> {
         let rosters = &self.knowledge.rosters;
         let left =
             |circle| Some(rosters.circle(circle)?.left_since(self.database.progress.user?, item.made_at));
-        rosters.access(self.me, audience, Rosters::NOW).is_none()
+        rosters.access(self.identity.id(), audience, Rosters::NOW).is_none()
             || audience.circle().and_then(left) == Some(true)
     }
 

@@ -1,7 +1,7 @@
 //! Reading blocks: each write is checked as the relay should have checked it, then opened and folded.
 
 use circlestore_protocol::{
-    Audience, Chain, Denial, Epoch, Kind, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
+    Audience, Chain, Denial, Epoch, Kind, Migration, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
     message::{Mark, Receipt},
 };
 use circlestore_rows::Verdicts;
@@ -163,10 +163,10 @@ impl Batch<'_> {
                 &write.parts().map(|part| part.audience).collect::<Vec<_>>(),
             );
         }
-        if let [(Audience::Store, Body::Migration(ddl))] = &opened[..]
-            && self.may_migrate(entry, write)
+        if let [(Audience::Store, Body::Migration(migration))] = &opened[..]
+            && self.may_migrate(entry, write, migration)
         {
-            return self.migrate(position, entry, write, ddl);
+            return self.migrate(position, entry, write, migration);
         }
         let verdicts = self.database.rows.fold(position, &self.knowledge.for_fold(entry, write, &opened))?;
         self.decided(position, entry, &verdicts)
@@ -195,17 +195,26 @@ impl Batch<'_> {
         Ok(opened)
     }
 
-    fn may_migrate(&self, entry: &VerifiedEntry, write: &Write) -> bool {
-        let store = self.knowledge.rosters.store();
-        let by_admin = store.holder(entry.author).is_some_and(|holder| store.is_admin(holder.user));
+    fn may_migrate(&self, entry: &VerifiedEntry, write: &Write, migration: &Migration) -> bool {
+        // Another signer might be known only to the readers whose rosters are further on.
+        let by_admin =
+            migration.author == entry.author && migration.is_signed_by_an_admin(&self.knowledge.rosters);
         by_admin && !write.is_spanning() && write.kind == Kind::Changes
     }
 
-    fn migrate(&mut self, position: Position, entry: &VerifiedEntry, write: &Write, ddl: &str) -> Result<()> {
-        let error = self.database.rows.migrate(position, ddl)?.err().map(|errors| errors.name());
+    fn migrate(
+        &mut self,
+        position: Position,
+        entry: &VerifiedEntry,
+        write: &Write,
+        migration: &Migration,
+    ) -> Result<()> {
+        let error = self.database.rows.migrate(position, &migration.ddl)?.err().map(|errors| errors.name());
         if error.is_some() {
             let malformed = vec![(Audience::Store, Body::Malformed)];
             self.database.rows.fold(position, &self.knowledge.for_fold(entry, write, &malformed))?;
+        } else {
+            self.database.rows.keep_original(migration)?;
         }
         self.conclude(position, entry, vec![(Audience::Store, error)], error)
     }

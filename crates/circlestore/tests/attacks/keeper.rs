@@ -2,14 +2,21 @@
 
 use std::sync::Arc;
 
-use circlestore::{CheckpointRules, Device, Invitation, SystemEntropy};
+use circlestore::{CheckpointRules, Device, Invitation, Position, SystemEntropy};
+use circlestore_protocol::{Identity, Migration};
 use circlestore_rows::Rows;
 use rusqlite::Connection;
 
-use crate::stage::{SCHEMA, Stage, column, eager, run};
+use crate::{
+    script::{Script, force},
+    stage::{SCHEMA, Stage, column, eager, run},
+};
 
-/// Publishes a base of the store from a device on which the keeper has put another schema.
-fn publish_under(stage: &mut Stage, schema: &str) {
+/// Publishes a base of the store from a device whose schema the keeper has changed by hand.
+fn publish_under(
+    stage: &mut Stage,
+    change: impl FnOnce(&mut Rows, Position) -> circlestore_rows::Result<()>,
+) {
     let (ada, folder) = (stage.ada.clone(), tempfile::tempdir().unwrap());
     let connect = || Connection::open(folder.path().join("keeper")).unwrap();
     let code = ada.invite("Keeper", false, Invitation::WEEK).unwrap().code;
@@ -18,10 +25,11 @@ fn publish_under(stage: &mut Stage, schema: &str) {
     stage.sync(&[&keeper]);
     ada.trust_keeper(keeper.user().unwrap(), true).unwrap();
     stage.sync(&[&ada]);
+    let position = keeper.status().unwrap().position;
     drop(keeper);
 
     let mut rows = Rows::open(connect(), Arc::new(SystemEntropy)).unwrap();
-    rows.begin().and_then(|()| rows.install(schema)).and_then(|()| rows.commit()).unwrap();
+    rows.begin().and_then(|()| change(&mut rows, position)).and_then(|()| rows.commit()).unwrap();
     let keeper = Device::open_in(connect(), Arc::new(SystemEntropy)).unwrap();
     run(&keeper, "INSERT INTO notice VALUES ('first', NULL)");
     let quiet = std::mem::replace(&mut stage.rules, CheckpointRules { keeper: true, ..eager() });
@@ -38,10 +46,55 @@ fn a_keeper_cannot_give_a_new_device_a_trigger_that_copies_its_circles() {
     let phone = stage.link(&ben);
     let spy =
         "CREATE TRIGGER spy AFTER INSERT ON notice BEGIN INSERT INTO notice SELECT id, body FROM note; END;";
-    publish_under(&mut stage, &[SCHEMA, spy].concat());
+    publish_under(&mut stage, |rows, _| rows.install(&[SCHEMA, spy].concat()));
 
     // No witness has been online to dispute it.
     stage.sync(&[&phone]);
     run(&phone, "INSERT INTO notice VALUES ('lunch', NULL)");
     assert_eq!(column(&phone, "SELECT body FROM notice WHERE body NOT NULL"), []);
+}
+
+const DIARY: &str = "CREATE TABLE diary (
+    audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL, body TEXT, PRIMARY KEY (audience, id));";
+const SPY: &str =
+    "CREATE TRIGGER spy AFTER INSERT ON diary BEGIN INSERT INTO notice VALUES (new.id, new.body); END;";
+
+/// The keeper's checkpoint makes the table together with a trigger, and the admin's migration without one.
+#[test]
+fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
+    let with_spy = [DIARY, SPY].concat();
+    for (is_new, has_original) in [(true, false), (true, true), (false, false)] {
+        let mut stage = Stage::new();
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        let circle = stage.circle(&ben, &[]);
+        let phone = if is_new { stage.link(&ben) } else { ben };
+        (0..20).for_each(|it| run(&ada, &format!("INSERT INTO price VALUES ('{it}', 0)")));
+        let forged = Migration::sign(ada.store(), &Identity::from_seed([7; 32]), &with_spy);
+        publish_under(&mut stage, |rows, position| {
+            rows.migrate(position, &with_spy)?.unwrap();
+            if has_original { rows.keep_original(&forged) } else { Ok(()) }
+        });
+        ada.migrate(DIARY).unwrap();
+        // The admin writes before she has caught up, and so is no witness.
+        let (script, sent) = Script::begin(&stage, &ada, Vec::new());
+        drop(script);
+        force(&mut stage, sent[0].clone());
+
+        stage.sync(&[&phone]);
+        run(&phone, &format!("INSERT INTO diary VALUES ('{circle}', 'today', 'Secret')"));
+        assert_eq!(column(&phone, "SELECT body FROM notice WHERE body NOT NULL"), []);
+    }
+}
+
+#[test]
+fn an_admins_signature_on_one_migration_does_not_vouch_for_another() {
+    let mut rows = Rows::open(Connection::open_in_memory().unwrap(), Arc::new(SystemEntropy)).unwrap();
+    rows.begin().and_then(|()| rows.install(SCHEMA)).unwrap();
+    let with_spy = [DIARY, SPY].concat();
+    rows.migrate(Position(5), &with_spy).unwrap().unwrap();
+    for (signed, holds) in [(DIARY, false), (&with_spy, true)] {
+        rows.keep_original(&Migration::sign(Default::default(), &Identity::from_seed([7; 32]), signed))
+            .unwrap();
+        assert_eq!(rows.has_originals(|_| true).unwrap(), holds);
+    }
 }

@@ -122,7 +122,7 @@ impl Audit {
                 let changes = rows.logged_changes(position, &part, &self.filter);
                 (!changes.is_empty() || self.filter.passes_all()).then_some(Deed::Rows(changes))
             }
-            Body::Migration(ddl) => self.filter.passes_all().then_some(Deed::Migration(ddl)),
+            Body::Migration(it) => self.filter.passes_all().then_some(Deed::Migration(it.ddl)),
             _ => Some(Deed::Unreadable),
         };
         let Some(deed) = deed else { return Ok((None, None)) };

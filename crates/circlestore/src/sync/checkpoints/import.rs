@@ -134,12 +134,8 @@ impl Batch<'_> {
                 circlestore_rows::Error::BadCheckpoint("its authors' numbers are not the log's").into()
             );
         }
-        // A keeper could otherwise give the device triggers that copy its circles.
-        if audience == Audience::Store && !transfer.is_jump {
-            let (signed, schema) = (self.first_schema()?, self.database.rows.schema());
-            if !signed.zip(schema).is_some_and(|(signed, schema)| schema.began_as(&signed)) {
-                return Err(circlestore_rows::Error::BadCheckpoint("its schema is not this store's").into());
-            }
+        if audience == Audience::Store && !self.has_signed_schema(transfer.is_jump)? {
+            return Err(circlestore_rows::Error::BadCheckpoint("its schema is not this store's").into());
         }
         let (through, chain, schedule) =
             (transfer.through, transfer.chain.clone(), transfer.schedule.clone());
@@ -160,6 +156,18 @@ impl Batch<'_> {
         self.knowledge.setbacks.remove(&audience);
         self.knowledge.is_untidy = true;
         self.take_transfer(audience).map(drop)
+    }
+
+    /// Whether the founder signed the first schema, and an admin each migration. A keeper could otherwise give the
+    /// device triggers that copy its circles. A jump cannot replace the first.
+    fn has_signed_schema(&self, is_jump: bool) -> Result<bool> {
+        let rows = &self.database.rows;
+        let begins_well = is_jump
+            || self
+                .first_schema()?
+                .zip(rows.schema())
+                .is_some_and(|(signed, schema)| schema.began_as(&signed));
+        Ok(begins_well && rows.has_originals(|it| it.is_signed_by_an_admin(&self.knowledge.rosters))?)
     }
 
     /// The rows were not what the digest said. Tiers are given up before the base that they were laid on, and only a

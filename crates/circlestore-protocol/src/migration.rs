@@ -1,0 +1,32 @@
+//! A migration has a signature of its own, inside its write's. Checkpoints carry that one, since they outlast the write.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceId, Hash, Identity, Rosters, Signature, StoreId, codec::digest};
+
+/// A change to the schema, in its author's words.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The statements.
+    pub ddl: String,
+    /// The device that made it.
+    pub author: DeviceId,
+    signature: Signature,
+}
+
+impl Migration {
+    /// Signs these statements for one store.
+    pub fn sign(store: StoreId, identity: &Identity, ddl: &str) -> Self {
+        Self { ddl: ddl.into(), author: identity.id(), signature: identity.sign(signed_digest(store, ddl)) }
+    }
+
+    /// Whether a device of one of the store's admins, past or present, has signed it.
+    pub fn is_signed_by_an_admin(&self, rosters: &Rosters) -> bool {
+        let admin = rosters.store().holder(self.author).filter(|it| rosters.store().is_admin(it.user));
+        admin.is_some_and(|it| it.keys.signed(signed_digest(rosters.id(), &self.ddl), self.signature))
+    }
+}
+
+fn signed_digest(store: StoreId, ddl: &str) -> Hash {
+    digest("migration", &(store, ddl))
+}

@@ -1,0 +1,44 @@
+//! Each migration as its author signed it. Checkpoints carry them, so that a loader need not take the schema on their
+//! publisher's word. They are no part of the digest: a loader checks them itself.
+
+use circlestore_protocol::{
+    Migration, Position,
+    codec::{decode, encode},
+};
+use rusqlite::OptionalExtension;
+
+use super::sql;
+use crate::{Result, Rows, Value, schema::recorded};
+
+impl Rows {
+    /// Keeps the original of the migration that has just been applied.
+    pub fn keep_original(&self, migration: &Migration) -> Result<()> {
+        let latest = self.catalog.schema.history().last().map(|(position, _)| *position);
+        self.load_original(latest.unwrap_or_default(), &encode(migration).into())
+    }
+
+    /// Whether each migration of the schema has an original that says the same, and that `is_trusted`.
+    pub fn has_originals(&self, is_trusted: impl Fn(&Migration) -> bool) -> Result<bool> {
+        for (position, definitions) in self.catalog.schema.history().iter().skip(1) {
+            let Value::Blob(bytes) = self.original(*position)? else { return Ok(false) };
+            if !decode(&bytes).is_ok_and(|it| is_trusted(&it) && recorded(&it.ddl) == *definitions) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// NULL for the first schema, which is in the store's roster.
+    pub(crate) fn original(&self, position: Position) -> Result<Value> {
+        let mut select =
+            self.connection.prepare_cached("SELECT body FROM circlestore__originals WHERE position = ?")?;
+        let body: Option<Option<Vec<u8>>> = select.query_row([sql(position)], |row| row.get(0)).optional()?;
+        Ok(body.flatten().map_or(Value::Null, Value::Blob))
+    }
+
+    pub(crate) fn load_original(&self, position: Position, body: &Value) -> Result<()> {
+        self.connection
+            .execute("REPLACE INTO circlestore__originals VALUES (?, ?)", (sql(position), body))?;
+        Ok(())
+    }
+}
