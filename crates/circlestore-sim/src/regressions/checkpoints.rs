@@ -100,6 +100,21 @@ fn a_device_that_prefers_replay_says_which_checkpoints_it_has_refused() {
 }
 
 #[test]
+fn a_device_with_no_route_seldom_downloads_the_broken_ones_again() {
+    stage_with_checkpoints(1, SOON, |world, _| {
+        world.fill(Store)?;
+        world.rot_all_chunks();
+        let new = world.link_to(FOUNDER)?;
+        world.until(|world| world.phones[new].standing() == Standing::BadCheckpoint(Store))?;
+        let failures = |world: &World| world.diary.counts()["trouble: BadCheckpoint"];
+        let each_try = failures(world);
+        world.let_pass(60_000)?;
+        assert!((4 * each_try..=8 * each_try).contains(&failures(world)));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_store_with_no_route_says_so_although_a_circle_is_waiting_to_load() {
     stage_with_checkpoints(2, SOON, |world, _| {
         world.take_offline(NURSE);

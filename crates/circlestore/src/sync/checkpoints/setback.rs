@@ -8,6 +8,8 @@ use crate::{
     sync::{batch::Batch, knowledge::Knowledge},
 };
 
+const MOST_RESTS_BETWEEN_TRIES: u32 = 8;
+
 /// What has gone wrong with an audience's checkpoints, in this run of the syncer.
 #[derive(Default)]
 pub(in crate::sync) struct Setback {
@@ -16,6 +18,21 @@ pub(in crate::sync) struct Setback {
     needs_key: Option<Epoch>,
     /// The relay has no other route, and has trimmed what a replay would need.
     pub is_stuck: bool,
+    /// How often that has been so.
+    rests: u32,
+}
+
+impl Setback {
+    /// After each rest the device asks for a new route. A chunk may have been missing for a moment only, so it also tries
+    /// the refused ones again, but ever more seldom: each try is a download.
+    fn rest(&mut self) {
+        (self.is_stuck, self.rests) = (true, self.rests.wrapping_add(1));
+        let has_key_now = self.needs_key.take().is_some();
+        if has_key_now || self.rests.is_power_of_two() || self.rests.is_multiple_of(MOST_RESTS_BETWEEN_TRIES)
+        {
+            self.refused.clear();
+        }
+    }
 }
 
 impl Knowledge {
@@ -74,12 +91,11 @@ impl Batch<'_> {
     }
 
     pub(super) fn wait_for_a_route(&mut self, audience: Audience) {
-        // A chunk may have been missing for a moment only, so the next try starts from a clean slate.
-        let needs_key = self.knowledge.setbacks.remove(&audience).and_then(|setback| setback.needs_key);
+        let needs_key = self.knowledge.setbacks.get(&audience).and_then(|setback| setback.needs_key);
         match needs_key.filter(|epoch| !self.knowledge.can_decide(audience, *epoch)) {
             Some(epoch) => self.await_key(audience, epoch),
             None => {
-                self.knowledge.setbacks.entry(audience).or_default().is_stuck = true;
+                self.knowledge.setbacks.entry(audience).or_default().rest();
                 self.session.downloads.rest(audience);
             }
         }
