@@ -64,6 +64,29 @@ fn a_checkpoint_does_not_make_the_next_one_due() {
 }
 
 #[test]
+fn a_backlog_ends_in_a_base_and_in_no_tier_as_large() {
+    stage_with_checkpoints(1, NEVER, |world, _| {
+        let mut publish_after = |writes| {
+            world.set_rules(FOUNDER, |rules| rules.keeper = false);
+            (0..writes).try_for_each(|_| world.insert(FOUNDER, &[Store]))?;
+            world.settle()?;
+            world.set_rules(FOUNDER, |rules| rules.keeper = true);
+            world.let_pass(10_000)
+        };
+        publish_after(6)?;
+        publish_after(200)?;
+        let starts = world
+            .checker
+            .shelves
+            .manifests
+            .values()
+            .map(|it| (it.manifest.from.is_some(), it.manifest.level));
+        assert_eq!(starts.collect::<Vec<_>>(), [(false, 0), (true, 0), (false, 0)]);
+        Ok(())
+    });
+}
+
+#[test]
 fn the_outbox_can_be_read_while_the_store_is_installed() {
     stage_with_checkpoints(1, NEVER, |world, _| {
         world.fill(Store)?;

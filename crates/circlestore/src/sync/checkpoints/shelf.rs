@@ -152,7 +152,7 @@ impl Schedule {
         // Tiers run on across a base, for readers who are only a little behind it, but not across two.
         let earlier =
             self.base.replace((reach, contents.rows)).map_or(reach.through, |(base, _)| base.through);
-        self.levels.iter_mut().filter(|level| level.through < earlier).for_each(|level| *level = reach);
+        self.levels.iter_mut().filter(|level| level.through <= earlier).for_each(|level| *level = reach);
     }
 
     /// No witness checks a publisher's schedule, so a loader cuts it down to what the log could hold. One that reached
@@ -204,17 +204,25 @@ impl Schedule {
             {
                 base
             }
-            Some(level) => {
-                Some(Due { from: Some(self.levels[level].through.max(tracked)), level: level as u8 })
-            }
-            None => {
-                // Relays trim only under the bases of two users, so the busiest device must not publish them all.
-                let seconds = !self.is_seconded && self.base_by != user;
-                let (weight, age) = (rows.max(rules.first_weight), rules.stale_after);
-                let (weight, age) =
-                    if seconds { (weight.div_ceil(2), age / 2) } else { (weight, age.saturating_mul(FAN)) };
-                base.filter(|_| since(last_base) >= weight || now.0.saturating_sub(last_base.through.0) > age)
-            }
+            // After a backlog all are due at once. The base goes before the larger tiers, since it may take their place.
+            Some(1..) | None if self.is_base_due(rules, (last_base, rows), user, now) => base,
+            level => level
+                .map(|level| Due { from: Some(self.levels[level].through.max(tracked)), level: level as u8 }),
         }
+    }
+
+    fn is_base_due(
+        &self,
+        rules: &CheckpointRules,
+        (last, rows): (Reach, u64),
+        user: Option<UserId>,
+        now: Position,
+    ) -> bool {
+        // Relays trim only under the bases of two users, so the busiest device must not publish them all.
+        let seconds = !self.is_seconded && self.base_by != user;
+        let (weight, age) = (rows.max(rules.first_weight), rules.stale_after);
+        let (weight, age) =
+            if seconds { (weight.div_ceil(2), age / 2) } else { (weight, age.saturating_mul(FAN)) };
+        self.weight.saturating_sub(last.weight) >= weight || now.0.saturating_sub(last.through.0) > age
     }
 }
