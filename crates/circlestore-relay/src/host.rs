@@ -28,6 +28,9 @@ pub trait Host: Send + Sync + 'static {
         1
     }
 
+    /// Lets a thread that is waiting for this one's core have it. The kernel would leave it waiting for milliseconds.
+    fn offer_core(&self) {}
+
     /// Bytes that no device can predict.
     fn nonce(&self) -> [u8; 16];
 }

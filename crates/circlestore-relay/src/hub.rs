@@ -20,6 +20,7 @@ use crate::{
     Alarm, Creation, Host, Limits, Unserved,
     checkpoints::ChunkCache,
     engine::{Engine, EngineError},
+    line::Line,
     metrics::{Counted, Metrics},
     read_queue::ReadQueue,
     sequencer::{Router, Sequencer},
@@ -104,13 +105,13 @@ impl Hub {
         hub
     }
 
-    /// Serves one connection, given as its binary messages, until either side ends it. The caller closes it.
+    /// Serves one connection, given as its binary messages, until either side ends it. Then it drops both.
     pub async fn serve(
         &self,
         incoming: impl Stream<Item = Bytes> + Unpin,
-        outgoing: impl Sink<Bytes> + Unpin,
+        outgoing: impl Sink<Bytes> + Unpin + Send + 'static,
     ) {
-        self.serve_noting(&Caller::new(), incoming, outgoing).await;
+        self.serve_noting(&Caller::new(), incoming, Arc::new(parking_lot::Mutex::new(outgoing))).await;
     }
 
     /// The same, and sets `caller` before it reads a second message.
@@ -118,10 +119,10 @@ impl Hub {
         &self,
         caller: &Caller,
         incoming: impl Stream<Item = Bytes> + Unpin,
-        outgoing: impl Sink<Bytes> + Unpin,
+        line: Arc<dyn Line>,
     ) {
         let _counted = Counted::new(&self.site.metrics.connections);
-        session::serve(self, caller, incoming, outgoing).await;
+        session::serve(self, caller, incoming, line).await;
     }
 
     /// This relay's own sequencer for a store, for requests that other relays forward. Holding it keeps the store open.

@@ -27,6 +27,7 @@ pub mod engine;
 mod host;
 mod hub;
 mod limits;
+mod line;
 mod log;
 mod metrics;
 mod read_queue;

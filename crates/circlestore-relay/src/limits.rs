@@ -72,7 +72,7 @@ impl Default for Limits {
             handshake_ms: 10_000,
             device_messages_per_second: 20_000,
             device_bytes_per_second: 32 << 20,
-            blocks_per_second: 70_000 * cores,
+            blocks_per_second: 100_000 * cores,
             queued_bytes_per_second: 250_000_000 * cores,
             heartbeat_ms: 500,
             page_bytes: 256 << 10,
@@ -96,6 +96,11 @@ impl Limits {
     /// How often a quiet store checks that it is in touch with its log, and wakes its sessions.
     pub(crate) fn beat(&self) -> Duration {
         Duration::from_millis(self.heartbeat_ms.max(2) / 2)
+    }
+
+    /// After so long a silence a live session sends a block, though it be empty.
+    pub(crate) fn quiet(&self) -> Duration {
+        self.beat() * 3 / 2
     }
 
     /// How long it takes to wake so many sessions, at [`Self::blocks_per_second`].

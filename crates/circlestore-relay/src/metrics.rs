@@ -25,6 +25,7 @@ pub(crate) struct Metrics {
     pub tail_bytes: Gauge,
     pub engine_reads: Counter,
     pub sent_bytes: Counter,
+    pub direct_blocks: Counter,
     pub offers: Counter,
     pub kept_chunks: Counter,
     pub refused_chunks: Counter,
@@ -35,6 +36,7 @@ pub(crate) struct Metrics {
     pub trimmed_entries: Counter,
     pub failed_trims: Counter,
     pub append_seconds: Histogram,
+    pub wave_seconds: Histogram,
     pub batch_entries: Histogram,
     refused: ByReason,
     farewells: ByReason,
@@ -44,7 +46,7 @@ impl Metrics {
     pub fn new() -> Self {
         let mut registry = Registry::with_prefix("circlestore");
         let r = &mut registry;
-        let seconds = Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
+        let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
         let entries = Histogram::new(exponential_buckets(1.0, 2.0, 13));
         Self {
             connections: new(r, "connections", "Open WebSocket connections"),
@@ -58,6 +60,7 @@ impl Metrics {
             tail_bytes: new(r, "tail_bytes", "Memory that the latest of the open logs takes"),
             engine_reads: new(r, "engine_reads", "Pages that were not in memory"),
             sent_bytes: new(r, "sent_bytes", "Bytes of messages to devices"),
+            direct_blocks: new(r, "direct_blocks", "Live blocks sent without waking a session"),
             offers: new(r, "offers", "Greetings answered with checkpoints"),
             kept_chunks: new(r, "kept_chunks", "Chunks that devices uploaded"),
             refused_chunks: new(r, "refused_chunks", "Uploads over an allowance, or that the engine failed"),
@@ -68,7 +71,8 @@ impl Metrics {
             trimmed_entries: new(r, "trimmed_entries", "Entries deleted because checkpoints cover them"),
             failed_trims: new(r, "failed_trims", "Rounds in which a store could not be trimmed"),
             farewells: new(r, "farewells", "Sessions that this relay ended"),
-            append_seconds: register(r, "append_seconds", "Time to make a batch durable", seconds),
+            append_seconds: register(r, "append_seconds", "Time to make a batch durable", seconds()),
+            wave_seconds: register(r, "wave_seconds", "Time that sessions waited for their wave", seconds()),
             batch_entries: register(r, "batch_entries", "Entries in a batch", entries),
             registry: registry.into(),
         }

@@ -25,7 +25,7 @@ pub(crate) struct Store {
     pub sequencer: Arc<dyn Sequencer>,
     local: Arc<Local>,
     allowances: Mutex<BTreeMap<DeviceId, Arc<Allowance>>>,
-    tasks: [AbortHandle; 2],
+    tasks: Vec<AbortHandle>,
     _counted: Counted,
 }
 
@@ -34,10 +34,13 @@ impl Store {
         let (follower, heads) = Follower::open(site.clone(), id).await?;
         let log = follower.log().clone();
         let (following, upkeep) = abortable(join3(follower.run(), heads.run(), log.clone().heed_router()));
-        let (waking, waves) = abortable(log.clone().make_waves());
         site.host.spawn(following.map(drop).boxed());
-        site.host.spawn_among_sessions(waking.map(drop).boxed());
-        let tasks = [upkeep, waves];
+        let waves = (0..site.host.session_threads()).map(|thread| {
+            let (making, waves) = abortable(log.clone().make_waves(thread));
+            site.host.spawn_among_sessions(making.map(drop).boxed());
+            waves
+        });
+        let tasks = waves.chain([upkeep]).collect();
         let local = Arc::new(Local::start(log.clone()));
         let sequencer = site.router.route(id, local.clone());
         let _counted = Counted::new(&site.metrics.open_stores);

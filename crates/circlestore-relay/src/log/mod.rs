@@ -7,6 +7,8 @@ mod news;
 mod reading;
 mod rebuilding;
 mod remains;
+mod seats;
+mod standby;
 mod tail;
 mod waves;
 
@@ -21,6 +23,8 @@ pub(crate) use self::{
     blocks::{Block, Shown, encode_block},
     follower::Follower,
     heads::Heads,
+    seats::Place,
+    standby::{Cursor, Idler, Standby},
     tail::{Kept, Tail},
 };
 use crate::{Alarm, Unserved, hub::Site, record::Tip, state::LogState, trimming::Floors};
@@ -68,7 +72,7 @@ impl Log {
         Self {
             id,
             site,
-            waves: Waves::new(pulse),
+            waves: Waves::default(),
             blocks: SharedBlocks::default(),
             view: view.into(),
             head_askers,
@@ -92,12 +96,6 @@ impl Log {
     /// Waits until the view reaches a position, or the store stops serving.
     pub async fn reach(&self, position: Position) {
         let _ = self.pulse.subscribe().wait_for(|pulse| pulse.head >= position || !pulse.is_serving).await;
-    }
-
-    /// Passes each pulse from now on to the sessions.
-    pub fn make_waves(self: Arc<Self>) -> impl Future<Output = ()> {
-        let pulses = self.pulse.subscribe();
-        async move { self.waves.run(&self.site, pulses).await }
     }
 
     /// Sends the sessions away whenever the router is out of touch, though the engine may not have failed yet.

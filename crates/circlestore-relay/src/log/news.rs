@@ -19,6 +19,8 @@ pub(crate) struct News {
 struct Latest {
     /// For each circle, the latest last.
     writes: Vec<(CircleId, Position)>,
+    /// The last of those, which every wave asks for.
+    write: Position,
     roster: Position,
 }
 
@@ -26,6 +28,11 @@ impl News {
     /// Whether a circle's roster that the user sees may have changed since a position.
     pub fn may_have_rosters_for(&self, user: UserId, is_admin: bool, after: Position) -> bool {
         self.any_roster > after && (is_admin || self.users.get(&user).is_some_and(|it| it.roster > after))
+    }
+
+    /// Whether one of the user's circles may have had a write since a position.
+    pub(super) fn may_have_writes_for(&self, user: UserId, after: Position) -> bool {
+        self.users.get(&user).is_some_and(|it| it.write > after)
     }
 
     /// The user's circles that may have had a write since a position.
@@ -80,5 +87,6 @@ impl Latest {
             self.writes.remove(earlier);
         }
         self.writes.push((circle, position));
+        self.write = position;
     }
 }

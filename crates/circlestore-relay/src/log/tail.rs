@@ -142,7 +142,7 @@ impl Tail {
     }
 
     /// Other people's circles hardly count, so a flood of writes to them leaves a live session one block behind.
-    fn block_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
+    pub fn block_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
         let (Some(first), Some(last)) = (self.get(after.next()), self.get(end)) else { return after };
         let full = first.total_cost - first.cost() + page_bytes;
         if last.total_cost <= full {

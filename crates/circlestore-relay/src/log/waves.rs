@@ -1,138 +1,137 @@
-//! Wakes a store's sessions a group at a time, at a pace that the relay can keep up.
+//! Passes each pulse to a store's sessions a group at a time, at a pace that the relay can keep up.
 //!
-//! Waking thousands at once would put every write and answer behind all of their socket writes, and an entry that just
-//! missed them would wait for two rounds. Here a group is woken only when the last has almost run, so the queue of
-//! runnable tasks stays short even on a relay that is behind its pace. Each group gets all that is durable when its
-//! moment comes. With few sessions a round takes no time, and nothing waits.
+//! Serving thousands at once would put every write and answer behind all of their socket writes, and an entry that just
+//! missed them would wait for two rounds. Here other work goes between groups, and each group gets all that is durable
+//! when its moment comes. With few sessions a round takes no time, and nothing waits.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
-use super::Pulse;
-use crate::hub::Site;
+use super::{
+    Log, Pulse,
+    seats::{Group, Place, SEATS},
+};
 
-const GROUPS: usize = 128;
 /// Timers are no finer than this, so a pause is taken only once this much is owed, and this much lateness is made up.
 const TIMER_STEP: Duration = Duration::from_millis(1);
-/// So many woken sessions keep the threads busy while the next group is being woken.
-const STILL_TO_RUN: usize = 24;
+/// Waves that are later than this take as much of a thread as all other work does. Taking turns with a storm of
+/// handshakes, a group at a time, a round would last until the live devices took the relay for dead.
+const LATE: Duration = Duration::from_millis(150);
+const LONGEST_TURN: Duration = Duration::from_millis(20);
 
-/// A round waits no longer than this for its groups to run. Taking turns with a storm of handshakes, a group at a time,
-/// it would last until the live devices took the relay for dead.
-const LONGEST_ROUND: Duration = Duration::from_millis(300);
-
+#[derive(Default)]
 pub(crate) struct Waves {
-    groups: [Group; GROUPS],
-    joined: AtomicUsize,
-    /// Sessions that have been woken and have yet to run. One that is waiting for its socket is not among them.
-    runnable: AtomicUsize,
-    have_run: Notify,
-}
-
-struct Group {
-    pulse: watch::Sender<Pulse>,
-    sleepers: Mutex<Sleepers>,
+    rota: Mutex<Rota>,
+    groups: watch::Sender<usize>,
 }
 
 #[derive(Default)]
-struct Sleepers {
-    wave: u64,
-    count: usize,
+struct Rota {
+    groups: Vec<Arc<Group>>,
+    /// The lowest is taken first, which keeps the groups full.
+    vacant: BTreeSet<usize>,
+    /// The group that has waited longest is first.
+    turns: VecDeque<Turn>,
+    /// Since when some group has been behind the pulse.
+    busy_since: Option<Duration>,
+    /// How long the latest group had been behind.
+    lag: Duration,
+    /// When the blocks so far will have been paid for, at the relay's pace.
+    due: Duration,
 }
 
-/// A session's place. It hears of each pulse after it joined, or of a later one.
-pub(crate) struct Place<'a> {
-    waves: &'a Waves,
-    group: &'a Group,
-    pulses: watch::Receiver<Pulse>,
-}
-
-/// Counts a session for as long as it waits for a wave, and then until it has run.
-struct Asleep<'a> {
-    waves: &'a Waves,
-    group: &'a Group,
-    wave: u64,
+/// When a group was last served, and with what.
+struct Turn {
+    group: Arc<Group>,
+    pulse: Pulse,
+    at: Duration,
 }
 
 impl Waves {
-    pub fn new(first: Pulse) -> Self {
-        let group = |_| Group { pulse: watch::Sender::new(first), sleepers: Mutex::default() };
-        let (joined, runnable, have_run) = Default::default();
-        Self { groups: std::array::from_fn(group), joined, runnable, have_run }
-    }
-
-    pub fn join(&self) -> Place<'_> {
-        let group = &self.groups[self.joined.fetch_add(1, Ordering::Relaxed) % GROUPS];
-        Place { waves: self, group, pulses: group.pulse.subscribe() }
-    }
-
     pub fn sessions(&self) -> usize {
-        self.groups.iter().map(|group| group.pulse.receiver_count()).sum()
+        let rota = self.rota.lock();
+        rota.groups.len() * SEATS - rota.vacant.len()
     }
 
-    pub async fn run(&self, site: &Site, mut pulses: watch::Receiver<Pulse>) {
-        let mut due = Duration::ZERO;
-        while pulses.changed().await.is_ok() {
-            let mut latest = site.host.now();
-            for group in self.groups.iter().filter(|group| !group.pulse.is_closed()) {
-                let pulse = *pulses.borrow();
-                if *group.pulse.borrow() == pulse {
-                    continue;
-                }
-                self.wake(group, pulse);
-                let now = site.host.now();
-                due = due.max(now.saturating_sub(TIMER_STEP))
-                    + site.limits.time_to_wake(group.pulse.receiver_count());
-                if due > now + TIMER_STEP {
-                    site.host.sleep_until(due - TIMER_STEP).await;
-                }
-                latest += LONGEST_ROUND / GROUPS as u32;
-                while self.runnable.load(Ordering::Acquire) > STILL_TO_RUN && site.host.now() < latest {
-                    site.host.within(latest.saturating_sub(site.host.now()), self.have_run.notified()).await;
-                }
+    pub(super) fn vacate(&self, seat: usize) {
+        self.rota.lock().vacant.insert(seat);
+    }
+}
+
+impl Log {
+    /// A seat in the waves, for every pulse from now on.
+    pub fn take_seat(&self) -> Place<'_> {
+        let mut rota = self.waves.rota.lock();
+        let number = rota.vacant.pop_first().unwrap_or_else(|| {
+            let (group, first) = (Arc::<Group>::default(), rota.groups.len() * SEATS);
+            rota.turns.push_back(Turn {
+                group: group.clone(),
+                pulse: self.pulse(),
+                at: self.site.host.now(),
+            });
+            rota.groups.push(group);
+            rota.vacant.extend(first + 1..first + SEATS);
+            self.waves.groups.send_replace(rota.groups.len());
+            first
+        });
+        let place = Place { log: self, group: rota.groups[number / SEATS].clone(), number };
+        drop(rota);
+        place.clear();
+        place
+    }
+
+    /// One of a store's wave makers, of which there is one for each thread. It starts when there is a group for it.
+    pub async fn make_waves(self: Arc<Self>, thread: usize) {
+        let _ = self.waves.groups.subscribe().wait_for(|groups| *groups > thread).await;
+        let (mut pulses, mut credit) = (self.pulse.subscribe(), Duration::ZERO);
+        loop {
+            while let Some((group, pulse)) = self.next_turn() {
+                // Tokio's budget is for a task with one socket.
+                let served = tokio::task::coop::unconstrained(async { group.serve(&self, pulse) }).await;
+                credit = self.give_way(self.site.limits.time_to_wake(served), credit).await;
             }
+            let _ = pulses.changed().await;
         }
     }
 
-    fn wake(&self, group: &Group, pulse: Pulse) {
-        {
-            let mut sleepers = group.sleepers.lock();
-            self.runnable.fetch_add(sleepers.count, Ordering::AcqRel);
-            *sleepers = Sleepers { wave: sleepers.wave + 1, count: 0 };
+    fn next_turn(&self) -> Option<(Arc<Group>, Pulse)> {
+        let mut rota = self.waves.rota.lock();
+        let (pulse, now) = (self.pulse(), self.site.host.now());
+        let Some(Turn { group, at, .. }) = rota.turns.pop_front_if(|turn| turn.pulse != pulse) else {
+            rota.busy_since = None;
+            return None;
+        };
+        rota.lag = now.saturating_sub(at.max(*rota.busy_since.get_or_insert(now)));
+        self.site.metrics.wave_seconds.observe(rota.lag.as_secs_f64());
+        rota.turns.push_back(Turn { group: group.clone(), pulse, at: now });
+        Some((group, pulse))
+    }
+
+    /// Pays for a group. The credit is how much longer it may go on before other work has a turn.
+    async fn give_way(&self, cost: Duration, credit: Duration) -> Duration {
+        let (host, now) = (&self.site.host, self.site.host.now());
+        let (due, lag) = {
+            let mut rota = self.waves.rota.lock();
+            rota.due = rota.due.max(now.saturating_sub(TIMER_STEP)) + cost;
+            (rota.due, rota.lag)
+        };
+        let cost = cost * host.session_threads() as u32;
+        if due > now + TIMER_STEP {
+            host.sleep_until(due - TIMER_STEP).await;
+        } else if cost <= credit {
+            return credit - cost;
+        } else {
+            if (TIMER_STEP..LATE).contains(&lag) {
+                host.offer_core();
+            }
+            tokio::task::yield_now().await;
         }
-        group.pulse.send_replace(pulse);
-    }
-}
-
-impl Place<'_> {
-    /// Dropping the call loses nothing.
-    pub async fn next(&mut self) -> Pulse {
-        let _asleep = Asleep::new(self.waves, self.group);
-        let _ = self.pulses.changed().await;
-        *self.pulses.borrow_and_update()
-    }
-}
-
-impl<'a> Asleep<'a> {
-    fn new(waves: &'a Waves, group: &'a Group) -> Self {
-        let mut sleepers = group.sleepers.lock();
-        sleepers.count += 1;
-        Self { waves, group, wave: sleepers.wave }
-    }
-}
-
-impl Drop for Asleep<'_> {
-    fn drop(&mut self) {
-        let mut sleepers = self.group.sleepers.lock();
-        if sleepers.wave == self.wave {
-            sleepers.count -= 1;
-        } else if self.waves.runnable.fetch_sub(1, Ordering::AcqRel) == STILL_TO_RUN + 1 {
-            self.waves.have_run.notify_one();
-        }
+        if lag > LATE { (host.now() - now).min(LONGEST_TURN) } else { Duration::ZERO }
     }
 }

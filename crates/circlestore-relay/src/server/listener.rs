@@ -1,8 +1,9 @@
 //! Accepting connections, and taking each through TLS and HTTP to a session.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{future::poll_fn, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{SinkExt, StreamExt, stream};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest},
@@ -98,14 +99,17 @@ impl Listener {
         if has_left && self.tls.is_some() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
     }
 
-    async fn serve(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    async fn serve(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> io::Result<()> {
         if Box::pin(timeout(self.hub.site.limits.handshake(), http::answer(&mut stream, &self.hub))).await?? {
             let _serving = self.serving.token();
             let caller = Arc::default();
-            let (mut outgoing, incoming) =
-                Socket::new(stream, self.large.clone(), Arc::clone(&caller)).split();
-            self.hub.serve_noting(&caller, incoming, &mut outgoing).await;
-            let _ = timeout(LINGER, outgoing.close()).await;
+            let socket = Arc::new(Mutex::new(Socket::new(stream, self.large.clone(), Arc::clone(&caller))));
+            let incoming = stream::poll_fn(|cx| socket.lock().poll_next_unpin(cx));
+            self.hub.serve_noting(&caller, incoming, socket.clone()).await;
+            let _ = timeout(LINGER, poll_fn(|cx| socket.lock().poll_close_unpin(cx))).await;
         }
         Ok(())
     }

@@ -106,6 +106,10 @@ impl Host for TokioHost {
         self.sessions.metrics().num_workers()
     }
 
+    fn offer_core(&self) {
+        std::thread::yield_now();
+    }
+
     fn nonce(&self) -> [u8; 16] {
         rand::random()
     }

@@ -1,11 +1,9 @@
 //! How much of a relay one device may use.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{Limits, Unserved};
 
@@ -18,7 +16,7 @@ const RECOUNT_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Allowance {
     /// When the device will have paid, at its rates, for all that it has sent.
     paid_until: Mutex<Duration>,
-    sessions: AtomicU64,
+    sessions: watch::Sender<u64>,
     uploads: tokio::sync::Mutex<Uploads>,
 }
 
@@ -60,13 +58,21 @@ impl Allowance {
         Ok(with_it(&uploads).map(|total| uploads.bytes = Some(total)).is_some())
     }
 
-    /// Numbers a new session.
-    pub(super) fn connect(&self) -> u64 {
-        self.sessions.fetch_add(1, Ordering::Relaxed)
+    /// Counts a new session, and returns the count at which it must end. The newest wins, as the oldest is often a dead socket.
+    pub(super) fn connect(&self, limits: &Limits) -> u64 {
+        let mut last = 0;
+        self.sessions.send_modify(|count| {
+            *count += 1;
+            last = count.saturating_add(limits.device_sessions.max(1));
+        });
+        last
     }
 
-    /// Whether too many sessions have started since this one. The newest wins, as the oldest is often a dead socket.
-    pub(super) fn has_replaced(&self, session: u64, limits: &Limits) -> bool {
-        self.sessions.load(Ordering::Relaxed) - session > limits.device_sessions.max(1)
+    pub(super) fn has_counted(&self, sessions: u64) -> bool {
+        *self.sessions.borrow() >= sessions
+    }
+
+    pub(super) async fn count_to(&self, sessions: u64) {
+        let _ = self.sessions.subscribe().wait_for(|count| *count >= sessions).await;
     }
 }

@@ -2,26 +2,25 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use circlestore_protocol::{
     Position,
     codec::encode,
     message::{Farewell, Hello, Mark, Refusal, ToDevice},
 };
-use futures_util::{FutureExt, Sink};
+use futures_util::FutureExt;
 
 use super::{
     Allowance, Arrival, End, Outlet, Reader, audit,
     offers::survey,
-    replies::{ChunkReply, Replies, Reply},
+    replies::{ChunkReply, Question, Replies, Reply},
     rosters::send_rosters,
-    writes::{Cursor, Delivery, history, revocation},
+    writes::{Delivery, history, revocation},
 };
 use crate::{
     Unserved,
     checkpoints::{Asker, Purpose},
     host::millis,
-    log::{Log, Pulse},
+    log::{Cursor, Idler, Log, Place, Pulse, Standby},
 };
 
 /// The most replies between two blocks.
@@ -30,19 +29,25 @@ const REPLIES_AT_ONCE: usize = 256;
 pub(super) struct Feed {
     log: Arc<Log>,
     reader: Reader,
-    allowance: Arc<Allowance>,
     pub arrival: Arc<Arrival>,
-    number: u64,
+    allowance: Arc<Allowance>,
+    /// It ends when its device has opened so many sessions.
+    replaced_at: u64,
     cadence: Duration,
     /// The device has been sent every roster change up to here.
     roster: Position,
     data: Cursor,
     /// It was offered checkpoints, and would pass over any write. Its blocks only keep its rosters current.
     is_jumping: bool,
-    /// When its last block was sent.
-    sent_at: Option<Duration>,
     /// Blocks up to here go out at once, whatever the cadence, and even if empty.
     owed: Position,
+}
+
+/// Why a session that was waiting runs again.
+enum Event {
+    Wave(Pulse),
+    Reply(Reply),
+    Chunk(ChunkReply),
 }
 
 impl Feed {
@@ -58,36 +63,31 @@ impl Feed {
         let (data, head) = (if is_jumping { head } else { hello.data }, head.position);
         Self {
             arrival: Arrival::new(&log, hello).into(),
+            replaced_at: allowance.connect(&log.site.limits),
+            allowance,
             log,
             reader,
-            number: allowance.connect(),
-            allowance,
             cadence: Duration::from_millis(hello.cadence_ms.into()),
             roster: head,
-            data: Cursor { sent: data.position, scanned: data },
+            data: Cursor { sent: data.position, sent_at: None, scanned: data },
             is_jumping,
-            sent_at: None,
             owed: head,
         }
     }
 
     /// A session has no timer, and looks at the time when its store beats, so a heartbeat can be one beat late.
     pub fn longest_silence_ms(&self) -> u32 {
-        let beat = self.log.site.limits.beat();
-        millis(self.cadence.max(beat * 3 / 2) + beat)
+        let limits = &self.log.site.limits;
+        millis(self.cadence.max(limits.quiet()) + limits.beat())
     }
 
-    pub async fn run(
-        mut self,
-        mut replies: Replies,
-        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
-    ) -> Result<Infallible, End> {
+    pub async fn run(mut self, mut replies: Replies, outlet: &mut Outlet<'_>) -> Result<Infallible, End> {
         let log = self.log.clone();
-        let mut waves = log.waves.join();
+        let place = log.take_seat();
         let (mut pulse, mut chunk, mut has_been_level) = (self.log.pulse(), None, false);
         self.check_not_revoked()?;
         loop {
-            if !pulse.is_serving || self.allowance.has_replaced(self.number, &self.log.site.limits) {
+            if !pulse.is_serving || self.allowance.has_counted(self.replaced_at) {
                 return Err(Box::pin(self.finish(replies, outlet)).await);
             }
             for _ in 0..REPLIES_AT_ONCE {
@@ -112,26 +112,51 @@ impl Feed {
             if !self.is_jumping && !std::mem::replace(&mut has_been_level, true) {
                 self.arrival.note_level(self.log.site.host.now());
             }
-            // A device that waits for a verdict does not wait for its wave.
-            pulse = tokio::select! {
-                biased;
-                Some(reply) = replies.answers.next() => self.reply(reply?, outlet).await.map(|()| self.log.pulse())?,
-                () = self.log.reach(self.owed), if self.is_owed() => self.log.pulse(),
-                pulse = waves.next() => pulse,
-                Some(next) = replies.chunks.next(), if chunk.is_none() => {
-                    chunk = Some(next?);
+            pulse = match self.wait(&place, &mut replies, chunk.is_none(), outlet).await? {
+                Event::Wave(pulse) => pulse,
+                Event::Reply(reply) => self.reply(reply, outlet).await.map(|()| self.log.pulse())?,
+                Event::Chunk(next) => {
+                    chunk = Some(next);
                     self.log.pulse()
                 }
             };
         }
     }
 
+    /// Leaves the line to the waves until there is something that they cannot see to.
+    async fn wait(
+        &mut self,
+        place: &Place<'_>,
+        replies: &mut Replies,
+        takes_chunk: bool,
+        outlet: &Outlet<'_>,
+    ) -> Result<Event, End> {
+        let (is_owed, standby) = (self.is_owed(), self.standby(outlet));
+        let event = tokio::select! {
+            biased;
+            Some(reply) = replies.answers.next() => reply.map(Event::Reply),
+            // A device that waits for a verdict does not wait for its wave.
+            () = self.log.reach(self.owed), if is_owed => Ok(Event::Wave(self.log.pulse())),
+            pulse = place.sit(standby) => Ok(Event::Wave(pulse)),
+            Some(chunk) = replies.chunks.next(), if takes_chunk => chunk.map(Event::Chunk),
+            () = self.allowance.count_to(self.replaced_at) => Ok(Event::Wave(self.log.pulse())),
+        };
+        self.data = place.rise().unwrap_or(self.data);
+        self.roster = self.roster.max(self.data.scanned.position);
+        event
+    }
+
+    fn standby(&self, outlet: &Outlet<'_>) -> Option<Standby> {
+        let (Reader { user, is_admin, .. }, cursor) = (self.reader, self.data);
+        (!self.is_owed()).then(|| match (self.cadence.is_zero(), self.is_jumping) {
+            (false, _) => Standby::Until(cursor.due_after(self.cadence)),
+            (true, true) => Standby::Until(cursor.due_after(self.log.site.limits.quiet())),
+            (true, false) => Standby::Live(Idler { line: outlet.line.clone(), user, is_admin, cursor }),
+        })
+    }
+
     /// Answers the requests that were taken, so that a relay that drains leaves no device in doubt.
-    async fn finish(
-        mut self,
-        mut replies: Replies,
-        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
-    ) -> End {
+    async fn finish(mut self, mut replies: Replies, outlet: &mut Outlet<'_>) -> End {
         replies.answers.close();
         let (site, store) = (self.log.site.clone(), self.log.id);
         let answer_all = async {
@@ -145,14 +170,13 @@ impl Feed {
         Farewell::Unavailable.into()
     }
 
-    async fn reply(
-        &mut self,
-        reply: Reply,
-        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
-    ) -> Result<(), End> {
-        let Reply::Send(message) = reply else {
-            let answer = Box::pin(outlet.await_read(self.look_up(reply))).await?;
-            return Box::pin(outlet.send_missed(encode(&answer).into())).await;
+    async fn reply(&mut self, reply: Reply, outlet: &mut Outlet<'_>) -> Result<(), End> {
+        let message = match reply {
+            Reply::Send(message) => message,
+            Reply::LookUp(question) => {
+                let answer = Box::pin(outlet.await_read(self.look_up(question))).await?;
+                return Box::pin(outlet.send_missed(encode(&answer).into())).await;
+            }
         };
         if let ToDevice::Refused { refusal: Refusal::Busy { retry_ms }, .. } = *message {
             self.arrival.note_told_to_wait(self.log.site.host.now(), Duration::from_millis(retry_ms.into()));
@@ -166,20 +190,19 @@ impl Feed {
         outlet.send(&message).await
     }
 
-    async fn look_up(&self, reply: Reply) -> Result<ToDevice, Unserved> {
-        Ok(match reply {
-            Reply::Send(message) => *message,
-            Reply::Fetch { circle, after, through } => {
+    async fn look_up(&self, question: Question) -> Result<ToDevice, Unserved> {
+        Ok(match question {
+            Question::Fetch { circle, after, through } => {
                 let through = through.unwrap_or(self.data.sent);
                 match history(&self.log, self.reader, circle, after, through).await {
                     Err(Unserved::Trimmed) => ToDevice::Trimmed(circle),
                     page => ToDevice::History(page?),
                 }
             }
-            Reply::Audit { trail, after, through } => {
+            Question::Audit { trail, after, through } => {
                 ToDevice::Audit(audit::page(&self.log, self.reader, trail, after, through).await?)
             }
-            Reply::Survey(audience, terms) => {
+            Question::Survey(audience, terms) => {
                 let purpose = Purpose::Load(self.data.sent);
                 let asker = Asker { audience, purpose, terms: *terms, roster: self.roster };
                 ToDevice::Offer(survey(&self.log, self.reader, asker).await?.into())
@@ -188,14 +211,9 @@ impl Feed {
     }
 
     /// Sends at most one block, and returns whether another may be due at once.
-    async fn advance(
-        &mut self,
-        pulse: Pulse,
-        outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
-    ) -> Result<bool, End> {
-        let silence = self.sent_at.map_or(Duration::MAX, |sent_at| pulse.at.saturating_sub(sent_at));
+    async fn advance(&mut self, pulse: Pulse, outlet: &mut Outlet<'_>) -> Result<bool, End> {
         if !self.is_owed() && !self.cadence.is_zero() {
-            if silence < self.cadence {
+            if pulse.at < self.data.due_after(self.cadence) {
                 return Ok(false);
             }
             self.owed = pulse.head;
@@ -216,11 +234,11 @@ impl Feed {
 
         let has_news = has_rosters || delivery.block.has_writes || !delivery.private.is_empty();
         let is_owed = self.is_owed() && self.data.sent < through;
-        if has_news || is_owed || silence >= self.log.site.limits.beat() * 3 / 2 {
+        if has_news || is_owed || self.data.needs_heartbeat(pulse, &self.log.site.limits) {
             if !delivery.private.is_empty() {
                 outlet.send(&ToDevice::Private(delivery.private)).await?;
             }
-            (self.data.sent, self.sent_at) = (through, Some(self.log.site.host.now()));
+            (self.data.sent, self.data.sent_at) = (through, Some(self.log.site.host.now()));
             match through < pulse.head {
                 true => Box::pin(outlet.send_missed(delivery.block.message)).await?,
                 false => outlet.send_encoded(delivery.block.message).await?,

@@ -1,11 +1,9 @@
 //! From `Hello` to `Welcome`: who the device is, whether it followed this log, and the keys that it lacks.
 
-use bytes::Bytes;
 use circlestore_protocol::{
     Position, limits,
     message::{Farewell, Hello, Mark, ToDevice},
 };
-use futures_util::Sink;
 
 use super::{
     End, Outlet, Reader, feed::Feed, offers, replies::Replies, requests::Requests, rosters::send_rosters,
@@ -17,7 +15,7 @@ pub(super) async fn greet(
     hub: &Hub,
     hello: Box<Hello>,
     nonce: [u8; 16],
-    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    outlet: &mut Outlet<'_>,
 ) -> Result<Option<(Feed, Requests, Replies)>, End> {
     if !hello.keys.signed(Hello::proof(hello.store, &nonce), hello.signature) {
         return Err(Farewell::UnknownDevice.into());
@@ -80,11 +78,7 @@ fn identify(log: &Log, hello: &Hello) -> Result<Identified, Farewell> {
 }
 
 /// A mark whose record has been trimmed passes unchecked.
-async fn check_mark(
-    log: &Log,
-    mark: Mark,
-    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
-) -> Result<(), End> {
+async fn check_mark(log: &Log, mark: Mark, outlet: &mut Outlet<'_>) -> Result<(), End> {
     let compare = async {
         match log.mark_at(mark.position).await {
             Err(Unserved::Trimmed) => Ok(true),
@@ -100,7 +94,7 @@ async fn send_own(
     reader: Reader,
     mut after: Position,
     through: Position,
-    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
     while after < through {
         let (receipts, end) = outlet.await_read(log.receipts(reader.id, after, through)).await?;

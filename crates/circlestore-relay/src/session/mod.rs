@@ -17,7 +17,7 @@ mod requests;
 mod rosters;
 mod writes;
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -25,11 +25,11 @@ use circlestore_protocol::{
     codec::decode,
     message::{Farewell, ToDevice, ToRelay, VERSION},
 };
-use futures_util::{Sink, Stream, StreamExt, stream::FuturesUnordered};
+use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 
 pub(crate) use self::allowance::Allowance;
 use self::{arrival::Arrival, outlet::Outlet};
-use crate::{Hub, Unserved};
+use crate::{Hub, Unserved, line::Line};
 
 /// Whose session it is, once that is known. All of a store's revoked devices count as one caller, with no user.
 pub(crate) type Caller = OnceLock<(StoreId, Option<UserId>)>;
@@ -67,10 +67,10 @@ pub(crate) async fn serve(
     hub: &Hub,
     caller: &Caller,
     incoming: impl Stream<Item = Bytes> + Unpin,
-    outgoing: impl Sink<Bytes> + Unpin,
+    line: Arc<dyn Line>,
 ) {
     let site = &hub.site;
-    let mut outlet = Outlet::new(outgoing, site);
+    let mut outlet = Outlet::new(line, site);
     let end = converse(hub, caller, incoming, &mut outlet).await.err().unwrap_or(End::Silent);
     let last_words = async {
         if let End::Bye(farewell) = end {
@@ -86,7 +86,7 @@ async fn converse(
     hub: &Hub,
     caller: &Caller,
     mut incoming: impl Stream<Item = Bytes> + Unpin,
-    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
     let site = &hub.site;
     let nonce = site.host.nonce();

@@ -1,33 +1,32 @@
 //! The sending half of a connection. Sending waits while the device does not read.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, future::poll_fn, sync::Arc};
 
 use bytes::Bytes;
 use circlestore_protocol::{codec::encode, message::ToDevice};
-use futures_util::{Sink, SinkExt};
 
 use super::End;
-use crate::{Unserved, hub::Site};
+use crate::{Unserved, hub::Site, line::Line};
 
 /// The shared counter of bytes is touched only this often, as every core would otherwise contend for it.
 const COUNT_EVERY: usize = 16 << 10;
 /// Finding something to send costs about as much as sending this many bytes.
 const LEAST_SPENT: usize = 4 << 10;
 
-pub(super) struct Outlet<'a, S> {
-    sink: S,
+pub(super) struct Outlet<'a> {
+    pub line: Arc<dyn Line>,
     site: &'a Site,
     uncounted: usize,
     /// Bytes of catching up since its last turn.
     spent: usize,
 }
 
-impl<'a, S: Sink<Bytes> + Unpin> Outlet<'a, S> {
-    pub fn new(sink: S, site: &'a Site) -> Self {
-        Self { sink, site, uncounted: 0, spent: 0 }
+impl<'a> Outlet<'a> {
+    pub fn new(line: Arc<dyn Line>, site: &'a Site) -> Self {
+        Self { line, site, uncounted: 0, spent: 0 }
     }
 
-    pub fn send(&mut self, message: &ToDevice) -> impl Future<Output = Result<(), End>> + use<'_, 'a, S> {
+    pub fn send(&mut self, message: &ToDevice) -> impl Future<Output = Result<(), End>> + use<'_, 'a> {
         self.send_encoded(encode(message).into())
     }
 
@@ -36,7 +35,7 @@ impl<'a, S: Sink<Bytes> + Unpin> Outlet<'a, S> {
         if self.uncounted >= COUNT_EVERY {
             self.site.metrics.sent_bytes.inc_by(std::mem::take(&mut self.uncounted) as u64);
         }
-        self.sink.feed(message).await.or(Err(End::Silent))
+        poll_fn(|cx| self.line.poll_feed(cx, &message)).await.or(Err(End::Silent))
     }
 
     /// Sends some of what a device has missed. After each page's worth, the others that are catching up get a turn.
@@ -57,7 +56,7 @@ impl<'a, S: Sink<Bytes> + Unpin> Outlet<'a, S> {
     }
 
     pub async fn flush(&mut self) -> Result<(), End> {
-        self.sink.flush().await.or(Err(End::Silent))
+        poll_fn(|cx| self.line.poll_flush(cx)).await.or(Err(End::Silent))
     }
 
     /// A device that heard nothing would start again elsewhere, at the back of another queue.
@@ -84,7 +83,7 @@ impl<'a, S: Sink<Bytes> + Unpin> Outlet<'a, S> {
     }
 }
 
-impl<S> Drop for Outlet<'_, S> {
+impl Drop for Outlet<'_> {
     fn drop(&mut self) {
         self.site.metrics.sent_bytes.inc_by(self.uncounted as u64);
     }

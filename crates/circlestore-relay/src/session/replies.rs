@@ -14,6 +14,11 @@ use super::End;
 /// What the sending half is to do about a request.
 pub(super) enum Reply {
     Send(Box<ToDevice>),
+    LookUp(Question),
+}
+
+/// Its answer depends on how far the session has got.
+pub(super) enum Question {
     /// With no `through`, up to the session's latest block.
     Fetch {
         circle: CircleId,

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use super::{
     Allowance, Arrival, End,
     chunks::ChunkDesk,
-    replies::{Awaited, ChunkReply, Lane, Replies, Reply},
+    replies::{Awaited, ChunkReply, Lane, Question, Replies, Reply},
 };
 use crate::{
     sequencer::{Answer, Holding, Request, Ticket},
@@ -64,7 +64,7 @@ impl Requests {
     /// The reply to come, unless it takes the chunks' lane.
     async fn handle(&self, message: Bytes, arrival: &Arrival) -> Result<Option<Awaited<Reply>>, Farewell> {
         self.throttle(message.len()).await;
-        let later = |reply| async move { Ok(reply) }.boxed();
+        let later = |question| async move { Ok(Reply::LookUp(question)) }.boxed();
         Ok(Some(match decode(&message).or(Err(Farewell::BadMessage))? {
             ToRelay::Submit { attempt, submission } => {
                 let cost = self.cost_of(&submission, message.len(), arrival);
@@ -75,14 +75,14 @@ impl Requests {
                 0,
                 WriteId::default(),
             ),
-            ToRelay::Fetch { circle, after } => later(Reply::Fetch { circle, after, through: None }),
+            ToRelay::Fetch { circle, after } => later(Question::Fetch { circle, after, through: None }),
             ToRelay::FetchBetween { circle, after, through } => {
-                later(Reply::Fetch { circle, after, through: Some(through) })
+                later(Question::Fetch { circle, after, through: Some(through) })
             }
             ToRelay::Survey { audience, terms } if terms.refused.len() <= limits::REFUSED => {
-                later(Reply::Survey(audience, terms.into()))
+                later(Question::Survey(audience, terms.into()))
             }
-            ToRelay::Audit { trail, after, through } => later(Reply::Audit { trail, after, through }),
+            ToRelay::Audit { trail, after, through } => later(Question::Audit { trail, after, through }),
             ToRelay::Ping(token) => {
                 let log = self.store.log.clone();
                 async move {

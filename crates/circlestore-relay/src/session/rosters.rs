@@ -1,8 +1,6 @@
 //! Moving a device's roster cursor, at `Hello` and while live alike.
 
-use bytes::Bytes;
 use circlestore_protocol::{Audience, CircleId, Epoch, Position, Rosters, codec::encode, message::ToDevice};
-use futures_util::Sink;
 
 use super::{End, Outlet, Reader};
 use crate::{engine::Stretch, log::Log, record::Stream};
@@ -13,7 +11,7 @@ pub(super) async fn send_rosters(
     reader: Reader,
     cursor: Position,
     head: Position,
-    outlet: &mut Outlet<'_, impl Sink<Bytes> + Unpin>,
+    outlet: &mut Outlet<'_>,
 ) -> Result<bool, End> {
     if head <= cursor {
         return Ok(false);

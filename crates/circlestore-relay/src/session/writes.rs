@@ -9,18 +9,9 @@ use super::{Reader, rosters::before_creation};
 use crate::{
     Unserved,
     engine::Stretch,
-    log::{Block, Log, Shown, View, encode_block},
+    log::{Block, Cursor, Log, Shown, View, encode_block},
     record::{Record, Stream},
 };
-
-/// Where a session stands in the writes.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Cursor {
-    /// Where its last block ended.
-    pub sent: Position,
-    /// Nothing between there and here is for its reader.
-    pub scanned: Mark,
-}
 
 /// The next page of the log, as one reader may see it.
 pub(super) struct Delivery {

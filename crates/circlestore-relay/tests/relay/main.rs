@@ -15,5 +15,6 @@ mod sessions;
 mod soak;
 mod trimming;
 mod turns;
+mod waves;
 mod wire;
 mod world;

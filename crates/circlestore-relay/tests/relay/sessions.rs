@@ -51,9 +51,15 @@ fn with_many_sockets_entries_wait_to_share_a_block() {
     world.reconnect(bob);
     let before = world[bob].blocks;
     (0..10).for_each(|_| _ = world.write(ADA, &[STORE]));
+    world.read(bob);
+    assert_eq!(
+        (world[bob].writes.len(), world[bob].blocks - before),
+        (1, 1),
+        "the first found the relay idle"
+    );
     world.pass(100);
     world.read(bob);
-    assert_eq!((world[bob].writes.len(), world[bob].blocks - before), (10, 1));
+    assert_eq!((world[bob].writes.len(), world[bob].blocks - before), (10, 2));
 }
 
 #[test]
