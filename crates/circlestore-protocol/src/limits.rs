@@ -24,6 +24,10 @@ pub const IN_FLIGHT_ENTRIES: usize = 512;
 /// A device sends no further entry while this many bytes are unanswered.
 pub const IN_FLIGHT_BYTES: usize = 1 << 20;
 
+/// The most chunks that a device may have uploaded without an answer. Beyond that a relay reads nothing more from it,
+/// not even its writes, until the archive has taken one.
+pub const IN_FLIGHT_UPLOADS: usize = 4;
+
 /// The most bytes in one sealed chunk of a checkpoint.
 pub const CHUNK_BYTES: usize = 4 << 20;
 

@@ -4,15 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chunk, DeviceId, Hash, Manifest, Rosters, codec::encode, message::ToDevice,
+    Audience, Chunk, DeviceId, Hash, Manifest, Rosters, codec::encode, limits::IN_FLIGHT_UPLOADS,
+    message::ToDevice,
 };
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{Allowance, offers::reads, replies::ChunkReply};
 use crate::{Unserved, engine::Upload, log::Log, sequencer::Holding};
 
-/// How many of one session's uploads can be on their way to the engine.
-const UPLOADS_AT_ONCE: u32 = 4;
 /// A chunk counts as at least this much, which bounds their number too.
 const LEAST_CHARGE: u64 = 16 << 10;
 /// A keeper's allowance is this many times another device's.
@@ -30,7 +29,7 @@ pub(super) struct ChunkDesk {
 
 impl ChunkDesk {
     pub fn new(log: Arc<Log>, device: DeviceId, allowance: Arc<Allowance>) -> Self {
-        Self { log, device, allowance, uploading: Semaphore::new(UPLOADS_AT_ONCE as usize).into() }
+        Self { log, device, allowance, uploading: Semaphore::new(IN_FLIGHT_UPLOADS).into() }
     }
 
     /// The answer to `GetChunk`.
@@ -67,7 +66,7 @@ impl ChunkDesk {
 
     /// Keeps a manifest's chunks from being collected until the device's entry of that number is in the log.
     pub async fn hold(&self, manifest: &Manifest, number: u64) -> Holding {
-        let _earlier_uploads = self.uploading.acquire_many(UPLOADS_AT_ONCE).await;
+        let _earlier_uploads = self.uploading.acquire_many(IN_FLIGHT_UPLOADS as u32).await;
         let mut chunks: Vec<_> = manifest.chunks().copied().collect();
         chunks.sort_by_key(|chunk| (chunk.hash, chunk.bytes));
         chunks.dedup();

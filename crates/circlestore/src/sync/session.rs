@@ -161,6 +161,7 @@ impl Session {
             (ToDevice::Chunk { hash, bytes }, true) => step(Action::Chunk(hash, bytes), vec![]),
             (ToDevice::ChunkKept { hash, kept }, true) => {
                 self.publisher.chunk_kept(hash, kept);
+                self.outgoing.extend(self.publisher.uploads());
                 Ok(None)
             }
             _ => Err(Tampering::Nonsense.into()),

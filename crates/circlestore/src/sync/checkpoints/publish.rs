@@ -1,6 +1,6 @@
 //! Publishing a checkpoint: export in slices while the log goes on, pin, close at the pin, and log the manifest.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 
 use circlestore_protocol::{
     Audience, AudienceKey, Hash, Kind, Manifest, Position, Rosters, Terms, message::ToRelay,
@@ -16,8 +16,6 @@ use crate::{
     sync::{Syncer, batch::Batch, body::Body},
 };
 
-/// How many chunks may be on their way up at once.
-const UPLOADS: usize = 4;
 /// How often an entry is sent before its refusals are taken as final.
 const TRIES: u32 = 3;
 /// How many spreads an audience is left alone for, after another device's pin, a failure or a dispute.
@@ -32,10 +30,7 @@ impl Syncer {
         if self.session.publisher.publication.is_none() {
             self.start_what_is_due(now_ms)?;
         }
-        let exports = |it: &Publication| {
-            matches!(it.stage, Stage::Starting | Stage::Exporting(_)) && it.uploading.len() < UPLOADS
-        };
-        if self.session.publisher.publication.as_ref().is_some_and(exports) {
+        if self.session.publisher.wants_a_slice() {
             let records = self.rules.slice_records;
             self.transact(|batch| batch.export_slice(records))?;
             self.session.wake_by(now_ms + 1);
@@ -114,7 +109,7 @@ impl Syncer {
             key: AudienceKey::generate(&mut self.device.random()),
             stage: if asks_horizon { Stage::AskingHorizon } else { Stage::Starting },
             runs: vec![Vec::new()],
-            uploading: BTreeSet::new(),
+            unsent: VecDeque::new(),
             ledger_after: due.from.unwrap_or_default(),
         });
     }
@@ -133,7 +128,7 @@ impl Syncer {
         if let Some((audience, manifest)) = owed.into_iter().find(unsent) {
             return Some((audience, Kind::Dispute(manifest), Vec::new()));
         }
-        let publication = publisher.publication.as_ref().filter(|it| it.uploading.is_empty())?;
+        let publication = publisher.publication.as_ref().filter(|_| publisher.unanswered.is_empty())?;
         let (audience, sending, kind, body) = match &publication.stage {
             Stage::Pinning(_, sending) => (publication.audience, sending, Kind::Pin, Vec::new()),
             Stage::Closed(closed, sending) => (
@@ -187,11 +182,12 @@ impl Batch<'_> {
             // A slice that only sorted keys has nothing to send.
             Some(plain) if plain.is_empty() => Stage::Exporting(export),
             Some(plain) => {
-                self.session.outgoing.push(publication.upload(&plain, &mut self.random));
+                publication.add_chunk(&plain, &mut self.random);
                 Stage::Exporting(export)
             }
             None => Stage::Pinning(export, Sending::default()),
         };
+        self.session.outgoing.extend(self.session.publisher.uploads());
         Ok(())
     }
 
@@ -234,13 +230,14 @@ impl Batch<'_> {
         };
         publication.runs.push(Vec::new());
         for plain in patch {
-            self.session.outgoing.push(publication.upload(&plain, &mut self.random));
+            publication.add_chunk(&plain, &mut self.random);
         }
         let Publication { due: Due { from, level }, ledger_after, .. } = *publication;
         let runs = std::mem::take(&mut publication.runs);
         let manifest = Manifest { from, through, length: chain.head().length, level, ledger_after, runs };
         let contents = Contents { key: *publication.key.as_bytes(), digest, chain, rows, schedule };
         publication.stage = Stage::Closed((manifest, contents).into(), Sending::default());
+        self.session.outgoing.extend(self.session.publisher.uploads());
         Ok(())
     }
 }

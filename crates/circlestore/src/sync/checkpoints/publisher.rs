@@ -2,10 +2,11 @@
 //!
 //! None of it is on disk. A publication that is cut short is simply made again, by this device or another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Chunk, Hash, Manifest, Position, Purpose, codec::encode, message::ToRelay,
+    Audience, AudienceKey, Chunk, Hash, Manifest, Position, Purpose, codec::encode,
+    limits::IN_FLIGHT_UPLOADS, message::ToRelay,
 };
 use circlestore_rows::Export;
 
@@ -20,6 +21,8 @@ pub(in crate::sync) struct Publisher {
     pub(super) start_at: BTreeMap<Audience, u64>,
     pub(super) resting: BTreeSet<Audience>,
     pub(super) publication: Option<Publication>,
+    /// The chunks on their way up, an abandoned publication's too.
+    pub(super) unanswered: BTreeSet<Hash>,
     pub(super) disputes: BTreeMap<(Audience, Position), Sending>,
 }
 
@@ -29,7 +32,8 @@ pub(super) struct Publication {
     pub(super) key: AudienceKey,
     pub(super) stage: Stage,
     pub(super) runs: Vec<Vec<Chunk>>,
-    pub(super) uploading: BTreeSet<Hash>,
+    /// Sealed chunks that wait for one of the unanswered to be answered.
+    pub(super) unsent: VecDeque<(Hash, Vec<u8>)>,
     pub(super) ledger_after: Position,
 }
 
@@ -96,23 +100,89 @@ impl Publisher {
         }
     }
 
+    pub(super) fn wants_a_slice(&self) -> bool {
+        let exports = |it: &Publication| matches!(it.stage, Stage::Starting | Stage::Exporting(_));
+        self.publication.as_ref().is_some_and(exports) && self.unanswered.len() < IN_FLIGHT_UPLOADS
+    }
+
+    /// The chunks that can go now. One more would hold up this device's writes for as long as the archive is away.
+    pub fn uploads(&mut self) -> Vec<ToRelay> {
+        let Some(Publication { unsent, .. }) = &mut self.publication else { return Vec::new() };
+        let room = IN_FLIGHT_UPLOADS - self.unanswered.len();
+        let upload = |(hash, sealed): (Hash, Vec<u8>)| {
+            self.unanswered.insert(hash);
+            ToRelay::PutChunk(sealed.into())
+        };
+        unsent.drain(..room.min(unsent.len())).map(upload).collect()
+    }
+
     pub fn chunk_kept(&mut self, hash: Hash, kept: bool) {
-        if let Some(it) = &mut self.publication
-            && it.uploading.remove(&hash)
+        if self.unanswered.remove(&hash)
             && !kept
+            && let Some(spoiled) = self.publication.as_ref().filter(|it| it.has_chunk(hash))
         {
-            let audience = it.audience;
-            self.calm_down(audience);
+            self.calm_down(spoiled.audience);
         }
     }
 }
 
 impl Publication {
-    pub(super) fn upload(&mut self, plain: &[u8], random: &mut Random<'_>) -> ToRelay {
+    pub(super) fn add_chunk(&mut self, plain: &[u8], random: &mut Random<'_>) {
         let sealed = encode(&self.key.seal(Purpose::Chunk, plain, random));
         let chunk = Chunk::of(&sealed);
-        self.uploading.insert(chunk.hash);
         self.runs.last_mut().into_iter().for_each(|run| run.push(chunk));
-        ToRelay::PutChunk(sealed.into())
+        self.unsent.push_back((chunk.hash, sealed));
+    }
+
+    fn has_chunk(&self, hash: Hash) -> bool {
+        let runs = if let Stage::Closed(closed, _) = &self.stage { &closed.0.runs } else { &self.runs };
+        runs.iter().flatten().any(|chunk| chunk.hash == hash)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SystemEntropy;
+
+    fn begin(publisher: &mut Publisher, chunks: usize) {
+        let mut random = Random(&SystemEntropy);
+        let mut publication = Publication {
+            audience: Audience::Store,
+            due: Due { from: None, level: 0 },
+            key: AudienceKey::generate(&mut random),
+            stage: Stage::Starting,
+            runs: vec![Vec::new()],
+            unsent: VecDeque::new(),
+            ledger_after: Position::START,
+        };
+        (0..chunks).for_each(|_| publication.add_chunk(b"rows", &mut random));
+        publisher.publication = Some(publication);
+    }
+
+    fn answer_one(publisher: &mut Publisher, kept: bool) -> Vec<ToRelay> {
+        publisher.chunk_kept(*publisher.unanswered.first().unwrap(), kept);
+        publisher.uploads()
+    }
+
+    #[test]
+    fn a_long_patch_goes_up_only_as_fast_as_the_relay_answers() {
+        let mut publisher = Publisher::default();
+        begin(&mut publisher, IN_FLIGHT_UPLOADS + 2);
+        assert_eq!([publisher.uploads().len(), publisher.uploads().len()], [IN_FLIGHT_UPLOADS, 0]);
+        assert_eq!([(); 3].map(|()| answer_one(&mut publisher, true).len()), [1, 1, 0]);
+        answer_one(&mut publisher, false);
+        assert!(publisher.publication.is_none());
+    }
+
+    #[test]
+    fn an_abandoned_publications_uploads_still_count_and_their_refusal_spoils_no_other() {
+        let mut publisher = Publisher::default();
+        begin(&mut publisher, IN_FLIGHT_UPLOADS);
+        publisher.uploads();
+        publisher.abandon(Audience::Store);
+        begin(&mut publisher, 1);
+        assert!(publisher.uploads().is_empty() && !publisher.wants_a_slice());
+        assert_eq!(answer_one(&mut publisher, false).len(), 1);
     }
 }
