@@ -64,7 +64,13 @@ used up the 3 s. I tried a patience of 1.9 s, and it was lost in that noise: 2.4
 100 ms in the worst. At real-time priority, with a median of 5 ms, the 16 single faults that silence a relay all took
 2.33 to 2.41 s with the longer patience, and 1.95 to 2.02 s with the shorter, which stays.
 
-**Left.** A device that uploads more than four chunks at once, or sends a reset, still waits for a primary with its writes behind it.
+**Uploads and resets** waited for a primary too, with their device's writes behind them. A relay reads four uploads ahead, and a
+checkpoint's last patch went up all at once. Refusing the fifth after a second would have failed publications on any slow disk, so the
+device now holds it back. A reset asked the primary for a hold on the floors even when it spoiled no checkpoint, and the sequencer now lets
+such a one in by the log alone. Both were found by reading, and neither wait was timed.
+
+**Left.** A reset that does spoil a checkpoint waits for a primary, and its device's later writes wait behind it. Ending that would take
+moving the holds into etcd, and making each raise of the floors conditional on both engines.
 
 ## Memory
 

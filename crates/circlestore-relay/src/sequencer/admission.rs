@@ -12,7 +12,7 @@ use crate::{
     host::millis,
     record::{FiledWrap, Filing, Tip, encoded_len},
     state::LogState,
-    trimming::Floors,
+    trimming::{Floors, spoils_nothing},
 };
 
 /// When to try an entry again for which the engine could not hold what it relies on.
@@ -97,6 +97,7 @@ impl Admission {
             Holding::Held => {}
             Holding::Missing => return Err(Denial::Stale.into()),
             Holding::Trimmed(manifest) => return Err(Refusal::Trimmed(manifest)),
+            Holding::Unknown if entry.roster().is_some_and(|reset| spoils_nothing(&self.state, reset)) => {}
             Holding::Unknown => return Err(Refusal::Busy { retry_ms: HOLD_RETRY_MS }),
         }
         let filing = self.file(entry, wraps, moment)?;

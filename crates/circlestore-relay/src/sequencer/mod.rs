@@ -50,7 +50,7 @@ pub enum Holding {
     Missing,
     /// The reset would spoil this manifest, which a floor stands on.
     Trimmed(Position),
-    /// The engine did not say.
+    /// The engine did not say, or was not asked.
     Unknown,
 }
 

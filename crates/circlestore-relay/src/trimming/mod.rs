@@ -13,4 +13,8 @@ mod rounds;
 mod sweep;
 mod wraps;
 
-pub(crate) use self::{floors::Floors, resets::hold_floor, rounds::trim_stores};
+pub(crate) use self::{
+    floors::Floors,
+    resets::{hold_floor, spoils_nothing},
+    rounds::trim_stores,
+};

@@ -3,12 +3,15 @@
 //! A reset spoils every checkpoint since the earliest epoch that it gives up, and a floor stands on checkpoints. The
 //! log and the floors may be in different engines, so no transaction spans both. A reset is therefore first written
 //! into the floors as a [`Hold`], on the same condition as any raise. Whichever comes second sees the other.
+//!
+//! A reset that spoils no checkpoint needs no hold, and so does not wait for the archive. The sequencer alone can tell
+//! that, since a manifest may enter the log just before it.
 
 use circlestore_protocol::{Audience, Change, DeviceId, Epoch, Position, RosterChange, Rosters};
 use serde::{Deserialize, Serialize};
 
 use super::Floors;
-use crate::{Unserved, log::Log, sequencer::Holding};
+use crate::{Unserved, log::Log, sequencer::Holding, state::LogState};
 
 /// A reset that may be on its way into the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,12 +30,21 @@ pub(crate) async fn hold_floor(log: &Log, author: DeviceId, roster: &RosterChang
     };
     let since = {
         let view = log.view();
+        if spoils_nothing(&view.state, roster) {
+            return Holding::Unknown;
+        }
         let rosters = view.state.rosters();
         rosters.decide(author, roster, Rosters::NOW).ok().and_then(|()| rosters.resets_since(roster))
     };
     let Some(since) = since else { return Holding::Missing };
     let placed = place(log, roster.audience, Hold { opens: opening.epoch, since });
     log.site.host.within(Holding::WITHIN, placed).await.and_then(Result::ok).unwrap_or(Holding::Unknown)
+}
+
+/// Whether a roster change is a reset with no manifest of its audience since the epochs that it gives up.
+pub(crate) fn spoils_nothing(state: &LogState, roster: &RosterChange) -> bool {
+    let mut listings = state.catalogue().shelf(roster.audience).into_iter().flat_map(|shelf| &shelf.listings);
+    state.rosters().resets_since(roster).is_some_and(|since| listings.all(|it| it.position <= since))
 }
 
 async fn place(log: &Log, audience: Audience, hold: Hold) -> Result<Holding, Unserved> {

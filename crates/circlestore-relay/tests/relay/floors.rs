@@ -93,6 +93,38 @@ fn a_reset_is_refused_under_a_floor_that_its_own_relay_has_not_heard_of() {
 }
 
 #[test]
+fn a_reset_waits_for_the_archive_only_if_it_spoils_a_checkpoint() {
+    let mut world = World::with(eager());
+    world.open(ADA, STORE);
+    world.base(ADA, STORE);
+    world.open(ADA, STORE);
+    world.engine.freeze_holds(world[ADA].store(), true);
+    let harmless = reset_of(&mut world, 2);
+    world.submit(ADA, &harmless).unwrap();
+
+    let spoiling = reset_of(&mut world, 1);
+    world.post(ADA, &spoiling);
+    world.pass(1_100);
+    assert!(matches!(world.answer(ADA), Some(ToDevice::Refused { refusal: Refusal::Busy { .. }, .. })));
+}
+
+#[test]
+fn a_reset_needs_a_hold_after_all_if_a_manifest_gets_in_just_before_it() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let manifest = world.prepare(cy, circle.into(), None, 10);
+    let manifest = world[cy].write_as(Kind::Manifest(manifest.into()), circle.into());
+    world.read(bob);
+    let reset = world[bob].change(Intent::Open { audience: circle.into(), void: vec![Epoch(0)] });
+    world.engine.hold_appends(true);
+    world.post(cy, &manifest);
+    world.post(bob, &reset);
+    world.engine.hold_appends(false);
+    world.engine.commit();
+    assert!(matches!(world.answer(bob), Some(ToDevice::Refused { refusal: Refusal::Busy { .. }, .. })));
+    world.submit(bob, &reset).unwrap();
+}
+
+#[test]
 fn no_relay_raises_a_floor_over_a_reset_that_is_on_its_way_into_the_log() {
     for is_saved in [true, false] {
         let mut world = World::with(eager());

@@ -30,9 +30,14 @@ impl Memory {
         chunks.retain(|_, (upload, bytes)| damage(upload, bytes).map(|damaged| *bytes = damaged).is_some());
     }
 
-    /// From now on, whether a request to hold a store's chunks is never answered, as by an archive that is cut off.
+    /// From now on, whether a request to hold a store's chunks or raise its floors is never answered, as by an archive
+    /// that is cut off.
     pub fn freeze_holds(&self, store: StoreId, is_frozen: bool) {
         self.disk.lock().stores.entry(store).or_default().shelf.is_frozen = is_frozen;
+    }
+
+    async fn hang_if_frozen(&self, store: StoreId) -> Result<(), EngineError> {
+        if self.look(store, |kept| kept.shelf.is_frozen)? { std::future::pending().await } else { Ok(()) }
     }
 
     fn change<T>(&self, store: StoreId, change: impl FnOnce(&mut Kept) -> T) -> Result<T, EngineError> {
@@ -68,9 +73,7 @@ impl Chunks for Memory {
         chunks: &[Chunk],
         number: u64,
     ) -> Result<bool, EngineError> {
-        if self.look(store, |kept| kept.shelf.is_frozen)? {
-            return std::future::pending().await;
-        }
+        self.hang_if_frozen(store).await?;
         self.change(store, |Kept { shelf, .. }| {
             chunks.iter().all(|chunk| {
                 let found =
@@ -105,6 +108,7 @@ impl Trimming for Memory {
         floors: Bytes,
         anchor: Option<Bytes>,
     ) -> Result<(), EngineError> {
+        self.hang_if_frozen(store).await?;
         self.change(store, |Kept { shelf, .. }| {
             if shelf.version != known {
                 return Err(EngineError::Conflict);
