@@ -65,7 +65,7 @@ pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
         let scratch = tempfile::tempdir_in(&to).map_err(Failure::system("write to the backup's folder"))?;
         let source: Box<dyn Engine> = match &logs.data {
             Some(data) => Box::new(Embedded::open_copy(data, scratch.path())?),
-            None => Box::new(Clustered::connect(&logs.storage).await?),
+            None => Box::new(Clustered::connect_checked(&logs.storage).await?),
         };
         copy_to_folder(&*source, logs.store, &to).await
     })
@@ -74,13 +74,13 @@ pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
 pub fn restore(Restore { from, logs, .. }: Restore, output: Output) -> Result<()> {
     report(output, "Restored", async {
         let Some(from) = from else {
-            let resumed = Clustered::connect(&logs.storage).await?.resume_from_archive().await;
+            let resumed = Clustered::connect_checked(&logs.storage).await?.resume_from_archive().await;
             return Ok(resumed.map_err(TransferError::Destination)?);
         };
         let source = Embedded::open_existing(&from)?;
         match &logs.data {
             Some(data) => copy_to_folder(&source, logs.store, data).await,
-            None => copy(&source, logs.store, &Clustered::connect(&logs.storage).await?).await,
+            None => copy(&source, logs.store, &Clustered::connect_checked(&logs.storage).await?).await,
         }
     })
 }
@@ -88,7 +88,7 @@ pub fn restore(Restore { from, logs, .. }: Restore, output: Output) -> Result<()
 pub fn move_to_cluster(Move { from, storage }: Move, output: Output) -> Result<()> {
     report(output, "Moved", async {
         let source = Embedded::open_existing(&from)?;
-        let moved = copy(&source, None, &Clustered::connect(&storage).await?).await?;
+        let moved = copy(&source, None, &Clustered::connect_checked(&storage).await?).await?;
         source.retire().await?;
         Ok(moved)
     })

@@ -1,6 +1,6 @@
 //! `relay`: serves until it is told to stop, and then drains.
 
-use std::io::IsTerminal;
+use std::{io::IsTerminal, sync::mpsc};
 
 use circlestore_cluster::{ClusteredRelay, Peering, Storage};
 use circlestore_relay::{Config, Relay};
@@ -25,6 +25,7 @@ pub fn run(Arguments { config, storage, peering }: Arguments, output: Output) ->
     allow_many_sockets();
     let mut stop = signals::catch_stop()?;
     let runtime = tokio::runtime::Runtime::new().map_err(Failure::system("start the relay's threads"))?;
+    let stopper = stop.handle();
     let mut serve_until_stopped = |relay: &Relay| {
         let (url, address) = (relay.url(), relay.local_addr());
         // Devices are served whether or not anyone reads this.
@@ -33,8 +34,16 @@ pub fn run(Arguments { config, storage, peering }: Arguments, output: Output) ->
     };
     if storage.is_named() {
         let clustered = runtime.block_on(ClusteredRelay::start(config, &storage, &peering))?;
+        let (refusal, (tell, told)) = (clustered.refusal(), mpsc::channel());
+        runtime.spawn(async move {
+            let _ = tell.send(refusal.await);
+            stopper.close();
+        });
         serve_until_stopped(clustered.relay());
         runtime.block_on(clustered.shutdown());
+        if let Ok(refusal) = told.try_recv() {
+            return Err(refusal.into());
+        }
     } else {
         let relay = runtime.block_on(Relay::start(config))?;
         serve_until_stopped(&relay);

@@ -2,6 +2,8 @@
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
+use crate::UnknownFormat;
+
 const ETCD_LIMIT_BYTES: u64 = 2 << 30;
 const ETCD_RETENTION_MS: u64 = 60_000;
 
@@ -104,6 +106,9 @@ pub enum StartError {
     /// The address for other relays cannot be used.
     #[error("cannot listen on {0}: {1}; choose another address with --peer-listen")]
     Listen(SocketAddr, #[source] io::Error),
+    /// Another version wrote the logs.
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
     /// What would stop any relay.
     #[error(transparent)]
     Relay(#[from] circlestore_relay::StartError),
@@ -118,6 +123,7 @@ impl StartError {
             }
             Self::Tls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",
+            Self::Format(_) => "UnknownFormat",
             Self::Relay(error) => error.name(),
         }
     }

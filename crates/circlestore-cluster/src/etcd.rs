@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use circlestore_protocol::codec::{decode, encode};
+use circlestore_relay::engine::FORMAT;
 use etcd_client::{
-    Client, ConnectOptions, KeyValue, KvClient, MaintenanceClient, Txn, TxnOpResponse, TxnResponse,
-    WatchClient,
+    Client, Compare, CompareOp, ConnectOptions, KeyValue, KvClient, MaintenanceClient, Txn, TxnOp,
+    TxnOpResponse, TxnResponse, WatchClient,
 };
 use futures_util::future::join_all;
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,10 +15,14 @@ use tokio::time::timeout;
 use crate::{
     StartError,
     fault::Fault,
+    format::FormatCheck,
     replicas::{Pace, Replicas},
     tls::Credentials,
 };
 
+/// Every version must be able to read this key, so neither its name nor its form may change.
+const FORMAT_KEY: &str = "/circlestore/format";
+pub(crate) const HEADS: &str = "/circlestore/head/";
 const MESSAGE_BYTES: usize = 64 << 20;
 const CHECK_BYTES: usize = 8;
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
@@ -35,6 +40,7 @@ pub(crate) struct Member {
 
 pub(crate) struct Etcd {
     pub members: Replicas<Member>,
+    format: FormatCheck,
 }
 
 /// What the members say of themselves.
@@ -93,13 +99,36 @@ impl Etcd {
         if members.is_empty() {
             Err(StartError::Incomplete)
         } else {
-            Ok(Self { members: Replicas::new(members) })
+            Ok(Self { members: Replicas::new(members), format: FormatCheck::of("etcd") })
         }
     }
 
     /// Runs a linearizable transaction that moves about so many `bytes`, perhaps more than once. If `interpret`
     /// finds one member's answer damaged, another member is asked.
     pub async fn run<T>(
+        &self,
+        txn: Txn,
+        bytes: usize,
+        interpret: impl Fn(Outcome) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        self.check_format().await?;
+        self.ask(txn, bytes, interpret).await
+    }
+
+    /// Marks an etcd that has no store yet as this version's.
+    pub async fn check_format(&self) -> Result<(), Fault> {
+        let is_absent = |key| Compare::version(key, CompareOp::Equal, 0);
+        let mark = async {
+            let txn = Txn::new()
+                .when([is_absent(FORMAT_KEY), is_absent(HEADS).with_prefix()])
+                .and_then([mark_format(), TxnOp::get(FORMAT_KEY, None)])
+                .or_else([TxnOp::get(FORMAT_KEY, None)]);
+            self.ask(txn, 0, |found| found.read(0).first().map(unpack).transpose()).await
+        };
+        self.format.pass(mark).await
+    }
+
+    async fn ask<T>(
         &self,
         txn: Txn,
         bytes: usize,
@@ -132,6 +161,10 @@ impl Etcd {
         let bytes_in_use = leader.or(answers().next()).map(|(_, status)| status.raft_used_db_size() as u64);
         Survey { answering: answers().count(), bytes_in_use }
     }
+}
+
+pub(crate) fn mark_format() -> TxnOp {
+    TxnOp::put(FORMAT_KEY, pack(&FORMAT), None)
 }
 
 /// A value's encoding and its hash: etcd itself serves a flipped bit without noticing.

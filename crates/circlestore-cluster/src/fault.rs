@@ -3,6 +3,8 @@
 use circlestore_protocol::Position;
 use circlestore_relay::engine::EngineError;
 
+use crate::UnknownFormat;
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
     #[error("etcd: {0}")]
@@ -31,6 +33,8 @@ pub(crate) enum Fault {
     RolledBack { archived: Position, head: Position },
     #[error("the tail has reached its bound")]
     Full,
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
 }
 
 /// The server's detail can quote a row, so only its message is shown.

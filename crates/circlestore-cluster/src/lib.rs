@@ -25,6 +25,7 @@ mod config;
 mod engine;
 mod etcd;
 mod fault;
+mod format;
 mod metrics;
 mod relay;
 mod replicas;
@@ -35,4 +36,5 @@ mod upkeep;
 
 pub use config::{Peering, StartError, Storage};
 pub use engine::Clustered;
+pub use format::UnknownFormat;
 pub use relay::ClusteredRelay;

@@ -11,6 +11,7 @@ use tokio::{
 
 use crate::{
     Clustered, Peering, StartError, Storage,
+    engine::Logs,
     sequencing::{ByLease, Holder, RENEW_EVERY, serve_peers},
     tls::Credentials,
     upkeep::Upkeep,
@@ -22,6 +23,7 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 /// A running relay of a cluster. Dropping it is like a crash; [`Self::shutdown`] is the gentle way.
 pub struct ClusteredRelay {
     relay: Relay,
+    logs: Arc<Logs>,
     holder: Arc<Holder>,
     tasks: JoinSet<()>,
 }
@@ -49,14 +51,21 @@ impl ClusteredRelay {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(serve_peers(port, acceptor, hub.clone()));
-        tasks.spawn(Upkeep::new(logs, holder.clone(), hub.clone(), open_stores).run());
+        tasks.spawn(Upkeep::new(logs.clone(), holder.clone(), hub.clone(), open_stores).run());
         tasks.spawn(async move { renewing.hold(|| hub.alarms().into_keys().collect()).await });
-        Ok(Self { relay, holder, tasks })
+        Ok(Self { relay, logs, holder, tasks })
     }
 
     /// The part that serves devices.
     pub fn relay(&self) -> &Relay {
         &self.relay
+    }
+
+    /// Ends if the relay turns out to be of no use, as etcd or PostgreSQL holds another format. It may have started
+    /// before they could say so. Until they do, it reads and writes nothing there.
+    pub fn refusal(&self) -> impl Future<Output = StartError> + use<> {
+        let logs = self.logs.clone();
+        async move { logs.unknown_format().await.into() }
     }
 
     /// Hands its stores to other sequencers, answers what it has taken, sends its devices away, and leaves.

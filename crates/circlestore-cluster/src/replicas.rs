@@ -85,6 +85,7 @@ impl<N> Replicas<N> {
                 Err(Fault::DamagedCopy) if damaged.insert(index) && damaged.len() == count => {
                     return Err(Fault::Damaged);
                 }
+                Err(final_word @ Fault::Format(_)) => return Err(final_word),
                 Err(failure) => fault = failure,
             }
             if turns < count {

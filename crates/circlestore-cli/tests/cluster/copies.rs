@@ -136,3 +136,24 @@ fn the_loss_of_all_of_etcd_stops_the_store_until_it_is_resumed_from_the_archive(
     cluster.heal();
     agency.goes_on_at(&cluster.site, &urls, 3);
 }
+
+#[test]
+fn a_relay_and_a_backup_refuse_an_archive_of_another_format_by_name() {
+    let mut cluster = Cluster::start(&[]);
+    eventually("the archive has its tables", || cluster.members[0].metric("cluster_archive_writable") == 1);
+    cluster.nodes.sql(&cluster.nodes.leader("postgres"), "UPDATE format SET format = format + 1");
+    let changed = cluster.nodes.sql(&cluster.nodes.leader("postgres"), "TABLE format");
+    for node in cluster.nodes.each("postgres", "name") {
+        eventually("the change is on every node", || {
+            cluster.nodes.sql(&node, "SELECT to_regclass('format')") == "format"
+                && cluster.nodes.sql(&node, "TABLE format") == changed
+        });
+    }
+    assert_eq!(run("backup", &cluster.site.path("backup"), &in_cluster(&cluster)).error(), "UnknownFormat");
+    let relay = &mut cluster.members[0].relay;
+    relay.stop();
+    let mut refused = Ran::of(&mut relay.command());
+    // It says that it listens before the archive has answered.
+    refused.stdout = refused.stdout.lines().last().unwrap().into();
+    assert_eq!(refused.error(), "UnknownFormat");
+}

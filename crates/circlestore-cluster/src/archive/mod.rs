@@ -20,7 +20,10 @@ use circlestore_protocol::{
     Position,
     codec::{decode, encode},
 };
-use circlestore_relay::record::{Record, Stream, Tip};
+use circlestore_relay::{
+    engine::FORMAT,
+    record::{Record, Stream, Tip},
+};
 use deadpool_postgres::Pool;
 use serde::de::DeserializeOwned;
 use tokio_postgres::{Row, error::SqlState};
@@ -33,6 +36,7 @@ pub(crate) use self::{
 use crate::{
     StartError,
     fault::Fault,
+    format::FormatCheck,
     replicas::{Pace, Replicas},
     tls::Credentials,
 };
@@ -46,6 +50,7 @@ pub(crate) struct Archive {
     readers: Replicas<Pool>,
     /// The same nodes, with connections that a flood of reads cannot use up.
     writers: Replicas<Pool>,
+    format: FormatCheck,
     has_tables: AtomicBool,
 }
 
@@ -53,7 +58,8 @@ impl Archive {
     /// Nothing is dialled until the first request.
     pub fn new(url: &str, credentials: Option<&Credentials>) -> Result<Self, StartError> {
         let replicas = || connection::pools(url, credentials).map(Replicas::new);
-        Ok(Self { readers: replicas()?, writers: replicas()?, has_tables: false.into() })
+        let format = FormatCheck::of("PostgreSQL");
+        Ok(Self { readers: replicas()?, writers: replicas()?, format, has_tables: false.into() })
     }
 
     /// Fails unless the primary answers. The first call that succeeds has made the tables.
@@ -71,7 +77,11 @@ impl Archive {
         F: Future<Output = Result<T, Fault>>,
     {
         let work = &work;
-        let ask = || self.readers.ask(pace, |pool| connection::lend(pool, work));
+        let if_readable = &|node: Connection| async move {
+            self.format.pass(format_on(&node)).await?;
+            work(node).await
+        };
+        let ask = || self.readers.ask(pace, |pool| connection::lend(pool, if_readable));
         match ask().await {
             // The cluster is new, and nothing has been written yet.
             Err(Fault::Postgres(error)) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
@@ -92,6 +102,8 @@ impl Archive {
                 return Err(Fault::NotPrimary);
             }
             if !self.has_tables.load(Ordering::Relaxed) {
+                node.script(&format!(include_str!("format.sql"), FORMAT)).await?;
+                self.format.pass(format_on(&node)).await?;
                 node.script(include_str!("tables.sql")).await?;
                 self.has_tables.store(true, Ordering::Relaxed);
             }
@@ -99,6 +111,10 @@ impl Archive {
         };
         self.writers.ask(pace, |pool| connection::lend(pool, if_primary)).await
     }
+}
+
+async fn format_on(node: &Connection) -> Result<Option<i64>, Fault> {
+    Ok(node.one("SELECT format FROM format", &[]).await?.try_get(0)?)
 }
 
 fn number(position: Position) -> i64 {

@@ -33,8 +33,8 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::archiver::Archiver;
 use self::follow::Following;
 use crate::{
-    StartError, Storage, archive::Archive, etcd::Etcd, fault::Fault, metrics::Metrics, tail::Tail,
-    tls::Credentials,
+    StartError, Storage, UnknownFormat, archive::Archive, etcd::Etcd, fault::Fault, format::refusal,
+    metrics::Metrics, tail::Tail, tls::Credentials,
 };
 
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
@@ -91,6 +91,16 @@ impl Clustered {
         Ok(Self { logs, _surveys: Arc::new(AbortOnDropHandle::new(surveys)) })
     }
 
+    /// As [`Self::connect`], and then fails if etcd or PostgreSQL says that it holds another format.
+    pub async fn connect_checked(storage: &Storage) -> Result<Self, StartError> {
+        let engine = Self::connect(storage).await?;
+        let Logs { archive, etcd, .. } = &*engine.logs;
+        match tokio::join!(etcd.check_format(), archive.reach_any()) {
+            (Err(Fault::Format(unknown)), _) | (_, Err(Fault::Format(unknown))) => Err(unknown.into()),
+            _ => Ok(engine),
+        }
+    }
+
     /// Brings a store's archive level with its log. It trims the tail only if the retention is zero.
     pub async fn archive(&self, store: StoreId) -> Result<(), EngineError> {
         let mut archiver = Archiver::new(store);
@@ -131,6 +141,14 @@ impl Logs {
         let given_up_at = || *self.archive_heard_at.lock() + SILENT_ARCHIVE;
         while Instant::now() < given_up_at() {
             sleep_until(given_up_at()).await;
+        }
+    }
+
+    /// Ends if etcd or PostgreSQL turns out to hold another format.
+    pub async fn unknown_format(&self) -> UnknownFormat {
+        tokio::select! {
+            unknown = refusal(|| self.etcd.check_format()) => unknown,
+            unknown = refusal(|| self.archive.reach_any()) => unknown,
         }
     }
 

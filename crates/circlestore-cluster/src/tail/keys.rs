@@ -13,9 +13,8 @@
 use circlestore_protocol::{Position, StoreId};
 use etcd_client::KeyValue;
 
-use crate::fault::Fault;
+use crate::{etcd::HEADS, fault::Fault};
 
-pub(super) const HEADS: &str = "/circlestore/head/";
 pub(super) const RECENT: &str = "/circlestore/recent/";
 
 pub(super) fn head(store: StoreId) -> String {

@@ -12,7 +12,7 @@ use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, 
 pub(crate) use self::watch::Watch;
 use crate::{
     archive::Edition,
-    etcd::{Etcd, Outcome, pack, unpack},
+    etcd::{Etcd, HEADS, Outcome, mark_format, pack, unpack},
     fault::Fault,
 };
 
@@ -46,7 +46,7 @@ impl Tail {
     }
 
     pub async fn stores(&self) -> Result<Vec<StoreId>, Fault> {
-        Ok(self.tips(keys::HEADS).await?.into_iter().map(|(store, _)| store).collect())
+        Ok(self.tips(HEADS).await?.into_iter().map(|(store, _)| store).collect())
     }
 
     /// The stores that have any batch here, and their heads.
@@ -66,13 +66,16 @@ impl Tail {
         let (Some(first), Some(last)) = (batch.first(), batch.last()) else { return Ok(true) };
         let (value, tip) = (pack(batch), last.record.tip());
         let key = keys::batch(store, tip.position, value.len());
+        let mut puts = vec![
+            TxnOp::put(key.clone(), value.clone(), None),
+            TxnOp::put(keys::head(store), pack(&tip), None),
+            TxnOp::put(keys::recent(store), pack(&tip), None),
+        ];
+        // If etcd has been wiped under this relay, a new store with no mark would pass for an old one.
+        puts.extend((first.record.previous == Tip::default()).then(mark_format));
         let txn = Txn::new()
             .when([head_is(store, first.record.previous)])
-            .and_then([
-                TxnOp::put(key.clone(), value.clone(), None),
-                TxnOp::put(keys::head(store), pack(&tip), None),
-                TxnOp::put(keys::recent(store), pack(&tip), None),
-            ])
+            .and_then(puts)
             .or_else([TxnOp::get(keys::head(store), None), TxnOp::get(key, None)]);
         let is_in_log = |outcome: Outcome| {
             // A member whose copy of the head is damaged fails the condition that the others find to hold.

@@ -90,6 +90,18 @@ impl Nodes {
         [&flags[..], &[format!("--etcd={}", etcd.join(","))]].concat()
     }
 
+    /// Runs SQL as the superuser on one PostgreSQL node, and returns what `psql` prints.
+    pub fn sql(&self, node: &str, sql: &str) -> String {
+        let index = self.each("postgres", "name").iter().position(|name| name == node).unwrap();
+        let url =
+            format!("{}/circlestore?user=postgres&sslmode=require", self.each("postgres", "url")[index]);
+        let mut psql = Command::new("psql");
+        psql.env("PGSSLCERT", text(&self.summary["cert"])).env("PGSSLKEY", text(&self.summary["key"]));
+        let output = psql.args([&url, "-Atc", sql]).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8_lossy(&output.stdout).trim().into()
+    }
+
     /// Kills every node of a kind, and starts them again as a new cluster with empty disks.
     pub fn wipe(&self, kind: &str) {
         self.tell("kill", &self.each(kind, "name"));

@@ -39,13 +39,9 @@ async fn etcd(storage: &Storage) -> Client {
 }
 
 /// Signals the process that replays WAL on a standby. Patroni would undo `pg_wal_replay_pause()` within a second.
-fn signal_replay(storage: &Storage, standby: &str, signal: &str) {
-    let mut psql = Command::new("psql");
-    psql.arg(format!("{standby}/circlestore?user=postgres&sslmode=require"));
-    psql.args(["-Atc", "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'"]);
-    psql.env("PGSSLCERT", storage.cluster_cert.as_ref().unwrap());
-    let process = psql.env("PGSSLKEY", storage.cluster_key.as_ref().unwrap()).output().unwrap().stdout;
-    let kill = format!("kill -s {signal} {}", String::from_utf8_lossy(&process));
+fn signal_replay(nodes: &Nodes, standby: &str, signal: &str) {
+    let process = nodes.sql(standby, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'");
+    let kill = format!("kill -s {signal} {process}");
     assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
 }
 
@@ -66,7 +62,8 @@ async fn a_standby_that_is_behind_is_topped_up_from_the_tail_and_never_hides_a_g
     let nodes = Nodes::start();
     let (names, urls, storage) =
         (nodes.each("postgres", "name"), nodes.each("postgres", "url"), nodes.storage());
-    let standby = &urls[names.iter().position(|name| *name != nodes.leader("postgres")).unwrap()];
+    let index = names.iter().position(|name| *name != nodes.leader("postgres")).unwrap();
+    let standby = &urls[index];
     let hosts = urls.join(",").replace("postgresql://", "");
     let postgres =
         storage.postgres.as_ref().map(|url| url.replace(&hosts, standby.trim_start_matches("postgresql://")));
@@ -77,7 +74,7 @@ async fn a_standby_that_is_behind_is_topped_up_from_the_tail_and_never_hides_a_g
     whole.archive(STORE).await.unwrap();
     assert_eq!(eventually(async || log.count_after(&behind, 0).await).await, 5);
 
-    signal_replay(&storage, standby, "STOP");
+    signal_replay(&nodes, &names[index], "STOP");
     log.grow(&whole, 5).await;
     assert_eq!(log.count_after(&behind, 0).await.unwrap(), 10);
     whole.archive(STORE).await.unwrap();
@@ -95,7 +92,7 @@ async fn a_standby_that_is_behind_is_topped_up_from_the_tail_and_never_hides_a_g
         );
     }
 
-    signal_replay(&storage, standby, "CONT");
+    signal_replay(&nodes, &names[index], "CONT");
     assert_eq!(eventually(async || log.count_after(&behind, 0).await).await, 15);
 }
 
@@ -192,4 +189,17 @@ async fn a_flipped_bit_on_every_etcd_member_is_reported_and_not_served() {
     etcd.put(key, value, None).await.unwrap();
     let outcome = log.count_after(&engine, 0).await;
     assert!(matches!(outcome, Err(EngineError::Corrupt(_))), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_in_an_etcd_with_no_mark_of_their_format_are_neither_read_nor_added_to() {
+    let (nodes, mut log) = (Nodes::start(), Log::default());
+    log.grow(&engine(nodes.storage()).await, 1).await;
+    Clustered::connect_checked(&nodes.storage()).await.unwrap();
+    etcd(&nodes.storage()).await.delete("/circlestore/format", None).await.unwrap();
+
+    let refusal = Clustered::connect_checked(&nodes.storage()).await.err().unwrap();
+    assert_eq!(refusal.name(), "UnknownFormat");
+    let unchecked = engine(nodes.storage()).await;
+    assert!(unchecked.head(STORE).await.is_err() && unchecked.append(STORE, log.write(10)).await.is_err());
 }

@@ -28,6 +28,9 @@ pub use self::{
 };
 use crate::record::{FiledWrap, Filing, Record, Tip};
 
+/// The version of all that an engine keeps. Each engine marks its data with it, and refuses any other.
+pub const FORMAT: i64 = 4;
+
 /// Consecutive records of one log.
 pub type Batch = Vec<Arc<Filing>>;
 

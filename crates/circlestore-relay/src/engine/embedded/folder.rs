@@ -72,7 +72,7 @@ impl OpenError {
 }
 
 fn advice_on_format(format: i64) -> &'static str {
-    if format < super::tables::FORMAT {
+    if format < crate::engine::FORMAT {
         "serve it with the version that wrote it"
     } else {
         "upgrade the relay"

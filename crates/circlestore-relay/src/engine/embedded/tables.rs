@@ -6,11 +6,9 @@ use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 
 use crate::{
-    engine::{Batch, EngineError},
+    engine::{Batch, EngineError, FORMAT},
     record::{Record, Stream, Tip},
 };
-
-pub(super) const FORMAT: i64 = 4;
 
 const TABLES: &str = "
     CREATE TABLE commits (count INTEGER NOT NULL);

@@ -13,7 +13,7 @@ use super::{
     tables::{self, Kept},
 };
 use crate::{
-    engine::{Batch, EngineError},
+    engine::{Batch, EngineError, FORMAT},
     record::{Record, Tip},
 };
 
@@ -60,7 +60,7 @@ impl Writer {
         let path = folder.path.clone();
         let unusable = |error| OpenError::Unusable(path.clone(), error);
         let (connection, format) = tables::connect_writer(&folder.database()).map_err(unusable)?;
-        if format != tables::FORMAT {
+        if format != FORMAT {
             return Err(OpenError::UnknownFormat(path, format));
         }
         let ((stores, found), witnessed) = (tables::load(&connection).map_err(unusable)?, folder.witnessed());
