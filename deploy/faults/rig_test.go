@@ -57,6 +57,15 @@ func onBothEngines(t *testing.T, test func(*rig)) {
 }
 
 func newRig(t *testing.T, kind topology.Kind, adjustments ...func(*topology.Cluster)) *rig {
+	r := newUnfoundedRig(t, kind, adjustments...)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	r.must(r.Up(ctx, slices.Compact([]topology.Kind{topology.Etcd, kind})...))
+	r.startLoad()
+	return r
+}
+
+func newUnfoundedRig(t *testing.T, kind topology.Kind, adjustments ...func(*topology.Cluster)) *rig {
 	t.Parallel()
 	r := &rig{T: t, kind: kind}
 	root := t.TempDir()
@@ -72,13 +81,13 @@ func newRig(t *testing.T, kind topology.Kind, adjustments ...func(*topology.Clus
 	r.Cluster = cluster
 	t.Cleanup(r.dismantle)
 	r.nodes = r.Nodes(kind)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	r.must(r.Up(ctx, slices.Compact([]topology.Kind{topology.Etcd, kind})...))
-	r.load = drill.Start(t.Context(), r.connect(r.nodes...))
-	t.Cleanup(r.load.Stop)
-	r.awaitWrites()
 	return r
+}
+
+func (r *rig) startLoad() {
+	r.load = drill.Start(r.Context(), r.connect(r.nodes...))
+	r.Cleanup(r.load.Stop)
+	r.awaitWrites()
 }
 
 func (r *rig) connect(nodes ...topology.Node) drill.Store {

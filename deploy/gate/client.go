@@ -55,15 +55,17 @@ func (c *Client) Give(ctx context.Context, node topology.Node, order Order) erro
 	return c.call(ctx, node, http.MethodPost, "/order/"+string(order), nil, new(any))
 }
 
-// Found starts a new cluster on these nodes, once all have shown that their disks are empty.
+// Found starts a new cluster on these nodes, once all have shown that their disks are empty. If the order reaches only
+// some, it can be given again.
 func (c *Client) Found(ctx context.Context, nodes []topology.Node) error {
-	for _, report := range c.Reports(ctx, nodes) {
-		if report.State != Waiting || !report.Position.IsBlank() {
-			return fmt.Errorf("%s is %s at %s: founding needs every node waiting with an empty disk",
-				report.Name, report.State, report.Position)
-		}
+	reports := c.Reports(ctx, nodes)
+	if err := AllBlank(reports); err != nil {
+		return err
 	}
-	for _, node := range nodes {
+	for i, node := range nodes {
+		if reports[i].Founding {
+			continue
+		}
 		if err := c.Give(ctx, node, Found); err != nil {
 			return err
 		}

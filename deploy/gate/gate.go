@@ -167,6 +167,7 @@ func (g *Gate) Report(ctx context.Context) Report {
 	g.mutex.Lock()
 	report := g.report
 	report.Alone = time.Now().Before(g.aloneUntil)
+	report.Founding = g.order == Found && report.State != Serving
 	g.mutex.Unlock()
 	if report.State.IsRunning() {
 		report.Replication = g.engine.Observe(ctx)

@@ -57,12 +57,25 @@ type Report struct {
 	Replication
 	// Alone is set when an operator has said that this node holds the only copy left.
 	Alone bool `json:"alone,omitempty"`
+	// Founding is set from an operator's order to found until the node first serves.
+	Founding bool `json:"founding,omitempty"`
 	// Obstacle tells an operator what the node is waiting for.
 	Obstacle string `json:"obstacle,omitempty"`
 }
 
 // Leads tells whether the node is etcd's leader or PostgreSQL's primary.
 func (r Report) Leads() bool { return r.Leader == r.Name }
+
+// AllBlank fails unless each of the nodes waits with an empty disk, or has been told to found and has never served.
+func AllBlank(reports []Report) error {
+	for _, report := range reports {
+		if !report.Founding && (report.State != Waiting || !report.Position.IsBlank()) {
+			return fmt.Errorf("%s is %s at %s: founding needs every node waiting with an empty disk",
+				report.Name, report.State, report.Position)
+		}
+	}
+	return nil
+}
 
 // AllServe fails unless the nodes of one kind have all caught up, and follow one of themselves: only
 // then may one of them be lost without stopping writes.

@@ -57,10 +57,7 @@ func (n *Node) Questions() map[string]gate.Handler {
 
 // freeLeaderKey deletes Patroni's leader key if this holder has it. If that fails, the key still expires.
 func (n *Node) freeLeaderKey(ctx context.Context, holder topology.Node) {
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints: n.identity.Addresses("https://", topology.Etcd, topology.EtcdClients),
-		TLS:       n.identity.TLS(), Logger: zap.NewNop(),
-	})
+	client, err := connectToEtcd(n.identity)
 	if err != nil {
 		return
 	}
@@ -74,4 +71,11 @@ func (n *Node) freeLeaderKey(ctx context.Context, holder topology.Node) {
 	if response, err := impatient.Txn(ctx).If(held).Then(clientv3.OpDelete(key)).Commit(); err == nil && response.Succeeded {
 		slog.Warn("freed the leader key of a lost primary", "node", holder.Name)
 	}
+}
+
+func connectToEtcd(identity *topology.Identity) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{
+		Endpoints: identity.Addresses("https://", topology.Etcd, topology.EtcdClients),
+		TLS:       identity.TLS(), Logger: zap.NewNop(),
+	})
 }

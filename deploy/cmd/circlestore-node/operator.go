@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"circlestore/deploy/gate"
+	"circlestore/deploy/postgres"
 	"circlestore/deploy/topology"
 )
 
@@ -26,7 +27,8 @@ func operatorCommands() []*cobra.Command {
 			RunE:  func(_ *cobra.Command, args []string) error { return issue(args[0], args[1:]) },
 		},
 		asOperator("status OPERATOR", "Show each etcd and PostgreSQL node; fails unless all serve", cobra.ExactArgs(1), status),
-		asOperator("found OPERATOR", "Start a new cluster on nodes that all wait with empty disks", cobra.ExactArgs(1), found),
+		asOperator("found OPERATOR", "Start a new cluster on nodes that all wait with empty disks; run again if PostgreSQL failed",
+			cobra.ExactArgs(1), found),
 		asOperator("override OPERATOR NODE...", "Let waiting nodes start, accepting that their disks may be old",
 			cobra.MinimumNArgs(2), give(gate.Override)),
 		asOperator("alone OPERATOR NODE", "Let a PostgreSQL node become primary although the other two disks are lost",
@@ -78,7 +80,11 @@ func status(ctx context.Context, operator *topology.Identity, _ []string) (err e
 }
 
 func found(ctx context.Context, operator *topology.Identity, _ []string) error {
-	return gate.NewClient(operator).Found(ctx, operator.Nodes(topology.Etcd, topology.Postgres))
+	gates := gate.NewClient(operator)
+	if gate.AllServe(gates.Reports(ctx, operator.Nodes(topology.Etcd))) == nil {
+		return postgres.Refound(ctx, operator)
+	}
+	return gates.Found(ctx, operator.Nodes(topology.Etcd, topology.Postgres))
 }
 
 func give(order gate.Order) operation {
