@@ -20,7 +20,9 @@ type Machine struct {
 	// namespace is the path of its network namespace, or empty if that is this process's own.
 	namespace string
 	// volume is its disk, if that is a file.
-	volume      *volume
+	volume *volume
+	// nextProgram takes the place of Program at an upgrade.
+	nextProgram string
 	relayFlags  []string
 	relayPeakMB uint64
 	skew        time.Duration

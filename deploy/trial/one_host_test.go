@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -28,10 +29,15 @@ func newMachines(t *testing.T, root string, needs Needs) (machines []*Machine) {
 	}
 	config := filepath.Join(root, "config")
 	must(t, topology.Issue(config, topology.New(places)))
+	var earlier string
+	if needs&Upgrade != 0 {
+		earlier = earlierProgram(t, root)
+	}
 	for i, namespace := range namespaces {
 		machine, err := OpenMachine(i+1, filepath.Join(root, fmt.Sprint("machine-", i+1)), config, nodeProgram)
 		must(t, err)
 		machine.namespace = namespace
+		machine.Program, machine.nextProgram = cmp.Or(earlier, nodeProgram), nodeProgram
 		if needs&(SmallDisk|Volume) != 0 {
 			if machine.volume, err = newVolume(filepath.Join(machine.Root, "data")); err != nil {
 				t.Skipf("mounting a disk needs root: %v", err)
@@ -41,6 +47,19 @@ func newMachines(t *testing.T, root string, needs Needs) (machines []*Machine) {
 		machines = append(machines, machine)
 	}
 	return machines
+}
+
+// earlierProgram is the circlestore-node of the bundle that $UPGRADE_FROM names, or else of a copy of this build.
+func earlierProgram(t *testing.T, root string) string {
+	bundle := os.Getenv("UPGRADE_FROM")
+	if bundle == "" {
+		bundle = filepath.Join(root, "earlier")
+		bin := filepath.Dir(nodeProgram)
+		must(t, os.MkdirAll(filepath.Join(bundle, "bin"), 0o755))
+		must(t, run("cp", "-L", nodeProgram, filepath.Join(bin, "circlestore"), filepath.Join(bundle, "bin")))
+		must(t, os.Symlink(filepath.Join(bin, "../patroni"), filepath.Join(bundle, "patroni")))
+	}
+	return filepath.Join(bundle, "bin", "circlestore-node")
 }
 
 // newNetwork joins three namespaces and this process by a bridge, in the addresses that are set aside for tests.

@@ -99,6 +99,11 @@ func severalFaults() []Scenario {
 		{Name: "rolling-restart", Steps: []step{
 			at(2, first, stop, start), at(12, second, stop, start), at(22, third, stop, start),
 		}},
+		{Name: "rolling-upgrade-and-renewal", Needs: Upgrade, Steps: []step{
+			at(2, first, stop, upgrade, renew, start), awaitWhole(10),
+			at(10, second, stop, upgrade, renew, start), awaitWhole(18),
+			at(18, third, stop, upgrade, renew, start), awaitWhole(26), expectRenewed(26),
+		}},
 	}
 }
 

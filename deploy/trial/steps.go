@@ -35,6 +35,8 @@ const (
 	Volume
 	// Clock is a time of day of each machine's own.
 	Clock
+	// Upgrade is a second bundle, and the cluster's authority at hand.
+	Upgrade
 )
 
 // Seconds is how long the load lasts: some way past the last repair.

@@ -58,8 +58,8 @@ func main() {
 	}
 }
 
-// scenarios lists this group's share. Those that need a volume are for one host: a real disk is slowed, and loses
-// power, from outside.
+// scenarios lists this group's share. Those that need a volume or an upgrade are for one host: a real disk is slowed,
+// and loses power, from outside.
 func (o options) scenarios() (share []trial.Scenario, err error) {
 	if o.machine < 0 || o.machine > 3 || o.group < 0 || o.group >= o.groups {
 		return nil, errors.New("--machine is from 0 to 3, and --group is from 0 and less than --groups")
@@ -73,7 +73,7 @@ func (o options) scenarios() (share []trial.Scenario, err error) {
 	}
 	busy := make([]float64, o.groups)
 	for _, scenario := range trial.Scenarios() {
-		if scenario.Needs&trial.Volume != 0 || !only.MatchString(scenario.Name) {
+		if scenario.Needs&(trial.Volume|trial.Upgrade) != 0 || !only.MatchString(scenario.Name) {
 			continue
 		}
 		idlest := indexOfLeast(busy)
