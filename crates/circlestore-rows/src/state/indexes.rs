@@ -1,17 +1,71 @@
 //! Leaving indexes until a whole store has been loaded. Sorting once costs a fraction of inserting at random.
+//!
+//! `CREATE INDEX` packs its pages full, so nearly every later insert would split one, and write five pages for one.
+//! Sorted inserts into a table leave an eighth of each page free, and a table without a rowid has the same b-tree as an
+//! index on its columns. So an index is filled as such a table, and is then declared to be the index. Only its entries
+//! with a NULL, which the table would refuse, are put there by `CREATE INDEX` beforehand.
 
 use serde::{Deserialize, Serialize};
 
 use super::edit::refusal;
 use crate::{Result, Rows, schema::quote};
 
-/// The statements that create some indexes again, last first.
+/// The name of the index in hand, while it is a table.
+const FILLER: &str = "circlestore__filler";
+
+/// The indexes to create again, last first.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DroppedIndexes(Vec<String>);
+pub(crate) struct DroppedIndexes(Vec<Dropped>);
+
+#[derive(Serialize, Deserialize)]
+struct Dropped {
+    name: String,
+    table: String,
+    create: String,
+    /// `None` if it is partial, or on an expression.
+    layout: Option<Layout>,
+}
+
+/// What an index's entries hold.
+#[derive(Serialize, Deserialize)]
+struct Layout {
+    /// The indexed columns, then the rest of the primary key: each one's quoted name, and how it sorts.
+    columns: Vec<(String, String)>,
+    /// No two entries without a NULL agree in so many of the first columns.
+    distinct: usize,
+}
 
 impl DroppedIndexes {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+impl Layout {
+    /// Joins what `each` makes of every column's place, name and order.
+    fn list(&self, separator: &str, each: impl Fn(usize, &str, &str) -> Option<String>) -> String {
+        let columns = self.columns.iter().enumerate();
+        columns
+            .filter_map(|(place, (name, order))| each(place, name, order))
+            .collect::<Vec<_>>()
+            .join(separator)
+    }
+
+    /// The statements that index the entries with a NULL, that define the filler, and that insert all the others.
+    fn statements(&self, table: &str) -> [String; 3] {
+        let names = self.list(", ", |_, name, _| Some(name.into()));
+        let terms = self.list(", ", |_, name, order| Some(format!("{name} {order}")));
+        let has_null = self.list(" OR ", |_, name, _| Some(format!("{name} IS NULL")));
+        let places = self.list(", ", |place, _, _| Some(format!("c{place}")));
+        let key =
+            self.list(", ", |place, _, order| (place < self.distinct).then(|| format!("c{place} {order}")));
+        [
+            format!("CREATE INDEX {FILLER} ON {table} ({terms}) WHERE {has_null}"),
+            format!("CREATE TABLE {FILLER} ({places}, PRIMARY KEY ({key})) WITHOUT ROWID"),
+            format!(
+                "INSERT OR FAIL INTO {FILLER} SELECT {names} FROM {table} WHERE NOT ({has_null}) ORDER BY {terms}"
+            ),
+        ]
     }
 }
 
@@ -28,16 +82,47 @@ impl Rows {
         for table in self.catalog.schema.tables.iter().filter(|table| table.audience.is_none()) {
             let indexes = select.query_map([&table.name], |row| Ok((row.get(0)?, row.get(1)?)))?;
             for (name, create) in indexes.collect::<Result<Vec<(String, String)>, _>>()? {
+                let layout = self.layout_of(&table.name, &name)?;
                 self.connection.execute(&format!("DROP INDEX {}", quote(&name)), [])?;
-                dropped.push(create);
+                dropped.push(Dropped { name, table: table.name.clone(), create, layout });
             }
         }
         Ok(DroppedIndexes(dropped))
     }
 
+    /// After an error, roll back.
     pub(crate) fn rebuild_index(&mut self, dropped: &mut DroppedIndexes) -> Result<()> {
         self.schema_version = None;
-        let Some(create) = dropped.0.pop() else { return Ok(()) };
-        self.connection.execute_batch(&create).map_err(|error| refusal("an index", error))
+        let Some(Dropped { name, table, create, layout }) = dropped.0.pop() else { return Ok(()) };
+        let Some(layout) = layout else { return self.build(&create) };
+        let [index_nulls, filler, fill] = layout.statements(&quote(&table));
+        self.build(&index_nulls)?;
+        self.declare_filler(["table", FILLER, FILLER, &filler])?;
+        self.build(&fill)?;
+        self.declare_filler(["index", &name, &table, &create])
+    }
+
+    fn layout_of(&self, table: &str, index: &str) -> Result<Option<Layout>> {
+        let mut select = self.connection.prepare(
+            "SELECT iif(partial, NULL, term.name), 'COLLATE ' || coll || iif(desc, ' DESC', ''), key OR NOT \"unique\"
+             FROM pragma_index_list(?1) AS list, pragma_index_xinfo(?2) AS term WHERE list.name = ?2 ORDER BY seqno",
+        )?;
+        let terms: Vec<(Option<String>, String, bool)> =
+            select.query_map([table, index], |row| row.try_into())?.collect::<Result<_, _>>()?;
+        let distinct = terms.iter().filter(|(.., is_distinct)| *is_distinct).count();
+        let columns = terms.into_iter().map(|(name, order, _)| Some((quote(&name?), order)));
+        Ok(columns.collect::<Option<_>>().map(|columns| Layout { columns, distinct }))
+    }
+
+    fn build(&self, statement: &str) -> Result<()> {
+        self.connection.execute_batch(statement).map_err(|error| refusal("an index", error))
+    }
+
+    /// Takes a row of SQLite's schema: its type, name, table and statement.
+    fn declare_filler(&mut self, [kind, name, table, create]: [&str; 4]) -> Result<()> {
+        let declare = "UPDATE sqlite_schema SET type = ?, name = ?, tbl_name = ?, sql = ? WHERE name = ?";
+        self.edit_schema(|connection| {
+            connection.execute(declare, [kind, name, table, create, FILLER]).map(drop)
+        })
     }
 }

@@ -22,5 +22,6 @@ mod routes;
 mod sandbox;
 mod spanning;
 mod storage;
+mod store_indexes;
 mod verdicts;
 mod versions;
