@@ -13,7 +13,7 @@
 //!
 //! A device that is far behind, and gives its terms in `Hello`, is sent an `Offer` just before `Welcome`. Blocks then
 //! start at the head, only to keep its rosters current, and hold no writes. It fetches the offer's chunks and
-//! its circles' share of the gap, jumps, and connects again.
+//! its circles' share of the gap, and jumps. For the rest it says `Hello` once more, on this connection or a new one.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -85,7 +85,8 @@ impl Hello {
 /// From a device to a relay.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
-    /// Starts a session. A code's session ends after `Welcome`.
+    /// Starts a session. A code's session ends after `Welcome`. A device may end its session with another that has the
+    /// same signature, which is answered by `Again` and then as the first was.
     Hello(Box<Hello>),
     /// Instead of `Hello`: a `Found` or a `Join`, whose author is in no roster yet.
     Enrol {
@@ -333,4 +334,6 @@ pub enum ToDevice {
     Audit(AuditPage),
     /// Says only that the relay is working through a queue, in which this device has a place. It may come at any time.
     Wait,
+    /// Ends a session whose device has said `Hello` again. Its requests that have had no answer get none.
+    Again,
 }

@@ -128,7 +128,7 @@ fn remaining_vectors() -> String {
     let roles = [Role::Manager, Role::Admin, Role::ReadOnly].map(line);
     let others =
         [line(ToDevice::Wait), line(Refusal::Trimmed(Position(300))), line(Rejection::TooManyDevices)];
-    [roles, others].concat().concat()
+    [roles, others].concat().concat() + &line(ToDevice::Again)
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::{
 /// What a reader wants an offer for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// To follow the store from a position. A jump costs it a second connection, so must be clearly better.
+    /// To follow the store from a position. A jump costs it a second greeting, so must be clearly better.
     Follow(Position),
     /// To load an audience from nothing, up to a position at most.
     Load(Position),

@@ -95,23 +95,29 @@ async fn converse(
     let first = site.host.within(site.limits.handshake(), incoming.next()).await;
     let first = decode(&first.ok_or(Farewell::Unavailable)?.ok_or(End::Silent)?);
     // The steps before a session is live are boxed, so that a live one does not keep room for them.
-    let greeted = match first.or(Err(Farewell::BadMessage))? {
-        ToRelay::Hello(hello) => Box::pin(greeting::greet(hub, hello, nonce, outlet)).await?,
+    let mut hello = match first.or(Err(Farewell::BadMessage))? {
+        ToRelay::Hello(hello) => hello,
         ToRelay::Enrol { store, token, submission } => {
             let answer = Box::pin(enrolment::enrol(hub, store, token, submission)).await?;
             return outlet.send(&answer).await;
         }
         _ => return Err(Farewell::BadMessage.into()),
     };
-    let Some((feed, requests, replies)) = greeted else { return Ok(()) };
-    caller.get_or_init(|| requests.caller());
-    let arrival = feed.arrival.clone();
-    // This gives the receiving half a waker of its own, so that a wave does not poll the socket for nothing.
-    let mut requests = FuturesUnordered::from_iter([requests.run(incoming, &arrival)]);
-    let end = tokio::select! {
-        biased;
-        Some(end) = requests.next() => end,
-        Err(end) = feed.run(replies, outlet) => end,
-    };
-    Err(end)
+    let proof = (hello.store, hello.keys, hello.signature);
+    while let Some((feed, requests, replies)) = Box::pin(greeting::greet(hub, hello, nonce, outlet)).await? {
+        caller.get_or_init(|| requests.caller());
+        let arrival = feed.arrival.clone();
+        // This gives the receiving half a waker of its own, so that a wave does not poll the socket for nothing.
+        let mut requests = FuturesUnordered::from_iter([requests.run(&mut incoming, &arrival)]);
+        hello = tokio::select! {
+            biased;
+            Some(next) = requests.next() => next?,
+            Err(end) = feed.run(replies, outlet) => return Err(end),
+        };
+        if (hello.store, hello.keys, hello.signature) != proof {
+            return Err(Farewell::BadMessage.into());
+        }
+        outlet.send(&ToDevice::Again).await?;
+    }
+    Ok(())
 }

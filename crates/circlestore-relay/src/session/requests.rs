@@ -7,7 +7,7 @@ use circlestore_protocol::{
     Denial, DeviceId, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
     codec::{decode, encode},
     limits,
-    message::{Farewell, ToDevice, ToRelay},
+    message::{Farewell, Hello, ToDevice, ToRelay},
 };
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
@@ -33,6 +33,13 @@ pub(super) struct Requests {
     chunks: mpsc::Sender<Awaited<ChunkReply>>,
 }
 
+/// What a request comes to.
+enum Handled {
+    Reply(Awaited<Reply>),
+    InChunksLane,
+    Hello(Box<Hello>),
+}
+
 impl Requests {
     pub fn new(store: Arc<Store>, keys: PublicKeys, allowance: Arc<Allowance>) -> (Self, Replies) {
         let ((answers, answers_lane), (chunks, chunks_lane)) = (Lane::new(), Lane::new());
@@ -46,26 +53,31 @@ impl Requests {
         (log.id, log.view().state.rosters().store().acting_user(self.device, Rosters::NOW).ok())
     }
 
-    /// Reads no further while the device is over its rate, or has too many requests unanswered.
-    pub async fn run(self, mut incoming: impl Stream<Item = Bytes> + Unpin, arrival: &Arrival) -> End {
+    /// Reads no further while the device is over its rate, or has too many requests unanswered. Returns the `Hello` with
+    /// which it starts again.
+    pub async fn run(
+        self,
+        mut incoming: impl Stream<Item = Bytes> + Unpin,
+        arrival: &Arrival,
+    ) -> Result<Box<Hello>, End> {
         while let Some(message) = incoming.next().await {
             let Ok(place) = self.answers.reserve().await else { return std::future::pending().await };
-            match Box::pin(self.handle(message, arrival)).await {
-                Ok(Some(reply)) => place.send(reply),
-                Ok(None) => {}
-                Err(farewell) => return farewell.into(),
+            match Box::pin(self.handle(message, arrival)).await? {
+                Handled::Reply(reply) => place.send(reply),
+                Handled::InChunksLane => {}
+                Handled::Hello(hello) => return Ok(hello),
             }
             // No message is read only to be held.
             drop(self.answers.reserve().await);
         }
-        End::Silent
+        Err(End::Silent)
     }
 
-    /// The reply to come, unless it takes the chunks' lane.
-    async fn handle(&self, message: Bytes, arrival: &Arrival) -> Result<Option<Awaited<Reply>>, Farewell> {
+    async fn handle(&self, message: Bytes, arrival: &Arrival) -> Result<Handled, Farewell> {
         self.throttle(message.len()).await;
         let later = |question| async move { Ok(Reply::LookUp(question)) }.boxed();
-        Ok(Some(match decode(&message).or(Err(Farewell::BadMessage))? {
+        Ok(Handled::Reply(match decode(&message).or(Err(Farewell::BadMessage))? {
+            ToRelay::Hello(hello) => return Ok(Handled::Hello(hello)),
             ToRelay::Submit { attempt, submission } => {
                 let cost = self.cost_of(&submission, message.len(), arrival);
                 self.submit(attempt, submission, cost).await
@@ -90,7 +102,7 @@ impl Requests {
                 }
                 .boxed()
             }
-            other => return self.handle_chunk(other).await.map(|()| None),
+            other => return self.handle_chunk(other).await.map(|()| Handled::InChunksLane),
         }))
     }
 

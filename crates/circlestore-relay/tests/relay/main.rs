@@ -8,6 +8,7 @@ mod device;
 mod durability;
 mod engines;
 mod floors;
+mod greeting_again;
 mod publishing;
 mod returning;
 mod server;

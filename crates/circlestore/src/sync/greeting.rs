@@ -22,9 +22,19 @@ const SENT_JOIN: &str = "sent join";
 #[derive(Default)]
 pub(super) struct Greeting {
     role: Role,
-    challenged: bool,
+    challenge: Option<[u8; 16]>,
+    /// The device has said hello again, and what arrives is still of the session before.
+    awaits_again: bool,
     /// The relay has said so. What used the code up may be this device's own earlier try.
     code_has_ended: bool,
+}
+
+/// What a `Hello` says of how far its sender has read.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Cursors {
+    pub roster: Mark,
+    pub data: Mark,
+    pub terms: Option<Terms>,
 }
 
 /// What this connection is for.
@@ -49,9 +59,14 @@ struct Invited {
 
 impl Greeting {
     pub fn connected(&mut self) {
-        if std::mem::take(&mut self.challenged) {
+        self.awaits_again = false;
+        if self.challenge.take().is_some() {
             self.role = Role::Device;
         }
+    }
+
+    pub fn await_again(&mut self) {
+        self.awaits_again = true;
     }
 }
 
@@ -61,7 +76,11 @@ impl Syncer {
         if self.session.over || matches!(message, ToDevice::Wait) {
             return Ok(None);
         }
-        match (message, &mut self.greeting.role, self.greeting.challenged) {
+        if self.greeting.awaits_again && !matches!(message, ToDevice::Bye(_)) {
+            self.greeting.awaits_again = message != ToDevice::Again;
+            return Ok(None);
+        }
+        match (message, &mut self.greeting.role, self.greeting.challenge.is_some()) {
             (bye @ ToDevice::Bye(_), ..) | (bye, Role::Device, true) => return Ok(Some(bye)),
             (ToDevice::Challenge { version: VERSION, nonce }, _, false) => self.answer(nonce)?,
             (ToDevice::Challenge { version, .. }, _, false) => {
@@ -141,29 +160,35 @@ impl Syncer {
     }
 
     fn answer(&mut self, nonce: [u8; 16]) -> Result<()> {
-        self.greeting.challenged = true;
-        let (store, cadence_ms) = (self.device.store(), self.cadence_ms);
-        let hello = |identity: &Identity, (roster, data, terms): (Mark, Mark, Option<Terms>)| {
-            let signature = identity.sign(Hello::proof(store, &nonce));
-            ToRelay::Hello(
-                Hello { store, keys: identity.keys(), signature, roster, data, cadence_ms, terms }.into(),
-            )
-        };
-        let message = match &self.greeting.role {
-            Role::Device => {
-                let progress = self.device.lock().read(|database| Ok(database.progress.clone()))?;
-                let terms = self.knowledge.terms(Audience::Store, &progress.chain, Position::START);
-                let terms = Terms { hop: self.hop(), ..terms };
-                // A device that would sooner replay is offered checkpoints once it cannot, and may have to refuse some.
-                let terms = Some(terms).filter(|terms| self.rules.load || !terms.refused.is_empty());
-                self.session.hello(progress.data.position);
-                hello(&self.device.0.identity, (progress.roster, progress.data, terms))
-            }
-            Role::Code(invited) => hello(&invited.code, Default::default()),
-            Role::Enrol(message, _) => (**message).clone(),
-        };
-        self.session.outgoing.push(message);
+        self.greeting.challenge = Some(nonce);
+        match &self.greeting.role {
+            Role::Device => self.say_hello(self.cursors()?),
+            Role::Code(invited) => self.session.outgoing.push(self.hello(&invited.code, Cursors::default())),
+            Role::Enrol(message, _) => self.session.outgoing.push((**message).clone()),
+        }
         Ok(())
+    }
+
+    pub(super) fn say_hello(&mut self, cursors: Cursors) {
+        self.session.hello(cursors.data.position);
+        self.session.outgoing.push(self.hello(&self.device.0.identity, cursors));
+    }
+
+    fn hello(&self, identity: &Identity, Cursors { roster, data, terms }: Cursors) -> ToRelay {
+        let (store, keys, cadence_ms) = (self.device.store(), identity.keys(), self.cadence_ms);
+        let signature = identity.sign(Hello::proof(store, &self.greeting.challenge.unwrap_or_default()));
+        ToRelay::Hello(Hello { store, keys, signature, roster, data, cadence_ms, terms }.into())
+    }
+
+    pub(super) fn cursors(&self) -> Result<Cursors> {
+        let progress = self.device.lock().read(|database| Ok(database.progress.clone()))?;
+        let terms = self.knowledge.terms(Audience::Store, &progress.chain, Position::START);
+        Ok(Cursors { roster: progress.roster, data: progress.data, terms: self.to_state(terms) })
+    }
+
+    /// A device that would sooner replay is offered checkpoints once it cannot, and may have to refuse some.
+    pub(super) fn to_state(&self, terms: Terms) -> Option<Terms> {
+        Some(Terms { hop: self.hop(), ..terms }).filter(|terms| self.rules.load || !terms.refused.is_empty())
     }
 
     fn prepare_join(&mut self, head: Mark) -> Result<()> {
@@ -235,7 +260,7 @@ impl Syncer {
     }
 
     fn reconnect_as(&mut self, role: Role) {
-        (self.greeting.role, self.greeting.challenged) = (role, false);
+        (self.greeting.role, self.greeting.challenge) = (role, None);
         self.session.over = true;
     }
 }

@@ -131,16 +131,14 @@ impl Syncer {
     /// Starts on a new connection, and forgets the old one. The relay speaks first.
     pub fn connected(&mut self) -> Result<()> {
         self.recover()?;
-        self.left_unanswered =
-            !self.session.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
-        // Whoever causes them can also make the device connect again.
-        self.session.pipeline.holdups = std::mem::take(&mut self.session).pipeline.holdups;
+        self.start_session();
         self.greeting.connected();
         Ok(())
     }
 
     /// Takes in messages from the relay. The more at once, the fewer transactions and rebases they cost.
     pub fn handle(&mut self, now_ms: u64, messages: Vec<ToDevice>) -> Result<()> {
+        self.make_announced_jump()?;
         let (mut steps, mut farewell) = (Vec::new(), None);
         for message in messages {
             match self.greet(message)? {
@@ -159,12 +157,16 @@ impl Syncer {
 
     /// What to send. Call it after [`Self::handle`], after a local commit, and at [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
+        self.make_announced_jump()?;
         if self.session.is_welcome() && !self.session.over {
             self.session.wake_at = None;
             self.send_entries(now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
                 self.import(now_ms)?;
+                if self.session.announced.is_some() {
+                    return Ok(std::mem::take(&mut self.session.outgoing));
+                }
                 self.publish(now_ms)?;
             } else {
                 self.session.wake_by(now_ms);
@@ -237,6 +239,16 @@ impl Syncer {
                 .next()
                 .map_or(Standing::Current, |(audience, epoch)| Standing::BadKey(audience, epoch))
         }
+    }
+
+    /// Returns the one that has ended.
+    fn start_session(&mut self) -> Session {
+        self.left_unanswered =
+            !self.session.pipeline.is_empty() || (self.left_unanswered && !self.is_served());
+        let ended = std::mem::take(&mut self.session);
+        // Whoever causes them can also make the device connect again.
+        self.session.pipeline.holdups = ended.pipeline.holdups;
+        ended
     }
 
     /// Reads back from disk what a failed transaction may have changed in memory.

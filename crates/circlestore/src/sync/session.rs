@@ -1,4 +1,4 @@
-//! What lasts as long as one connection.
+//! What lasts from a `Hello` until the next, or until the connection ends.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +10,7 @@ use circlestore_protocol::{
 use super::{
     checkpoints::{Downloads, Publisher},
     chores::Chores,
+    greeting::Cursors,
     inbound::{Action, Step, merge},
     knowledge::Knowledge,
     pipeline::Pipeline,
@@ -25,7 +26,9 @@ pub(super) struct Session {
     pub downloads: Downloads,
     /// The relay has offered a jump, and its blocks start at the head.
     pub passing_over: bool,
-    /// That jump has been made.
+    /// What the device has told the relay that it will have, once it has made that jump.
+    pub announced: Option<Cursors>,
+    /// A jump has been made on this connection.
     pub has_jumped: bool,
     /// Someone is waiting for this device to finish, and may disconnect then, so nothing is put off.
     pub is_awaited: bool,
@@ -67,6 +70,12 @@ impl Session {
     /// A `Hello` that is about to be sent answers every question asked before it.
     pub fn hello(&mut self, data: Position) {
         (self.pongs, self.delivered) = (self.pings, data);
+    }
+
+    /// Follows a session on the same connection, whose `Hello` for this one stated `data`.
+    pub fn go_on_from(&mut self, ended: &Self, data: Position) {
+        (self.pings, self.pongs, self.is_awaited) = (ended.pings, ended.pongs, ended.is_awaited);
+        (self.delivered, self.has_jumped) = (data, true);
     }
 
     pub fn has_reached_head(&self) -> bool {

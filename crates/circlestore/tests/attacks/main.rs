@@ -4,6 +4,7 @@ mod admin;
 mod checkpoints;
 mod copies;
 mod drops;
+mod jumps;
 mod keeper;
 mod mallory;
 mod member;

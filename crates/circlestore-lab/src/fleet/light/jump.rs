@@ -1,5 +1,5 @@
 //! A light device that is far behind asks of a relay what a real one does: the offered checkpoints' chunks, and its
-//! circles' share of the gap. It checks the manifests and the chunks' hashes, imports nothing, and connects again.
+//! circles' share of the gap. It checks the manifests and the chunks' hashes, imports nothing, and says hello again.
 
 use std::collections::BTreeSet;
 

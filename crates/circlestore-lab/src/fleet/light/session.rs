@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
 use anyhow::Result;
-use circlestore_protocol::Terms;
+use circlestore_protocol::{Terms, codec::decode, message::ToDevice};
 use rand::seq::SliceRandom;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
@@ -149,16 +149,20 @@ impl Light {
             Ok(_) => return Break::Failed,
             Err(next) => return next,
         };
-        let terms = Some(Terms { length: self.length, ..Terms::default() });
-        self.outgoing = vec![hello(self.shared.store, &self.identity, nonce, self.roster, self.data, terms)];
-        let next = self.converse(&mut socket, greeting, orders).await.unwrap_or(Break::Failed);
-        if self.welcome.take().is_some_and(|head| head <= self.data.position) {
-            *failures = 0;
-        }
-        self.outbox.restart();
-        self.private.clear();
-        self.jump = None;
-        self.loads.values_mut().for_each(|load| load.asked = false);
+        let mut has_jumped = false;
+        let next = loop {
+            let terms = Some(Terms { length: self.length, ..Terms::default() });
+            self.outgoing =
+                vec![hello(self.shared.store, &self.identity, nonce, self.roster, self.data, terms)];
+            let next = self.converse(&mut socket, has_jumped, greeting, orders).await;
+            if self.end_session() {
+                *failures = 0;
+            }
+            match next.unwrap_or(Some(Break::Failed)) {
+                Some(next) => break next,
+                None => has_jumped = true,
+            }
+        };
         if let Break::Closed { silently: true } = next {
             tokio::spawn(async move {
                 sleep(ABANDONED).await;
@@ -168,12 +172,23 @@ impl Light {
         next
     }
 
+    /// Returns whether it had come as far as its welcome said.
+    fn end_session(&mut self) -> bool {
+        self.outbox.restart();
+        self.private.clear();
+        self.jump = None;
+        self.loads.values_mut().for_each(|load| load.asked = false);
+        self.welcome.take().is_some_and(|head| head <= self.data.position)
+    }
+
+    /// One session, which a jump ends with no break. The next then `awaits_again`, and passes over all before that.
     async fn converse(
         &mut self,
         socket: &mut Socket,
+        mut awaits_again: bool,
         mut patience: Duration,
         orders: &mut Orders,
-    ) -> Result<Break> {
+    ) -> Result<Option<Break>> {
         let (clock, turns) = (self.shared.world.clock, self.turns.clone());
         let (mut heard_at, mut now) = (Instant::now(), Instant::now());
         let mut answered = (heard_at, self.outbox.progress());
@@ -195,7 +210,7 @@ impl Light {
             }
             tokio::select! {
                 biased;
-                order = orders.recv() => if let Some(next) = self.obey(order) { return Ok(next) },
+                order = orders.recv() => if let Some(next) = self.obey(order) { return Ok(Some(next)) },
                 bytes = socket.receive_bytes() => {
                     let bytes = bytes?;
                     if bytes.len() > LARGE && !self.record.is_live() {
@@ -203,19 +218,23 @@ impl Light {
                         tokio::task::yield_now().await;
                     }
                     heard_at = Instant::now();
+                    if awaits_again {
+                        awaits_again = decode(&bytes).ok() != Some(ToDevice::Again);
+                        continue;
+                    }
                     match self.hear(&bytes, clock.at(heard_at.into())) {
                         Ok(Heard::More) => {}
                         Ok(Heard::Welcome { heartbeat_ms }) => {
                             self.record.connections += 1;
                             patience = Duration::from_millis(heartbeat_ms.into()) * MISSED_HEARTBEATS;
                         }
-                        Ok(Heard::Jumped) => return Ok(Break::Opened),
-                        Ok(Heard::Bye) => return Ok(Break::Failed),
-                        Ok(Heard::Revoked) => return Ok(Break::Revoked),
-                        Err(error) => return Ok(self.complain(&error)),
+                        Ok(Heard::Jumped) => return Ok(None),
+                        Ok(Heard::Bye) => return Ok(Some(Break::Failed)),
+                        Ok(Heard::Revoked) => return Ok(Some(Break::Revoked)),
+                        Err(error) => return Ok(Some(self.complain(&error))),
                     }
                 }
-                () = &mut timer => if give_up <= Instant::now() { return Ok(Break::Failed) },
+                () = &mut timer => if give_up <= Instant::now() { return Ok(Some(Break::Failed)) },
             }
             now = Instant::now();
         }

@@ -33,9 +33,17 @@ impl Syncer {
             }
             return self.tidy(now_ms);
         };
-        let takes_second_connection = self.takes_second_connection(transfer)?;
+        if transfer.is_jump && !self.may_give_way(transfer)? {
+            return self.announce_jump(now_ms);
+        }
         // Another process that waits for the write lock gets it in this pause.
         self.session.wake_by(now_ms + 1);
+        self.step_import(audience)
+    }
+
+    pub(super) fn step_import(&mut self, audience: Audience) -> Result<()> {
+        let Some(transfer) = self.knowledge.transfers.get(&audience) else { return Ok(()) };
+        let takes_second_connection = self.takes_second_connection(transfer)?;
         self.device.lock().set_loading(true)?;
         let outcome = match takes_second_connection {
             true => self.try_long_jump(),

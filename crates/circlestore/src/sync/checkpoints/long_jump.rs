@@ -73,6 +73,10 @@ impl Syncer {
         Ok(transfer.chain.head().length.saturating_sub(held) > self.rules.hop_writes)
     }
 
+    pub(super) fn may_give_way(&self, transfer: &Transfer) -> Result<bool> {
+        Ok(self.hop().is_none() && self.takes_second_connection(transfer)?)
+    }
+
     pub(super) fn try_long_jump(&mut self) -> Result<()> {
         if self.jump_on_second_connection()? {
             return Ok(());

@@ -5,6 +5,7 @@
 //! - `witness` compares each with the state that this device reached by itself.
 //! - `offer` checks what a relay proposes and makes a `transfer` of it, which `download` fetches.
 //! - `import` and `jump` put it in place, and `long_jump` keeps the app from waiting for that.
+//! - `onward` asks for what follows a jump while it is being made.
 //! - `setback` is what follows when a route fails.
 
 mod download;
@@ -12,6 +13,7 @@ mod import;
 mod jump;
 mod long_jump;
 mod offer;
+mod onward;
 mod publish;
 mod publisher;
 mod setback;
