@@ -56,6 +56,10 @@ impl Batch<'_> {
             self.note_own(Receipt { stamp: entry.stamp, position })?;
             self.finish_item(entry.stamp.id, ItemState::Applied, None)?;
         }
+        // Either can give this device the right to publish a checkpoint that others are waiting for.
+        if matches!(change, Change::Keeper { .. } | Change::Add { .. }) {
+            self.session.publisher.consider([*audience]);
+        }
         match (change, audience.circle()) {
             (Change::Found { schema, .. }, _) => self.database.put("first schema", schema),
             (Change::Create { .. }, Some(circle)) => self.hold_if_created_here(circle, position),

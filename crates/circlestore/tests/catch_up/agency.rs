@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use circlestore::{
@@ -135,6 +135,14 @@ impl Watch {
 
     pub fn count(&self, matches: impl Fn(&Event) -> bool) -> usize {
         self.0.lock().unwrap().iter().filter(|event| matches(event)).count()
+    }
+
+    pub fn wait_for(&self, matches: impl Fn(&Event) -> bool) {
+        let began = Instant::now();
+        while self.count(&matches) == 0 {
+            assert!(Some(began.elapsed()) < PATIENCE, "it does not happen");
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     /// Each share that a load of the audience has told of.

@@ -121,6 +121,20 @@ fn a_device_revoked_in_the_middle_of_a_jump_still_learns_its_verdicts() {
 }
 
 #[test]
+fn a_keeper_that_is_trusted_while_it_is_connected_publishes_what_is_due() {
+    let agency = Agency::new();
+    let ben = agency.hire_with("Ben", |it| (it.checkpoints.keeper, it.checkpoints.tier_weight) = (true, 1));
+    agency.admit(0..3);
+    agency.admit(3..6);
+    let (watch, _following) = (Watch::on(&ben), ben.follow());
+    watch.wait_for(|event| matches!(event, Event::Connected));
+    sync(&ben);
+    agency.ada.trust_keeper(ben.user().unwrap(), true).unwrap();
+    sync(&agency.ada);
+    watch.wait_for(|event| matches!(event, Event::Published { .. }));
+}
+
+#[test]
 fn a_write_into_a_lost_circle_is_refused_for_that_and_not_for_its_hidden_parent() {
     let agency = Agency::new();
     let ben = agency.hire("Ben");
