@@ -61,4 +61,9 @@ Staging this showed a second way: the verdict was looked up at the receipt's pos
 - **A dishonest relay and a copied device together** can still get a write applied twice: the proof is real, and the relay hides
   a receipt. Series did not have this gap. A loss that takes two faults was preferred to one that takes a backup alone.
 - **A write that a later one of the same outbox has passed** gets no new serial, or a relay could have that by showing the later
-  one. It is rejected again, with its content. Honestly, that befalls only a write which its device had already rejected.
+  one. It is rejected again, with its content. Under an honest relay that befalls only a write which its device had already rejected.
+
+## A wrong first step
+
+A backup that is older than the relay's receipts withdraws its writes, and at first also gave them all new serials. A migration cannot be
+withdrawn, so it could then have applied twice, and any relay can pretend to have forgotten. Such a migration is now rejected.

@@ -59,6 +59,18 @@ The new checks were wrong three times. Two relays were moved on by up to 50 ms i
 trim early; they now go in step. A grace of 300 ms for uploads let no publication on a slow link end, so it now counts as a fault,
 and stops with the others. And a join with nobody online cannot get round a false checkpoint that the log was trimmed for.
 
+### The three seeds that were left
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 61243: a restored backup's write lost as `Malformed`, with no rows | Readers made a write lose that came behind a later one of its series. | [Serials](serials.md). Staged in `regressions/backups.rs`. |
+| 91803: still greeting, long after the last fault | All the store's routes had rotten chunks. Four devices each tried every route, rested 2 s and forgot what they had learnt, so they were never all at rest at once. On a real store each try is a download. | Broken routes are tried again after 1, 2, 4 and then every 8 rests. New ones are still asked for after each. |
+| 69760: still publishing | It was no loop: with ten times the patience it ended 74 s after the faults, where 60 are allowed. A backlog had made every level due, and the device published three large tiers, of 220 chunks, just before the bases that covered the same. | A base that is due goes first, and takes the place of a tier that began no later than the last base. |
+
+For 69760 the first idea was more uploads at once, since four two-row chunks to a round trip set its pace. But a relay takes four of a
+session's at a time, and the device's writes would have waited behind the rest. Either fix changes what both seeds do from early on, so
+that they now hold shows little. The staged tests fail without their fixes. A slow link and a long enough backlog could still outlast the minute.
+
 ## Choices
 
 **A disk of our own under SQLite.** With real files, a simulated power cut has to be told which commits were durable, and could

@@ -14,7 +14,7 @@ pub enum Rejection {
     /// The user or device is not in the store.
     #[error("no such user or device is in the store; a new user must join before being added to a circle")]
     UnknownUser,
-    /// The user was removed after the add was decided on.
+    /// The user was removed after the add was decided on. Or a restored backup cannot tell if the item was ever logged.
     #[error("someone removed the user before this add arrived; add them again if you still mean to")]
     Superseded,
     /// The store would have no admin.

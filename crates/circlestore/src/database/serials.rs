@@ -27,7 +27,7 @@ impl Database {
     }
 
     /// Gives new serials to the unsaved writes that have one higher than `floor`.
-    pub fn renew_serials_above(&mut self, floor: u64) -> Result<()> {
+    fn renew_serials_above(&mut self, floor: u64) -> Result<()> {
         for index in 0..self.outbox.items.len() {
             let Item { seq, serial, saved, .. } = self.outbox.items[index];
             if saved.is_none() && serial > Some(floor) {

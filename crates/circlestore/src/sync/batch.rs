@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Device, Error, Event, ItemState, Result,
-    database::{Database, Settings, Task},
+    database::{Database, Item, Settings, Task},
     entropy::Random,
 };
 
@@ -208,8 +208,11 @@ impl<'a> Batch<'a> {
             *doomed = true;
             true
         })?;
-        // A write whose receipt is gone has not been passed, even if a later one is known to be saved.
-        self.database.renew_serials_above(0)
+        // A migration cannot be withdrawn, and a write that has been passed cannot be sent.
+        let cannot_go = |item: &&Item| matches!(item.task, Task::Migrate(_)) || self.database.is_passed(item);
+        let unsaved = self.database.outbox.items().iter().filter(|item| item.saved.is_none());
+        let ids: Vec<_> = unsaved.filter(cannot_go).map(|item| item.id).collect();
+        ids.into_iter().try_for_each(|id| self.reject(id, Rejection::Superseded))
     }
 
     fn welcome(&mut self, head: Mark) -> Result<()> {
@@ -220,7 +223,7 @@ impl<'a> Batch<'a> {
             return Err(Error::RelayRolledBack);
         }
         // The relay has just listed this device's entries after the data cursor, and all that were saved must be there.
-        let listed = |item: &crate::database::Item| self.session.pipeline.was_listed(item.id);
+        let listed = |item: &Item| self.session.pipeline.was_listed(item.id);
         let is_unlisted =
             self.database.outbox.items().iter().any(|item| item.saved.is_some() && !listed(item));
         if self.session.pipeline.skip_forgotten(&mut self.database.progress.last) {

@@ -150,11 +150,14 @@ fn a_write_that_a_later_one_has_passed_is_never_signed_again() {
 }
 
 #[test]
-fn a_write_whose_receipt_may_be_forgotten_is_withdrawn_although_a_later_one_is_saved() {
+fn nothing_whose_receipt_may_be_forgotten_can_apply_again() {
     let (stage, script, sent) = two_writes_in_flight();
     let later = Receipt { stamp: sent[1].stamp, position: script.head };
     drop(script);
+    stage.ada.migrate("CREATE TABLE shift (id TEXT PRIMARY KEY)").unwrap();
+    run(&stage.ada, "INSERT INTO notice VALUES ('fourth', NULL)");
     let (_, again) = Script::begin(&stage, &stage.ada, vec![later]);
-    assert_eq!((again[0].stamp.id, &again[0].write().unwrap().kind), (sent[0].stamp.id, &Kind::Withdrawn));
-    assert_eq!(serials(&again), [4]);
+    assert_eq!(again.iter().map(|it| &it.write().unwrap().kind).collect::<Vec<_>>(), [&Kind::Withdrawn]);
+    let rejected = column(&stage.ada, "SELECT kind FROM circlestore_outbox WHERE error = 'Superseded'");
+    assert_eq!(rejected, ["write", "migrate"].map(Value::from));
 }
