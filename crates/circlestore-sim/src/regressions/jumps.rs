@@ -183,7 +183,8 @@ fn a_jump_that_ends_between_a_roster_change_and_its_block_still_purges() {
         assert!(!changes.is_empty());
         let (blocks, answers): (Vec<_>, Vec<_>) =
             rest.into_iter().partition(|it| matches!(it, ToDevice::Block(_)));
-        for messages in [changes, answers].into_iter().chain(vec![Vec::new(); 8]).chain([blocks]) {
+        for messages in [changes, answers].into_iter().chain(vec![Vec::new(); 8]).chain([blocks, Vec::new()])
+        {
             if world.connection_of(NURSE).is_some() {
                 let result = world.hand_over(NURSE, messages);
                 world.go_on(NURSE, result)?;
