@@ -41,7 +41,7 @@ No verdict depends on it, and so no spanning write can lose by halves.
 | a base | 71,289 bytes for 30,000 authors, and about 10 for every opening | 167,696 for 30,000 authors, whatever they do |
 | a tier of 1,000 of them | 3,832, and their new series | 7,304 |
 | rows that a reader updates for a part | 2 | 1 |
-| on the wire | nothing | 1 byte for a device's first 127 writes, 2 up to 16,383, then 3 |
+| on the wire | nothing | 1 byte for a device's first 127 writes, 2 up to 16,383, then 3. The worst [overhead](overhead.md) went from 156 to 158. |
 | a relay's memory | a record for each opening and audience | 112 bytes a device, and 16 for each author in each audience |
 
 The sizes are with random numbers up to 10,000, and include each author's count of writes.
