@@ -159,7 +159,8 @@ impl Batch<'_> {
             Audience::Circle(circle) => {
                 self.edit_load(circle, |load| (load.through, load.meter) = (through.position, meter))
             }
-            Audience::Store => self.finish_jump(through)?,
+            // A device that always jumps reads no base's manifest in the log.
+            Audience::Store => self.finish_jump(through).and_then(|()| self.prune_ledger())?,
         }
         self.knowledge.setbacks.remove(&audience);
         self.knowledge.is_untidy = true;

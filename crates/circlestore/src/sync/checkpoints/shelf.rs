@@ -70,6 +70,8 @@ pub(crate) struct Schedule {
     base_by: Option<UserId>,
     is_seconded: bool,
     levels: [Reach; LEVELS],
+    /// The latest base's word on how much of the store's ledger no circle needs.
+    pub ledger_after: Position,
 }
 
 /// The sealed half of a manifest.
@@ -148,7 +150,7 @@ impl Schedule {
             return;
         }
         self.is_seconded = self.base_by.is_some() && self.base_by != publisher;
-        self.base_by = publisher;
+        (self.base_by, self.ledger_after) = (publisher, manifest.ledger_after);
         // Tiers run on across a base, for readers who are only a little behind it, but not across two.
         let earlier =
             self.base.replace((reach, contents.rows)).map_or(reach.through, |(base, _)| base.through);
@@ -160,6 +162,7 @@ impl Schedule {
     pub fn bound_by(&mut self, manifest: &Manifest) {
         let heaviest = 1 + limits::ENTRY_BYTES as u64 / BYTES_A_WEIGHT;
         self.weight = self.weight.min(manifest.length.saturating_mul(heaviest));
+        self.ledger_after = self.ledger_after.min(manifest.through);
         for reach in self.levels.iter_mut().chain(self.base.as_mut().map(|(reach, _)| reach)) {
             *reach =
                 Reach { through: reach.through.min(manifest.through), weight: reach.weight.min(self.weight) };

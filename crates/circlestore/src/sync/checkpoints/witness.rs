@@ -106,14 +106,16 @@ impl Batch<'_> {
                 .publisher
                 .consider(self.knowledge.held.keys().map(|circle| Audience::Circle(*circle)));
             if manifest.from.is_none() {
-                self.prune_ledger(manifest.ledger_after, oldest_start)?;
+                self.prune_ledger()?;
             }
         }
         Ok(())
     }
 
     /// Keeps what the circles that are loading here still need, and on a keeper, what its next tiers will carry.
-    fn prune_ledger(&mut self, horizon: Position, oldest_start: Position) -> Result<()> {
+    pub(super) fn prune_ledger(&mut self) -> Result<()> {
+        let schedule = &self.database.progress.shelf.schedule;
+        let (horizon, oldest_start) = (schedule.ledger_after, schedule.oldest_start());
         let loads = self.knowledge.loads().map(|(_, _, load)| load.through);
         let tiers = self.database.rows.tracked_since(Audience::Store)?.map(|_| oldest_start);
         Ok(self.database.rows.prune_ledger(loads.chain(tiers).fold(horizon, Position::min))?)
