@@ -12,7 +12,8 @@ use crate::{
     schema::{Table, TableId},
     state::{
         changes::Bookmark,
-        ledger::Ledger,
+        ledger::{Ledger, Link},
+        lost::Lost,
         sql,
         tables::{Place, read_row},
         versions::Versioned,
@@ -41,6 +42,8 @@ struct Run {
     through: Position,
     /// The ledger is written after this.
     horizon: Position,
+    /// The lost parts are written after this.
+    lost_after: Position,
     /// Set while a tier has changed keys to collect.
     bookmark: Option<Bookmark>,
     changed: BTreeMap<TableId, BTreeSet<SortKey>>,
@@ -118,6 +121,7 @@ impl Run {
             from,
             through,
             horizon: from.unwrap_or(horizon.min(through)),
+            lost_after: from.unwrap_or_default(),
             bookmark: from.map(Bookmark::after),
             changed: BTreeMap::new(),
             section: Some(Section::Base),
@@ -155,8 +159,9 @@ impl Run {
     fn check_not_overtaken(&self, rows: &Rows) -> Result<()> {
         let tracked = rows.tracked_since(self.audience)?;
         let horizon_is_fixed = self.from.is_some() || self.section > Some(Section::Base);
-        let pruned =
-            self.audience == Audience::Store && horizon_is_fixed && rows.ledger_start()? > self.horizon;
+        let pruned = horizon_is_fixed
+            && (self.audience == Audience::Store && rows.ledger_start()? > self.horizon
+                || rows.verdicts_start(self.audience)? > self.lost_after);
         match tracked.is_some_and(|since| since <= self.from.unwrap_or(self.through)) && !pruned {
             true => Ok(()),
             false => Err(Error::ExportOvertaken),
@@ -187,7 +192,7 @@ impl Run {
             Section::Conflicts => self.write_history(rows, CONFLICTS, from, room),
             Section::Resolved if self.from.is_none() => Ok(()),
             Section::Resolved => self.write_history(rows, RESOLVED, from, room),
-            Section::Lost => self.write_history(rows, LOST, from, room),
+            Section::Lost => self.write_history(rows, LOST, self.lost_after, room),
             Section::Numbers => self.write_numbers(rows, from, room),
             Section::Ledger => self.write_history(rows, LEDGER, self.horizon, room),
             Section::Versions => match self.from {
@@ -210,17 +215,21 @@ impl Run {
     }
 
     fn write_base(&mut self, rows: &Rows, room: &mut Room) -> Result<()> {
-        if self.from.is_none() {
-            let link = match self.audience {
-                Audience::Store => Ledger(&rows.connection).link_at(self.horizon)?,
-                Audience::Circle(_) => Default::default(),
-            };
-            if link.position > self.through {
-                return Err(Error::ExportOvertaken);
-            }
-            self.horizon = self.horizon.max(link.position);
-            room.block.push(false, &[sql(link.position).into(), 0.into(), link.hash[..].into()]);
+        if self.from.is_some() {
+            return Ok(());
         }
+        let (mut ledger, lost) = (Link::default(), Lost(&rows.connection).ends(self.audience)?.start);
+        if self.audience == Audience::Store {
+            self.horizon = self.horizon.max(rows.ledger_start()?);
+            ledger = Ledger(&rows.connection).link_at(self.horizon)?;
+        }
+        if self.horizon.max(rows.recalls_enough_from(self.audience)?) > self.through {
+            return Err(Error::ExportOvertaken);
+        }
+        self.lost_after = lost.position;
+        let at = |link: Link| sql(link.position).into();
+        room.block
+            .push(false, &[at(ledger), 0.into(), ledger.hash[..].into(), at(lost), lost.hash[..].into()]);
         Ok(())
     }
 

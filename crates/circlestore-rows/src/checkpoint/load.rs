@@ -20,7 +20,7 @@ use crate::{
         conflicts,
         edit::Edit,
         ledger::{Ledger, Link, Page},
-        lost::Lost,
+        lost::{Ends, Lost},
         tables::{Place, Tables},
     },
     value::{Row, pack},
@@ -84,8 +84,14 @@ impl Load {
             return Err(Error::BadCheckpoint("a record comes after the checkpoint's position"));
         }
         match (section, rest) {
-            (Section::Base, [Blob(hash)]) if self.base.is_none() => {
-                self.start_afresh(rows, Link { position, hash: hash[..].try_into().map_err(|_| MISSHAPEN)? })
+            (Section::Base, [Blob(hash), Integer(pruned @ 0..), Blob(pruned_hash)])
+                if self.base.is_none() =>
+            {
+                self.start_afresh(
+                    rows,
+                    link(position, hash)?,
+                    link(Position(pruned.cast_unsigned()), pruned_hash)?,
+                )
             }
             (Section::Schema, [Text(definitions), original @ (Blob(_) | Null)]) if is_store => {
                 extend_schema(rows, position, definitions)?;
@@ -95,6 +101,9 @@ impl Load {
                 self.extend_ledger(rows, (position, ordinal), body)
             }
             (Section::Conflicts | Section::Lost, _) if position <= self.held_through()? => Ok(()),
+            (Section::Lost, _) if position <= Lost(&rows.connection).ends(self.audience)?.head.position => {
+                Ok(())
+            }
             (
                 Section::Conflicts,
                 [Text(_), Text(_), Text(_), Text(_) | Null, Text(_) | Null, Text(_), Text(_) | Null],
@@ -120,17 +129,18 @@ impl Load {
             {
                 values[1] = self.audience.to_string().into();
                 values.swap(0, 1);
-                Lost(&rows.connection).insert(&values, rows.digests.of(self.audience))
+                Lost(&rows.connection).append(self.audience, position, &values)
             }
             _ => Err(MISSHAPEN),
         }
     }
 
-    fn start_afresh(&mut self, rows: &mut Rows, ledger_start: Link) -> Result<()> {
+    fn start_afresh(&mut self, rows: &mut Rows, ledger_start: Link, lost_start: Link) -> Result<()> {
         self.base = Some(ledger_start.position);
         if let ImportMode::Jump(_) = self.mode {
             rows.clear(self.audience)?;
         }
+        Lost(&rows.connection).set_ends(self.audience, Ends { start: lost_start, head: lost_start })?;
         match self.audience {
             Audience::Store => Ledger(&rows.connection).start_at(ledger_start),
             Audience::Circle(_) => Ok(()),
@@ -206,6 +216,10 @@ impl Load {
         }
         Ok(false)
     }
+}
+
+fn link(position: Position, hash: &[u8]) -> Result<Link> {
+    Ok(Link { position, hash: hash.try_into().map_err(|_| MISSHAPEN)? })
 }
 
 /// A row may claim a value that a row later in key order has yet to give up, so it waits outside the table.

@@ -14,7 +14,8 @@ use crate::{
 /// `Numbers`, begin with a position and an ordinal, and those are their key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Section {
-    /// One record, which makes a run a base. Its position and its hash say where the ledger starts.
+    /// One record, which makes a run a base. Its position and its hash say where the ledger starts, and a second pair
+    /// where the chain of lost parts does.
     Base,
     /// The definitions of the first schema or of a migration, and the latter as its author signed it.
     Schema,

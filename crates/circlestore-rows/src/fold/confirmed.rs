@@ -99,13 +99,7 @@ impl Confirmed<'_> {
                 self.record(audience, merged).map(Ok)
             }
             Err(failure) => {
-                self.fold.lost().record(
-                    audience,
-                    write.device,
-                    self.origin,
-                    failure.loss,
-                    self.digests.of(audience),
-                )?;
+                self.fold.lost().record(audience, write.device, self.origin, failure.loss)?;
                 let lost = Conflict::lost(
                     &self.fold.tables.catalog.schema,
                     self.origin.position,

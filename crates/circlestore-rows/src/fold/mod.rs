@@ -21,7 +21,10 @@ mod references;
 mod shape;
 mod tentative;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 pub(crate) use aside::Replays;
 use circlestore_protocol::{Audience, DeviceId, Position, UserId, WriteId};
@@ -29,6 +32,7 @@ use merge::{Merge, Merged};
 
 use crate::{
     Change, Error, Failure, Loss, Part, Result,
+    part::LATEST,
     schema::TableId,
     state::{conflicts::Origin, ledger::Gone, lives::Lives, lost::Lost, tables::Tables},
 };
@@ -80,6 +84,13 @@ impl<'a> Fold<'a> {
         Lost(self.tables.connection)
     }
 
+    /// Where a write that lost makes this one lose, if it depends on that. The tentative fold has no position to count
+    /// back from, and goes by whatever this device still has.
+    fn recalled(&self) -> RangeInclusive<Position> {
+        let back = |positions| Position(self.position.0.saturating_sub(positions));
+        back(if self.position == LATEST { u64::MAX } else { self.tables.catalog.schema.recall() })..=back(1)
+    }
+
     /// The part, unless it has lost whatever its changes are.
     fn admit<'p>(
         &self,
@@ -98,10 +109,9 @@ impl<'a> Fold<'a> {
         if store_part_lost {
             return Err(Loss::AnotherPartLost.because("the write's store part lost"));
         }
-        let before = Position::START..=Position(self.position.0.saturating_sub(1));
         for &earlier in &part.after {
             let lost = |audience| {
-                self.lost().find(audience, write.device, earlier, before.clone()).map(|loss| loss.is_some())
+                self.lost().find(audience, write.device, earlier, self.recalled()).map(|loss| loss.is_some())
             };
             if lost(Audience::Store)? || (audience != Audience::Store && lost(audience)?) {
                 return Err(depends_on(earlier));

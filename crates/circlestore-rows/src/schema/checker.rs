@@ -12,7 +12,7 @@ use super::{
     install::{self, Step},
     keys,
     reader::Reader,
-    references,
+    recall, references,
     rehearsal::Rehearsal,
     source::Source,
 };
@@ -58,7 +58,8 @@ impl Checker {
         self.0 = Some(progress);
 
         let history = [&schema.history[..], &[(position, as_recorded(&source))]].concat();
-        Ok(Schema { private_names, history, ..checked(draft, steps) })
+        let recall = if position == Position::START { recall::of(&source) } else { schema.recall };
+        Ok(Schema { private_names, history, recall, ..checked(draft, steps) })
     }
 
     fn take_progress(&mut self, history: &[(Position, String)]) -> Box<Progress> {

@@ -44,6 +44,7 @@ mod nulling;
 mod past;
 mod problem;
 mod reader;
+mod recall;
 mod references;
 mod rehearsal;
 mod renames;
@@ -80,6 +81,7 @@ pub struct Schema {
     private_names: Vec<confinement::PrivateName>,
     /// The definitions of the schema file and of each migration. The next migration is read on top of them.
     history: Vec<(Position, String)>,
+    recall: u64,
 }
 
 impl Schema {
@@ -137,6 +139,11 @@ impl Schema {
     /// The statements that create this schema, aside twins included, in an empty database.
     pub fn install_sql(&self) -> &[String] {
         &self.install
+    }
+
+    /// For how many positions a write that lost makes those that depend on it lose.
+    pub fn recall(&self) -> u64 {
+        self.recall
     }
 
     /// The definitions of the schema file and of each migration, with their positions.

@@ -19,6 +19,7 @@ use super::{
     head::Head,
     limits::{self, Usage},
     problem::Problem,
+    recall,
     report::Report,
     scratch::{Refusal, Scratch},
     source::Source,
@@ -58,6 +59,7 @@ impl Reader {
                 return self.report.add(statement.at(), problem);
             }
             match Head::of(statement) {
+                Err(_) if position == Position::START && recall::declared_by(statement).is_some() => {}
                 Err(problem) => self.report.add(statement.at(), problem),
                 Ok(head) => {
                     if let Err(Refusal { offset, problem }) = self.read_statement(statement, &head, position)

@@ -121,9 +121,13 @@ impl Rows {
         since(&self.connection, audience)
     }
 
-    /// Forgets which rows changed up to `through`.
+    /// Forgets which rows changed up to `through`, and which of a circle's parts lost long before that. The audience
+    /// must have reached `through`.
     pub fn forget_changes(&mut self, audience: Audience, through: Position) -> Result<()> {
         self.changes.flush(&self.connection)?;
+        if audience != Audience::Store {
+            self.prune_lost(audience, through)?;
+        }
         for statement in [
             "UPDATE circlestore__tracked SET since = max(since, ?2) WHERE audience = ?1",
             "DELETE FROM circlestore__resolved WHERE audience = ?1 AND position <= ?2",

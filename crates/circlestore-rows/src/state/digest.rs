@@ -1,6 +1,6 @@
-//! An audience's digest: a hash of the set of its confirmed rows, versions, conflicts and lost parts, kept up
-//! row by row. The store's also covers the schema's history and the ledger. Beside that, a checkpoint carries
-//! only the authors' `numbers`.
+//! An audience's digest: a hash of the set of its confirmed rows, versions and conflicts, kept up row by row, and of
+//! the chain of its lost parts. The store's also covers the schema's history and the ledger. Beside that, a checkpoint
+//! carries only the authors' `numbers`.
 //!
 //! It is LtHash (Lewi, Kim, Maykov and Weis, 2019): each element is expanded to 1,024 lanes of 16 bits, and
 //! lanes are added. A plain XOR or sum of 32-byte hashes would let a writer, who chooses rows, craft two
@@ -15,13 +15,14 @@ use super::{
     catalog::Catalog,
     conflicts,
     edit::Edit,
-    ledger::Ledger,
+    ledger::{Ledger, Link},
     lost::Lost,
     tables::Place,
     versions::{Revision, Versions},
 };
 use crate::{
     Result, Rows,
+    part::LATEST,
     schema::TableId,
     value::{Row, pack},
 };
@@ -61,11 +62,6 @@ impl Sum {
 
     pub(crate) fn remove_conflict(&mut self, row: &Row) {
         self.combine(&expand(&pack(vec![b'c'], row)), u16::wrapping_sub);
-    }
-
-    /// Takes a row of `circlestore__lost`.
-    pub(crate) fn add_lost(&mut self, row: &Row) {
-        self.combine(&expand(&pack(vec![b'l'], row)), u16::wrapping_add);
     }
 
     fn add_row(&mut self, catalog: &Catalog, table: TableId, row: &Row) {
@@ -142,7 +138,8 @@ impl Digests {
 impl Rows {
     /// The digest of an audience's confirmed state. For a loading circle, of its state so far.
     pub fn digest(&self, audience: Audience) -> Result<Hash> {
-        self.conclude(audience, &self.digests.total(&self.connection, audience)?)
+        let lost = Lost(&self.connection).ends(audience)?.head;
+        self.conclude(audience, &self.digests.total(&self.connection, audience)?, lost)
     }
 
     /// The same digest, from a scan of every row. Tentative writes must be undone.
@@ -157,12 +154,11 @@ impl Rows {
             true
         })?;
         conflicts::scan(&self.connection, place, audience, |row| sum.add_conflict(&row))?;
-        Lost(&self.connection).scan(audience, |row| sum.add_lost(&row))?;
-        self.conclude(audience, &sum)
+        self.conclude(audience, &sum, Lost(&self.connection).link_at(audience, LATEST)?)
     }
 
-    fn conclude(&self, audience: Audience, sum: &Sum) -> Result<Hash> {
-        let mut state = sum.to_bytes().to_vec();
+    fn conclude(&self, audience: Audience, sum: &Sum, lost: Link) -> Result<Hash> {
+        let mut state = pack(sum.to_bytes().to_vec(), &lost);
         if audience == Audience::Store {
             state = pack(state, &(self.catalog.history_hash, Ledger(&self.connection).head()?));
         }

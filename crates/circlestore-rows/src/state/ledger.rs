@@ -4,7 +4,7 @@
 //! The ledger is only appended to, and pruned from its start. Its pages form a hash chain whose head is in the
 //! store's digest, so devices that have pruned different amounts still agree, and a loader can check any tail.
 
-use circlestore_protocol::{Position, UserId, WriteId};
+use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, OptionalExtension, Params};
 use serde::{Deserialize, Serialize};
 
@@ -179,15 +179,17 @@ impl Ledger<'_> {
 }
 
 impl Rows {
-    /// Forgets the ledger up to `through`, except for what a loading circle has yet to follow.
+    /// Forgets the ledger up to `through`, and which of the store's parts lost long before that, except for what a
+    /// loading circle has yet to follow. The store must have reached `through`.
     pub fn prune_ledger(&mut self, through: Position) -> Result<()> {
         let through = self.earliest_replay()?.map_or(through, |needed| needed.min(through));
+        self.prune_lost(Audience::Store, through)?;
         let ledger = Ledger(&self.connection);
         ledger.start_at(ledger.link_at(through)?)
     }
 
     /// A circle can be replayed from this position or any later one.
     pub fn ledger_start(&self) -> Result<Position> {
-        Ok(Ledger(&self.connection).start()?.position)
+        Ok(Ledger(&self.connection).start()?.position.max(self.recalls_enough_from(Audience::Store)?))
     }
 }

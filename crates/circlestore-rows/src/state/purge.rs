@@ -8,11 +8,12 @@ use super::tables::{Place, in_audience};
 use crate::{Result, Rows};
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 9] = [
+const BY_AUDIENCE: [(&str, &str); 10] = [
     ("circlestore_conflicts", "audience"),
     ("circlestore__aside_conflicts", "audience"),
     ("circlestore__aside", "circle"),
     ("circlestore__lost", "audience"),
+    ("circlestore__lost_ends", "audience"),
     ("circlestore__numbers", "audience"),
     ("circlestore__versions", "audience"),
     ("circlestore__changes", "audience"),

@@ -49,6 +49,15 @@ CREATE TABLE IF NOT EXISTS circlestore__lost (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS circlestore__lost_by_write ON circlestore__lost (audience, device, write);
 
+-- The hash chain of an audience's lost parts: its last link that was pruned, and its last of all.
+CREATE TABLE IF NOT EXISTS circlestore__lost_ends (
+  audience       TEXT PRIMARY KEY,
+  start_position INTEGER NOT NULL,
+  start_hash     BLOB NOT NULL,
+  head_position  INTEGER NOT NULL,
+  head_hash      BLOB NOT NULL
+) WITHOUT ROWID;
+
 -- What an audience has had from each author, and a position by which it had. An author is named by where it enrolled.
 CREATE TABLE IF NOT EXISTS circlestore__numbers (
   audience TEXT NOT NULL,

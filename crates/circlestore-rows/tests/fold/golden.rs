@@ -37,6 +37,6 @@ fn parts_conflicts_and_digests_keep_their_form() {
     assert_eq!(device.conflicts(), conflicts);
     assert_eq!(
         device.rows.digest(Audience::Store).unwrap().to_string(),
-        "349d1699942fc0b883d6e68f20f1d4c43702e3fcb871787a98fb13c767bde869"
+        "147efb06f5bdbd871959578ac6da9853d49cc0035165de7fce72bfa55882c75d"
     );
 }

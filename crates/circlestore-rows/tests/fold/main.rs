@@ -17,6 +17,7 @@ mod migrations;
 mod model;
 mod moves;
 mod plain_sqlite;
+mod recall;
 mod resolving;
 mod routes;
 mod sandbox;

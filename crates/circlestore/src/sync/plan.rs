@@ -145,6 +145,10 @@ impl Planner<'_> {
         if doomed {
             return Some(self.withdrawn(serial, draft, &[]));
         }
+        if self.may_outlive_a_dependency(item, draft) {
+            let losses: Vec<_> = dependent_parts(draft).map(|it| (it, Loss::DependsOnLostWrite)).collect();
+            return (first && self.is_level_with(draft)).then(|| self.withdrawn(serial, draft, &losses));
+        }
         if draft.parts.len() == 1 {
             return Some(Plan::Write { serial, withdrawn: false, parts: self.parts(draft) });
         }
@@ -156,15 +160,27 @@ impl Planner<'_> {
         self.is_current().then_some(Plan::Reject(rejection))
     }
 
-    /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
-    fn plan_spanning(&self, item: &Item, serial: u64, draft: &Draft, first: bool) -> Option<Plan> {
-        let circles = || draft.parts.keys().filter_map(|audience| audience.circle());
+    /// Readers forget in time that a write lost, so an old write is not left for them to judge. It waits for the verdicts
+    /// on those that it names. Each that applies is struck out, and if one is left it goes out withdrawn.
+    fn may_outlive_a_dependency(&self, item: &Item, draft: &Draft) -> bool {
+        let age = self.database.progress.roster.position.0.saturating_sub(item.made_at.0);
+        let is_old = self.database.rows.schema().is_none_or(|schema| age > schema.recall() / 2);
+        is_old && dependent_parts(draft).next().is_some()
+    }
+
+    /// Whether the device is current, and so is each of the write's circles that can be loaded.
+    fn is_level_with(&self, draft: &Draft) -> bool {
         let will_appear = |circle| {
             self.knowledge.loads().any(|(it, _, load)| {
                 it == circle && load.missing.is_none() && !self.knowledge.is_stuck(it.into())
             })
         };
-        if !self.is_current() || circles().any(will_appear) {
+        self.is_current() && !draft.parts.keys().filter_map(|audience| audience.circle()).any(will_appear)
+    }
+
+    /// Outsiders cannot learn that a circle's part lost, so the writer makes sure that it cannot.
+    fn plan_spanning(&self, item: &Item, serial: u64, draft: &Draft, first: bool) -> Option<Plan> {
+        if !self.is_level_with(draft) {
             return None;
         }
         if !item.overlay.is_shown() {
@@ -221,4 +237,8 @@ impl Planner<'_> {
     fn is_current(&self) -> bool {
         self.database.progress.data.position == self.database.progress.roster.position
     }
+}
+
+fn dependent_parts(draft: &Draft) -> impl Iterator<Item = Audience> {
+    draft.parts.iter().filter(|(_, part)| !part.after.is_empty()).map(|(audience, _)| *audience)
 }

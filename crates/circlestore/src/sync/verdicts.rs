@@ -24,7 +24,7 @@ impl Batch<'_> {
             if ready.is_empty() {
                 self.await_verdict(id, position, &hidden)?;
             } else {
-                self.read_verdict(id, target, &ready)?;
+                self.read_verdict(id, position, target, &ready)?;
             }
         }
         self.check_own_writes(Audience::Store, target)?;
@@ -49,7 +49,7 @@ impl Batch<'_> {
     pub fn learn_awaited_verdicts(&mut self, circle: CircleId, reached: Position) -> Result<()> {
         for (id, position) in self.database.awaited_in(circle)? {
             if position <= reached && self.shows_past(circle, position) {
-                self.read_verdict(id, reached, &[circle.into()])?;
+                self.read_verdict(id, position, reached, &[circle.into()])?;
                 self.database.stop_awaiting(id)?;
             }
         }
@@ -78,13 +78,27 @@ impl Batch<'_> {
         held.is_some_and(|held| self.holds_at(circle, position.max(held.since)))
     }
 
-    /// Goes by the write's id alone, since its position is only a relay's word.
-    fn read_verdict(&mut self, id: WriteId, reached: Position, audiences: &[Audience]) -> Result<()> {
+    /// Looks by the write's id alone, since its `position` is only a relay's word. One that is older than the store's
+    /// recall may have lost without a trace, so it gets no verdict.
+    fn read_verdict(
+        &mut self,
+        id: WriteId,
+        position: Position,
+        reached: Position,
+        audiences: &[Audience],
+    ) -> Result<()> {
+        let starts = audiences.iter().map(|it| self.database.rows.verdicts_start(*it));
+        let is_forgotten = starts.collect::<Result<Vec<_>, _>>()?.iter().any(|start| position <= *start);
         let verdict = |it: &Audience| {
             self.database.rows.loss_of(*it, self.identity.id(), id, Position::START..=reached)
         };
         let losses = audiences.iter().map(verdict).collect::<Result<Vec<_>, _>>()?;
         match losses.into_iter().flatten().min_by_key(|loss| *loss == Loss::AnotherPartLost) {
+            None if is_forgotten => {
+                self.finish_item(id, ItemState::Saved, None)?;
+                self.events.extend(self.database.give_up_verdict(id)?);
+                Ok(())
+            }
             None => self.finish_item(id, ItemState::Applied, None),
             Some(loss) => self.finish_item(id, ItemState::Lost, Some(loss.name())),
         }

@@ -34,12 +34,20 @@ fn options(keeper: bool) -> Options {
 
 impl Agency {
     pub fn new() -> Self {
+        Self::with_pragma("")
+    }
+
+    pub fn with_pragma(pragma: &str) -> Self {
         let (folder, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
         let mut config = Config::new(folder.path().join("relay"), "127.0.0.1:0".parse().unwrap());
         (config.limits.write_cost_bytes, config.limits.least_saving_bytes) = (1 << 20, 0);
         let relay = runtime.block_on(Relay::start(config)).unwrap();
-        let store =
-            NewStore { relays: vec![relay.url()], schema: SCHEMA.into(), user: "Ada".into(), token: None };
+        let store = NewStore {
+            relays: vec![relay.url()],
+            schema: format!("{pragma}{SCHEMA}"),
+            user: "Ada".into(),
+            token: None,
+        };
         let ada = Device::create(&folder.path().join("ada"), &store, options(true)).unwrap();
         Self { ada, _relay: relay, _runtime: runtime, folder }
     }
@@ -69,6 +77,25 @@ impl Agency {
     /// The same device, as another process would have it.
     pub fn open_again(&self, name: &str) -> Device {
         Device::open(&self.folder.path().join(name), options(false)).unwrap()
+    }
+
+    /// A backup of a device that is not open.
+    pub fn copy(&self, name: &str, to: &str) -> Device {
+        let copy = self.folder.path().join(to);
+        std::fs::create_dir(&copy).unwrap();
+        for file in std::fs::read_dir(self.folder.path().join(name)).unwrap().map(Result::unwrap) {
+            if file.file_type().unwrap().is_file() {
+                std::fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+            }
+        }
+        self.open_again(to)
+    }
+
+    /// The rows of one of the library's own tables.
+    pub fn count(&self, name: &str, table: &str) -> i64 {
+        let database =
+            rusqlite::Connection::open(self.folder.path().join(name).join("circlestore.db")).unwrap();
+        database.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0)).unwrap()
     }
 
     pub fn team(&self, members: &[&Device]) -> CircleId {

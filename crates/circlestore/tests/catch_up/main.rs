@@ -1,6 +1,7 @@
 //! Every route to a position gives the rows that following the log gives.
 
 mod agency;
+mod growth;
 mod live;
 mod long_jumps;
 mod progress;

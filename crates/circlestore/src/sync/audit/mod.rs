@@ -56,7 +56,8 @@ pub struct Log {
     pub entries: VecDeque<LogEntry>,
     /// How many older ones the limit left out.
     pub left_out: u64,
-    /// It covers what came after this position: the one asked for, or the last that the relay has trimmed.
+    /// It covers what came after this position: the one asked for, or the last that the relay has trimmed or whose
+    /// verdict this device has forgotten.
     pub after: Position,
     /// Whether it is certain that the relay left nothing out. That can be checked only from the log's start.
     pub is_proven_whole: bool,
@@ -89,6 +90,10 @@ impl Audit {
                     (Trail::Writes(query.audience), database.rows.row_filter(table, key)?)
                 }
             };
+            let after = match trail {
+                Trail::Roster(_) => query.after,
+                Trail::Writes(audience) => query.after.max(database.rows.verdicts_start(audience)?),
+            };
             Ok(Self {
                 device: device.clone(),
                 expected: chain_of(trail, database, &knowledge)?,
@@ -98,8 +103,8 @@ impl Audit {
                 filter,
                 limit: query.limit,
                 chain: Chain::default(),
-                reached: query.after,
-                log: Log { after: query.after, ..Log::default() },
+                reached: after,
+                log: Log { after, ..Log::default() },
             })
         })
     }

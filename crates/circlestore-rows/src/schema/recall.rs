@@ -1,0 +1,21 @@
+//! How long a store remembers which writes lost. It decides verdicts, so it is part of the schema file.
+
+use sqlite3_parser::lexer::sql::TokenType::{TK_EQ, TK_INTEGER, TK_PRAGMA};
+
+use super::{source::Source, statement::Statement};
+
+/// In positions of the log: a hundred days at a million writes a day.
+const USUAL: u64 = 100_000_000;
+const LEAST: u64 = 100;
+
+/// The number in `PRAGMA circlestore_recall = N`, if that is the statement.
+pub(super) fn declared_by(statement: Statement) -> Option<u64> {
+    let kinds = statement.is(0, TK_PRAGMA) && statement.is(2, TK_EQ) && statement.is(3, TK_INTEGER);
+    let fits =
+        kinds && statement.tokens.len() == 4 && statement.name(1).eq_ignore_ascii_case("circlestore_recall");
+    fits.then(|| statement.name(3).parse().ok())?.filter(|positions| *positions >= LEAST)
+}
+
+pub(super) fn of(schema_file: &Source) -> u64 {
+    schema_file.statements().into_iter().rev().find_map(declared_by).unwrap_or(USUAL)
+}
