@@ -11,7 +11,7 @@ use circlestore_protocol::{Audience, Position};
 use super::confirmed::Confirmed;
 use crate::{
     Error, Result, Rows, Value,
-    schema::{Schema, Table},
+    schema::{Schema, Table, quote},
     state::{
         catalog::{Catalog, can_cross},
         conflicts::Origin,
@@ -56,6 +56,17 @@ impl Rows {
             }
         }
         audiences.into_iter().try_for_each(|audience| self.erase(Place::Shown, audience, position))
+    }
+
+    /// The first audience after this text that has shown rows in the table, if it has an audience column.
+    fn next_audience(&self, table: &Table, after: &str) -> Result<Option<Audience>> {
+        let Some(column) = table.audience.map(|it| quote(&table.columns[it.column].name)) else {
+            return Ok(None);
+        };
+        let select = format!("SELECT min({column}) FROM {} WHERE {column} > ?", quote(&table.name));
+        let next: Option<String> =
+            self.connection.prepare_cached(&select)?.query_row([after], |row| row.get(0))?;
+        next.map(|text| text.parse().map_err(|_| Error::Damaged("audience column"))).transpose()
     }
 
     /// Follows it in one audience, which has been folded up to there.

@@ -5,7 +5,9 @@ pub(crate) mod changes;
 pub(crate) mod conflicts;
 pub(crate) mod digest;
 pub(crate) mod edit;
+mod filler;
 pub(crate) mod indexes;
+mod junk;
 pub(crate) mod late_indexes;
 pub(crate) mod ledger;
 pub(crate) mod lives;
@@ -23,6 +25,7 @@ mod statements;
 pub(crate) mod tables;
 mod twins;
 pub(crate) mod versions;
+mod walk;
 
 use circlestore_protocol::Position;
 

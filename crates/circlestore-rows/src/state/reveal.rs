@@ -1,34 +1,79 @@
 //! Moving a loaded circle into the app's sight, and a lost one out of it, without holding the lock for long.
 //!
-//! In each table only the smaller side is copied. A small circle is copied in. For a large one, the rows that
-//! are shown are copied to the twin, which then takes the table's place. Where those are many too, a `mirror`
-//! copies them beforehand.
+//! In each table, one of these is done:
+//!
+//! | the circle's rows | the shown rows | |
+//! | --- | --- | --- |
+//! | few | | The circle is copied in. |
+//! | many | few | The shown rows are copied to the twin, which takes the table's place. |
+//! | many | not many more | The same, but a `mirror` copies them beforehand, as part of the import. |
+//! | many | far more | The circle is copied in, in a long transaction that can give way. Failing that, a mirror. |
 
-use circlestore_protocol::CircleId;
+use circlestore_protocol::{CircleId, Position};
 
 use super::{
     tables::Place,
     twins::{Twins, Whose},
+    walk::Progress,
 };
-use crate::{Result, Rows};
+use crate::{Error, Result, Rows};
 
 /// So many rows can be copied in about 20 ms.
 pub(super) const FEW: i64 = 4096;
 /// Copying in so many would hold the lock too long, whatever a mirror costs.
 const MANY: i64 = 4 * FEW;
-/// Each of these rows may dirty a page of every index.
-const MIRROR_STEP: i64 = 512;
 /// Short of that, beyond this many shown rows for each of the circle's, a mirror's time and disk space are not worth it.
 const MIRRORED_PER_ROW: i64 = 8;
+/// An import's mirror of so many rows for each of the circle's costs about as much as copying the circle in.
+const CHEAPLY_MIRRORED_PER_ROW: i64 = 2;
+/// Counting more would itself hold the lock too long.
+const MOST_COUNTED: i64 = 1 << 19;
 
 impl Rows {
+    /// Whether showing the circle takes either [`copy_in`](Self::copy_in), which costs what the circle does, or a
+    /// [`prepare_swap`](Self::prepare_swap) that costs what the shown rows do.
+    pub fn swap_is_long(&mut self, circle: CircleId) -> Result<bool> {
+        Ok(!self.large_on_both_sides(circle)?.is_empty())
+    }
+
+    /// Does the long part of a [`swap_in`](Self::swap_in), which must follow in the same transaction. It calls
+    /// `look_up` every few milliseconds, and fails if that does.
+    pub fn copy_in<E: From<Error>>(
+        &mut self,
+        circle: CircleId,
+        position: Position,
+        look_up: &dyn Fn() -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.level_aside(circle, position)?;
+        for twins in self.large_on_both_sides(circle)? {
+            let (Some(table), mut progress) = (twins.table, Progress::Start) else { continue };
+            while !progress.is_complete() {
+                look_up()?;
+                progress = self.copy_some(table, Some(circle), progress)?;
+            }
+            // What stays in the twin is now a copy of shown rows, as a mirror's are, and is freed in steps.
+            self.add_late_entries(&twins, Whose::Circle(circle))?;
+            self.restart_mirror(table)?;
+        }
+        Ok(())
+    }
+
     /// One bounded step towards a short [`swap_in`](Self::swap_in). True when there is nothing left to prepare.
     /// The log may go on between the steps, and after them. Tentative writes must be undone.
     pub fn prepare_swap(&mut self, circle: CircleId) -> Result<bool> {
-        self.replays.save(&self.connection)?;
+        for twins in self.large_on_both_sides(circle)? {
+            let own = self.count(&twins, Place::Aside, Whose::Circle(circle), MANY)?;
+            let limit = MIRRORED_PER_ROW * own;
+            if own == MANY || self.count(&twins, Place::Shown, Whose::All, limit)? < limit {
+                twins.table.map_or(Ok(()), |table| self.start_mirror(table))?;
+            }
+        }
         for twins in self.all_twins() {
             let Some(table) = twins.table else { continue };
-            if self.wants_mirror(&twins, circle)? && !self.extend_mirror(table, MIRROR_STEP)? {
+            if self.is_mirrored(Some(table))?
+                && self.has_many(&twins, circle)?
+                && !self.extend_mirror(table)?
+            {
                 return Ok(false);
             }
         }
@@ -44,36 +89,59 @@ impl Rows {
         self.lives = Default::default();
         for table in self.all_twins().into_iter().filter_map(|twins| twins.table) {
             if self.is_mirrored(Some(table))? {
-                return self.shrink_mirror(table, MIRROR_STEP).map(|()| false);
+                self.discard_twin(table)?;
+                return self.end_mirror(table).map(|()| false);
             }
         }
-        Ok(true)
+        self.shrink_junk()
+    }
+
+    /// Starts a mirror while the twin's indexes are late, unless the table dwarfs the circle's `own` rows.
+    pub(super) fn mirror_if_cheap(&mut self, twins: &Twins, own: i64) -> Result<()> {
+        let limit = MOST_COUNTED.min(CHEAPLY_MIRRORED_PER_ROW * own);
+        match twins.table {
+            Some(table) if (FEW..limit).contains(&self.count(twins, Place::Shown, Whose::All, limit)?) => {
+                self.start_mirror(table)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn reveal(&mut self, circle: CircleId) -> Result<()> {
         self.stop_loading(circle)?;
-        for twins in self.all_twins() {
-            let mirrored = self.is_mirrored(twins.table)?;
-            let copies = (!mirrored).then_some(Whose::AllBut(circle));
-            // Copying in costs an insert and a delete for each of the circle's rows.
-            if !self.replacing_is_cheaper(&twins, (Place::Aside, circle), 2, copies)? {
-                self.copy(&twins, Place::Aside, Whose::Circle(circle))?;
-                if !mirrored {
-                    self.delete(&twins, Place::Aside, Whose::Circle(circle))?;
-                }
-                continue;
+        self.all_twins().iter().try_for_each(|twins| self.reveal_in(twins, circle))
+    }
+
+    fn reveal_in(&mut self, twins: &Twins, circle: CircleId) -> Result<()> {
+        let (own, others) = (Whose::Circle(circle), Whose::AllBut(circle));
+        let mirrored = self.is_mirrored(twins.table)?;
+        if mirrored && self.count(twins, Place::Shown, own, 1)? > 0 {
+            // It has been copied in.
+            return Ok(());
+        }
+        // Copying in costs an insert and a delete for each of the circle's rows.
+        let replaces =
+            self.replacing_is_cheaper(twins, (Place::Aside, circle), 2, (!mirrored).then_some(others))?;
+        match (replaces, twins.table.filter(|_| mirrored)) {
+            (false, None) => {
+                self.copy(twins, Place::Aside, own)?;
+                self.delete(twins, Place::Aside, own)
             }
-            if let Some(table) = twins.table.filter(|_| mirrored) {
+            (false, Some(_)) => {
+                self.copy(twins, Place::Aside, own)?;
+                self.add_late_entries(twins, own)
+            }
+            (true, None) => {
+                self.copy(twins, Place::Shown, others)?;
+                self.replace_by_twin(twins)
+            }
+            (true, Some(table)) => {
                 // The old table has just what a mirror has, so it stays as one, and is freed in steps.
-                self.extend_mirror(table, i64::MAX)?;
-                self.exchange_with_twin(&twins)?;
-                self.restart_mirror(table)?;
-            } else {
-                self.copy(&twins, Place::Shown, Whose::AllBut(circle))?;
-                self.replace_by_twin(&twins)?;
+                while !self.extend_mirror(table)? {}
+                self.exchange_with_twin(twins)?;
+                self.restart_mirror(table)
             }
         }
-        Ok(())
     }
 
     /// Deletes the circle's rows and conflicts, shown or aside.
@@ -87,9 +155,15 @@ impl Rows {
                 self.empty_twin(&twins)?;
             }
             self.delete(&twins, Place::Aside, own)?;
-            if !self.is_mirrored(twins.table)?
-                && self.replacing_is_cheaper(&twins, (Place::Shown, circle), 1, Some(others))?
+            let mirrored = self.is_mirrored(twins.table)?;
+            if let Some(table) = twins.table.filter(|_| mirrored)
+                && self.count(&twins, Place::Shown, own, 1)? > 0
             {
+                // Fillers have its entries, and the mirror's progress may be one of its keys.
+                self.restore_indexes(None)?;
+                self.restart_mirror(table)?;
+            }
+            if !mirrored && self.replacing_is_cheaper(&twins, (Place::Shown, circle), 1, Some(others))? {
                 self.copy(&twins, Place::Shown, others)?;
                 self.replace_by_twin(&twins)?;
             }
@@ -104,17 +178,24 @@ impl Rows {
         Ok(delete.execute([circle.to_string()]).map(drop)?)
     }
 
-    fn wants_mirror(&mut self, twins: &Twins, circle: CircleId) -> Result<bool> {
-        let own = self.count(twins, Place::Aside, Whose::Circle(circle), FEW)?;
-        if own < FEW || self.is_mirrored(twins.table)? {
-            return Ok(own == FEW);
+    fn has_many(&self, twins: &Twins, circle: CircleId) -> Result<bool> {
+        Ok(self.count(twins, Place::Aside, Whose::Circle(circle), FEW)? == FEW)
+    }
+
+    /// The app's tables that have many rows of the circle's and many shown ones, and no mirror that is complete.
+    fn large_on_both_sides(&mut self, circle: CircleId) -> Result<Vec<Twins>> {
+        self.replays.save(&self.connection)?;
+        let mut large = Vec::new();
+        for twins in self.all_twins() {
+            if let Some(table) = twins.table
+                && self.has_many(&twins, circle)?
+                && self.count(&twins, Place::Shown, Whose::All, FEW)? == FEW
+                && !self.mirror_progress(table)?.is_some_and(|progress| progress.is_complete())
+            {
+                large.push(twins);
+            }
         }
-        let shown = |limit| self.count(twins, Place::Shown, Whose::AllBut(circle), limit);
-        if shown(FEW)? < FEW {
-            return Ok(false);
-        }
-        let own = self.count(twins, Place::Aside, Whose::Circle(circle), MANY)?;
-        Ok(own == MANY || shown(MIRRORED_PER_ROW * own)? < MIRRORED_PER_ROW * own)
+        Ok(large)
     }
 
     /// Whether it takes fewer writes to replace the table by its twin, after copying `copies` there, than to

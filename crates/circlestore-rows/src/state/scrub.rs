@@ -50,6 +50,7 @@ impl Rows {
 
     /// Writes a table and its indexes again, with the same rows, if it still exists.
     pub fn scrub(&mut self, table: &str) -> Result<()> {
+        self.drop_junk()?;
         if self.searches.has(table) {
             return self.rebuild_search(table);
         }

@@ -8,12 +8,17 @@ use std::iter;
 use circlestore_protocol::CircleId;
 use rusqlite::{Connection, config::DbConfig};
 
-use super::{conflicts, tables::Place};
+use super::{
+    conflicts,
+    tables::Place,
+    walk::{Progress, Term, Walk},
+};
 use crate::{
     Error, Result, Rows, Value,
     schema::{TableId, quote},
 };
 
+const PAGE_BYTES: i64 = 4096;
 /// Real DDL makes other processes read the schema again, and this one too after a rollback.
 const TOUCH_SCHEMA: &str = "CREATE VIEW circlestore__touch AS SELECT 1; DROP VIEW circlestore__touch";
 
@@ -30,9 +35,11 @@ pub(super) struct Twins {
 #[derive(Clone, Copy)]
 pub(super) enum Whose {
     Circle(CircleId),
+    All,
     AllBut(CircleId),
     /// The circles that are loading.
     Loading,
+    LoadingBut(CircleId),
     NotLoading,
 }
 
@@ -42,12 +49,18 @@ impl Twins {
     }
 
     /// The text after FROM.
-    fn rows(&self, place: Place, whose: Whose) -> String {
+    pub(super) fn rows(&self, place: Place, whose: Whose) -> String {
         let (name, audience) = (self.name(place), &self.audience);
         match whose {
             Whose::Circle(_) => format!("{name} WHERE {audience} = ?1"),
+            Whose::All => name,
             Whose::AllBut(_) => format!("{name} WHERE {audience} < ?1 OR {audience} > ?1"),
             Whose::Loading => format!("{name} WHERE {audience} IN (SELECT circle FROM circlestore__aside)"),
+            Whose::LoadingBut(_) => {
+                format!(
+                    "{name} WHERE {audience} IN (SELECT circle FROM circlestore__aside WHERE circle != ?1)"
+                )
+            }
             Whose::NotLoading => {
                 format!("{name} WHERE {audience} NOT IN (SELECT circle FROM circlestore__aside)")
             }
@@ -61,10 +74,12 @@ impl Twins {
 }
 
 impl Whose {
-    fn params(self) -> impl Iterator<Item = Value> + Clone {
+    pub(super) fn params(self) -> impl Iterator<Item = Value> + Clone {
         match self {
-            Self::Circle(circle) | Self::AllBut(circle) => Some(circle.to_string().into()).into_iter(),
-            Self::Loading | Self::NotLoading => None.into_iter(),
+            Self::Circle(circle) | Self::AllBut(circle) | Self::LoadingBut(circle) => {
+                Some(circle.to_string().into()).into_iter()
+            }
+            Self::All | Self::Loading | Self::NotLoading => None.into_iter(),
         }
     }
 }
@@ -91,6 +106,10 @@ impl Rows {
         tables.chain([conflicts]).collect()
     }
 
+    pub(super) fn twins_of(&self, table: TableId) -> Result<Twins> {
+        self.all_twins().into_iter().find(|it| it.table == Some(table)).ok_or(Error::Damaged("schema"))
+    }
+
     /// Stops counting at `limit`.
     pub(super) fn count(&self, twins: &Twins, place: Place, whose: Whose, limit: i64) -> Result<i64> {
         let sql = format!("SELECT count(*) FROM (SELECT 1 FROM {} LIMIT ?)", twins.rows(place, whose));
@@ -103,6 +122,32 @@ impl Rows {
         let (to, rows) = (twins.name(to), twins.rows(from, whose));
         let sql = format!("INSERT OR ABORT INTO {to} ({columns}) SELECT {columns} FROM {rows}");
         Ok(self.tables(from).execute(&sql, whose.params()).map(drop)?)
+    }
+
+    /// One step in copying a table's shown rows to its twin, or a loading circle's rows the other way.
+    pub(super) fn copy_some(
+        &self,
+        id: TableId,
+        loading: Option<CircleId>,
+        progress: Progress,
+    ) -> Result<Progress> {
+        let (connection, table, twins) = (&self.connection, &self.catalog.schema[id], self.twins_of(id)?);
+        let mut terms = Term::all_of(connection, &table.name, true)?;
+        terms.retain(|term| loading.is_none() || quote(&term.column) != twins.audience);
+        let (rows, to) = match loading {
+            Some(circle) => (format!("{} WHERE {} = '{circle}'", twins.aside, twins.audience), &twins.shown),
+            None => (format!("{} WHERE true", quote(&twins.shown)), &twins.aside),
+        };
+        // Each row may also dirty a page of every index.
+        let mut select =
+            connection.prepare_cached("SELECT count(*) FROM pragma_index_list(?) WHERE origin != 'pk'")?;
+        let pages = (PAGE_BYTES * select.query_row([to], |row| row.get::<_, i64>(0))?).to_string();
+        let stored = table.columns.iter().filter(|column| !column.generated);
+        let bytes =
+            stored.map(|column| format!("octet_length({})", quote(&column.name))).chain([pages]).collect();
+        // A mirror has some of the rows already.
+        let copy = format!("INSERT OR IGNORE INTO {} ({1}) SELECT {1}", quote(to), twins.stored);
+        Walk { tables: self.tables(Place::Shown), rows, terms: &terms, bytes }.advance(progress, &copy)
     }
 
     pub(super) fn delete(&self, twins: &Twins, place: Place, whose: Whose) -> Result<()> {
@@ -152,18 +197,21 @@ impl Rows {
             let found = aside.iter().find(|(other, _)| *other == twin).filter(|_| shown.len() == aside.len());
             roots.extend([(name.clone(), found.ok_or(Error::Damaged("schema"))?.1), (twin, *root)]);
         }
+        self.set_root_pages(&roots)
+    }
+
+    pub(super) fn set_root_pages(&mut self, roots: &[(String, i64)]) -> Result<()> {
         let update = "UPDATE sqlite_schema SET rootpage = ?2 WHERE name = ?1 AND type IN ('table', 'index')";
         self.edit_schema(|connection| {
             roots.iter().try_for_each(|(name, root)| connection.execute(update, (name, root)).map(drop))
         })
     }
 
-    /// Lets `edit` write to SQLite's own schema table.
+    /// Lets `edit` write to SQLite's own schema table. The catalog stays as it is.
     pub(super) fn edit_schema(
         &mut self,
         edit: impl FnOnce(&Connection) -> rusqlite::Result<()>,
     ) -> Result<()> {
-        self.schema_version = None;
         self.connection.execute_batch(TOUCH_SCHEMA)?;
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
         let edited = self
@@ -178,7 +226,7 @@ impl Rows {
         Ok(self.connection.execute_batch(TOUCH_SCHEMA)?)
     }
 
-    fn root_pages(&self, table: &str) -> Result<Vec<(String, i64)>> {
+    pub(super) fn root_pages(&self, table: &str) -> Result<Vec<(String, i64)>> {
         let select =
             "SELECT name, rootpage FROM sqlite_schema WHERE tbl_name = ? AND type IN ('table', 'index')";
         let mut select = self.connection.prepare(select)?;

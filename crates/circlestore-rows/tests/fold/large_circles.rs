@@ -1,7 +1,9 @@
 //! Showing and purging circles that are too large to copy under the write lock.
 
+use std::cell::Cell;
+
 use circlestore_protocol::{Audience, CircleId, Position};
-use circlestore_rows::ImportMode;
+use circlestore_rows::{Error, ImportMode};
 use rusqlite::Connection;
 
 use crate::{
@@ -95,11 +97,13 @@ impl Pair {
         while !self.joiner.rows.tidy().unwrap() {}
         assert_eq!(self.select_number("SELECT count(*) FROM circlestore_aside_1"), 0);
         assert_eq!(self.select_number("SELECT count(*) FROM circlestore__aside_conflicts"), 0);
+        assert_eq!((self.select_number(JUNK), self.joiner.integrity()), (0, "ok".into()));
     }
 }
 
 const SWAP_CLAIMS: &str = "UPDATE item SET claim = -claim WHERE id IN (99, 8999);
                            UPDATE item SET claim = 99 + 8999 + claim WHERE id IN (99, 8999)";
+const JUNK: &str = "SELECT count(*) FROM sqlite_schema WHERE name LIKE '%junk%'";
 const COUNT: &str = "SELECT count(*) FROM item";
 
 #[test]
@@ -144,7 +148,7 @@ fn a_mirror_follows_writes_migrations_joins_and_restarts_until_the_swap() {
     let mut pair = Pair::new([LARGE, LARGE, LARGE, 50]);
     [A, C].into_iter().for_each(|circle| pair.load(circle));
     let (root, mut steps) = (pair.root_page(), 0);
-    while !(0..8).any(|_| pair.joiner.rows.prepare_swap(A).unwrap()) || steps < 7 {
+    while !(0..32).any(|_| pair.joiner.rows.prepare_swap(A).unwrap()) || steps < 7 {
         steps += 1;
         pair.joiner.rows.commit().unwrap();
         pair.joiner.rows = pair.bystander().rows;
@@ -207,17 +211,55 @@ fn purging_a_large_circle_keeps_the_others_shown_and_aside() {
 }
 
 #[test]
-fn the_old_table_is_freed_in_steps_and_can_serve_the_next_circle_meanwhile() {
-    let mut pair = Pair::new([5, LARGE, LARGE, LARGE]);
-    for circle in [A, C] {
-        pair.load(circle);
-        while !pair.joiner.rows.prepare_swap(circle).unwrap() {}
-        pair.show(circle);
-        assert!(!pair.joiner.rows.tidy().unwrap());
-        assert!(pair.select_number("SELECT count(*) FROM circlestore_aside_1") > LARGE as i64 / 2);
-        pair.write(SWAP_CLAIMS);
-        pair.write(&format!("DELETE FROM parent WHERE id = {}", pair.log.len()));
-        pair.assert_shows_exactly_its_circles();
+fn the_old_table_can_serve_the_next_circle_until_it_is_freed() {
+    for is_freeing in [false, true] {
+        let mut pair = Pair::new([5, LARGE, LARGE, LARGE]);
+        for circle in [A, C] {
+            pair.load(circle);
+            while !pair.joiner.rows.prepare_swap(circle).unwrap() {}
+            pair.show(circle);
+            assert!(pair.select_number("SELECT count(*) FROM circlestore_aside_1") > LARGE as i64 / 2);
+            (0..2 * usize::from(is_freeing)).for_each(|_| assert!(!pair.joiner.rows.tidy().unwrap()));
+            pair.write(SWAP_CLAIMS);
+            pair.write(&format!("DELETE FROM parent WHERE id = {}", pair.log.len()));
+            pair.assert_shows_exactly_its_circles();
+        }
+        pair.assert_nothing_is_hidden();
     }
+}
+
+#[test]
+fn a_scrub_takes_what_is_left_of_the_old_table() {
+    let mut pair = Pair::new([5, LARGE, LARGE, 1]);
+    pair.load(A);
+    while !pair.joiner.rows.prepare_swap(A).unwrap() {}
+    pair.show(A);
+    assert!(!pair.joiner.rows.tidy().unwrap() && pair.select_number(JUNK) > 0);
+    pair.joiner.rows.scrub("item").unwrap();
+    assert_eq!(pair.select_number(JUNK), 0);
+    pair.assert_shows_exactly_its_circles();
+}
+
+#[test]
+fn copying_in_writes_only_the_circles_rows_and_can_be_given_up_half_way() {
+    let mut pair = Pair::new([4 * LARGE, LARGE, 5, 50]);
+    [A, C].into_iter().for_each(|circle| pair.load(circle));
+    pair.joiner.commit();
+    let (root, position, looks) = (pair.root_page(), pair.joiner.position, Cell::new(0));
+    let give_way = || if looks.replace(looks.get() + 1) == 3 { Err(Error::RolledBack) } else { Ok(()) };
+    assert!(pair.joiner.rows.swap_is_long(A).unwrap() && !pair.joiner.rows.swap_is_long(C).unwrap());
+    assert!(pair.joiner.rows.copy_in(A, position, &give_way).is_err());
+    pair.joiner.rows.rollback().unwrap();
+    pair.joiner.rows.begin().unwrap();
+    pair.assert_shows_exactly_its_circles();
+
+    let before = pair.select_number("SELECT total_changes()");
+    pair.joiner.rows.copy_in(A, position, &give_way).unwrap();
+    pair.show(A);
+    assert!(pair.select_number("SELECT total_changes()") - before < LARGE as i64 + 10);
+    assert_eq!(pair.root_page(), root);
+    pair.write(SWAP_CLAIMS);
+    pair.show(C);
+    pair.assert_shows_exactly_its_circles();
     pair.assert_nothing_is_hidden();
 }

@@ -14,6 +14,7 @@ mod circles;
 mod greeting;
 mod inbound;
 mod knowledge;
+mod long_swap;
 mod meter;
 mod numbers;
 mod outbound;
@@ -23,6 +24,7 @@ mod plan;
 mod replay;
 mod rosters;
 mod rotation;
+mod second_connection;
 mod session;
 mod verdicts;
 mod writes;
@@ -149,7 +151,7 @@ impl Syncer {
         }
         if !steps.is_empty() {
             for steps in inbound::in_transactions(inbound::verify(steps, &self.knowledge.rosters)?) {
-                self.transact(|batch| steps.into_iter().try_for_each(|step| batch.apply(step)))?;
+                self.apply(steps)?;
             }
         }
         farewell.map_or(Ok(()), |reason| self.take_leave(reason))
@@ -249,6 +251,23 @@ impl Syncer {
         // Whoever causes them can also make the device connect again.
         self.session.pipeline.holdups = ended.pipeline.holdups;
         ended
+    }
+
+    /// In one transaction, unless a circle turns out to need a long swap while it is level with the store.
+    fn apply(&mut self, steps: Vec<inbound::Step<inbound::Verified>>) -> Result<()> {
+        let mut steps = steps.into_iter();
+        while steps.len() > 0 {
+            self.transact(|batch| {
+                while batch.session.long_swaps.due.is_none()
+                    && let Some(step) = steps.next()
+                {
+                    batch.apply(step)?;
+                }
+                Ok(())
+            })?;
+            self.try_long_swap()?;
+        }
+        Ok(())
     }
 
     /// Reads back from disk what a failed transaction may have changed in memory.

@@ -86,10 +86,17 @@ impl Batch<'_> {
         let load =
             self.knowledge.held[&circle].load.as_ref().filter(|load| load.is_surveyed && !entries.is_empty());
         self.events.extend(load.map(|load| load.meter.event(circle.into())));
-        if through == cursor && self.database.rows.prepare_swap(circle)? {
-            return self.show(circle, cursor);
+        if through == cursor { self.show_or_prepare(circle) } else { Ok(()) }
+    }
+
+    fn show_or_prepare(&mut self, circle: CircleId) -> Result<()> {
+        if self.session.long_swaps.may_try(circle) && self.database.rows.swap_is_long(circle)? {
+            self.session.long_swaps.due = Some(circle);
+        } else if self.database.rows.prepare_swap(circle)? {
+            self.show(circle)?;
+        } else {
+            self.session.preparing.insert(circle);
         }
-        self.session.preparing.extend((through == cursor).then_some(circle));
         Ok(())
     }
 
@@ -124,7 +131,9 @@ impl Batch<'_> {
         Ok(None)
     }
 
-    fn show(&mut self, circle: CircleId, position: Position) -> Result<()> {
+    /// The circle has been folded as far as the data cursor.
+    pub(super) fn show(&mut self, circle: CircleId) -> Result<()> {
+        let position = self.database.progress.data.position;
         self.database.rows.swap_in(circle, position)?;
         self.knowledge.loading.remove(&circle);
         self.database.rows.track(circle.into(), position)?;

@@ -13,6 +13,7 @@ use super::{
     greeting::Cursors,
     inbound::{Action, Step, merge},
     knowledge::Knowledge,
+    long_swap::LongSwaps,
     pipeline::Pipeline,
 };
 use crate::{Result, Tampering};
@@ -46,6 +47,7 @@ pub(super) struct Session {
     pub head: Position,
     /// Circles that are level with the store, and being made ready for a short swap.
     pub preparing: BTreeSet<CircleId>,
+    pub long_swaps: LongSwaps,
     pub fetching: BTreeSet<CircleId>,
     private: Vec<Placed>,
     pings: u64,

@@ -91,11 +91,11 @@ impl Agency {
         self.open_again(to)
     }
 
-    /// The rows of one of the library's own tables.
-    pub fn count(&self, name: &str, table: &str) -> i64 {
+    /// Asks a device's database from outside the sandbox.
+    pub fn number(&self, name: &str, select: &str) -> i64 {
         let database =
             rusqlite::Connection::open(self.folder.path().join(name).join("circlestore.db")).unwrap();
-        database.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0)).unwrap()
+        database.query_row(select, [], |row| row.get(0)).unwrap()
     }
 
     pub fn team(&self, members: &[&Device]) -> CircleId {

@@ -48,7 +48,8 @@ fn the_ledger_and_the_records_of_lost_writes_level_off_whether_a_device_follows_
     }
     assert!(watch.count(|event| matches!(event, Event::Jumped { .. })) as i64 >= ROUNDS / 3);
     for name in ["ada", "Ben", "Cleo"] {
-        let kept = ["circlestore__lost", "circlestore__ledger"].map(|table| agency.count(name, table));
+        let kept = ["circlestore__lost", "circlestore__ledger"]
+            .map(|table| agency.number(name, &format!("SELECT count(*) FROM {table}")));
         assert!(kept[0] <= 8 * CLAIMS && kept[1] <= 8 * 3 * CLAIMS, "{name} keeps {kept:?}");
     }
     [&ben, &cleo, &agency.hire("Dan")].into_iter().for_each(|device| agency.assert_agrees(device));

@@ -4,6 +4,7 @@ mod agency;
 mod growth;
 mod live;
 mod long_jumps;
+mod long_swaps;
 mod progress;
 
 use agency::{Agency, Watch, run, sync};

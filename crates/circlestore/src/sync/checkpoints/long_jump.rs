@@ -55,11 +55,7 @@ impl Interruptions {
 impl Syncer {
     /// The longest jump to ask a relay for, if there is one.
     pub(in crate::sync) fn hop(&self) -> Option<u64> {
-        #[cfg(feature = "native")]
-        if self.device.0.folder.get().is_some() && self.interruptions.count < TRIES {
-            return None;
-        }
-        Some(self.rules.hop_writes)
+        (!self.has_second_connection() || self.interruptions.count >= TRIES).then_some(self.rules.hop_writes)
     }
 
     /// Hops are made on the second connection too, so that reads go on, and so does all else while their log is moved.
@@ -78,7 +74,8 @@ impl Syncer {
     }
 
     pub(super) fn try_long_jump(&mut self) -> Result<()> {
-        if self.jump_on_second_connection()? {
+        let gives_way = self.hop().is_none();
+        if self.transact_on_second_connection(gives_way, |batch| batch.import_step(Audience::Store))? {
             return Ok(());
         }
         self.recover()?;
@@ -89,25 +86,5 @@ impl Syncer {
         }
         self.session.over = true;
         self.transact(|batch| batch.drop_transfer(Audience::Store))
-    }
-
-    /// False if it gave way.
-    #[cfg(feature = "native")]
-    fn jump_on_second_connection(&mut self) -> Result<bool> {
-        self.ahead_of_disk = true;
-        let (device, gives_way) = (self.device.clone(), self.hop().is_none());
-        let outcome = device.write_on_second_connection(gives_way, |database, look_up| {
-            let mut batch =
-                crate::sync::Batch::new(&device, database, &mut self.knowledge, &mut self.session);
-            batch.look_up = Some(look_up);
-            batch.import_step(Audience::Store)?;
-            batch.finish(&mut self.has_traces)
-        })?;
-        outcome.map_or(Ok(false), |events| self.follow_commit(device.lock(), events).map(|()| true))
-    }
-
-    #[cfg(not(feature = "native"))]
-    fn jump_on_second_connection(&mut self) -> Result<bool> {
-        Ok(false)
     }
 }
