@@ -74,10 +74,11 @@ fn run_case(data: &Path, scratch: &Path, case: &str) -> Result {
     }?;
     let seconds = started.elapsed().as_secs_f64();
     while !device.transact(|device| Ok(device.rows.tidy()?))? {}
+    let tidying = started.elapsed().as_secs_f64() - seconds;
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("unknown").trim();
     assert_eq!(device.rows.recompute_digest(audience)?, device.rows.digest(audience)?);
-    println!("{seconds} longest lock {:.0?}, peak {peak}", device.longest);
+    println!("{seconds} then {tidying:.2} s to tidy, longest lock {:.0?}, peak {peak}", device.longest);
     Ok(())
 }
 
@@ -95,9 +96,10 @@ fn measure(data: &Path, scratch: &Path) -> Result {
     let (keeper, plain) = (data.join("keeper"), scratch.join("plain"));
     report("install", &|| Ok(vec![plain::install(&scratch.join("device"), &plain)?]))?;
     report("join", &|| Ok(plain::join(&scratch.join("device"), scratch)?.into()))?;
-    for case in ["purge", "join", "join another", "purge", "index the ledger"] {
-        report(case, &|| Ok(vec![]))?;
-    }
+    let alone = |cases: [&str; 2]| cases.into_iter().try_for_each(|case| report(case, &|| Ok(vec![])));
+    alone(["purge", "join"])?;
+    report("join another", &|| Ok(plain::join_another(&scratch.join("device"), scratch)?.into()))?;
+    alone(["purge", "index the ledger"])?;
     report("jump", &|| Ok(vec![plain::jump(&keeper, &plain)?]))
 }
 

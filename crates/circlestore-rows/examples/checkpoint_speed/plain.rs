@@ -67,6 +67,21 @@ pub fn join(source: &Path, folder: &Path) -> Result<[Duration; 2]> {
     Ok([insert("bare", "")?, insert("indexed", "CREATE INDEX by_visit ON note (visit)")?])
 }
 
+/// Inserts a second circle's notes among those of [`join`]: at once, and in transactions as short as an import's. No
+/// design that loads in place could beat the second.
+pub fn join_another(source: &Path, folder: &Path) -> Result<[Duration; 2]> {
+    let sql = "SELECT * FROM note WHERE circle = (SELECT max(circle) FROM note) ORDER BY id";
+    let notes = select(&connect(source)?, sql)?;
+    let insert = |name, step: usize| {
+        std::fs::copy(folder.join("indexed"), folder.join(name))?;
+        let target = connect(&folder.join(name))?;
+        target.pragma_update(None, "wal_autocheckpoint", 16_000)?;
+        let insert = |rows| timed(&target, || run(&target, "INSERT INTO note VALUES (?, ?, ?, ?, ?)", rows));
+        notes.chunks(step).map(insert).sum::<Result<_>>()
+    };
+    Ok([insert("at-once", notes.len())?, insert("in-steps", 2048)?])
+}
+
 /// Writes the visits that differ, in key order. An index is touched only where its columns changed.
 pub fn jump(source: &Path, target: &Path) -> Result<Duration> {
     let (reader, target) = (connect(source)?, (connect(target)?, target));

@@ -127,21 +127,24 @@ impl Bench<'_> {
         let history = self.occasions(self.settings.past.busiest_circle_writes, Some((Class::Circle, 0)));
         self.write(&history, STEP)?;
         let busiest = self.founder.directory().circles[0];
-        self.time_join("join", busiest, floor, &LINKS)?;
+        self.time_join(busiest, floor, &LINKS.map(|link| ("join", link, true)))?;
         eprintln!("join beside a circle as large");
-        self.copy("copy", "nurse")?;
-        let twin = self.copy_notes(busiest)?;
-        self.time_join("beside", twin, floor, &[""])
+        let twin = self.copy_notes(busiest, 1)?;
+        self.time_join(twin, floor, &[("beside", "", true)])?;
+        eprintln!("join beside ten times as many notes");
+        let fifth = self.copy_notes(busiest, 5)?;
+        self.time_join(fifth, floor, &[("dwarfed_writing", "", true), ("dwarfed", "", false)])
     }
 
-    fn time_join(&mut self, case: &str, circle: CircleId, floor: &Floor, links: &[&str]) -> Result<()> {
-        let other = self.founder.directory().circles[1];
+    /// Each case has a name, a link, and whether the app writes meanwhile. The nurse keeps the circle afterwards.
+    fn time_join(&mut self, circle: CircleId, floor: &Floor, cases: &[(&str, &str, bool)]) -> Result<()> {
         let (plain, rows) = floor.level_with(&self.member, circle.into())?;
-        self.note(format!("{case}_rows"), rows as f64);
         self.measure("", "nurse", Job::Sync, None)?;
         self.member.add_members(circle, &self.founder.directory().user_ids(&[NURSE]), false)?;
         self.member.sync(PATIENCE)?;
-        for link in links {
+        for &(case, link, writes) in cases {
+            self.note(format!("{case}_{link}rows"), rows as f64);
+            let other = writes.then_some(self.founder.directory().circles[1]);
             self.copy("nurse", "copy")?;
             let (keeper, done) = (self.keeper.clone(), AtomicBool::new(false));
             std::thread::scope(|scope| {
@@ -152,17 +155,17 @@ impl Bench<'_> {
             })?;
             self.compare("copy", circle.into())?;
         }
-        Ok(())
+        self.copy("copy", "nurse").map(drop)
     }
 
-    /// A new circle of the member's, with the same notes as `from`.
-    fn copy_notes(&self, from: CircleId) -> Result<CircleId> {
+    /// A new circle of the member's, with one in `every` of the notes of `from`.
+    fn copy_notes(&self, from: CircleId, every: i64) -> Result<CircleId> {
         let circle = self.member.create_circle("Twin")?;
-        let copy = "INSERT INTO note SELECT ?2, id, visit, body, written_at FROM note WHERE circle = ?1
+        let copy = "INSERT INTO note SELECT ?2, id, visit, body, written_at FROM note WHERE circle = ?1 AND length(body) % ?3 = 0
                     AND id > (SELECT coalesce(max(id), '') FROM note WHERE circle = ?2) ORDER BY id LIMIT 1000";
         while self
             .member
-            .execute(copy, &[from.to_string().into(), circle.to_string().into()])?
+            .execute(copy, &[from.to_string().into(), circle.to_string().into(), every.into()])?
             .write
             .is_some()
         {

@@ -30,8 +30,9 @@ pub enum Job {
     Sync,
     /// The same, while the app reads all the time, and makes up to so many writes from the middle of the jump on.
     Busy { writes: u32 },
-    /// From hearing of a circle to showing it, while the app writes to the store and to another circle.
-    Join { circle: CircleId, other: CircleId },
+    /// From hearing of a circle to showing it, while the app writes to the store and to another circle. With no other,
+    /// it reads instead.
+    Join { circle: CircleId, other: Option<CircleId> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,7 +134,7 @@ fn waits(commits: &Latency) -> [(&'static str, f64); 2] {
     [("commit_p99_ms", commits.quantile_ms(0.99)), ("commit_longest_ms", commits.quantile_ms(1.0))]
 }
 
-fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
+fn join(device: &Device, circle: CircleId, other: Option<CircleId>) -> Result<Timing> {
     let (heard, me) = (Arc::new(Mutex::new(Heard::default())), device.id());
     let listener = heard.clone();
     let _subscription = device.subscribe(move |event| {
@@ -152,12 +153,14 @@ fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
         }
     });
     let _following = device.follow();
-    let (mut commits, deadline) = (Latency::default(), PATIENCE.map(|patience| Instant::now() + patience));
-    for audience in
-        [Audience::Store, other.into()].into_iter().cycle().take_while(|_| heard.lock().ready.is_none())
-    {
+    let (mut waited, deadline) = (Latency::default(), PATIENCE.map(|patience| Instant::now() + patience));
+    let mut audiences = other.into_iter().flat_map(|other| [Audience::Store, other.into()]).cycle();
+    while heard.lock().ready.is_none() {
         ensure!(Some(Instant::now()) < deadline, "the circle does not appear");
-        timed(&mut commits, || device.execute(TASK, &[audience.to_string().into()]))?;
+        match audiences.next() {
+            Some(audience) => timed(&mut waited, || device.execute(TASK, &[audience.to_string().into()]))?,
+            None => timed(&mut waited, || device.query("SELECT * FROM note LIMIT 20", &[]))?,
+        }
         std::thread::sleep(BETWEEN_COMMITS);
     }
     device.sync(PATIENCE)?;
@@ -165,6 +168,8 @@ fn join(device: &Device, circle: CircleId, other: CircleId) -> Result<Timing> {
     let loading =
         heard.ready.zip(heard.began).map(|(ready, began)| ready - began).context("it was there already")?;
     let traffic = [("writes_saved", heard.saved.into()), ("writes_arrived", heard.arrived.into())];
-    let meanwhile = waits(&commits).into_iter().chain(traffic).map(|(name, it)| (name.into(), it)).collect();
+    let reads = [("read_p99_ms", waited.quantile_ms(0.99)), ("read_longest_ms", waited.quantile_ms(1.0))];
+    let waits = if other.is_some() { waits(&waited) } else { reads };
+    let meanwhile = waits.into_iter().chain(traffic).map(|(name, it)| (name.into(), it)).collect();
     Ok(Timing { seconds: loading.as_secs_f64(), meanwhile, ..Timing::default() })
 }
