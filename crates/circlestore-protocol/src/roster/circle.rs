@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Record, Span, StoreRoster};
 use crate::{Change, Denial, DeviceId, Position, Rejection, Role, Sealed, UserId, denial::require};
 
-/// One user's history in a circle.
+/// One user's history in a circle. A relay holds one for each who was ever a member, so none has room to spare.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Membership {
     /// Each stay, as the circle's own changes tell it.
@@ -17,7 +17,7 @@ struct Membership {
     read_only: Vec<Span>,
     /// The latest removal by each device, even of a user who was not in: it supersedes adds that had not seen it.
     /// Taking away the right to write counts as one.
-    removals: BTreeMap<DeviceId, Position>,
+    removals: Vec<(DeviceId, Position)>,
 }
 
 impl Membership {
@@ -31,6 +31,12 @@ impl Membership {
             false if self.is_read_only(position) => Role::ReadOnly,
             false => Role::Member,
         }
+    }
+
+    fn note_removal(&mut self, remover: DeviceId, position: Position) {
+        self.removals.retain(|(earlier, _)| *earlier != remover);
+        self.removals.reserve_exact(1);
+        self.removals.push((remover, position));
     }
 
     fn end_read_only(&mut self, position: Position) {
@@ -145,7 +151,7 @@ impl CircleRoster {
                 require(role_since(*decided_at)? == Role::Manager, Rejection::NotPermitted)?;
                 require(*role != Role::ReadOnly || !users.contains(&actor), Rejection::NotPermitted)?;
                 require(users.iter().all(|user| store.has_user(*user, position)), Rejection::UnknownUser)?;
-                let unseen = |(remover, at): (&DeviceId, &Position)| *remover != author && at > decided_at;
+                let unseen = |(remover, at): &(DeviceId, Position)| *remover != author && at > decided_at;
                 let mut removals =
                     users.iter().filter_map(|user| self.members.get(user)).flat_map(|it| &it.removals);
                 require(!removals.any(unseen), Rejection::Superseded)
@@ -193,6 +199,7 @@ impl CircleRoster {
     fn admit(&mut self, user: UserId, role: Role, author: DeviceId, position: Position) {
         let membership = self.members.entry(user).or_default();
         let is_new = membership.stays.last().is_none_or(|stay| stay.until.is_some());
+        membership.stays.reserve_exact(is_new.into());
         membership.stays.extend(is_new.then(|| Span::starting(position)));
         if role != Role::ReadOnly {
             membership.manager |= role == Role::Manager;
@@ -201,7 +208,7 @@ impl CircleRoster {
             membership.manager = false;
             membership.read_only.push(Span::starting(position));
             if !is_new {
-                membership.removals.insert(author, position);
+                membership.note_removal(author, position);
                 // The user's writes that are under way will be shown as rejected, and must never be admitted.
                 self.record.epochs.close(position);
             }
@@ -212,7 +219,7 @@ impl CircleRoster {
         let membership = self.members.entry(user).or_default();
         membership.manager = false;
         membership.end_read_only(position);
-        membership.removals.insert(remover, position);
+        membership.note_removal(remover, position);
         if let Some(stay) = membership.stays.last_mut().filter(|stay| stay.until.is_none()) {
             stay.until = Some(position);
             self.record.epochs.close(position);
