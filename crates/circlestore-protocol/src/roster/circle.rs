@@ -86,6 +86,11 @@ impl CircleRoster {
         self.stays(user).iter().any(|stay| stay.until.is_some_and(|until| until > position))
     }
 
+    /// Every stay of anybody's.
+    pub(super) fn all_stays(&self) -> impl Iterator<Item = (UserId, Span)> {
+        self.members.iter().flat_map(|(user, membership)| membership.stays.iter().map(|stay| (*user, *stay)))
+    }
+
     pub(super) fn is_read_only(&self, user: UserId, position: Position) -> bool {
         self.members.get(&user).is_some_and(|membership| membership.is_read_only(position))
     }

@@ -1,9 +1,9 @@
 //! Every member device has its audience's newest key: the wraps that each change must bring to keep it so.
 
-use super::Rosters;
+use super::{CircleRoster, Rosters};
 use crate::{
-    Audience, Change, Denial, DeviceId, Epoch, Hash, Invitee, Position, PublicKeys, RosterChange, UserId,
-    Wrap, codec::digest, denial::require,
+    Audience, Change, CircleId, Denial, DeviceId, Epoch, Hash, Invitee, Position, PublicKeys, RosterChange,
+    UserId, Wrap, codec::digest, denial::require,
 };
 
 /// A wrap that a change must come with.
@@ -113,6 +113,27 @@ impl Rosters {
         let mut spare = self.recipients(audience, position);
         spare.retain(|recipient| later.binary_search(recipient).is_ok());
         Some((position, spare))
+    }
+
+    /// For each stay in a circle that ended after `after` and up to `through`: the change that began it and the last
+    /// opening in it, each with that user's devices.
+    pub fn leavers_wraps(
+        &self,
+        circle: CircleId,
+        after: Position,
+        through: Position,
+    ) -> Vec<(Position, Vec<DeviceId>)> {
+        let mut wraps = Vec::new();
+        for (user, stay) in self.circle(circle).into_iter().flat_map(CircleRoster::all_stays) {
+            let Some(until) = stay.until.filter(|until| after < *until && *until <= through) else {
+                continue;
+            };
+            let last = self.epochs(circle.into()).and_then(|epochs| epochs.newest_at(until));
+            let opened = last.map(|(_, epoch)| epoch.span.from).filter(|opened| *opened > stay.from);
+            let devices = self.store.user(user).map(|user| user.holders.clone()).unwrap_or_default();
+            wraps.extend([stay.from].into_iter().chain(opened).map(|position| (position, devices.clone())));
+        }
+        wraps
     }
 
     /// The newest key of the store and of each of a user's circles, for one new holder.

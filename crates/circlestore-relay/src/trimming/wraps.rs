@@ -2,9 +2,10 @@
 //!
 //! Every opening wraps its key for every member, so wraps would grow as devices times rotations. One can go once its
 //! recipient has the next epoch's, and that is under the store's floor. A device that stayed away for so long then
-//! gets the older keys as a newcomer does. One that has left keeps its last wrap, for the verdicts on its own writes.
+//! gets the older keys as a newcomer does. One that has left keeps its last wrap, for the verdicts on its own writes,
+//! until the circle is trimmed past its leaving and it could fetch none of them.
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, DeviceId, Position};
 
 use super::Floors;
 use crate::{Unserved, log::Log};
@@ -13,7 +14,19 @@ use crate::{Unserved, log::Log};
 const AT_ONCE: usize = 1000;
 
 pub(super) async fn sweep_wraps(log: &Log, floors: &Floors) -> Result<(), Unserved> {
-    let (site, after, through) = (&log.site, floors.wraps_swept, floors.trimmed(Audience::Store));
+    sweep_superseded(log, floors).await?;
+    for (audience, floor) in floors.audiences.iter().filter(|(_, floor)| floor.swept < floor.trimmed) {
+        let Some(circle) = audience.circle() else { continue };
+        let leavers = log.view().state.rosters().leavers_wraps(circle, floor.swept, floor.trimmed);
+        for (position, recipients) in leavers {
+            drop_wraps(log, position, &recipients).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn sweep_superseded(log: &Log, floors: &Floors) -> Result<(), Unserved> {
+    let (after, through) = (floors.wraps_swept, floors.trimmed(Audience::Store));
     if after >= through {
         return Ok(());
     }
@@ -21,9 +34,14 @@ pub(super) async fn sweep_wraps(log: &Log, floors: &Floors) -> Result<(), Unserv
     for (audience, epoch) in superseded {
         let spare = log.view().state.rosters().spare_wraps(audience, epoch);
         let Some((position, recipients)) = spare else { continue };
-        for recipients in recipients.chunks(AT_ONCE) {
-            site.engine.drop_wraps(log.id, position, recipients).await?;
-        }
+        drop_wraps(log, position, &recipients).await?;
+    }
+    Ok(())
+}
+
+async fn drop_wraps(log: &Log, position: Position, recipients: &[DeviceId]) -> Result<(), Unserved> {
+    for recipients in recipients.chunks(AT_ONCE) {
+        log.site.engine.drop_wraps(log.id, position, recipients).await?;
     }
     Ok(())
 }

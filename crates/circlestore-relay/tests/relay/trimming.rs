@@ -342,3 +342,28 @@ fn a_wrap_goes_once_the_next_epochs_is_under_the_floor_and_a_leaver_keeps_its_la
     assert_eq!(epochs_of(&world, cy, ward), [0, 3], "the wrap that added it, and its last");
     assert_eq!(epochs_of(&world, ADA, STORE), [3, 4]);
 }
+
+#[test]
+fn a_leavers_wraps_go_once_the_circle_is_trimmed_past_its_leaving() {
+    let (mut world, bob, cy, circle) = World::with_circle(eager());
+    let (store, ward) = (world.devices[ADA].0.store(), Audience::from(circle));
+    let wraps_of = |world: &World, who: usize| {
+        let filings = world.engine.filings(store);
+        let wraps = filings.iter().flat_map(|filing| filing.wraps_for(world.devices[who].0.id()));
+        wraps.filter(|it| it.wrap.audience == ward).count()
+    };
+    for _ in 0..5 {
+        world.open(bob, ward);
+        world.write(bob, &[ward]);
+        world.remove(bob, circle, cy);
+        world.open(bob, ward);
+        assert_eq!(wraps_of(&world, cy), 2);
+        for (publisher, audience) in [(bob, ward), (ADA, STORE)] {
+            world.write(publisher, &[audience]);
+            world.base(publisher, audience);
+        }
+        world.outlive_retention();
+        assert_eq!((wraps_of(&world, bob), wraps_of(&world, cy)), (1, 0));
+        world.add(bob, circle, cy);
+    }
+}
