@@ -1,11 +1,12 @@
 //! `sync --follow`: one line for each event, until a signal or a revocation.
 
 use std::{
+    collections::BTreeMap,
     sync::mpsc::{self, Receiver},
     time::Duration,
 };
 
-use circlestore::{AudienceState, Device, Error, Event, Following, ItemState};
+use circlestore::{Audience, AudienceState, Device, Error, Event, Following, ItemState};
 use serde_json::json;
 
 use crate::{
@@ -13,12 +14,14 @@ use crate::{
     advice::advice,
     circle::Names,
     output::{counted, printable, to_stderr},
+    progress,
     signals::Stop,
     sync,
 };
 
 /// Syncing never waits for a reader of the lines: with this many unread, further events are not printed.
 const UNREAD_EVENTS: usize = 65_536;
+const LINES_A_LOAD: f64 = 5.0;
 
 /// What is worth a line.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,7 +39,8 @@ pub fn run(device: &Device, timeout: Option<Duration>, detail: Detail, output: O
             let _ = sender.try_send(event.clone());
         }
     });
-    let mut printer = Printer { device, output, names: Names::of(device)?, trouble: None };
+    let mut printer =
+        Printer { device, output, names: Names::of(device)?, trouble: None, loads: BTreeMap::new() };
 
     let following = device.follow();
     let has_ended = printer.print_until(&events, &following, &mut stop)?;
@@ -60,6 +64,8 @@ struct Printer<'a> {
     names: Names,
     /// Why the device is not connected, so that each retry does not say it again.
     trouble: Option<(&'static str, String)>,
+    /// The step of each load that was last printed.
+    loads: BTreeMap<Audience, f64>,
 }
 
 impl Printer<'_> {
@@ -88,6 +94,12 @@ impl Printer<'_> {
             Event::Disconnected(error) => {
                 let before = self.trouble.replace((error.name(), error.to_string()));
                 if before.is_some_and(|(name, _)| name == error.name()) {
+                    return Ok(());
+                }
+            }
+            Event::Loading { audience, share, .. } if !self.output.json => {
+                let step = (share * LINES_A_LOAD).floor();
+                if self.loads.insert(*audience, step) == Some(step) {
                     return Ok(());
                 }
             }
@@ -126,6 +138,10 @@ impl Printer<'_> {
                 format!("The circle {} is ready.", self.names.get((*id).into()))
             }
             Event::Circle { id, .. } => format!("The circle {} is loading.", self.names.get((*id).into())),
+            Event::Loading { audience, bytes, total_bytes, rows, share } => {
+                let loaded = progress::loaded(&self.names, *audience, (*bytes, *total_bytes), *rows);
+                format!("Loading {loaded}, {:.0}%.", share * 100.0)
+            }
             Event::Published { audience, through, is_base, bytes } => format!(
                 "Published a {} of {} at position {through}, {}.",
                 if *is_base { "base" } else { "tier" },

@@ -2,6 +2,7 @@
 
 use std::{
     sync::{
+        Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
         mpsc::{self, RecvTimeoutError},
     },
@@ -10,6 +11,8 @@ use std::{
 
 use circlestore::{Audience, Device, Event, ItemState};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
+
+use crate::circle::Names;
 
 /// Work that ends sooner shows nothing.
 const QUIET: Duration = Duration::from_millis(300);
@@ -24,7 +27,8 @@ pub fn sync(device: &Device, timeout: Option<Duration>) -> circlestore::Result<(
         return device.sync(timeout);
     }
     let bar = ProgressBar::hidden().with_message("waiting for a relay").with_style(style(WAITING));
-    let meter = Meter { bar: bar.clone(), to_send: device.status()?.pending as u64, sent: AtomicU64::new(0) };
+    let (to_send, names) = (device.status()?.pending as u64, Names::of(device).unwrap_or_default().into());
+    let meter = Meter { device: device.clone(), names, bar: bar.clone(), to_send, sent: AtomicU64::new(0) };
     let _subscription = device.subscribe(move |event| meter.note(event));
 
     let (working, done) = mpsc::channel::<()>();
@@ -43,7 +47,16 @@ pub fn sync(device: &Device, timeout: Option<Duration>) -> circlestore::Result<(
     })
 }
 
+/// How much of an audience has come.
+pub fn loaded(names: &Names, audience: Audience, (bytes, total_bytes): (u64, u64), rows: u64) -> String {
+    let what =
+        audience.circle().map_or("the store".into(), |_| format!("the circle {}", names.get(audience)));
+    format!("{what}: {} of {}, {} rows", DecimalBytes(bytes), DecimalBytes(total_bytes), HumanCount(rows))
+}
+
 struct Meter {
+    device: Device,
+    names: Mutex<Names>,
     bar: ProgressBar,
     to_send: u64,
     sent: AtomicU64,
@@ -60,17 +73,23 @@ impl Meter {
             {
                 self.show("catching up", position.0, head.0);
             }
+            // Without its name, a circle is shown by its id.
+            Event::Circle { .. } => _ = self.names().learn(&self.device),
             Event::Loading { audience, bytes, total_bytes, rows, share } => {
-                let what = if audience == Audience::Store { "the store" } else { "a circle" };
-                let (bytes, total_bytes, rows) =
-                    (DecimalBytes(bytes), DecimalBytes(total_bytes), HumanCount(rows));
                 self.bar.set_style(style(LOADING));
-                self.bar.set_message(format!("loading {what}: {bytes} of {total_bytes}, {rows} rows"));
+                self.bar.set_message(format!(
+                    "loading {}",
+                    loaded(&self.names(), audience, (bytes, total_bytes), rows)
+                ));
                 self.bar.set_length(1000);
                 self.bar.set_position((share * 1000.0) as u64);
             }
             _ => {}
         }
+    }
+
+    fn names(&self) -> MutexGuard<'_, Names> {
+        self.names.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn show(&self, what: &'static str, done: u64, all: u64) {

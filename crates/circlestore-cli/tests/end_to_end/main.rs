@@ -6,6 +6,7 @@ mod rig;
 mod at_rest;
 mod audits;
 mod bad_input;
+mod catching_up;
 mod chinook;
 mod connecting;
 mod demo;

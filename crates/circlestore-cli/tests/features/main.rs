@@ -17,7 +17,7 @@ mod race;
 mod relays;
 
 use relays::Relays;
-use rig::{Guide, Site};
+use rig::{Guide, Site, keeping};
 
 macro_rules! guides {
     ($($name:literal),*) => { [$(($name, Guide(include_str!(concat!("../../../../docs/", $name, ".md"))))),*] };
@@ -28,6 +28,12 @@ macro_rules! guides {
 fn every_feature_works_on_a_cluster() {
     let relays = Relays::given_or_started();
     race::migrations_race_offline_writes(&relays);
+    for story in [
+        keeping::those_who_were_away_load_checkpoints_and_are_told_how_far_they_are,
+        keeping::a_follower_in_the_background_hears_nothing_until_it_writes,
+    ] {
+        story(&relays.found(&Site::new(), keeping::SCHEMA));
+    }
     let guides = guides![
         "live-queries",
         "merge-rules",

@@ -8,6 +8,7 @@
 
 mod device;
 mod guide;
+pub mod keeping;
 mod process;
 mod relay;
 
