@@ -248,3 +248,24 @@ impl Database {
         self.outbox.dependencies = None;
     }
 }
+
+#[cfg(all(test, feature = "native"))]
+mod tests {
+    use super::*;
+    use crate::SystemEntropy;
+
+    #[test]
+    fn applied_items_level_off_and_lost_ones_stay() {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        let mut database = Database::open(connection, std::sync::Arc::new(SystemEntropy)).unwrap();
+        for number in 0..2 * APPLIED_KEPT {
+            let id = WriteId(number.to_le_bytes());
+            database.push(id, Task::Migrate(String::new()), "").unwrap();
+            database
+                .finish_item(id, if number < 7 { ItemState::Lost } else { ItemState::Applied }, None)
+                .unwrap();
+        }
+        let counts = "SELECT count(*) FROM circlestore_outbox GROUP BY state ORDER BY state";
+        assert_eq!(database.select(counts, [], |row| row.get::<_, i64>(0)).unwrap(), [APPLIED_KEPT, 7]);
+    }
+}

@@ -9,10 +9,12 @@ use circlestore::{
     Audience, CheckpointRules, CircleId, Device, Event, Invitation, NewStore, Options, Subscription, Value,
 };
 use circlestore_relay::{Config, Relay};
+use rusqlite::Connection;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 const SCHEMA: &str = include_str!("../../../../examples/larkspur/schema.sql");
+const DATABASE: &str = "circlestore.db";
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(120));
 
 pub struct Agency {
@@ -59,6 +61,14 @@ impl Agency {
         Device::prepare_join(&self.folder.path().join(name), &code, options(false)).unwrap()
     }
 
+    /// Another device of a user, which has not synced yet.
+    pub fn link(&self, device: &Device, name: &str) -> Device {
+        sync(device);
+        let code = device.link(Invitation::WEEK).unwrap().code;
+        sync(device);
+        Device::prepare_join(&self.folder.path().join(name), &code, options(false)).unwrap()
+    }
+
     pub fn hire(&self, name: &str) -> Device {
         let device = self.invite(name);
         sync(&device);
@@ -79,22 +89,19 @@ impl Agency {
         Device::open(&self.folder.path().join(name), options(false)).unwrap()
     }
 
-    /// A backup of a device that is not open.
-    pub fn copy(&self, name: &str, to: &str) -> Device {
-        let copy = self.folder.path().join(to);
-        std::fs::create_dir(&copy).unwrap();
-        for file in std::fs::read_dir(self.folder.path().join(name)).unwrap().map(Result::unwrap) {
-            if file.file_type().unwrap().is_file() {
-                std::fs::copy(file.path(), copy.join(file.file_name())).unwrap();
-            }
+    /// Makes copies of a device's folder as of its latest commit, which is what a crash would leave.
+    pub fn copier(&self, name: &str) -> impl Fn(&str) + Send + Sync + use<> {
+        let (root, file) = (self.folder.path().to_owned(), self.folder.path().join(name).join(DATABASE));
+        move |to| {
+            std::fs::create_dir(root.join(to)).unwrap();
+            let copy = root.join(to).join(DATABASE);
+            Connection::open(&file).unwrap().execute("VACUUM INTO ?", [copy.to_str()]).unwrap();
         }
-        self.open_again(to)
     }
 
     /// Asks a device's database from outside the sandbox.
     pub fn number(&self, name: &str, select: &str) -> i64 {
-        let database =
-            rusqlite::Connection::open(self.folder.path().join(name).join("circlestore.db")).unwrap();
+        let database = Connection::open(self.folder.path().join(name).join(DATABASE)).unwrap();
         database.query_row(select, [], |row| row.get(0)).unwrap()
     }
 

@@ -60,11 +60,11 @@ fn the_ledger_and_the_records_of_lost_writes_level_off_whether_a_device_follows_
 }
 
 /// Ben's claim is in the log, and a copy of his device that has not heard so has queued an edit of the claimed row.
-fn edit_of_a_saved_claim(agency: &Agency, ben: Device) -> (Device, [WriteId; 2]) {
-    let claim = run(&ben, CLAIM, &["his".into()]);
-    drop(ben);
-    let copy = agency.copy("Ben", "Copy");
-    sync(&agency.open_again("Ben"));
+fn edit_of_a_saved_claim(agency: &Agency, ben: &Device) -> (Device, [WriteId; 2]) {
+    let claim = run(ben, CLAIM, &["his".into()]);
+    agency.copier("Ben")("Copy");
+    sync(ben);
+    let copy = agency.open_again("Copy");
     let edit = run(&copy, "UPDATE patient SET name = 'Edited' WHERE id = 'his'", &[]);
     (copy, [claim, edit])
 }
@@ -75,7 +75,7 @@ fn an_edit_of_a_row_whose_claim_lost_beyond_recall_does_not_land_on_the_winners_
     let (ben, cleo) = (agency.hire("Ben"), agency.hire("Cleo"));
     run(&agency.ada, CLAIM, &["his".into()]);
     sync(&agency.ada);
-    let (ben, [claim, edit]) = edit_of_a_saved_claim(&agency, ben);
+    let (ben, [claim, edit]) = edit_of_a_saved_claim(&agency, &ben);
     let unrelated = run(&ben, CLAIM, &["other".into()]);
     (0..6).for_each(|_| churn(&agency, &cleo));
 
@@ -92,7 +92,7 @@ fn an_edit_of_a_row_whose_claim_lost_beyond_recall_does_not_land_on_the_winners_
 #[test]
 fn an_old_edit_of_a_row_whose_claim_is_known_to_have_applied_applies() {
     let agency = Agency::with_pragma(RECALL);
-    let (ben, writes) = edit_of_a_saved_claim(&agency, agency.hire("Ben"));
+    let (ben, writes) = edit_of_a_saved_claim(&agency, &agency.hire("Ben"));
     agency.admit(0..300);
 
     agency.assert_agrees(&ben);

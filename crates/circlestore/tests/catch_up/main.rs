@@ -6,6 +6,7 @@ mod live;
 mod long_jumps;
 mod long_swaps;
 mod progress;
+mod resuming;
 
 use agency::{Agency, Watch, run, sync};
 use circlestore::{Audience, Event, ItemState, Syncer};
