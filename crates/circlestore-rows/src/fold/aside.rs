@@ -171,6 +171,8 @@ impl Rows {
 
     /// Before its first write a circle has no rows for a death to reach, so it starts wherever it is wanted.
     fn take_replay(&mut self, circle: CircleId, start: Position) -> Result<Replay> {
+        // They do not follow the circle's own rows, which are about to change.
+        self.restore_indexes(Some(circle))?;
         let replay = match self.replays.0.remove(&circle) {
             Some(replay) => replay,
             None => Replay {

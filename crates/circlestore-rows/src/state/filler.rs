@@ -40,6 +40,24 @@ impl Filler {
         Ok(select.query_map([table.aside_name()], |row| row.get(0))?.collect::<Result<_, _>>()?)
     }
 
+    fn for_index(connection: &Connection, table: &Table, index: String) -> Result<Self> {
+        let terms = Term::all_of(connection, &index, false)?;
+        let column = |term: &Term| table.columns.iter().position(|it| it.name == term.column);
+        let text = |sql: &str| connection.query_row(sql, [&index], |row| row.get(0));
+        Ok(Self {
+            create: text("SELECT sql FROM sqlite_schema WHERE name = ?")?,
+            statistics: text("SELECT stat FROM sqlite_stat1 WHERE idx = ?").optional()?,
+            columns: terms.iter().map(column).collect::<Option<_>>().ok_or(Error::Damaged("schema"))?,
+            table: table.id,
+            terms,
+            index,
+        })
+    }
+
+    fn create_table(&self) -> String {
+        Term::create_table(&self.name(), &Term::numbered(&self.terms))
+    }
+
     fn name(&self) -> String {
         format!("circlestore__filler_{}", self.index)
     }
@@ -94,30 +112,27 @@ impl Filler {
 impl Rows {
     /// Drops one of the twin's indexes, and makes an empty filler in its place.
     pub(super) fn replace_by_filler(&mut self, table: &Table, index: String) -> Result<Filler> {
-        let terms = Term::all_of(&self.connection, &index, false)?;
-        let column = |term: &Term| table.columns.iter().position(|it| it.name == term.column);
-        let text = |sql: &str| self.connection.query_row(sql, [&index], |row| row.get(0));
-        let filler = Filler {
-            create: text("SELECT sql FROM sqlite_schema WHERE name = ?")?,
-            statistics: text("SELECT stat FROM sqlite_stat1 WHERE idx = ?").optional()?,
-            columns: terms.iter().map(column).collect::<Option<_>>().ok_or(Error::Damaged("schema"))?,
-            table: table.id,
-            terms,
-            index,
-        };
-        let create = Term::create_table(&filler.name(), &Term::numbered(&filler.terms));
-        self.connection.execute_batch(&format!("DROP INDEX {}; {create}", quote(&filler.index)))?;
+        let filler = Filler::for_index(&self.connection, table, index)?;
+        self.connection.execute_batch(&format!(
+            "DROP INDEX {}; {}",
+            quote(&filler.index),
+            filler.create_table()
+        ))?;
+        Ok(filler)
+    }
+
+    /// Makes one of the twin's indexes a filler, with the entries that it has.
+    pub(super) fn declare_filler(&mut self, table: &Table, index: String) -> Result<Filler> {
+        let filler = Filler::for_index(&self.connection, table, index)?;
+        self.connection.execute("DELETE FROM sqlite_stat1 WHERE idx = ?", [&filler.index])?;
+        self.redeclare(&filler.index, ["table", &filler.name(), &filler.name(), &filler.create_table()])?;
         Ok(filler)
     }
 
     /// Makes the filler the index. It must have just the entries of the twin's rows.
     pub(super) fn declare_index(&mut self, filler: &Filler) -> Result<()> {
         let twin = self.catalog.schema[filler.table].aside_name();
-        self.edit_schema(|connection| {
-            let declare =
-                "UPDATE sqlite_schema SET type = 'index', name = ?, tbl_name = ?, sql = ? WHERE name = ?";
-            connection.execute(declare, (&filler.index, &twin, &filler.create, filler.name())).map(drop)
-        })?;
+        self.redeclare(&filler.name(), ["index", &filler.index, &twin, &filler.create])?;
         self.restore_statistics(filler)
     }
 

@@ -97,9 +97,9 @@ impl Rows {
         let Some(layout) = layout else { return self.build(&create) };
         let [index_nulls, filler, fill] = layout.statements(&quote(&table));
         self.build(&index_nulls)?;
-        self.declare_filler(["table", FILLER, FILLER, &filler])?;
+        self.redeclare(FILLER, ["table", FILLER, FILLER, &filler])?;
         self.build(&fill)?;
-        self.declare_filler(["index", &name, &table, &create])
+        self.redeclare(FILLER, ["index", &name, &table, &create])
     }
 
     fn layout_of(&self, table: &str, index: &str) -> Result<Option<Layout>> {
@@ -116,13 +116,5 @@ impl Rows {
 
     fn build(&self, statement: &str) -> Result<()> {
         self.connection.execute_batch(statement).map_err(|error| refusal("an index", error))
-    }
-
-    /// Takes a row of SQLite's schema: its type, name, table and statement.
-    fn declare_filler(&mut self, [kind, name, table, create]: [&str; 4]) -> Result<()> {
-        let declare = "UPDATE sqlite_schema SET type = ?, name = ?, tbl_name = ?, sql = ? WHERE name = ?";
-        self.edit_schema(|connection| {
-            connection.execute(declare, [kind, name, table, create, FILLER]).map(drop)
-        })
     }
 }

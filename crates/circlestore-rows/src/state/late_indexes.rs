@@ -61,6 +61,10 @@ pub(crate) struct Sorter {
 type Entry = ([u8; 32], Box<[u8]>);
 
 impl Late {
+    fn new(filler: Filler) -> Self {
+        Self { filler, filled_through: None, entries: 0, is_filled: false, shown: Progress::Start }
+    }
+
     /// One circle's, or all.
     pub(super) fn all(connection: &Connection, circle: Option<CircleId>) -> Result<Vec<Self>> {
         let select =
@@ -86,14 +90,24 @@ impl Rows {
         }
         indexes.into_iter().try_for_each(|index| {
             let filler = self.replace_by_filler(table, index)?;
-            self.save_late(
-                circle,
-                &Late { filler, filled_through: None, entries: 0, is_filled: false, shown: Progress::Start },
-            )
+            self.save_late(circle, &Late::new(filler))
         })
     }
 
-    /// One step in building the indexes that the circle's import has left until now. True when there are none.
+    /// Makes them late again, with the circle's entries in place, for a mirror that begins after its import. The entries
+    /// of another loading circle would go stale, so it does nothing beside one.
+    pub(super) fn reopen_indexes(&mut self, circle: CircleId, id: TableId) -> Result<()> {
+        let catalog = self.catalog.clone();
+        if self.count(&self.twins_of(id)?, Place::Aside, Whose::LoadingBut(circle), 1)? > 0 {
+            return Ok(());
+        }
+        Filler::candidates(&self.connection, &catalog.schema[id])?.into_iter().try_for_each(|index| {
+            let filler = self.declare_filler(&catalog.schema[id], index)?;
+            self.save_late(circle, &Late { is_filled: true, ..Late::new(filler) })
+        })
+    }
+
+    /// One step in building the indexes that were left until late for the circle. True when there are none.
     pub(crate) fn build_late_indexes(&mut self, circle: CircleId, sorter: &mut Sorter) -> Result<bool> {
         let Some(mut late) = Late::all(&self.connection, Some(circle))?.pop() else { return Ok(true) };
         let (table, twins) = (late.filler.table, self.twins_of(late.filler.table)?);

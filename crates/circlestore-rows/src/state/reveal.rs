@@ -12,6 +12,7 @@
 use circlestore_protocol::{CircleId, Position};
 
 use super::{
+    late_indexes::Sorter,
     tables::Place,
     twins::{Twins, Whose},
     walk::Progress,
@@ -61,20 +62,17 @@ impl Rows {
     /// One bounded step towards a short [`swap_in`](Self::swap_in). True when there is nothing left to prepare.
     /// The log may go on between the steps, and after them. Tentative writes must be undone.
     pub fn prepare_swap(&mut self, circle: CircleId) -> Result<bool> {
-        for twins in self.large_on_both_sides(circle)? {
-            let own = self.count(&twins, Place::Aside, Whose::Circle(circle), MANY)?;
-            let limit = MIRRORED_PER_ROW * own;
-            if own == MANY || self.count(&twins, Place::Shown, Whose::All, limit)? < limit {
-                twins.table.map_or(Ok(()), |table| self.start_mirror(table))?;
-            }
+        // Its import has sorted all that there was to sort.
+        if !self.build_late_indexes(circle, &mut Sorter::default())? {
+            return Ok(false);
         }
-        for twins in self.all_twins() {
-            let Some(table) = twins.table else { continue };
-            if self.is_mirrored(Some(table))?
-                && self.has_many(&twins, circle)?
-                && !self.extend_mirror(table)?
+        for twins in self.large_on_both_sides(circle)? {
+            if let Some(table) = twins.table
+                && self.wants_mirror(&twins, circle)?
             {
-                return Ok(false);
+                self.start_mirror(table)?;
+                self.reopen_indexes(circle, table)?;
+                return self.extend_mirror(table);
             }
         }
         Ok(true)
@@ -178,8 +176,13 @@ impl Rows {
         Ok(delete.execute([circle.to_string()]).map(drop)?)
     }
 
-    fn has_many(&self, twins: &Twins, circle: CircleId) -> Result<bool> {
-        Ok(self.count(twins, Place::Aside, Whose::Circle(circle), FEW)? == FEW)
+    fn wants_mirror(&mut self, twins: &Twins, circle: CircleId) -> Result<bool> {
+        if self.is_mirrored(twins.table)? {
+            return Ok(true);
+        }
+        let own = self.count(twins, Place::Aside, Whose::Circle(circle), MANY)?;
+        let limit = MIRRORED_PER_ROW * own;
+        Ok(own == MANY || self.count(twins, Place::Shown, Whose::All, limit)? < limit)
     }
 
     /// The app's tables that have many rows of the circle's and many shown ones, and no mirror that is complete.
@@ -188,7 +191,7 @@ impl Rows {
         let mut large = Vec::new();
         for twins in self.all_twins() {
             if let Some(table) = twins.table
-                && self.has_many(&twins, circle)?
+                && self.count(&twins, Place::Aside, Whose::Circle(circle), FEW)? == FEW
                 && self.count(&twins, Place::Shown, Whose::All, FEW)? == FEW
                 && !self.mirror_progress(table)?.is_some_and(|progress| progress.is_complete())
             {

@@ -207,11 +207,14 @@ impl Rows {
         })
     }
 
+    /// Makes a b-tree another table or index. It takes a row of SQLite's schema: its type, name, table and statement.
+    pub(super) fn redeclare(&mut self, old: &str, [kind, name, table, create]: [&str; 4]) -> Result<()> {
+        let declare = "UPDATE sqlite_schema SET type = ?, name = ?, tbl_name = ?, sql = ? WHERE name = ?";
+        self.edit_schema(|connection| connection.execute(declare, [kind, name, table, create, old]).map(drop))
+    }
+
     /// Lets `edit` write to SQLite's own schema table. The catalog stays as it is.
-    pub(super) fn edit_schema(
-        &mut self,
-        edit: impl FnOnce(&Connection) -> rusqlite::Result<()>,
-    ) -> Result<()> {
+    fn edit_schema(&mut self, edit: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> Result<()> {
         self.connection.execute_batch(TOUCH_SCHEMA)?;
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
         let edited = self

@@ -196,3 +196,27 @@ fn a_half_made_mirror_survives_a_join_a_purge_and_a_jump() {
         assert_eq!(join.number("SELECT count(*) FROM item"), shown + LARGE as i64);
     }
 }
+
+#[test]
+fn a_mirror_that_begins_after_the_import_makes_them_late_again() {
+    let fillers = "SELECT count(*) FROM sqlite_schema WHERE name LIKE '%filler%'";
+    for is_written_to in [false, true] {
+        let (mut join, mut round) = (Join::beside(3 * LARGE, 0, 1), 0);
+        while join.step() != Step::Done {}
+        assert!(!join.joiner.rows.prepare_swap(A).unwrap() && join.number(fillers) > 0);
+        if is_written_to {
+            let entry =
+                join.member.write("UPDATE item SET name = 'changed' WHERE circle = $A AND weight = 1");
+            join.joiner.fold(&entry);
+            join.joiner.rows.fold_aside(A, join.joiner.position, &entry.seen_by(&[A])).unwrap();
+        }
+        while !(0..8).any(|_| join.joiner.rows.prepare_swap(A).unwrap()) {
+            round += 1;
+            join.disturb(round);
+            join.joiner.commit();
+        }
+        assert_eq!(join.number(fillers), 0);
+        join.finish();
+        join.joiner.assert_agrees(&join.member, SHOWN);
+    }
+}

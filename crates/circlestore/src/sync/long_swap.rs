@@ -11,7 +11,8 @@ use circlestore_protocol::CircleId;
 use super::Syncer;
 use crate::Result;
 
-const TRIES: u32 = 3;
+/// There is a rest between them, since writes tend to come in bursts.
+const TRIES: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct LongSwaps {
