@@ -56,6 +56,8 @@ impl Layout {
         let names = self.list(", ", |_, name, _| Some(name.into()));
         let terms = self.list(", ", |_, name, order| Some(format!("{name} {order}")));
         let has_null = self.list(" OR ", |_, name, _| Some(format!("{name} IS NULL")));
+        // By their places, or the sorter would hold each value twice.
+        let order = self.list(", ", |place, _, order| Some(format!("{} {order}", place + 1)));
         let places = self.list(", ", |place, _, _| Some(format!("c{place}")));
         let key =
             self.list(", ", |place, _, order| (place < self.distinct).then(|| format!("c{place} {order}")));
@@ -63,7 +65,7 @@ impl Layout {
             format!("CREATE INDEX {FILLER} ON {table} ({terms}) WHERE {has_null}"),
             format!("CREATE TABLE {FILLER} ({places}, PRIMARY KEY ({key})) WITHOUT ROWID"),
             format!(
-                "INSERT OR FAIL INTO {FILLER} SELECT {names} FROM {table} WHERE NOT ({has_null}) ORDER BY {terms}"
+                "INSERT OR FAIL INTO {FILLER} SELECT {names} FROM {table} WHERE NOT ({has_null}) ORDER BY {order}"
             ),
         ]
     }
