@@ -6,7 +6,7 @@ use std::{
     fs::File,
     path::Path,
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rusqlite::ffi;
@@ -64,10 +64,13 @@ impl Device {
     /// Listeners are called from here because they may write too.
     fn accompany(&self, database: &Path, news: mpsc::Receiver<Event>) {
         let log = File::open(database.with_extension("db-wal"));
+        let mut next_beat = Instant::now();
         while let Ok(first) = news.recv() {
-            self.0.listeners.tell(news.try_iter().last().unwrap_or(first));
-            let _ = log.as_ref().map(File::sync_data);
-            std::thread::sleep(BEAT);
+            if Instant::now() >= next_beat {
+                self.0.listeners.tell(news.try_iter().last().unwrap_or(first));
+                let _ = log.as_ref().map(File::sync_data);
+                next_beat = Instant::now() + BEAT;
+            }
         }
     }
 }

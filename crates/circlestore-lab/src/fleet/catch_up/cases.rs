@@ -54,6 +54,7 @@ impl Bench<'_> {
         self.note("offline_rows", rows as f64);
         let busy = [
             ("offline_one_write", "", Job::Busy { writes: 1 }),
+            ("offline_burst", "", Job::Busy { writes: 25 }),
             ("offline_writing", "", Job::Busy { writes: u32::MAX }),
         ];
         for (case, link, job) in busy.into_iter().chain(LINKS.map(|link| ("offline", link, Job::Sync))) {

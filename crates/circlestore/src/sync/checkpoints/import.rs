@@ -15,7 +15,7 @@ use crate::{
 impl Syncer {
     /// Takes one step of one import that has what it needs.
     pub(in crate::sync) fn import(&mut self, now_ms: u64) -> Result<()> {
-        self.interruptions.keep_time(&mut self.session, now_ms);
+        self.watch_the_app(now_ms);
         let (session, transfers) = (&self.session, &self.knowledge.transfers);
         let can_go_on = |(audience, transfer): &(&Audience, &Transfer)| {
             let has_needed =

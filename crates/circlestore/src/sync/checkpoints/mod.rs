@@ -4,12 +4,14 @@
 //! - `publish` makes them, and `publisher` is how far that has come.
 //! - `witness` compares each with the state that this device reached by itself.
 //! - `offer` checks what a relay proposes and makes a `transfer` of it, which `download` fetches.
-//! - `import` and `jump` put it in place, and `long_jump` keeps the app from waiting for that.
+//! - `import` and `jump` put it in place, and `long_jump` keeps the app from waiting for that, by the count of
+//!   its `interruptions`.
 //! - `onward` asks for what follows a jump while it is being made.
 //! - `setback` is what follows when a route fails.
 
 mod download;
 mod import;
+mod interruptions;
 mod jump;
 mod long_jump;
 mod offer;
@@ -24,5 +26,6 @@ mod witness;
 pub use self::shelf::CheckpointRules;
 pub(crate) use self::shelf::{Contents, Shelf};
 pub(super) use self::{
-    download::Downloads, long_jump::Interruptions, publisher::Publisher, setback::Setback, transfer::Transfer,
+    download::Downloads, interruptions::Interruptions, publisher::Publisher, setback::Setback,
+    transfer::Transfer,
 };
