@@ -6,11 +6,14 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::{Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
 };
 
 use circlestore_cluster::Storage;
 use serde_json::Value;
 use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Six nodes are enough for a small machine, so tests take turns.
 static TURN: Mutex<()> = Mutex::new(());
@@ -56,11 +59,17 @@ impl Nodes {
         self.run(&checkout().join(".tools/bin/circlestore-node"), verb, nodes)
     }
 
-    /// Of `etcd` or `postgres`.
+    /// Of `etcd` or `postgres`. None may show during an election, or while the machine is too busy to report in time.
     pub fn leader(&self, kind: &str) -> String {
-        let status: Value = serde_json::from_str(&self.tell("status", &[] as &[&str])).unwrap();
-        let leader = status[kind].as_array().unwrap().iter().find(|node| node["leader"] == true);
-        text(&leader.expect("a leader")["name"])
+        let started = Instant::now();
+        loop {
+            let status: Value = serde_json::from_str(&self.tell("status", &[] as &[&str])).unwrap();
+            match status[kind].as_array().unwrap().iter().find(|node| node["leader"] == true) {
+                Some(leader) => return text(&leader["name"]),
+                None => assert!(started.elapsed() < PATIENCE, "no {kind} node leads: {status}"),
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
     }
 
     /// One field of each of the `etcd` or `postgres` nodes, or of the `relays`.
