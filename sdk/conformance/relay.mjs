@@ -20,6 +20,11 @@ export function scratch() {
   return folder;
 }
 
+/** Linux has many loopback addresses. On its own one, nothing else is given a server's port while it is down. */
+export function ownAddress() {
+  return process.platform === "linux" ? `127.${randomInt(1, 255)}.${randomInt(255)}.2:0` : "127.0.0.1:0";
+}
+
 /** Somebody else's relays, if the environment names any. They are never killed. */
 export function givenRelays() {
   const { CIRCLESTORE_RELAYS: urls, CIRCLESTORE_TOKEN: token } = process.env;
@@ -28,9 +33,7 @@ export function givenRelays() {
 
 export class Relay {
   data = scratch();
-  /** Linux has many loopback addresses. On its own one, nothing else is given its port while it is down. */
-  url =
-    process.platform === "linux" ? `ws://127.${randomInt(1, 255)}.${randomInt(255)}.2:0` : "ws://127.0.0.1:0";
+  url = `ws://${ownAddress()}`;
   #process;
 
   get urls() {

@@ -9,7 +9,6 @@ mod rig;
 
 use std::{
     env,
-    net::TcpListener,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
@@ -124,12 +123,14 @@ struct Cluster {
 impl Cluster {
     fn start(site: &Site) -> Self {
         let nodes = Nodes::start();
-        let relays = [(); 3].map(|()| {
+        // The ports that the cluster has claimed for relays of its own are nobody else's, even while a relay is down.
+        let spare = nodes.each("relays", "url");
+        let relays = [0, 1, 2].map(|index| {
             let mut relay =
                 Relay::new(site.path("unused")).with(&["--retention=1s", "--etcd-retention-ms=1000"]);
             relay.flags.extend(nodes.flags(&nodes.each("etcd", "url")));
             // The relays borrow the operator's certificate, which has this name and no address.
-            let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+            let port = spare[index].rsplit(':').next().unwrap();
             let peers =
                 [format!("--peer-listen=127.0.0.1:{port}"), format!("--peer-advertise=localhost:{port}")];
             relay.flags.extend(peers);

@@ -30,7 +30,7 @@ test("in Node, two devices sync, and the process then ends by itself", async () 
 });
 
 test("in a browser, two devices sync", async (t) => {
-  const browser = await Browser.start(scratch(), 0, folder);
+  const browser = await Browser.start(scratch(), undefined, folder);
   t.after(() => browser.close());
   const page = await browser.context.newPage();
   await page.goto(`${browser.origin}/index.html?relay=${relay.url}`);

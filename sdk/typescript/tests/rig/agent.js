@@ -7,14 +7,12 @@ import { createInterface } from "node:readline";
 import { answer } from "./conformance.js";
 import { Browser, inNode } from "./platforms.js";
 
-/** The port is part of the origin, which a restarted agent has to have again. */
+/** The address is the origin, which a restarted agent has to have again. */
 async function inSameBrowser(folder) {
-  const portFile = join(folder, "port");
-  const browser = await Browser.start(
-    join(folder, "profile"),
-    Number(await readFile(portFile).catch(() => 0)),
-  );
-  await writeFile(portFile, new URL(browser.origin).port);
+  const addressFile = join(folder, "address");
+  const earlier = await readFile(addressFile, "utf8").catch(() => undefined);
+  const browser = await Browser.start(join(folder, "profile"), earlier);
+  await writeFile(addressFile, new URL(browser.origin).host);
   return { run: (await browser.openTab()).run, close: () => browser.close() };
 }
 

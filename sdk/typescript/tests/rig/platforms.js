@@ -12,7 +12,7 @@ import { fileURLToPath } from "node:url";
 
 import { chromium } from "playwright-core";
 
-import { scratch } from "../../../conformance/relay.mjs";
+import { ownAddress, scratch } from "../../../conformance/relay.mjs";
 
 export const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 const TYPES = { ".js": "text/javascript", ".wasm": "application/wasm", ".html": "text/html" };
@@ -26,14 +26,15 @@ export async function inNode(folder = scratch()) {
   };
 }
 
-export async function inBrowser(folder = scratch(), port = 0) {
-  const browser = await Browser.start(folder, port);
+export async function inBrowser(folder = scratch()) {
+  const browser = await Browser.start(folder);
   const tab = await browser.openTab();
   return { folder, run: tab.run, close: () => browser.close() };
 }
 
 /** Serves a folder, and an empty page at `/blank`. */
-export async function serve(root, port = 0) {
+async function serve(root, address) {
+  const [host, port] = address.split(":");
   const server = createServer(async ({ url }, response) => {
     const path = new URL(url, "http://localhost").pathname;
     if (path === "/blank") return response.setHeader("content-type", "text/html").end("<!doctype html>");
@@ -41,15 +42,15 @@ export async function serve(root, port = 0) {
     const file = await readFile(join(root, path)).catch(() => null);
     response.writeHead(file ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "text/plain" }).end(file);
   });
-  await new Promise((resolve, reject) => server.on("error", reject).listen(port, "127.0.0.1", resolve));
+  await new Promise((resolve, reject) => server.on("error", reject).listen(Number(port), host, resolve));
   return server.unref();
 }
 
-/** Headless Chromium with a profile on disk. Its storage belongs to an origin, so a restart keeps the port. */
+/** Headless Chromium with a profile on disk. Its storage belongs to an origin, so a restart keeps the address. */
 export class Browser {
-  static async start(profile = scratch(), port = 0, root = PACKAGE) {
-    const browser = Object.assign(new Browser(), { profile, server: await serve(root, port) });
-    browser.origin = `http://127.0.0.1:${browser.server.address().port}`;
+  static async start(profile = scratch(), address = ownAddress(), root = PACKAGE) {
+    const browser = Object.assign(new Browser(), { profile, server: await serve(root, address) });
+    browser.origin = `http://${browser.server.address().address}:${browser.server.address().port}`;
     await browser.launch();
     return browser;
   }
