@@ -101,6 +101,8 @@ pub enum ToRelay {
     Submit {
         /// Changes whenever the device starts its pipeline again, so that it can ignore earlier refusals.
         attempt: u32,
+        /// It was made while the device was offline. If it is for everyone, it may be told to wait for room.
+        queued: bool,
         /// The entry.
         submission: Submission,
     },

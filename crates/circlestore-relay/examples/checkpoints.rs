@@ -82,7 +82,7 @@ impl Session {
         for _ in 0..WRITES / 250 {
             for _ in 0..250 {
                 let submission = self.device.try_write(&[STORE], None, 100).unwrap();
-                self.wire.send(&ToRelay::Submit { attempt: 0, submission }).await;
+                self.wire.send(&ToRelay::Submit { attempt: 0, queued: false, submission }).await;
             }
             for _ in 0..250 {
                 self.wire.answer(&mut self.device).await;

@@ -28,6 +28,11 @@ pub trait Host: Send + Sync + 'static {
         1
     }
 
+    /// Whether so many sessions are ready to run that more work should wait outside.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+
     /// Lets a thread that is waiting for this one's core have it. The kernel would leave it waiting for milliseconds.
     fn offer_core(&self) {}
 
@@ -38,6 +43,14 @@ pub trait Host: Send + Sync + 'static {
 impl dyn Host {
     pub(crate) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.sleep_until(self.now() + duration)
+    }
+
+    /// Lets the sessions that are ready run first. Yielding alone lets only some dozens go.
+    pub(crate) async fn let_others_run(&self) {
+        tokio::task::yield_now().await;
+        while self.is_crowded() {
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Gives up on `work` after `limit`.

@@ -73,7 +73,7 @@ impl Default for Limits {
             device_messages_per_second: 20_000,
             device_bytes_per_second: 32 << 20,
             blocks_per_second: 100_000 * cores,
-            queued_bytes_per_second: 250_000_000 * cores,
+            queued_bytes_per_second: 500_000_000 * cores,
             heartbeat_ms: 500,
             page_bytes: 256 << 10,
             tail_bytes: 128 << 20,

@@ -40,14 +40,15 @@ impl Turnstile {
         Self { order, line: Line { free: width.max(1), waiting: VecDeque::new() }.into() }
     }
 
-    /// Ends when the caller may do one piece of work. It holds nothing afterwards, so a slow peer holds up nobody.
-    pub async fn pass(&self) {
+    /// Ends when the caller may do one piece of work, having waited for `round` in its place.
+    /// It holds nothing afterwards, so a slow peer holds up nobody.
+    pub async fn pass(&self, round: impl Future<Output = ()>) {
         let mut place = self.join();
         if let Some(turn) = &mut place.turn {
             let _ = turn.await;
             place.turn = None;
         }
-        tokio::task::yield_now().await;
+        round.await;
     }
 
     fn join(&self) -> Place<'_> {
@@ -96,7 +97,8 @@ mod tests {
     use super::*;
 
     fn line_up(turnstile: &Turnstile, count: usize) -> Vec<Option<BoxFuture<'_, ()>>> {
-        let mut all: Vec<_> = (0..count).map(|_| Some(turnstile.pass().boxed())).collect();
+        let mut all: Vec<_> =
+            (0..count).map(|_| Some(turnstile.pass(tokio::task::yield_now()).boxed())).collect();
         assert!(round(&mut all).is_empty());
         all
     }

@@ -30,7 +30,7 @@ struct Member {
 
 pub struct Crew {
     world: Arc<World>,
-    shared: Arc<Shared>,
+    shared: Shared,
     members: HashMap<u32, Member>,
     threads: Vec<JoinHandle<Result<History>>>,
 }
@@ -45,12 +45,12 @@ impl Crew {
         full: &[(u32, Device)],
     ) -> Result<Self> {
         let start = site.away_at.mark.position.0;
-        let shared = Arc::new(Shared::new(world.clone(), directory.clone(), site));
+        let shared = Shared::new(world.clone(), directory.clone(), site);
         let mut crew = Self { world: world.clone(), shared, members: HashMap::new(), threads: Vec::new() };
         for numbers in light {
             let (shared, devices) =
                 (crew.shared.clone(), numbers.iter().map(|it| crew.enlist(*it, None)).collect());
-            crew.spawn("light devices", move || Ok(light::run(&shared, devices)?))?;
+            crew.spawn("light devices", move || Ok(light::run(shared, devices)?))?;
         }
         for (number, device) in full.iter().cloned() {
             let Unstarted { orders, gauge, .. } = crew.enlist(number, Some(device.clone()));

@@ -50,7 +50,11 @@ fn vectors() -> String {
     let to_relay = [
         ToRelay::Hello(hello.into()),
         ToRelay::Enrol { store, token: Some("token".into()), submission: log.entries[0].clone() },
-        ToRelay::Submit { attempt: 3, submission: Submission { entry: write.clone(), wraps: Vec::new() } },
+        ToRelay::Submit {
+            attempt: 3,
+            queued: false,
+            submission: Submission { entry: write.clone(), wraps: Vec::new() },
+        },
         ToRelay::Fetch { circle, after: position },
         ToRelay::AskTurn,
         ToRelay::Ping(4),

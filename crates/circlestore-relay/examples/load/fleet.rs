@@ -44,7 +44,7 @@ impl Fleet {
         let part = Plain { audience, guard: None, seen: Head::default(), body: vec![0; 100] };
         let submission =
             self.composer(&member.identity).write(member.stamp, member.stamp.number, false, &[part]);
-        encode(&ToRelay::Submit { attempt: 0, submission: submission.unwrap() })
+        encode(&ToRelay::Submit { attempt: 0, queued: false, submission: submission.unwrap() })
     }
 
     pub fn hello(&self, identity: &Identity, challenge: &[u8], mark: Mark) -> Vec<u8> {
@@ -105,7 +105,7 @@ impl Builder {
         let submission = self.fleet.composer(author).change(stamp, intent, &mut rand::rng()).unwrap();
         let (store, Submission { entry, wraps }) = (self.fleet.rosters.id(), submission.clone());
         let (connection, request) = match session {
-            Some(session) => (session, ToRelay::Submit { attempt: 0, submission }),
+            Some(session) => (session, ToRelay::Submit { attempt: 0, queued: false, submission }),
             None => (self.relay.connect(), ToRelay::Enrol { store, token: None, submission }),
         };
         self.relay.send(connection, encode(&request));

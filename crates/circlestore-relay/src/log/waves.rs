@@ -23,6 +23,8 @@ const TIMER_STEP: Duration = Duration::from_millis(1);
 /// Waves that are later than this take as much of a thread as all other work does. Taking turns with a storm of
 /// handshakes, a group at a time, a round would last until the live devices took the relay for dead.
 const LATE: Duration = Duration::from_millis(150);
+/// How long a group waits for the sessions that earlier ones woke. Requests would otherwise queue behind thousands.
+const LONGEST_PAUSE: Duration = Duration::from_millis(4);
 const LONGEST_TURN: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -57,6 +59,11 @@ impl Waves {
     pub fn sessions(&self) -> usize {
         let rota = self.rota.lock();
         rota.groups.len() * SEATS - rota.vacant.len()
+    }
+
+    /// How long an entry now waits for its wave, at most.
+    pub fn lag(&self) -> Duration {
+        self.rota.lock().lag
     }
 
     pub(super) fn vacate(&self, seat: usize) {
@@ -124,12 +131,15 @@ impl Log {
         let cost = cost * host.session_threads() as u32;
         if due > now + TIMER_STEP {
             host.sleep_until(due - TIMER_STEP).await;
-        } else if cost <= credit {
+        } else if cost <= credit && !host.is_crowded() {
             return credit - cost;
         } else {
             if (TIMER_STEP..LATE).contains(&lag) {
                 host.offer_core();
             }
+            tokio::task::yield_now().await;
+        }
+        while host.is_crowded() && host.now() < now + LONGEST_PAUSE {
             tokio::task::yield_now().await;
         }
         if lag > LATE { (host.now() - now).min(LONGEST_TURN) } else { Duration::ZERO }

@@ -7,7 +7,9 @@ use circlestore_protocol::{
     VerifiedEntry, Wrap, Write, limits, message::Refusal,
 };
 
-use super::{Answer, Holding, Request, guard_turns::GuardTurns, inflow::Inflow, opening_turn::OpeningTurn};
+use super::{
+    Answer, Holding, Load, Request, guard_turns::GuardTurns, inflow::Inflow, opening_turn::OpeningTurn,
+};
 use crate::{
     host::millis,
     record::{FiledWrap, Filing, Tip, encoded_len},
@@ -62,8 +64,8 @@ impl Admission {
     pub fn handle(&mut self, request: Request, moment: Moment) -> (Answer, Option<Filing>) {
         match request {
             Request::AskTurn(device) => (self.ask_turn(device, moment.now), None),
-            Request::Submit { signer, submission, holding, cost } => self
-                .submit(signer, *submission, holding, cost, moment)
+            Request::Submit { signer, submission, holding, load } => self
+                .submit(signer, *submission, holding, load, moment)
                 .unwrap_or_else(|refusal| (Answer::Refused { refusal, at: self.tip().position }, None)),
         }
     }
@@ -73,7 +75,7 @@ impl Admission {
         signer: PublicKeys,
         Submission { entry, wraps }: Submission,
         holding: Holding,
-        cost: Duration,
+        load: Load,
         moment: Moment,
     ) -> Result<(Answer, Option<Filing>), Refusal> {
         let entry = entry.trust(self.rosters().id(), signer);
@@ -85,7 +87,7 @@ impl Admission {
         require(encoded_len(&*entry) <= limits::ENTRY_BYTES, Denial::Invalid)?;
         self.check_order(&entry)?;
         self.check_serial(&entry)?;
-        if let Some(wait) = self.inflow.wait(cost, moment.now) {
+        if let Some(wait) = self.inflow.wait(load, moment.now) {
             return Err(Refusal::Busy { retry_ms: millis(wait) });
         }
         match (entry.write(), entry.roster()) {
@@ -101,7 +103,7 @@ impl Admission {
             Holding::Unknown => return Err(Refusal::Busy { retry_ms: HOLD_RETRY_MS }),
         }
         let filing = self.file(entry, wraps, moment)?;
-        self.inflow.admitted(cost, moment.now);
+        self.inflow.admitted(load, moment.now);
         Ok((Answer::Saved(filing.record.receipt()), Some(filing)))
     }
 

@@ -20,6 +20,7 @@ use circlestore_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+pub use self::inflow::Load;
 pub(crate) use self::local::Local;
 
 /// What a session asks of a sequencer, which believes it: only relays may send one.
@@ -33,8 +34,8 @@ pub enum Request {
         submission: Box<Submission>,
         /// What has become of what it relies on outside the log.
         holding: Holding,
-        /// If it is a store write that its device queued while offline, how long its relay takes to pass it on.
-        cost: Duration,
+        /// How its relay is coping.
+        load: Load,
     },
     /// Let this device open the store's closed epoch.
     AskTurn(DeviceId),

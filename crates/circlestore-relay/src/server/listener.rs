@@ -94,7 +94,7 @@ impl Listener {
     /// No handshake is spent on a device that gave up while it waited.
     async fn await_turn(&self, stream: &TcpStream) -> io::Result<()> {
         stream.readable().await?;
-        self.arrivals.pass().await;
+        self.arrivals.pass(self.hub.site.host.let_others_run()).await;
         let has_left = stream.ready(Interest::READABLE).await?.is_read_closed();
         if has_left && self.tls.is_some() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
     }

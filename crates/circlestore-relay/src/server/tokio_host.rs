@@ -18,6 +18,9 @@ use tokio::{
 
 use crate::Host;
 
+/// So many tasks in the queue that all the sessions' threads share mean that each thread's own is full.
+const CROWD: usize = 32;
+
 pub(super) struct TokioHost {
     started: Instant,
     tasks: Mutex<Tasks>,
@@ -104,6 +107,10 @@ impl Host for TokioHost {
 
     fn session_threads(&self) -> usize {
         self.sessions.metrics().num_workers()
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.sessions.metrics().global_queue_depth() > CROWD
     }
 
     fn offer_core(&self) {

@@ -36,7 +36,7 @@ pub(super) async fn enrol(
     let submission = Submission { entry, wraps }.into();
     let ticket = store
         .sequencer
-        .ask(Request::Submit { signer, submission, holding: Holding::Held, cost: Default::default() })
+        .ask(Request::Submit { signer, submission, holding: Holding::Held, load: Default::default() })
         .await;
     Ok(reply_to(ticket.await.or(Err(Farewell::Unavailable))?, 0, write))
 }

@@ -5,12 +5,12 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use circlestore_protocol::{
     Position,
     codec::encode,
-    message::{Farewell, Hello, Mark, Refusal, ToDevice},
+    message::{Farewell, Hello, Mark, ToDevice},
 };
 use futures_util::FutureExt;
 
 use super::{
-    Allowance, Arrival, End, Outlet, Reader, audit,
+    Allowance, End, Outlet, Reader, audit,
     offers::survey,
     replies::{ChunkReply, Question, Replies, Reply},
     rosters::send_rosters,
@@ -29,7 +29,6 @@ const REPLIES_AT_ONCE: usize = 256;
 pub(super) struct Feed {
     log: Arc<Log>,
     reader: Reader,
-    pub arrival: Arc<Arrival>,
     allowance: Arc<Allowance>,
     /// It ends when its device has opened so many sessions.
     replaced_at: u64,
@@ -62,7 +61,6 @@ impl Feed {
     ) -> Self {
         let (data, head) = (if is_jumping { head } else { hello.data }, head.position);
         Self {
-            arrival: Arrival::new(&log, hello).into(),
             replaced_at: allowance.connect(&log.site.limits),
             allowance,
             log,
@@ -84,7 +82,7 @@ impl Feed {
     pub async fn run(mut self, mut replies: Replies, outlet: &mut Outlet<'_>) -> Result<Infallible, End> {
         let log = self.log.clone();
         let place = log.take_seat();
-        let (mut pulse, mut chunk, mut has_been_level) = (self.log.pulse(), None, false);
+        let (mut pulse, mut chunk) = (self.log.pulse(), None);
         self.check_not_revoked()?;
         loop {
             if !pulse.is_serving || self.allowance.has_counted(self.replaced_at) {
@@ -108,9 +106,6 @@ impl Feed {
                 tokio::task::coop::consume_budget().await;
                 pulse = self.log.pulse();
                 continue;
-            }
-            if !self.is_jumping && !std::mem::replace(&mut has_been_level, true) {
-                self.arrival.note_level(self.log.site.host.now());
             }
             pulse = match self.wait(&place, &mut replies, chunk.is_none(), outlet).await? {
                 Event::Wave(pulse) => pulse,
@@ -178,9 +173,6 @@ impl Feed {
                 return Box::pin(outlet.send_missed(encode(&answer).into())).await;
             }
         };
-        if let ToDevice::Refused { refusal: Refusal::Busy { retry_ms }, .. } = *message {
-            self.arrival.note_told_to_wait(self.log.site.host.now(), Duration::from_millis(retry_ms.into()));
-        }
         self.owed = self.owed.max(match *message {
             ToDevice::Saved(receipt) => receipt.position,
             ToDevice::Refused { at, .. } => at,

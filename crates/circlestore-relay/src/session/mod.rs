@@ -4,7 +4,6 @@
 //! page of memory, and when the tail has moved on without it, it reads from the engine.
 
 mod allowance;
-mod arrival;
 mod audit;
 mod chunks;
 mod enrolment;
@@ -28,7 +27,7 @@ use circlestore_protocol::{
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 
 pub(crate) use self::allowance::Allowance;
-use self::{arrival::Arrival, outlet::Outlet};
+use self::outlet::Outlet;
 use crate::{Hub, Unserved, line::Line};
 
 /// Whose session it is, once that is known. All of a store's revoked devices count as one caller, with no user.
@@ -106,9 +105,8 @@ async fn converse(
     let proof = (hello.store, hello.keys, hello.signature);
     while let Some((feed, requests, replies)) = Box::pin(greeting::greet(hub, hello, nonce, outlet)).await? {
         caller.get_or_init(|| requests.caller());
-        let arrival = feed.arrival.clone();
         // This gives the receiving half a waker of its own, so that a wave does not poll the socket for nothing.
-        let mut requests = FuturesUnordered::from_iter([requests.run(&mut incoming, &arrival)]);
+        let mut requests = FuturesUnordered::from_iter([requests.run(&mut incoming)]);
         hello = tokio::select! {
             biased;
             Some(next) = requests.next() => next?,
@@ -118,6 +116,7 @@ async fn converse(
             return Err(Farewell::BadMessage.into());
         }
         outlet.send(&ToDevice::Again).await?;
+        outlet.await_turn().await?;
     }
     Ok(())
 }

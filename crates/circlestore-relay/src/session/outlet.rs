@@ -43,11 +43,17 @@ impl<'a> Outlet<'a> {
         self.spent += message.len().max(LEAST_SPENT);
         self.send_encoded(message).await?;
         if self.spent >= self.site.limits.page() {
-            self.spent = 0;
-            self.flush().await?;
-            Box::pin(self.keep_device_for(self.site.catching_up.pass(), |_| true)).await?;
+            self.await_turn().await?;
         }
         Ok(())
+    }
+
+    /// Waits among those that are catching up.
+    pub async fn await_turn(&mut self) -> Result<(), End> {
+        self.spent = 0;
+        self.flush().await?;
+        let Site { catching_up, host, .. } = self.site;
+        Box::pin(self.keep_device_for(catching_up.pass(host.let_others_run()), |_| true)).await
     }
 
     /// Awaits work that may have to queue for the engine.

@@ -1,6 +1,6 @@
 //! The receiving half of a live session. Signatures are verified here, so that they spread over cores and relays.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -13,12 +13,12 @@ use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 
 use super::{
-    Allowance, Arrival, End,
+    Allowance, End,
     chunks::ChunkDesk,
     replies::{Awaited, ChunkReply, Lane, Question, Replies, Reply},
 };
 use crate::{
-    sequencer::{Answer, Holding, Request, Ticket},
+    sequencer::{Answer, Holding, Load, Request, Ticket},
     store::Store,
     trimming::hold_floor,
 };
@@ -55,14 +55,10 @@ impl Requests {
 
     /// Reads no further while the device is over its rate, or has too many requests unanswered. Returns the `Hello` with
     /// which it starts again.
-    pub async fn run(
-        self,
-        mut incoming: impl Stream<Item = Bytes> + Unpin,
-        arrival: &Arrival,
-    ) -> Result<Box<Hello>, End> {
+    pub async fn run(self, mut incoming: impl Stream<Item = Bytes> + Unpin) -> Result<Box<Hello>, End> {
         while let Some(message) = incoming.next().await {
             let Ok(place) = self.answers.reserve().await else { return std::future::pending().await };
-            match Box::pin(self.handle(message, arrival)).await? {
+            match Box::pin(self.handle(message)).await? {
                 Handled::Reply(reply) => place.send(reply),
                 Handled::InChunksLane => {}
                 Handled::Hello(hello) => return Ok(hello),
@@ -73,14 +69,14 @@ impl Requests {
         Err(End::Silent)
     }
 
-    async fn handle(&self, message: Bytes, arrival: &Arrival) -> Result<Handled, Farewell> {
+    async fn handle(&self, message: Bytes) -> Result<Handled, Farewell> {
         self.throttle(message.len()).await;
         let later = |question| async move { Ok(Reply::LookUp(question)) }.boxed();
         Ok(Handled::Reply(match decode(&message).or(Err(Farewell::BadMessage))? {
             ToRelay::Hello(hello) => return Ok(Handled::Hello(hello)),
-            ToRelay::Submit { attempt, submission } => {
-                let cost = self.cost_of(&submission, message.len(), arrival);
-                self.submit(attempt, submission, cost).await
+            ToRelay::Submit { attempt, queued, submission } => {
+                let is_paced = queued && submission.entry.write().is_some_and(|write| write.in_store);
+                self.submit(attempt, submission, self.load(if is_paced { message.len() } else { 0 })).await
             }
             ToRelay::AskTurn => await_answer(
                 self.store.sequencer.ask(Request::AskTurn(self.device)).await,
@@ -129,21 +125,16 @@ impl Requests {
         }
     }
 
-    /// See [`Request::Submit`].
-    fn cost_of(&self, submission: &Submission, bytes: usize, arrival: &Arrival) -> Duration {
-        let (log, is_for_all) =
-            (&self.store.log, submission.entry.write().is_some_and(|write| write.in_store));
-        match is_for_all && arrival.is_under_way(log.site.host.now()) {
-            true => log.site.limits.time_to_pass_on(bytes, log.waves.sessions()),
-            false => Duration::ZERO,
-        }
+    fn load(&self, paced_bytes: usize) -> Load {
+        let (limits, waves) = (&self.store.log.site.limits, &self.store.log.waves);
+        Load { cost: limits.time_to_pass_on(paced_bytes, waves.sessions()), lag: waves.lag() }
     }
 
     async fn submit(
         &self,
         attempt: u32,
         Submission { entry, wraps }: Submission,
-        cost: Duration,
+        load: Load,
     ) -> Awaited<Reply> {
         let (log, id) = (&self.store.log, entry.stamp.id);
         let verified = if entry.author == self.device {
@@ -162,7 +153,7 @@ impl Requests {
                 await_answer(
                     self.store
                         .sequencer
-                        .ask(Request::Submit { signer: self.keys, submission, holding, cost })
+                        .ask(Request::Submit { signer: self.keys, submission, holding, load })
                         .await,
                     attempt,
                     id,

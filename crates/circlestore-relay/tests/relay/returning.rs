@@ -79,29 +79,24 @@ fn say_hello(world: &mut World, who: usize) -> ConnectionId {
 #[test]
 fn queued_writes_to_the_store_are_let_in_at_a_pace_and_no_others_wait() {
     let (mut world, bob, _, circle) =
-        World::with_circle(Limits { queued_bytes_per_second: 2000, ..Limits::default() });
-    world.pass(5000);
-    world.disconnect(bob);
-    world.reconnect(bob);
-    let offer = |world: &mut World| {
-        let write = world[bob].write(&[STORE]);
-        world.submit(bob, &write).err()
+        World::with_circle(Limits { queued_bytes_per_second: 8000, ..Limits::default() });
+    let offer = |world: &mut World, audience| {
+        let submission = world[bob].write(&[audience]);
+        world.send(bob, &ToRelay::Submit { attempt: 1, queued: true, submission: submission.clone() });
+        world.outcome(bob, &submission).err()
     };
-    let refusals: Vec<_> = (0..40).map(|_| offer(&mut world)).collect();
+    let refusals: Vec<_> = (0..40).map(|_| offer(&mut world, STORE)).collect();
     assert_eq!(refusals[..3], [None; 3]);
     let Some(Refusal::Busy { retry_ms }) = refusals[39] else { panic!("{refusals:?}") };
 
-    world.write(bob, &[circle.into()]);
+    assert_eq!(offer(&mut world, circle.into()), None);
     (0..40).for_each(|_| _ = world.write(ADA, &[STORE]));
     world.pass(retry_ms.into());
-    assert_eq!(offer(&mut world), None);
-    assert!((0..40).any(|_| offer(&mut world).is_some()), "waiting does not make its writes live ones");
-
-    world.read(ADA);
-    world.disconnect(ADA);
-    world.write(bob, &[circle.into()]);
-    world.reconnect(ADA);
-    (0..40).for_each(|_| _ = world.write(ADA, &[STORE]));
+    assert_eq!(offer(&mut world, STORE), None);
+    assert!(
+        (0..40).any(|_| offer(&mut world, STORE).is_some()),
+        "waiting does not make its writes live ones"
+    );
 }
 
 #[test]

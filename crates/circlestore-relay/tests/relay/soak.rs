@@ -216,7 +216,7 @@ impl Link {
     async fn submit(&mut self, device: &mut Device, submissions: Vec<Submission>) -> Option<Vec<Position>> {
         let mut positions = vec![Position::START; submissions.len()];
         for submission in submissions {
-            self.send(&ToRelay::Submit { attempt: 0, submission }).await?;
+            self.send(&ToRelay::Submit { attempt: 0, queued: false, submission }).await?;
         }
         for position in &mut positions {
             let ToDevice::Saved(receipt) = self.answer(device).await? else { return None };

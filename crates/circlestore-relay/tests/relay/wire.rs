@@ -67,7 +67,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     pub async fn submit(&mut self, device: &mut Device, submission: Submission) -> Option<ToDevice> {
-        self.send(&ToRelay::Submit { attempt: 1, submission }).await;
+        self.send(&ToRelay::Submit { attempt: 1, queued: false, submission }).await;
         self.answer(device).await
     }
 }

@@ -132,7 +132,7 @@ impl World {
     }
 
     pub fn post(&mut self, who: usize, submission: &Submission) {
-        self.send(who, &ToRelay::Submit { attempt: 1, submission: submission.clone() });
+        self.send(who, &ToRelay::Submit { attempt: 1, queued: false, submission: submission.clone() });
     }
 
     pub fn answer(&mut self, who: usize) -> Option<ToDevice> {
@@ -148,6 +148,10 @@ impl World {
     /// Sends an entry. If it is refused, the device's next follows its last in the log.
     pub fn submit(&mut self, who: usize, submission: &Submission) -> Result<Position, Refusal> {
         self.post(who, submission);
+        self.outcome(who, submission)
+    }
+
+    pub fn outcome(&mut self, who: usize, submission: &Submission) -> Result<Position, Refusal> {
         match self.answer(who) {
             Some(ToDevice::Saved(receipt)) => {
                 let parts = submission.entry.write().into_iter().flat_map(Write::parts);

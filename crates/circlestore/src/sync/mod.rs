@@ -6,6 +6,7 @@
 //! (`chores`), then sealed and tracked (`outbound`, `pipeline`). `checkpoints` is the short cut through a long log.
 
 mod audit;
+mod backlog;
 mod batch;
 mod body;
 mod checkpoints;
@@ -42,8 +43,8 @@ pub use self::checkpoints::CheckpointRules;
 pub(crate) use self::checkpoints::Shelf;
 pub use self::rotation::Rotation;
 use self::{
-    batch::Batch, checkpoints::Interruptions, greeting::Greeting, knowledge::Knowledge, outbound::Exposure,
-    session::Session,
+    backlog::Backlog, batch::Batch, checkpoints::Interruptions, greeting::Greeting, knowledge::Knowledge,
+    outbound::Exposure, session::Session,
 };
 use crate::{
     Device, Event, Result,
@@ -89,6 +90,7 @@ pub struct Syncer {
     knowledge: Knowledge,
     greeting: Greeting,
     session: Session,
+    backlog: Backlog,
     exposure: Option<Exposure>,
     cadence_ms: u32,
     rules: CheckpointRules,
@@ -110,6 +112,7 @@ impl Syncer {
             device: device.clone(),
             greeting: Greeting::default(),
             session: Session::default(),
+            backlog: Backlog::default(),
             exposure: None,
             cadence_ms: 0,
             rules: CheckpointRules::default(),
@@ -135,6 +138,7 @@ impl Syncer {
         self.recover()?;
         self.start_session();
         self.greeting.connected();
+        self.backlog.connected();
         Ok(())
     }
 

@@ -27,6 +27,8 @@ struct Basis {
     now_ms: u64,
     last: Stamp,
     cursor: Position,
+    /// Whether the item in hand was made offline.
+    queued: bool,
 }
 
 impl Syncer {
@@ -60,9 +62,14 @@ impl Syncer {
     fn send_planned(&mut self, now_ms: u64) -> Result<bool> {
         let (identity, session, knowledge) = (&self.device.0.identity, &mut self.session, &self.knowledge);
         let planned = self.device.lock().read(|database| {
-            let basis =
-                Basis { now_ms, last: database.progress.last, cursor: database.progress.roster.position };
+            let basis = Basis {
+                now_ms,
+                last: database.progress.last,
+                cursor: database.progress.roster.position,
+                queued: false,
+            };
             session.has_work = !database.outbox.items().is_empty();
+            self.backlog.observe(now_ms, database.outbox.items().back().map_or(0, |item| item.seq));
             let is_in = knowledge.rosters.access(identity.id(), Audience::Store, Rosters::NOW).is_some();
             let is_open =
                 session.pipeline.is_open(now_ms, basis.cursor) && !session.rosters_incomplete && is_in;
@@ -84,7 +91,8 @@ impl Syncer {
                 Plan::Write { serial, withdrawn, parts } => {
                     let stamp = self.session.pipeline.next_stamp(basis.last, id);
                     let built = self.composer().write(stamp, serial, withdrawn, &parts);
-                    built.map(|submission| self.submit(basis, submission))
+                    let queued = self.backlog.has(seq, now_ms);
+                    built.map(|submission| self.submit(Basis { queued, ..basis }, submission))
                 }
                 Plan::Change(intent) => self.send_change(basis, id, &intent),
                 Plan::Reject(rejection) => Err(Denial::from(rejection).into()),
@@ -202,7 +210,11 @@ impl Syncer {
         let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
         pipeline.sent(entry.stamp, bytes, entry.roster().is_some(), basis.cursor);
         pipeline.turn = Turn::NotAsked;
-        self.session.outgoing.push(ToRelay::Submit { attempt: pipeline.attempt, submission });
+        self.session.outgoing.push(ToRelay::Submit {
+            attempt: pipeline.attempt,
+            queued: basis.queued,
+            submission,
+        });
     }
 
     fn composer(&self) -> Composer<'_> {

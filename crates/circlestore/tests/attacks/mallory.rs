@@ -115,7 +115,7 @@ impl Mallory {
         let hello =
             Hello { store, keys, signature, roster: self.read, data: self.read, cadence_ms: 0, terms: None };
         relay.send(connection, encode(&ToRelay::Hello(hello.into())));
-        relay.send(connection, encode(&ToRelay::Submit { attempt: 0, submission }));
+        relay.send(connection, encode(&ToRelay::Submit { attempt: 0, queued: false, submission }));
         let answer = std::iter::from_fn(|| relay.receive(connection)).find_map(|it| match decode(&it) {
             Ok(ToDevice::Saved(receipt)) => Some(Ok(receipt.position)),
             Ok(ToDevice::Refused { refusal, .. }) => Some(Err(refusal)),

@@ -36,7 +36,7 @@ impl Script {
         self.now_ms += 1000;
         let mut entries = Vec::new();
         for message in self.syncer.poll(self.now_ms)? {
-            if let ToRelay::Submit { attempt, submission } = message {
+            if let ToRelay::Submit { attempt, submission, .. } = message {
                 self.attempt = attempt;
                 entries.push(submission.entry);
             }

@@ -62,7 +62,11 @@ impl<'a> Pipeline<'a> {
                 }
                 let next = &submissions[sent..submissions.len().min(positions.len() + WINDOW)];
                 socket
-                    .send(next.iter().map(|it| ToRelay::Submit { attempt: 0, submission: it.clone() }))
+                    .send(next.iter().map(|it| ToRelay::Submit {
+                        attempt: 0,
+                        queued: false,
+                        submission: it.clone(),
+                    }))
                     .await?;
                 sent += next.len();
             }

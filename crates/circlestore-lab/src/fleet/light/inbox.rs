@@ -49,7 +49,7 @@ impl Light {
             ToDevice::History(page) => self.read_history(page, now)?,
             ToDevice::Welcome { head, heartbeat_ms } => {
                 ensure!(head.position >= self.roster.position, "the log has gone back to {}", head.position);
-                self.welcome = Some(head.position);
+                (self.welcome, self.has_connected) = (Some(head.position), true);
                 self.move_roster(head);
                 return Ok(Heard::Welcome { heartbeat_ms });
             }
@@ -118,7 +118,7 @@ impl Light {
         }
         for wrap in wraps {
             ensure!(wrap.recipient == self.identity.id(), "another device's wrap came");
-            let epochs = self.keyring.accept(&self.identity, &self.shared.rosters.read(), wrap);
+            let epochs = self.keyring.accept(&self.identity, &self.shared.rosters.borrow(), wrap);
             self.gained.extend(epochs.into_iter().map(|epoch| (wrap.audience, epoch)));
         }
         Ok(())
@@ -159,7 +159,7 @@ impl Light {
         if self.loads.is_empty() {
             return;
         }
-        let (rosters, me, cursor) = (self.shared.rosters.read(), self.identity.id(), self.data.position);
+        let (rosters, me, cursor) = (self.shared.rosters.borrow(), self.identity.id(), self.data.position);
         self.loads.retain(|circle, load| {
             let is_in = rosters.access(me, (*circle).into(), cursor).is_some();
             if is_in && load.added <= cursor && !std::mem::replace(&mut load.asked, true) {

@@ -31,7 +31,7 @@ impl Light {
             jump.chunks.extend(manifest.chunks().map(|chunk| chunk.hash));
             self.shared.open(placed, &self.keyring)?;
         }
-        let rosters = self.shared.rosters.read();
+        let rosters = self.shared.rosters.borrow();
         let has_stayed = |circle: &CircleId| {
             let stay = rosters.access(self.identity.id(), (*circle).into(), to.position);
             stay.is_some_and(|stay| stay.from <= self.data.position && stay.until.is_none())

@@ -1,6 +1,6 @@
 //! A light device: a real socket, its own keys and cursors, real signed and sealed writes, and no rows.
 //!
-//! Thousands share a process. They share one copy of the rosters, which each reads at its own cursor, and a message
+//! Thousands share a thread. They share one copy of the rosters, which each reads at its own cursor, and a message
 //! or a signature that one has checked is not checked again. A device's keys are its own.
 
 mod blocks;
@@ -41,7 +41,7 @@ pub struct Unstarted {
 }
 
 struct Light {
-    shared: Arc<Shared>,
+    shared: Rc<Shared>,
     blocks: Rc<RefCell<Blocks>>,
     /// Those of a thread that are catching up take turns. Otherwise a thousand of them would keep the next from
     /// connecting in time, which they would not on phones of their own.
@@ -59,6 +59,8 @@ struct Light {
     jump: Option<Jump>,
     /// The head of this connection's `Welcome`, once that has come.
     welcome: Option<Position>,
+    /// Since its app was opened. What it makes until then is queued.
+    has_connected: bool,
     outbox: Outbox,
     loads: BTreeMap<CircleId, Load>,
     /// What belongs to the next block: deliveries, and the keys gained.
@@ -77,7 +79,10 @@ struct Load {
 }
 
 /// Runs devices on this thread until their orders end, and returns what they recorded.
-pub fn run(shared: &Arc<Shared>, devices: Vec<Unstarted>) -> std::io::Result<History> {
+pub fn run(shared: Shared, devices: Vec<Unstarted>) -> std::io::Result<History> {
+    // A phone wraps keys on cores of its own, and never behind an admin's 30,000.
+    let _pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
+    let shared = Rc::new(shared);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (tasks, blocks) = (tokio::task::LocalSet::new(), Rc::<RefCell<Blocks>>::default());
     let turns = Rc::new(Semaphore::new(TURNS));
@@ -99,7 +104,7 @@ pub fn run(shared: &Arc<Shared>, devices: Vec<Unstarted>) -> std::io::Result<His
 
 impl Light {
     fn new(
-        shared: Arc<Shared>,
+        shared: Rc<Shared>,
         blocks: Rc<RefCell<Blocks>>,
         turns: Rc<Semaphore>,
         number: u32,
@@ -108,7 +113,8 @@ impl Light {
         let record = shared.world.record(number);
         let user = shared.directory.users[record.user as usize];
         let mut keyring = Keyring::default();
-        let circles: Vec<_> = shared.rosters.read().circles_of(user, shared.away_at.mark.position).collect();
+        let circles: Vec<_> =
+            shared.rosters.borrow().circles_of(user, shared.away_at.mark.position).collect();
         for audience in circles.into_iter().map(Audience::Circle).chain([Audience::Store]) {
             let key = AudienceKey::from_slice(shared.first_key(audience));
             key.into_iter().for_each(|key| keyring.restore(audience, Epoch(0), key));
@@ -129,6 +135,7 @@ impl Light {
             timed_after: Position::START,
             jump: None,
             welcome: None,
+            has_connected: false,
             loads: BTreeMap::new(),
             private: Vec::new(),
             gained: Vec::new(),

@@ -47,6 +47,7 @@ struct Item {
     stamp: Stamp,
     task: Task,
     made_at: Position,
+    queued: bool,
     /// Its place in the record. An opening that the device makes by itself has none.
     sent: Option<usize>,
 }
@@ -118,9 +119,10 @@ impl Light {
             stamp: Stamp::first(id),
             task,
             made_at: self.roster.position,
+            queued: !self.has_connected,
             sent: Some(self.record.sent.len()),
         };
-        if self.has_lost_access(&item, &self.shared.rosters.read()) {
+        if self.has_lost_access(&item, &self.shared.rosters.borrow()) {
             self.record.refused.push(Refused { scopes: sent.scopes, error: "NotAMember".into() });
             return self.finished_an_order();
         }
@@ -178,16 +180,18 @@ impl Light {
             let next = self.plan_next();
             match next {
                 Next::Send(submission) => {
-                    self.outbox.items[self.outbox.in_flight].stamp = submission.entry.stamp;
+                    let item = &mut self.outbox.items[self.outbox.in_flight];
+                    item.stamp = submission.entry.stamp;
+                    let queued = item.queued;
                     self.outbox.in_flight += 1;
-                    self.outgoing.push(ToRelay::Submit { attempt: self.outbox.attempt, submission });
+                    self.outgoing.push(ToRelay::Submit { attempt: self.outbox.attempt, queued, submission });
                 }
                 // What is in flight may change the answer.
                 _ if self.outbox.is_in_flight() => return,
                 Next::Open(audience) if self.may_open(audience) => {
                     let task = Task::Change(Intent::Open { audience, void: Vec::new() });
                     let (stamp, made_at) = (Stamp::first(WriteId(rand::random())), self.roster.position);
-                    self.outbox.items.push_front(Item { stamp, task, made_at, sent: None });
+                    self.outbox.items.push_front(Item { stamp, task, made_at, queued: false, sent: None });
                 }
                 Next::Reject(rejection) => self.reject_first(rejection, now),
                 Next::Open(_) | Next::Wait => return,
@@ -231,7 +235,7 @@ impl Light {
     }
 
     fn plan_next(&self) -> Next {
-        let (outbox, rosters) = (&self.outbox, self.shared.rosters.read());
+        let (outbox, rosters) = (&self.outbox, self.shared.rosters.borrow());
         let item = &outbox.items[outbox.in_flight];
         let previous = outbox.in_flight.checked_sub(1).map_or(outbox.last, |last| outbox.items[last].stamp);
         let (stamp, is_current) =

@@ -112,6 +112,7 @@ impl Light {
             Some((due, Order::Change(change))) => self.change(due, &change),
             Some((due, Order::Close { silently })) => {
                 self.record.close(due);
+                self.has_connected = false;
                 self.finished_an_order();
                 return Some(Break::Closed { silently });
             }

@@ -1,6 +1,7 @@
-//! The checks that the light devices of a process make once for all of them.
+//! The checks that light devices make once for all of them: signatures in a process, and roster changes in a thread.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeSet, HashSet},
     sync::Arc,
 };
@@ -10,7 +11,7 @@ use circlestore_protocol::{
     Audience, Entry, Hash, Keyring, Position, Rosters, Stamp, StoreId, VerifiedEntry, codec::digest,
     message::Placed,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use crate::{
     fleet::{
@@ -21,20 +22,23 @@ use crate::{
     history::{self, Name},
 };
 
+/// Each thread has a clone.
+#[derive(Clone)]
 pub struct Shared {
     pub world: Arc<World>,
     pub directory: Arc<Directory>,
     pub store: StoreId,
     pub secret: Secret,
-    /// Every change that any of the devices has been sent.
-    pub rosters: RwLock<Rosters>,
+    /// Every change that any of the devices has been sent. One copy for all threads would make each wait while
+    /// another wraps a key.
+    pub rosters: RefCell<Rosters>,
     pub stamps: Vec<Stamp>,
     pub away_at: Start,
     pub head: Start,
     keys: Vec<[u8; 32]>,
     /// Each stands for an entry with its signature, at its position, that some device has verified.
-    verified: Mutex<HashSet<Hash>>,
-    pub sightings: Mutex<BTreeSet<(history::Position, Name)>>,
+    verified: Arc<Mutex<HashSet<Hash>>>,
+    pub sightings: Arc<Mutex<BTreeSet<(history::Position, Name)>>>,
 }
 
 impl Shared {
@@ -56,16 +60,16 @@ impl Shared {
     /// Decides a roster change, unless another device has been sent it already.
     pub fn take_change(&self, Placed { position, entry }: Placed) -> Result<()> {
         let audience = entry.roster().context("a write came as a roster change")?.audience;
-        let is_known = |rosters: &Rosters| rosters.chain(audience).is_some_and(|it| it.last() >= position);
-        if position <= self.away_at.mark.position && is_known(&self.rosters.read()) {
+        let is_known = self.rosters.borrow().chain(audience).is_some_and(|it| it.last() >= position);
+        if position <= self.away_at.mark.position && is_known {
             return Ok(());
         }
         let entry = self.verify(position, entry)?;
-        if !is_known(&self.rosters.read()) {
-            let mut rosters = self.rosters.write();
-            if !is_known(&rosters) {
-                rosters.apply(&entry, position).with_context(|| format!("the change at {position}"))?;
-            }
+        if !is_known {
+            self.rosters
+                .borrow_mut()
+                .apply(&entry, position)
+                .with_context(|| format!("the change at {position}"))?;
         }
         Ok(())
     }
@@ -75,7 +79,7 @@ impl Shared {
         let entry = self.verify(position, entry)?;
         let write = entry.write().context("a roster change came as a write")?;
         let open = |part: &circlestore_protocol::Part| {
-            self.rosters.read().check_part(&entry, part, position)?;
+            self.rosters.borrow().check_part(&entry, part, position)?;
             let key = keyring.get(part.audience, part.epoch).context("the device has no key for it")?;
             let body = entry.open(part, key).context("it does not open")?;
             ensure!(!write.has_changes() || sealing::changes(&body).is_some(), "it does not parse");
@@ -85,7 +89,7 @@ impl Shared {
     }
 
     fn verify(&self, position: Position, entry: Entry) -> Result<VerifiedEntry> {
-        let signer = self.rosters.read().signer(&entry)?;
+        let signer = self.rosters.borrow().signer(&entry)?;
         let trusted = entry.trust(self.store, signer);
         let mark = digest("lab verified", &(position, trusted.digest(), trusted.signature));
         // Threads meet a new entry at the same moment. The first claims it, and the run fails if it is forged.
