@@ -109,6 +109,6 @@ pub struct Offer {
     pub tail_bytes: u64,
     /// The relay may no longer have the audience's writes up to here.
     pub trimmed: Position,
-    /// No circle's reader will need the store's ledger up to here.
+    /// No circle's reader will need the store's ledger up to here. Only the answer to a `Survey` of the store says.
     pub horizon: Position,
 }

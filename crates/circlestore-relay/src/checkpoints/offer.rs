@@ -41,7 +41,11 @@ impl Log {
             let (mut offer, positions) = {
                 let view = self.view();
                 let cover = choose(&view, &asker, &self.site.limits);
-                (view.offer(asker.audience, cover.last().copied()), positions(&cover))
+                let offer = view.offer(asker.audience, cover.last().copied());
+                let is_publisher =
+                    asker.audience == Audience::Store && matches!(asker.purpose, Purpose::Load(_));
+                let horizon = if is_publisher { view.horizon() } else { Position::START };
+                (Offer { horizon, ..offer }, positions(&cover))
             };
             for position in positions {
                 let Some(record) = self.record_at(position).await? else {
@@ -55,18 +59,11 @@ impl Log {
             return Ok(offer);
         }
     }
-
-    /// Whether there is a cover that the reader should take.
-    pub fn has_cover_for(&self, asker: &Asker) -> bool {
-        !choose(&self.view(), asker, &self.site.limits).is_empty()
-    }
 }
 
 impl View {
     /// An offer with no manifests yet.
     pub fn offer(&self, audience: Audience, last: Option<&Listing>) -> Offer {
-        let listings = self.state.catalogue().shelf(Audience::Store).map_or(&[][..], |shelf| &shelf.listings);
-        let latest = listings.iter().rfind(|it| it.spoiled.is_none()).map(|it| it.through.position);
         let extent = self.state.catalogue().shelf(audience).map(|shelf| shelf.extent).unwrap_or_default();
         Offer {
             audience,
@@ -76,8 +73,15 @@ impl View {
             numbers: last.map(|it| it.numbers).unwrap_or_default(),
             tail_bytes: extent.sealed_bytes - last.map_or(0, |it| it.extent.sealed_bytes),
             trimmed: self.floors.trimmed(audience),
-            horizon: ledger_limit(&self.state, &self.floors).min(latest.unwrap_or_default()),
+            horizon: Position::START,
         }
+    }
+
+    /// See [`Offer::horizon`]. It looks at every circle, so only whoever is about to publish a base is told.
+    fn horizon(&self) -> Position {
+        let listings = self.state.catalogue().shelf(Audience::Store).map_or(&[][..], |shelf| &shelf.listings);
+        let latest = listings.iter().rfind(|it| it.spoiled.is_none()).map(|it| it.through.position);
+        ledger_limit(&self.state, &self.floors).min(latest.unwrap_or_default())
     }
 }
 

@@ -34,14 +34,14 @@ pub(super) async fn at_hello(
     if revocation(log.view().state.rosters(), reader).is_some() {
         return Ok(is_trimmed.then(|| log.view().offer(audience, None)));
     }
-    let terms = hello.terms.clone().unwrap_or_default();
-    let asker = Asker { audience, purpose: Purpose::Follow(data), terms, roster: head };
-    if !(is_trimmed || hello.terms.is_some() && log.has_cover_for(&asker)) {
+    if !is_trimmed && hello.terms.is_none() {
         return Ok(None);
     }
-    let offer = log.offer(asker).await?;
-    log.site.metrics.offers.inc();
-    Ok(Some(offer).filter(|offer| !offer.cover.is_empty() || data < offer.trimmed))
+    let terms = hello.terms.clone().unwrap_or_default();
+    let offer = log.offer(Asker { audience, purpose: Purpose::Follow(data), terms, roster: head }).await?;
+    let is_offered = !offer.cover.is_empty() || data < offer.trimmed;
+    log.site.metrics.offers.inc_by(is_offered.into());
+    Ok(is_offered.then_some(offer))
 }
 
 /// Answers `Survey`. An outsider learns nothing.
