@@ -129,17 +129,30 @@ impl Rows {
 
     /// Builds at once the indexes that were left until late: one circle's, or all.
     pub(crate) fn restore_indexes(&mut self, circle: Option<CircleId>) -> Result<()> {
-        Late::all(&self.connection, circle)?.iter().try_for_each(|Late { filler, .. }| {
-            self.rebuild_in_place_of(filler)?;
-            self.forget_late(filler)
-        })
+        Late::all(&self.connection, circle)?.iter().try_for_each(|late| self.restore_index(&late.filler))
+    }
+
+    /// The same for one twin's.
+    pub(super) fn restore_twin(&mut self, twins: &Twins) -> Result<()> {
+        self.fillers_of(twins)?.iter().try_for_each(|filler| self.restore_index(filler))
     }
 
     /// Gives some of the twin's rows their entries in whatever fillers it has.
     pub(super) fn add_late_entries(&self, twins: &Twins, whose: Whose) -> Result<()> {
-        let late = Late::all(&self.connection, None)?;
-        let mut fillers = late.iter().map(|late| &late.filler).filter(|it| Some(it.table) == twins.table);
-        fillers.try_for_each(|it| it.add(&self.connection, &twins.rows(Place::Aside, whose), whose.params()))
+        let rows = twins.rows(Place::Aside, whose);
+        self.fillers_of(twins)?
+            .iter()
+            .try_for_each(|filler| filler.add(&self.connection, &rows, whose.params()))
+    }
+
+    fn fillers_of(&self, twins: &Twins) -> Result<Vec<Filler>> {
+        let fillers = Late::all(&self.connection, None)?.into_iter().map(|late| late.filler);
+        Ok(fillers.filter(|filler| Some(filler.table) == twins.table).collect())
+    }
+
+    fn restore_index(&mut self, filler: &Filler) -> Result<()> {
+        self.rebuild_in_place_of(filler)?;
+        self.forget_late(filler)
     }
 
     /// Reads or writes some of the circle's entries.

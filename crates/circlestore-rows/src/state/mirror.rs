@@ -110,7 +110,7 @@ impl Rows {
                 0 => self.empty_twin(&twins)?,
                 _ => self.delete(&twins, Place::Aside, Whose::NotLoading)?,
             }
-            self.restore_indexes(None)?;
+            self.restore_twin(&twins)?;
             self.end_mirror(table)?;
         }
         Ok(())

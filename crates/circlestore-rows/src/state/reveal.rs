@@ -4,8 +4,8 @@
 //!
 //! | the circle's rows | the shown rows | |
 //! | --- | --- | --- |
-//! | few | | The circle is copied in. |
-//! | many | few | The shown rows are copied to the twin, which takes the table's place. |
+//! | few | not much fewer | The circle is copied in. |
+//! | any | few, and fewer | The shown rows are copied to the twin, which takes the table's place. |
 //! | many | not many more | The same, but a `mirror` copies them beforehand, as part of the import. |
 //! | many | far more | The circle is copied in, in a long transaction that can give way. Failing that, a mirror. |
 
@@ -19,6 +19,8 @@ use super::{
 };
 use crate::{Error, Result, Rows};
 
+/// Copying so many rows costs about as much as an exchange.
+const HANDFUL: i64 = 256;
 /// So many rows can be copied in about 20 ms.
 pub(super) const FEW: i64 = 4096;
 /// Copying in so many would hold the lock too long, whatever a mirror costs.
@@ -123,7 +125,7 @@ impl Rows {
         match (replaces, twins.table.filter(|_| mirrored)) {
             (false, None) => {
                 self.copy(twins, Place::Aside, own)?;
-                self.delete(twins, Place::Aside, own)
+                self.delete_aside(twins, circle)
             }
             (false, Some(_)) => {
                 self.copy(twins, Place::Aside, own)?;
@@ -147,18 +149,13 @@ impl Rows {
         self.replays.save(&self.connection)?;
         let (own, others) = (Whose::Circle(circle), Whose::AllBut(circle));
         for twins in self.all_twins() {
-            if self.count(&twins, Place::Aside, own, FEW)? == FEW
-                && self.count(&twins, Place::Aside, others, 1)? == 0
-            {
-                self.empty_twin(&twins)?;
-            }
-            self.delete(&twins, Place::Aside, own)?;
+            self.delete_aside(&twins, circle)?;
             let mirrored = self.is_mirrored(twins.table)?;
             if let Some(table) = twins.table.filter(|_| mirrored)
                 && self.count(&twins, Place::Shown, own, 1)? > 0
             {
                 // Fillers have its entries, and the mirror's progress may be one of its keys.
-                self.restore_indexes(None)?;
+                self.restore_twin(&twins)?;
                 self.restart_mirror(table)?;
             }
             if !mirrored && self.replacing_is_cheaper(&twins, (Place::Shown, circle), 1, Some(others))? {
@@ -168,6 +165,14 @@ impl Rows {
             self.delete(&twins, Place::Shown, own)?;
         }
         self.restore_indexes(Some(circle))
+    }
+
+    fn delete_aside(&mut self, twins: &Twins, circle: CircleId) -> Result<()> {
+        let count = |whose, limit| self.count(twins, Place::Aside, whose, limit);
+        if count(Whose::Circle(circle), HANDFUL)? == HANDFUL && count(Whose::AllBut(circle), 1)? == 0 {
+            return self.empty_twin(twins);
+        }
+        self.delete(twins, Place::Aside, Whose::Circle(circle))
     }
 
     fn stop_loading(&mut self, circle: CircleId) -> Result<()> {
@@ -212,7 +217,7 @@ impl Rows {
     ) -> Result<bool> {
         let own = |limit| self.count(twins, place, Whose::Circle(circle), limit);
         // Each side is counted only as far as it takes to tell which is smaller.
-        let mut limit = FEW;
+        let mut limit = HANDFUL;
         while own(limit)? == limit {
             let copied =
                 copies.map_or(Ok(0), |whose| self.count(twins, Place::Shown, whose, limit * writes))?;

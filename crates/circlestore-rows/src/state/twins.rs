@@ -156,12 +156,17 @@ impl Rows {
     }
 
     pub(super) fn empty_twin(&mut self, twins: &Twins) -> Result<()> {
-        self.truncate(&twins.name(Place::Aside))
+        self.free_pages(&twins.name(Place::Aside))
+    }
+
+    /// Empties any table.
+    pub(super) fn truncate(&mut self, table: &str) -> Result<()> {
+        self.searches.are_stale = true;
+        self.free_pages(table)
     }
 
     /// Frees a table's pages without visiting its rows, which SQLite does only while no hook is watching.
-    pub(super) fn truncate(&mut self, table: &str) -> Result<()> {
-        self.searches.are_stale = true;
+    fn free_pages(&mut self, table: &str) -> Result<()> {
         self.sandbox.watch(&mut self.connection, false)?;
         let deleted =
             self.tables(Place::Shown).execute(&format!("DELETE FROM {table}"), iter::empty::<Value>());
@@ -178,7 +183,6 @@ impl Rows {
 
     /// The same, but what was shown stays in the twin.
     pub(super) fn exchange_with_twin(&mut self, twins: &Twins) -> Result<()> {
-        self.searches.are_stale = true;
         self.exchange(twins)?;
         self.hide_loading(twins)
     }
@@ -189,7 +193,8 @@ impl Rows {
     }
 
     fn exchange(&mut self, twins: &Twins) -> Result<()> {
-        self.restore_indexes(None)?;
+        self.searches.are_stale = true;
+        self.restore_twin(twins)?;
         let (shown, aside) = (self.root_pages(&twins.shown)?, self.root_pages(&twins.aside)?);
         let mut roots = Vec::new();
         for (name, root) in &shown {

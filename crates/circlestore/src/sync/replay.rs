@@ -90,9 +90,10 @@ impl Batch<'_> {
     }
 
     fn show_or_prepare(&mut self, circle: CircleId) -> Result<()> {
-        if self.session.long_swaps.may_try(circle) && self.database.rows.swap_is_long(circle)? {
+        let is_long = self.database.rows.swap_is_long(circle)?;
+        if is_long && self.session.long_swaps.may_try(circle) {
             self.session.long_swaps.due = Some(circle);
-        } else if self.database.rows.prepare_swap(circle)? {
+        } else if !is_long || self.database.rows.prepare_swap(circle)? {
             self.show(circle)?;
         } else {
             self.session.preparing.insert(circle);
