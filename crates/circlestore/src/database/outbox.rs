@@ -33,6 +33,11 @@ impl Task {
         matches!(self, Self::Write { draft, .. } if draft.parts.values().any(|it| it.terms.purpose != Purpose::Edit))
     }
 
+    /// Whether it may hold rows of a circle that it does not name: it copies rows, or was built on a rejected write.
+    pub fn may_hold_strays(&self) -> bool {
+        self.copies_rows() || matches!(self, Self::Write { doomed: true, .. })
+    }
+
     /// The audiences that it has a part for.
     pub fn written(&self) -> Vec<Audience> {
         match self {
@@ -97,6 +102,10 @@ impl Outbox {
 
     pub(super) fn committed(&mut self) {
         self.changed = false;
+    }
+
+    pub fn item(&self, id: WriteId) -> Option<&Item> {
+        self.index_of(id).map(|index| &self.items[index])
     }
 
     /// Items are saved and decided from the front, so the search is short for any that is there.

@@ -40,8 +40,8 @@ pub(crate) type LookUp<'a> = dyn Fn(Option<Event>) -> Result<()> + 'a;
 /// What is written once, at the end of the batch.
 #[derive(Default)]
 pub(super) struct Unsaved {
-    /// Such a write was built on a rejected one, and so may have held rows of a circle that it does not name.
-    pub ended_a_doomed_write: bool,
+    /// A write that [may hold strays](Task::may_hold_strays) has left the queue without applying.
+    pub has_strays: bool,
     pub users: BTreeSet<UserId>,
     pub members: BTreeSet<CircleId>,
     pub held: BTreeSet<CircleId>,
@@ -121,7 +121,7 @@ impl<'a> Batch<'a> {
             self.database.note_purge(self.identity.id(), *audience)?;
             *has_traces = true;
         }
-        if self.unsaved.ended_a_doomed_write {
+        if self.unsaved.has_strays {
             self.database.owe_scrubbing(Vec::new())?;
             *has_traces = true;
         }
@@ -156,11 +156,8 @@ impl<'a> Batch<'a> {
     pub fn finish_item(&mut self, id: WriteId, state: ItemState, error: Option<&'static str>) -> Result<()> {
         self.count_own_write(id);
         self.unsaved.outlived.extend(self.lost_circles_of(id));
-        let item = self.database.outbox.index_of(id).map(|index| &self.database.outbox.items()[index]);
-        self.unsaved.ended_a_doomed_write |=
-            item.is_some_and(|it| matches!(it.task, Task::Write { doomed: true, .. }));
-        self.unsaved.ended_a_doomed_write |=
-            error == Some(Loss::DependsOnLostWrite.name()) && item.is_some_and(|it| it.task.copies_rows());
+        self.unsaved.has_strays |= state != ItemState::Applied
+            && self.database.outbox.item(id).is_some_and(|item| item.task.may_hold_strays());
         self.events.extend(self.database.finish_item(id, state, error)?);
         if state == ItemState::Applied && self.writes_off {
             self.applied.insert(id);
@@ -170,9 +167,7 @@ impl<'a> Batch<'a> {
 
     /// The circles that an undecided write is for, and that this device is no longer in.
     fn lost_circles_of(&self, id: WriteId) -> Vec<Audience> {
-        let outbox = &self.database.outbox;
-        let Some(Task::Write { draft, .. }) = outbox.index_of(id).map(|index| &outbox.items()[index].task)
-        else {
+        let Some(Task::Write { draft, .. }) = self.database.outbox.item(id).map(|item| &item.task) else {
             return Vec::new();
         };
         let is_lost = |circle: &CircleId| {

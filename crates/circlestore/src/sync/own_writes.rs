@@ -20,7 +20,7 @@ impl Batch<'_> {
     /// Counts an item that is about to leave the outbox, if it is a write that a relay has called saved.
     pub fn count_own_write(&mut self, id: WriteId) {
         let outbox = &self.database.outbox;
-        let item = outbox.index_of(id).map(|index| &outbox.items()[index]);
+        let item = outbox.item(id);
         let Some((position, audiences)) = item.and_then(|item| Some((item.saved?, item.task.written())))
         else {
             return;
