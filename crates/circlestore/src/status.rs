@@ -65,7 +65,7 @@ impl ItemState {
 /// A row of `circlestore_outbox`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OutboxItem {
-    /// `write`, `migrate`, `invite`, `link`, `create`, `add`, `remove`, `revoke` or `reset`.
+    /// `write`, `migrate`, `invite`, `link`, `create`, `add`, `remove`, `revoke`, `keeper` or `reset`.
     pub kind: String,
     /// How far it has come.
     pub state: ItemState,

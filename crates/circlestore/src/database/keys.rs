@@ -1,7 +1,7 @@
 //! The rosters and epoch keys that a device keeps between runs.
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Epoch, Keyring, Rosters, StoreId, codec::encode, message::Placed,
+    Audience, AudienceKey, Epoch, Keyring, Rosters, Sealed, StoreId, codec::encode, message::Placed,
 };
 
 use super::{Database, parsed};
@@ -9,6 +9,8 @@ use crate::{Result, Tampering};
 
 /// Opening the app replays at most this many roster changes.
 const CHANGES_BETWEEN_SNAPSHOTS: i64 = 256;
+
+const FIRST_SCHEMA: &str = "first schema";
 
 impl Database {
     pub fn load_rosters(&self, store: StoreId) -> Result<Rosters> {
@@ -39,6 +41,15 @@ impl Database {
     pub fn keep_rosters(&self, rosters: &Rosters) -> Result<()> {
         self.clear(&["_rosters", "_roster_changes"])?;
         self.run("INSERT INTO circlestore__rosters VALUES (?)", [encode(rosters)]).map(drop)
+    }
+
+    /// As the store's first roster change has it.
+    pub fn first_schema(&self) -> Result<Option<Sealed>> {
+        self.get(FIRST_SCHEMA)
+    }
+
+    pub fn keep_first_schema(&self, schema: &Sealed) -> Result<()> {
+        self.put(FIRST_SCHEMA, schema)
     }
 
     pub fn load_keyring(&self) -> Result<Keyring> {

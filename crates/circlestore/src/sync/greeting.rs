@@ -211,7 +211,7 @@ impl Syncer {
             return Ok(());
         }
         self.transact(|batch| {
-            batch.database.put("first schema", &first_schema.ok_or(Tampering::Nonsense)?)?;
+            batch.database.keep_first_schema(&first_schema.ok_or(Tampering::Nonsense)?)?;
             batch.database.keep_rosters(&rosters)?;
             (batch.knowledge.rosters, batch.database.progress.roster) = (rosters, head);
             Ok(())

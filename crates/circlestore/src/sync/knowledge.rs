@@ -91,6 +91,11 @@ impl Knowledge {
         })
     }
 
+    /// How far a circle has come, if it is loading.
+    pub fn load_of(&self, circle: CircleId) -> Option<&Load> {
+        self.held.get(&circle)?.load.as_ref()
+    }
+
     pub fn loads(&self) -> impl Iterator<Item = (CircleId, &Held, &Load)> {
         self.loading.iter().filter_map(|circle| {
             let held = self.held.get(circle)?;

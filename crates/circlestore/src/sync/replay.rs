@@ -49,7 +49,7 @@ impl Batch<'_> {
         through: Position,
         entries: &[Verified],
     ) -> Result<()> {
-        let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
+        let load = self.knowledge.load_of(circle);
         let is_wanted = load.is_some_and(|load| load.through == after && load.missing.is_none())
             && !self.knowledge.transfers.contains_key(&circle.into());
         let cursor = self.database.progress.data.position;

@@ -61,7 +61,7 @@ impl Batch<'_> {
             self.session.publisher.consider([*audience]);
         }
         match (change, audience.circle()) {
-            (Change::Found { schema, .. }, _) => self.database.put("first schema", schema),
+            (Change::Found { schema, .. }, _) => self.database.keep_first_schema(schema),
             (Change::Create { .. }, Some(circle)) => self.hold_if_created_here(circle, position),
             (Change::Open(opening), _) => self.give_up_epochs(*audience, &opening.void),
             _ => Ok(()),

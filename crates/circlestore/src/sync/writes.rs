@@ -1,7 +1,7 @@
 //! Reading blocks: each write is checked as the relay should have checked it, then opened and folded.
 
 use circlestore_protocol::{
-    Audience, Chain, Denial, Epoch, Kind, Migration, Part, Position, Purpose, Sealed, VerifiedEntry, Write,
+    Audience, Chain, Denial, Entry, Epoch, Kind, Migration, Part, Position, Purpose, VerifiedEntry, Write,
     message::{Mark, Receipt},
 };
 use circlestore_rows::Verdicts;
@@ -31,6 +31,22 @@ pub(super) fn writes_between(
 }
 
 impl Knowledge {
+    /// The entry with its signature unchecked.
+    pub fn trusting(&self, position: Position, entry: Entry) -> Result<VerifiedEntry, Tampering> {
+        let signer = self.rosters.signer(&entry).map_err(|denial| Tampering::Entry(position, denial))?;
+        Ok(entry.trust(self.rosters.id(), signer))
+    }
+
+    /// Checks a part against the roster.
+    pub fn check_part(
+        &self,
+        position: Position,
+        entry: &VerifiedEntry,
+        part: &Part,
+    ) -> Result<(), Tampering> {
+        self.rosters.check_part(entry, part, position).map_err(|denial| Tampering::Entry(position, denial))
+    }
+
     /// Checks a part against the roster and its audience's chain, and opens it. Its key must be here, or void.
     pub fn open(
         &self,
@@ -39,8 +55,8 @@ impl Knowledge {
         part: &Part,
         chain: &Chain,
     ) -> Result<Body, Tampering> {
-        let admissible = self.rosters.check_part(entry, part, position).and_then(|()| chain.check_part(part));
-        admissible.map_err(|denial| Tampering::Entry(position, denial))?;
+        self.check_part(position, entry, part)?;
+        chain.check_part(part).map_err(|denial| Tampering::Entry(position, denial))?;
         Ok(self.unseal(entry, part))
     }
 
@@ -57,7 +73,7 @@ impl Knowledge {
         write: &Write,
         opened: &'a Opened,
     ) -> circlestore_rows::Write<'a> {
-        let author = self.rosters.store().holder(entry.author).map(|holder| holder.user).unwrap_or_default();
+        let author = self.user_of(entry.author).unwrap_or_default();
         circlestore_rows::Write {
             id: entry.stamp.id,
             device: entry.author,
@@ -119,10 +135,7 @@ impl Batch<'_> {
         for &(position, entry, write) in writes {
             let part = write.part(Audience::Store);
             if let Some(part) = part.filter(|part| !knowledge.can_decide(Audience::Store, part.epoch)) {
-                knowledge
-                    .rosters
-                    .check_part(entry, part, position)
-                    .map_err(|it| Tampering::Entry(position, it))?;
+                knowledge.check_part(position, entry, part)?;
                 return Ok(Some(part.epoch));
             }
         }
@@ -131,7 +144,7 @@ impl Batch<'_> {
 
     /// What the founder signed, if its key is here.
     pub fn first_schema(&self) -> Result<Option<String>> {
-        let sealed: Sealed = self.database.get("first schema")?.ok_or(Tampering::Nonsense)?;
+        let sealed = self.database.first_schema()?.ok_or(Tampering::Nonsense)?;
         Ok(self.knowledge.keyring.text(Audience::Store, Epoch(0), Purpose::Schema, &sealed))
     }
 

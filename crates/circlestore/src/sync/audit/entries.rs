@@ -1,8 +1,7 @@
 //! An entry of the log, in the words of an audit.
 
 use circlestore_protocol::{
-    Audience, Change, DeviceId, Entry, Invitee, Position, Purpose, UserId, VerifiedEntry, WriteId,
-    message::Trail,
+    Audience, Change, DeviceId, Invitee, Position, Purpose, UserId, VerifiedEntry, WriteId, message::Trail,
 };
 use circlestore_rows::LoggedChange;
 use serde_json::{Value as Json, json};
@@ -108,10 +107,7 @@ impl Audit {
     ) -> Result<(Option<Deed>, Option<&'static str>)> {
         let write = entry.write().ok_or(Tampering::Disorder(position))?;
         let part = write.part(audience).ok_or(Tampering::Disorder(position))?;
-        self.knowledge
-            .rosters
-            .check_part(entry, part, position)
-            .map_err(|it| Tampering::Entry(position, it))?;
+        self.knowledge.check_part(position, entry, part)?;
         if !write.has_changes() {
             return Ok((None, None));
         }
@@ -134,12 +130,6 @@ impl Audit {
 }
 
 impl Knowledge {
-    /// The entry with its signature unchecked.
-    pub(super) fn trusting(&self, position: Position, entry: Entry) -> Result<VerifiedEntry, Tampering> {
-        let signer = self.rosters.signer(&entry).map_err(|denial| Tampering::Entry(position, denial))?;
-        Ok(entry.trust(self.rosters.id(), signer))
-    }
-
     fn name_of(&self, user: UserId) -> Option<String> {
         let (epoch, name) = &self.rosters.store().user(user)?.name;
         self.keyring.text(Audience::Store, *epoch, Purpose::Name, name)

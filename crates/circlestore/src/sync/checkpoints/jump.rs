@@ -140,9 +140,7 @@ impl Batch<'_> {
             self.database.decode_all::<Vec<_>>(sql, [circle.to_string()])?.into_iter().flatten()
         {
             self.look_up.map_or(Ok(()), |look_up| look_up(None))?;
-            let signer =
-                self.knowledge.rosters.signer(&entry).map_err(|denial| Tampering::Entry(position, denial))?;
-            let entry = entry.trust(self.knowledge.rosters.id(), signer);
+            let entry = self.knowledge.trusting(position, entry)?;
             if let Some(missing) = self.fold_late(circle, position, &entry)? {
                 return self.reload(circle, Some(missing));
             }

@@ -30,7 +30,7 @@ impl Batch<'_> {
             None => self.database.progress.data.position,
             Some(circle) => {
                 self.session.fetching.remove(&circle);
-                let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
+                let load = self.knowledge.load_of(circle);
                 if load.is_none_or(|load| load.is_surveyed)
                     || offer.through.position > self.database.progress.data.position
                 {
@@ -92,10 +92,7 @@ impl Batch<'_> {
             if !joins_on || manifest.through >= *position {
                 return Err(Tampering::Disorder(reached).into());
             }
-            self.knowledge
-                .rosters
-                .check_part(entry, part, *position)
-                .map_err(|it| Tampering::Entry(*position, it))?;
+            self.knowledge.check_part(*position, entry, part)?;
             if [manifest.through, *position].into_iter().any(|it| self.knowledge.is_voided(audience, it)) {
                 return Ok(Err(Unusable::Voided(*position)));
             }

@@ -107,7 +107,7 @@ impl Batch<'_> {
             self.greet_again_if_keyless();
             return Ok(());
         };
-        let load = self.knowledge.held.get(&circle).and_then(|held| held.load.as_ref());
+        let load = self.knowledge.load_of(circle);
         if load.is_some_and(|load| load.missing.is_some()) { self.reload(circle, None) } else { Ok(()) }
     }
 
