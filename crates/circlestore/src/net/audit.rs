@@ -5,7 +5,10 @@ use std::time::Duration;
 use tokio::time::timeout;
 use url::Url;
 
-use super::link::Dialer;
+use super::{
+    blocking::{block_on, on_another_thread},
+    link::Dialer,
+};
 use crate::{Audit, Device, Error, Log, LogQuery, Result};
 
 /// A relay that sends no byte for this long is given up.
@@ -18,23 +21,19 @@ impl Device {
     pub fn log(&self, query: &LogQuery) -> Result<Log> {
         let folder = self.folder()?;
         let dialer = Dialer::new(&self.relays()?, &folder.options)?;
-        let ask_in_turn = || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let runtime = runtime.map_err(|source| folder.failed(source))?;
-            let mut answer = Err(Error::BadRelayUrl(String::new()));
-            for url in &dialer.relays {
-                answer = runtime.block_on(ask(&dialer, url, Audit::new(self, query)?));
-                if !matches!(answer, Err(Error::RelayUnreachable(_))) {
-                    break;
-                }
-            }
-            runtime.shutdown_background();
-            answer
-        };
-        // The caller's thread may be an async one, which must not block on a runtime.
-        let answer = std::thread::scope(|scope| scope.spawn(ask_in_turn).join());
-        answer.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        on_another_thread(|| block_on(folder, ask_in_turn(self, &dialer, query)))
     }
+}
+
+async fn ask_in_turn(device: &Device, dialer: &Dialer, query: &LogQuery) -> Result<Log> {
+    let mut answer = Err(Error::BadRelayUrl(String::new()));
+    for url in &dialer.relays {
+        answer = ask(dialer, url, Audit::new(device, query)?).await;
+        if !matches!(answer, Err(Error::RelayUnreachable(_))) {
+            break;
+        }
+    }
+    answer
 }
 
 async fn ask(dialer: &Dialer, url: &Url, mut audit: Audit) -> Result<Log> {

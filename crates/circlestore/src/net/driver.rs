@@ -13,6 +13,7 @@ use tokio::{
 
 use super::{
     Folder,
+    blocking::block_on,
     folder::Doorbell,
     link::{Dialer, Link},
     proxy::Requests,
@@ -56,9 +57,7 @@ struct Driver<'a> {
 
 /// Syncs on this thread. For [`Goal::Once`] the caller holds the folder's lock.
 pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.map_err(|source| folder.failed(source))?;
-    let result = runtime.block_on(async {
+    block_on(folder, async {
         match goal {
             Goal::Once(limit) => Driver::new(device, folder, Some(limit))?.run_within(limit).await,
             Goal::Follow(stop) => tokio::select! {
@@ -67,10 +66,7 @@ pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
                 result = follow(device, folder) => result,
             },
         }
-    });
-    // A name lookup that hangs must not hold up the caller.
-    runtime.shutdown_background();
-    result
+    })
 }
 
 async fn follow(device: &Device, folder: &Folder) -> Result<()> {

@@ -1,6 +1,7 @@
 //! A device on a real machine: its folder, and the thread and sockets that drive its [`crate::Syncer`].
 
 mod audit;
+mod blocking;
 mod driver;
 mod export;
 mod flusher;
@@ -100,11 +101,7 @@ impl Device {
             Rotation::SYNC_PATIENCE,
         );
         let Some(_lock) = proxy::lock_or_wait(self, folder, limit)? else { return Ok(()) };
-        // The driver blocks on a runtime of its own, which a caller's async thread must not.
-        std::thread::scope(|scope| {
-            let driver = scope.spawn(|| driver::run(self, folder, Goal::Once(limit)));
-            driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
+        blocking::on_another_thread(|| driver::run(self, folder, Goal::Once(limit)))
     }
 
     /// Keeps syncing in the background, through any failure, until the result is dropped or the device is revoked.
