@@ -50,6 +50,11 @@ impl<T> Page<T> {
 }
 
 impl Page<Record> {
+    /// How far it answers for, if what was asked for ends at `through`.
+    pub fn reach(&self, through: Position) -> Position {
+        self.items.last().filter(|_| !self.is_last).map_or(through, Record::position)
+    }
+
     /// Answers [`super::Engine::read`] from records that are at hand, in order.
     pub fn of_records<'a>(
         records: impl Iterator<Item = &'a Record>,

@@ -158,7 +158,7 @@ impl Transfer<'_> {
             Stretch { stream: Stream::Roster(Audience::Store), after: Position::START, through: trimmed };
         while rest.after < rest.through {
             let page = self.source.read(self.store, &[rest], BATCH_BYTES).await.map_err(Source)?;
-            rest.after = page.items.last().filter(|_| !page.is_last).map_or(trimmed, Record::position);
+            rest.after = page.reach(trimmed);
             let mut receipts = Vec::new();
             for device in page.items.iter().filter(|it| it.entry.stamp.number == 1).map(|it| it.entry.author)
             {

@@ -82,7 +82,7 @@ impl Log {
             }
             page => (page?, true),
         };
-        let end = page.items.last().filter(|_| !page.is_last).map_or(stretch.through, Record::position);
+        let end = page.reach(stretch.through);
         let mut receipts: Vec<_> = page.items.iter().map(Record::receipt).collect();
         if !is_whole {
             // A receipt is filed before its record goes, so reading in this order misses none.

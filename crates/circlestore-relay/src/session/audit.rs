@@ -30,7 +30,7 @@ pub(super) async fn page(
     };
     let after = after.max(log.refresh_floors().await?.whole_after(stream));
     let page = log.read(&[Stretch { stream, after, through }]).await?;
-    let through = page.items.last().filter(|_| !page.is_last).map_or(through, Record::position);
+    let through = page.reach(through);
     let show = |record: &Record| (record.saved_at, record.showing(|it| it == trail.audience()));
     Ok(AuditPage { after, through, entries: page.items.iter().map(show).collect() })
 }

@@ -125,7 +125,7 @@ pub(super) async fn history(
     };
     let page =
         log.read(&[Stretch { stream: Stream::Writes(audience), after: start, through: cursor }]).await?;
-    let through = page.items.last().filter(|_| !page.is_last).map_or(cursor, Record::position);
+    let through = page.reach(cursor);
     let entries = page.items.iter().map(|record| record.showing(|it| it == audience)).collect();
     Ok(History { circle, after, through, entries })
 }

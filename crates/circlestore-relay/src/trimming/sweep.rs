@@ -18,7 +18,7 @@ pub(super) async fn sweep(log: &Log, floors: &Floors) -> Result<(), Unserved> {
             Stretch { stream: Stream::Writes(*audience), after: floor.swept, through: floor.trimmed };
         while rest.after < rest.through {
             let page = log.remains(rest).await?;
-            rest.after = page.items.last().filter(|_| !page.is_last).map_or(rest.through, Record::position);
+            rest.after = page.reach(rest.through);
             for record in page.items.into_iter().filter(|record| can_go(floors, record)) {
                 doomed.add(record).await?;
             }
