@@ -2,13 +2,16 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use circlestore::{Audience, CheckpointRules, Device, Error, Position, Syncer, WriteId};
+use circlestore::{Audience, CheckpointRules, Device, Position, WriteId};
 use circlestore_protocol::{
     Denial, Entry, Rosters, Stamp,
-    message::{Block, Mark, Placed, Receipt, ToDevice, ToRelay, VERSION},
+    message::{Block, Mark, Placed, ToDevice, ToRelay},
 };
 
-use crate::stage::{Stage, column, eager, run};
+use crate::{
+    script::Script,
+    stage::{Stage, column, eager, run},
+};
 
 /// What a reader makes of the log if the relay holds back the entry that `device` is about to send, and first admits
 /// the revocation of `stolen`. The relay keeps the entry's wraps, of which one is the stolen device's.
@@ -109,25 +112,16 @@ fn a_device_notices_that_a_relay_has_logged_its_write_under_two_numbers() {
     stage.sync(&[&ada]);
     run(&ada, "UPDATE stock SET masks = masks - 1");
 
-    let (mut syncer, head) = (Syncer::new(&ada).unwrap(), ada.status().unwrap().position);
-    let mut tell = |messages| {
-        syncer.handle(0, messages)?;
-        Ok::<_, Error>(syncer.poll(0)?.into_iter().find_map(|message| match message {
-            ToRelay::Submit { submission, .. } => Some(submission.entry),
-            _ => None,
-        }))
-    };
-    let mark = |position| Mark { position, link: [0; 8] };
-    let welcome = ToDevice::Welcome { head: mark(head), heartbeat_ms: 500 };
-    let first =
-        tell(vec![ToDevice::Challenge { version: VERSION, nonce: [0; 16] }, welcome]).unwrap().unwrap();
+    let (mut script, sent) = Script::begin(&stage, &ada, Vec::new());
+    let (first, head) = (sent[0].clone(), script.head);
     // A receipt is not signed. This one says that a copy of the device has used the number.
     let stamp = Stamp { id: WriteId([7; 8]), ..first.stamp };
-    let second = tell(vec![ToDevice::Saved(Receipt { stamp, position: head })]).unwrap().unwrap();
+    let second = script.save(stamp).remove(0);
 
     let place = |(entry, position)| Placed { position: Position(position), entry };
     let entries = [first, second].into_iter().zip(head.0 + 1..).map(place).collect();
-    let block = Block { after: head, through: mark(Position(head.0 + 2)), entries };
-    let outcome = tell(vec![ToDevice::Block(block)]).map(drop).map_err(|error| error.name());
+    let block =
+        Block { after: head, through: Mark { position: Position(head.0 + 2), link: [0; 8] }, entries };
+    let outcome = script.tell(vec![ToDevice::Block(block)]).map(drop).map_err(|error| error.name());
     assert_eq!((outcome, column(&ada, "SELECT masks FROM stock")), (Err("RelayTampered"), vec![9.into()]));
 }
