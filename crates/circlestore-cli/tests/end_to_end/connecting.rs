@@ -138,3 +138,13 @@ fn a_relay_serves_health_and_metrics_and_shares_neither_folder_nor_port() {
     let mut keyless = Relay::new(site.path("keyless")).with(&["--tls-cert", &junk, "--tls-key", &junk]);
     assert_eq!(keyless.try_start().unwrap_err(), "BadCertificate");
 }
+
+/// Exiting beside the thread that gathers entropy for TLS would abort about one run in ten.
+#[test]
+fn a_command_that_fails_before_its_first_handshake_exits_cleanly() {
+    let site = Site::new();
+    let (ada, schema) = (site.device("ada"), site.file("schema.sql", NOTES));
+    let init =
+        ["init", "--relay", "wss://127.0.0.1:1", "--schema", &schema, "--user", "ada", "--ca", &schema];
+    (0..40).for_each(|_| assert_eq!(ada.error(&init), "BadCertificate"));
+}

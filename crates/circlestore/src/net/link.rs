@@ -3,8 +3,12 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, ready},
+    thread::JoinHandle,
     time::Instant,
 };
 
@@ -41,7 +45,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 pub(super) struct Dialer {
     pub relays: Vec<Url>,
     tls: Option<TlsConnector>,
+    _warm_up: Option<WarmUp>,
 }
+
+/// A process's first random bytes cost AWS-LC some 50 ms of gathering entropy, which can pass beside other work.
+/// Dropping this waits for it, since AWS-LC aborts a process that exits meanwhile.
+struct WarmUp(Option<JoinHandle<()>>);
 
 pub(super) struct Link {
     socket: WebSocketStream<Box<dyn Stream>>,
@@ -57,8 +66,10 @@ impl Dialer {
         if relays.is_empty() {
             return Err(Error::BadRelayUrl(String::new()));
         }
-        let tls = relays.iter().any(|url| url.scheme() == "wss").then(|| connector(options)).transpose()?;
-        Ok(Self { relays, tls })
+        let needs_tls = relays.iter().any(|url| url.scheme() == "wss");
+        let warm_up = needs_tls.then(WarmUp::start);
+        let tls = needs_tls.then(|| connector(options)).transpose()?;
+        Ok(Self { relays, tls, _warm_up: warm_up })
     }
 
     pub async fn dial(&self, url: &Url) -> Result<Link> {
@@ -165,7 +176,6 @@ fn check_url(text: &str, options: &Options) -> Result<Url> {
 fn connector(options: &Options) -> Result<TlsConnector> {
     let bad = |error: &dyn std::fmt::Display| Error::BadCertificate(error.to_string());
     let provider = rustls::crypto::aws_lc_rs::default_provider();
-    warm_up(provider.secure_random);
     let mut roots = rustls::RootCertStore::empty();
     if let Some(path) = &options.root_certificates {
         for certificate in CertificateDer::pem_file_iter(path).map_err(|error| bad(&error))? {
@@ -181,8 +191,17 @@ fn connector(options: &Options) -> Result<TlsConnector> {
     Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
 }
 
-/// A process's first random bytes cost AWS-LC some 50 ms of gathering entropy, which can pass beside other work.
-fn warm_up(random: &'static dyn rustls::crypto::SecureRandom) {
-    static ONCE: std::sync::Once = std::sync::Once::new();
-    ONCE.call_once(|| drop(std::thread::Builder::new().spawn(|| random.fill(&mut [0]))));
+impl WarmUp {
+    fn start() -> Self {
+        static IS_DUE: AtomicBool = AtomicBool::new(true);
+        let gather = || _ = rustls::crypto::aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
+        let is_due = IS_DUE.swap(false, Ordering::Relaxed);
+        Self(is_due.then(|| std::thread::Builder::new().spawn(gather).ok()).flatten())
+    }
+}
+
+impl Drop for WarmUp {
+    fn drop(&mut self) {
+        let _ = self.0.take().map(JoinHandle::join);
+    }
 }
