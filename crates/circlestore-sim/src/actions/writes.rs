@@ -90,8 +90,13 @@ pub fn catalog_of(world: &World, phone: usize) -> Checked<Option<Rc<Catalog>>> {
     Ok(if is_known { Some(world.checker.expecting()?.at(status.position.0).catalog.clone()) } else { None })
 }
 
+/// Makes no write if an audience has left the view since it was chosen: a device syncs between two writes.
 pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Checked {
     let Some(catalog) = catalog_of(world, phone)? else { return Ok(()) };
+    let ready = ready_audiences(world, phone)?;
+    if !audiences.iter().all(|audience| ready.contains(audience)) {
+        return Ok(());
+    }
     world.writes += 1;
     let (rows, mut rng) = (catalog.rows_of(world.phones[phone].device())?, world.rng.fork());
     let statements: Vec<_> =
