@@ -24,6 +24,14 @@ The new test then failed too, and so did every other that needed PostgreSQL: `sh
 and seven hours of tests had used up the machine's 4,096. Whatever kills a node's processes now frees their segments, and a test looks.
 It also showed what an operator would meet: after such a first start, `found` could not be given again without wiping etcd. Now it can.
 
+## Crashes at exit
+
+One short command was seen to abort after printing its answer, beside a thread that was warming up TLS. To look for more of that kind, ten
+commands were run 1,518 times each, half of them on encrypted folders. `watch` ended in a segmentation fault 7 times in 3,036, always on an
+encrypted one. A core showed the thread that looks for other processes' commits closing the database, as its last owner, while SQLCipher's
+exit handler freed its memory. An app's last handle now waits for that thread: 31 crashes in 4,500 runs before, and none in 4,500 after.
+Waiting when the live query is dropped would have been simpler, but would deadlock an app that drops one inside a transaction.
+
 ## Found by reading
 
 None of these was seen to fail.

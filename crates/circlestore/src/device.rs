@@ -15,8 +15,14 @@ use crate::{
 };
 
 /// One device's copy of a store. Clones share it, and any thread may use them.
+///
+/// Dropping the last clone closes the database, after any live query's callback that is running for another process's write.
 #[derive(Clone)]
-pub struct Device(pub(crate) Arc<Shared>, pub(crate) Option<Arc<Ticket>>);
+pub struct Device(
+    pub(crate) Arc<Shared>,
+    pub(crate) Option<Arc<Ticket>>,
+    #[cfg(feature = "native")] pub(crate) Arc<crate::net::Lookout>,
+);
 
 pub(crate) struct Shared {
     pub database: Arc<Mutex<Database>>,
@@ -49,7 +55,12 @@ impl Device {
             #[cfg(feature = "native")]
             folder: std::sync::OnceLock::new(),
         };
-        Self(Arc::new(shared), None)
+        Self(
+            Arc::new(shared),
+            None,
+            #[cfg(feature = "native")]
+            Arc::default(),
+        )
     }
 
     /// The store's id.

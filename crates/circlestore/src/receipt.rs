@@ -41,7 +41,7 @@ pub struct Receipt {
 impl Device {
     /// A handle whose membership changes and migrations leave a receipt for the ticket.
     pub fn with_ticket(&self, ticket: Ticket) -> Self {
-        Self(self.0.clone(), Some(Arc::new(ticket)))
+        Self { 1: Some(Arc::new(ticket)), ..self.clone() }
     }
 
     /// The receipt, if the ticket's request was committed and is its caller's latest.

@@ -1,9 +1,14 @@
 //! Live queries and waiting for a write, across processes.
 
+use std::{sync::mpsc, time::Duration};
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::{NOTES, item, note, rig::Site};
+use crate::{
+    NOTES, item, note,
+    rig::{PATIENCE, Site},
+};
 
 fn results(stdout: &str) -> Vec<Value> {
     stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["rows"].clone()).collect()
@@ -40,6 +45,28 @@ fn a_watch_sees_what_another_process_syncs() {
     ada.ok(&["sql", "--wait", "saved", &item("a")]);
     ben.sync();
     assert_eq!(results(&watch.wait().stdout), [json!([]), json!([{ "id": "a" }])]);
+}
+
+/// A program that exits while that thread closes an encrypted database would crash.
+#[test]
+fn dropping_a_device_waits_for_the_thread_that_watches_other_processes() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let device = circlestore::Device::open(&ada.folder, Default::default()).unwrap();
+    let (tell, told) = mpsc::channel();
+    let watch = device.watch("SELECT id FROM item", &[], move |items| {
+        if !items.unwrap().rows.is_empty() {
+            tell.send("begun").unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            tell.send("ended").unwrap();
+        }
+    });
+    let writing = ada.spawn(&["sql", &item("a")]);
+    assert_eq!(told.recv_timeout(PATIENCE), Ok("begun"));
+    drop((watch, device));
+    assert_eq!(told.try_recv(), Ok("ended"));
+    writing.wait().ok();
 }
 
 #[test]

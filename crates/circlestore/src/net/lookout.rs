@@ -2,15 +2,44 @@
 
 use std::{
     sync::{Arc, Weak, mpsc},
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use circlestore_protocol::WriteId;
+use parking_lot::Mutex;
 
 use crate::{Device, Error, Event, ItemState, OutboxItem, Result, device::Shared};
 
 /// How long another process's commit may go unnoticed. Looking reads one counter in shared memory.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// The thread that looks. An app's handles share this, and the last of them waits for the thread: it may be left to close
+/// the database, and SQLCipher crashes a process that exits meanwhile.
+#[derive(Default)]
+pub(crate) struct Lookout(Mutex<Option<Looking>>);
+
+struct Looking {
+    stop: mpsc::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Looking {
+    fn start(shared: Weak<Shared>) -> Self {
+        let (stop, stopped) = mpsc::channel();
+        let thread =
+            thread::spawn(move || while look_once(&shared) && stopped.recv_timeout(LOOK_EVERY).is_err() {});
+        Self { stop, thread: Some(thread) }
+    }
+}
+
+impl Drop for Looking {
+    fn drop(&mut self) {
+        let _ = self.stop.send(());
+        let _ =
+            self.thread.take().filter(|it| it.thread().id() != thread::current().id()).map(JoinHandle::join);
+    }
+}
 
 /// How far an outbox item must come for [`Device::wait_for`] to return.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -66,19 +95,15 @@ impl Device {
     pub(crate) fn look_out_for_other_processes(&self) {
         let Some(folder) = self.0.folder.get().filter(|folder| !folder.options.sole_process) else { return };
         if !std::mem::replace(&mut *folder.has_lookout.lock(), true) {
-            let shared = Arc::downgrade(&self.0);
-            std::thread::spawn(move || {
-                while look_once(&shared) {
-                    std::thread::sleep(LOOK_EVERY);
-                }
-            });
+            *self.2.0.lock() = Some(Looking::start(Arc::downgrade(&self.0)));
         }
     }
 }
 
 /// Returns whether to look again.
 fn look_once(shared: &Weak<Shared>) -> bool {
-    let Some(device) = shared.upgrade().map(|shared| Device(shared, None)) else { return false };
+    let Some(shared) = shared.upgrade() else { return false };
+    let device = Device(shared, None, Arc::default());
     device.refresh_watches();
     device.0.folder.get().is_some_and(|folder| {
         let mut has_lookout = folder.has_lookout.lock();

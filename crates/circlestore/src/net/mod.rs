@@ -23,8 +23,8 @@ use std::{
 use circlestore_protocol::Code;
 use tokio::sync::Notify;
 
-pub(crate) use self::folder::Folder;
 use self::{driver::Goal, link::Dialer};
+pub(crate) use self::{folder::Folder, lookout::Lookout};
 pub use self::{
     lookout::Milestone,
     options::{Options, SystemEntropy},
