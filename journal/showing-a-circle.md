@@ -67,11 +67,54 @@ the late index was not measured on this join. The mirror below is such a load, a
 Timing each transaction found two more long ones. Deleting 41 MB of used chunks at the end took 99 ms, since deleting
 overwrites; they now go as they are used. Counting both sides, to choose whether to mirror, took 352 ms; counts now stop early.
 
+## Beside a large table
+
+Beside another circle as large, the ratio was still 4.6 to 6.8. The mirror inserted all over the twin's index, as the load
+used to, and it copied the whole table however small the circle's share of it.
+
+**Loading in place** would copy nothing, so I looked at it again. Views that hide the loading circle would have to stand in for
+the table in the app's own views and triggers, and every statement's target would have to be rewritten. Before building that I timed
+its lower bound: plain SQLite inserting 200,000 notes among as many, with nothing hidden.
+
+| `checkpoint_speed` at 09aec22, on tmpfs | |
+| --- | --- |
+| plain SQLite, in one transaction | 2.56 s |
+| plain SQLite, in transactions as short as an import's | 4.66 s |
+| the whole import, with a sorted mirror | 3.27 s, and 1.05 s afterwards to free the old table |
+
+The short transactions cost more than the copy that they would avoid, so it was not built. These two were, and each is kept where it wins:
+
+- **A sorted mirror.** The rows are copied while the twin's indexes are late, and the entries come from the shown index, which has them in
+  order already. I had expected following live writes into a half-built index to be the hard part. It is a delete and an insert.
+- **Copying the circle in** by one long transaction on a second connection, which gives way to a writer as a long jump does. It touches
+  no shown row, but needs the app to pause its writing for as long.
+
+From the catch-up benchmark on tmpfs, one run each. The load was between 30 and 100, so processor time and bytes say most.
+
+| | processor time | written | ratio |
+| --- | --- | --- | --- |
+| 125,779 notes beside as many: the old mirror (59d1af8) | 4.6 s | 1,740 MB | 4.6 |
+| **a sorted mirror** | 2.2 to 2.8 s | 403 to 422 MB | 1.9 to 2.5 |
+| 25,219 beside ten times as many: the old mirror, after three tries at copying in | 7.7 s | 2,808 MB | 39 |
+| a sorted mirror, after two | 2.3 s | 374 MB | 11 |
+| **copied in**, while the app only reads | 0.8 to 0.9 s | 200 MB | 2.1 to 2.4 |
+
+The third row is why the fallback was sorted too (09aec22): I had thought it too rare to matter. An index is turned back into a table
+by the same edit of the schema, with its entries.
+
+The old table used to be freed row by row, all over its indexes again. Its b-trees now go to tables of junk, each deleted in its own order.
+
+## The longest commit
+
+An ordinary join had one transaction of 57 to 86 ms, the one that shows the circle. I expected the exchanges, since each makes SQLite
+read its schema again. A profile gave them 3 ms. Nearly 60 went on copying small tables in and deleting them from the twin: two of
+them had just under 4,096 rows. A table is now exchanged from 256 rows on, if the shown side is smaller. In five alternating runs each, the
+app's longest commit went from 52–68 ms to 30–43 ms.
+
 ## What still misses
 
-**Beside another large circle** the ratio is 6.8 and the commits' p99 176 ms, though the longest, 224 ms, is now within the
-limit: the old table stays as a mirror after the swap, and is freed in steps. Mirroring inserts all over the index, as the
-load used to. Giving it a late index means following live writes into a half-built one, and was not built.
+With an app that never pauses, or in a browser, a large circle beside a far larger table still costs what the table does, and as
+much disk again for a while. Unique, partial and nullable indexes are never late, so they still cost a page for each row.
 
-A purge there still deletes row by row under the lock. Two large circles that load at once share a twin, so the first to
-appear copies the other's rows back.
+A purge beside a large circle deletes row by row under the lock: 2 s for 200,000 notes. Two large circles that load at once share a
+twin, so the first to appear copies the other's rows back.
