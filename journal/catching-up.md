@@ -43,27 +43,7 @@ are not known. With 2M rows and 30,000 devices it then measured 1.4 to 1.6 times
 
 ## Reopening
 
-It took 414 to 565 ms against a target of 300. A profile at full size, with the machine at a load of 75, gave these shares
-of the processor's time. Waiting for the disk came on top.
-
-| | share | what was done |
-| --- | --- | --- |
-| moving the write-ahead log into the database | 17%, and two syncs | It is now on another thread. |
-| importing tiers, folding the tail, committing | 38% | Nothing: this is the work. |
-| signatures | 15%, on all cores | Nothing. |
-| decoding the roster | 11% | Users and devices are decoded as they are asked for. Only their ids are read at the start. |
-| AWS-LC gathering entropy for the first TLS connection | 9% | It starts on another thread, before the roster is read. |
-
-The roster had been the suspect, and was a ninth of it.
-
-The cost was meant to be the same for any size of store, and [is not](../docs/performance.md#catching-up). With 20,000, 200,000
-and 2M rows, the same number of missed writes took 200, 310 and 370 ms of the processor, and wrote 8, 43 and 92 MB. This machine
-counts no instructions, and processor time moves with its load, so the bytes are the firmer figure. Each tenfold step adds less in
-proportion, which a pass over the store would not. The likely cause is that changed rows share pages in a small store, and each has
-its own in a large one; the cost would then level off, at a page for each changed row and index entry. No larger store was tried.
-
-On the clustered engine it took 408 ms against 277, with no more of the device's processor. So the rest is waiting, for the relay or
-for a core, as the load was 44 against 31. That was not traced.
+It has [a page of its own](reopening.md).
 
 ## Wrong guesses
 

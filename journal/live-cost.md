@@ -40,7 +40,31 @@ with 400,000 rows.
 - **A longer log** must be read and moved by the next start after a kill, which is how a phone's app usually ends.
 - **Smaller pages** save a third, but a row over about 230 bytes would overflow a 1 kB page. That is the app's trade to make, and not ours.
 
-So the bytes stay much as they were. **The aim of cutting them is missed.** An app that wants fewer can index fewer random values, or use a slow cadence.
+So none of these cut the bytes by much. An app that wants fewer can index fewer random values, or use a slow cadence.
+
+## Room in the indexes
+
+The guess about splits was right. SQLite's `dbstat` showed a new device's indexes 99% full, and its tables, which are filled by sorted inserts, 88%. An insert into
+a full page rewrites its neighbours and its parent too. It passes, once most pages have split, but a fleet's devices are all new.
+
+SQLite has no fill factor, and `CREATE INDEX` always packs.
+
+| option | |
+| --- | --- |
+| hold some rows back, and insert them after the index | On paper. It only moves the same splits into the install. |
+| **fill a table without a rowid in the index's order, and declare it the index** | Built (8ed6b7d). For 1.9M entries, 2.7 s of the processor against 2.1, and 13% more pages. Partial indexes and those on expressions stay packed. |
+
+One keeper and two new devices with 2M rows, in a fleet of 400 at the peak, for 110 s. The two builds ran side by side.
+
+| MB a second | packed | with room |
+| --- | --- | --- |
+| into each new device's log | 9.6, 9.8 | 7.7, 7.9 |
+| into the keeper's, which replayed and so never had packed pages | 6.3 | 6.6 |
+| all that the three wrote, with moving their logs | 38.1 | 30.4 |
+
+That is **3.9 MB a second less for each new device**. Its syncing thread took 9 to 10% of a core either way. So small a fleet gets many small blocks, so the
+totals are higher than above. The first version had the sorter hold each value twice, since `ORDER BY name COLLATE …` is not taken for the column that is
+selected, and an install wrote 2.6 GB for 1.7. It now writes 1.8.
 
 ## Not waiting for the disk
 

@@ -27,6 +27,22 @@ A million missed writes to a store of 2M rows, at d119645, one run each. The mac
 Both, one after the other. Hops alone would miss the targets for time and for bytes for every device, to serve the few
 whose app writes all the time. Giving way alone might never finish.
 
+## Looking again for a way round hops
+
+With the app writing five times a second, three days took 53 s and wrote 17.7 GB, against 8 s and 3.4 GB in one transaction. A profile put 30% in reading
+pages, 22% in writing them, and little in anything that belongs to a hop as such. **Hops cannot be tuned to 4 times plain SQLite, nor to 25 MB:** each writes
+three pages for every row, and needs its own values of the rows that change often. Only building the new state out of sight avoids that.
+
+| option | what it would cost | why it is not built |
+| --- | --- | --- |
+| jump in a copy of the file, and rename that | Copying 620 MB took 0.5 to 0.7 s here, and the jump 8 to 9 s, with 18 MB. Twice the disk meanwhile. | The best on paper, for bases too. But a process that opens the folder during the rename pairs the old file with the new log, the outbox and the local tables must be carried over, and neither a browser nor the simulation could run it. |
+| the same, copied back with SQLite's backup | Safe among processes. | The app waits while the whole store is written. |
+| twins of the store's tables, as for circles | About an install. It would serve a browser. | Unique and expression indexes would have to be built in short steps, and the ledger and the rows' versions would still fill the last transaction. |
+
+What was done instead helps an app that writes in bursts. Three seconds of writes used up the three tries, and the device then hopped all the way. Now it tries the
+long jump again after three seconds with nothing queued, and needs twice the quiet each time. With 25 writes in five seconds, that took 22 s where steady
+writing took 49, at a load of about 60. A hop also [no longer connects anew](reopening.md#round-trips). **An app that never pauses still misses both targets.**
+
 ## Details that mattered
 
 - **A writer says that it is waiting by deleting a file**, from SQLite's busy handler. That works alike for a thread and for
