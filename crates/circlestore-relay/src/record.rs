@@ -1,7 +1,7 @@
 //! What an engine holds: entries linked by hashes, so that a relay can check whatever it reads back.
 
 use circlestore_protocol::{
-    Audience, DeviceId, Entry, Position, StoreId, Wrap,
+    Audience, DeviceId, Entry, Position, Rosters, StoreId, Wrap,
     codec::digest,
     message::{Mark, Placed, Receipt},
 };
@@ -113,6 +113,15 @@ impl Record {
 
     pub(crate) fn showing(&self, reads: impl Fn(Audience) -> bool) -> Placed {
         Placed { position: self.position(), entry: self.entry.showing(reads) }
+    }
+
+    /// A write with the parts that a device could read at its position, if a circle's is among them.
+    pub(crate) fn private_copy(&self, rosters: &Rosters, reader: DeviceId) -> Option<Placed> {
+        let reads = |audience| {
+            audience == Audience::Store || rosters.access(reader, audience, self.position()).is_some()
+        };
+        let mut audiences = self.entry.write()?.parts().map(|part| part.audience);
+        audiences.any(|audience| audience != Audience::Store && reads(audience)).then(|| self.showing(reads))
     }
 
     fn hash(&self, store: StoreId) -> Link {

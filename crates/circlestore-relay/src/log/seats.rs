@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     Log, Pulse,
-    standby::{Cursor, Plan, Standby, Step},
+    standby::{Idler, Plan, Standby, Step},
 };
 
 /// Serving so many takes half a millisecond, which is how long a request may have to wait for its thread.
@@ -49,9 +49,9 @@ impl Group {
         for (seat, step) in seats.iter_mut().zip(steps) {
             let is_served = match (step, &mut seat.standby, &seat.waker) {
                 (Step::Rest, ..) => true,
-                (Step::Send(through, block), Some(Standby::Live(idler)), Some(session)) => {
-                    (blocks, bytes) = (blocks + 1, bytes + block.message.len());
-                    idler.send(through, &block, now, session)
+                (Step::Send(parcel), Some(Standby::Live(idler)), Some(session)) => {
+                    (blocks, bytes) = (blocks + 1, bytes + parcel.bytes());
+                    idler.send(parcel, now, session)
                 }
                 _ => false,
             };
@@ -85,12 +85,12 @@ impl Place<'_> {
         .await
     }
 
-    /// Takes the line back from the waves, with the cursor as they left it.
-    pub fn rise(&self) -> Option<Cursor> {
+    /// Takes the line back from the waves, with its cursor as they left it.
+    pub fn rise(&self) -> Option<Idler> {
         self.with_seat(|seat| {
             seat.waker = None;
             let Standby::Live(idler) = seat.standby.take()? else { return None };
-            Some(idler.cursor)
+            Some(idler)
         })
     }
 

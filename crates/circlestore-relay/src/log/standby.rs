@@ -1,6 +1,6 @@
 //! What a wave does for an idle session without waking it.
 //!
-//! Most sessions, most of the time, need only the block that everyone gets. Running a task to send it would touch
+//! Most sessions, most of the time, need only the block that everyone gets and a few circles' parts. Running a task to send it would touch
 //! kilobytes of memory that has gone cold since the last wave, and that costs more than encrypting the block.
 
 use std::{
@@ -9,7 +9,12 @@ use std::{
     time::Duration,
 };
 
-use circlestore_protocol::{Audience, Position, UserId, message::Mark};
+use bytes::Bytes;
+use circlestore_protocol::{
+    Audience, DeviceId, Position, UserId,
+    codec::encode,
+    message::{Mark, ToDevice},
+};
 
 use super::{Block, Log, Pulse, View, encode_block};
 use crate::{Limits, line::Line, record::Stream};
@@ -49,16 +54,32 @@ pub(crate) enum Standby {
 /// A session that has sent all it had, and sends nothing until it has left its seat.
 pub(crate) struct Idler {
     pub line: Arc<dyn Line>,
+    pub device: DeviceId,
     pub user: UserId,
     pub is_admin: bool,
     pub cursor: Cursor,
+    /// A block that the cursor counts as sent, and for which the line had no room. It must go before anything else.
+    pub unsent: Option<Bytes>,
 }
 
 /// What a pulse means for one session.
 pub(super) enum Step {
     Rest,
     Wake,
-    Send(Mark, Block),
+    Send(Parcel),
+}
+
+pub(super) struct Parcel {
+    through: Mark,
+    /// An encoded [`ToDevice::Private`].
+    private: Option<Bytes>,
+    block: Bytes,
+}
+
+impl Parcel {
+    pub fn bytes(&self) -> usize {
+        self.block.len() + self.private.as_ref().map_or(0, Bytes::len)
+    }
 }
 
 /// One pulse, for one group. Its sessions mostly stand at the same place, so that is looked up once.
@@ -85,18 +106,38 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// `None` if there may be something for this reader alone.
-    fn follow(&mut self, Idler { user, is_admin, cursor, .. }: &mut Idler) -> Option<Step> {
-        let (news, after) = (&self.view.tail.news, cursor.scanned.position);
-        if news.may_have_rosters_for(*user, *is_admin, after) || news.may_have_writes_for(*user, after) {
+    /// `None` if a roster may have changed, or there is too much to send.
+    fn follow(&mut self, idler: &mut Idler) -> Option<Step> {
+        let after = idler.cursor.scanned.position;
+        if self.view.tail.news.may_have_rosters_for(idler.user, idler.is_admin, after) {
             return None;
         }
-        let (through, block) = self.block_from(*cursor)?;
-        if block.has_writes || cursor.needs_heartbeat(self.pulse, &self.log.site.limits) {
-            return Some(Step::Send(through, block));
+        let (through, block) = self.block_from(idler.cursor)?;
+        let private = self.private_for(idler, through.position)?;
+        if block.has_writes
+            || private.is_some()
+            || idler.cursor.needs_heartbeat(self.pulse, &self.log.site.limits)
+        {
+            return Some(Step::Send(Parcel { through, private, block: block.message }));
         }
-        cursor.scanned = through;
+        idler.cursor.scanned = through;
         Some(Step::Rest)
+    }
+
+    /// The message with the reader's circles' parts up to `end`, if it needs one.
+    fn private_for(&self, idler: &Idler, end: Position) -> Option<Option<Bytes>> {
+        let (View { state, tail, .. }, after) = (self.view, idler.cursor.scanned.position);
+        if !tail.news.may_have_writes_for(idler.user, after) {
+            return Some(None);
+        }
+        let (through, writes) = tail.page_for(idler.user, after, end, self.page());
+        let parts: Vec<_> =
+            writes.iter().filter_map(|it| it.private_copy(state.rosters(), idler.device)).collect();
+        (through == end).then(|| (!parts.is_empty()).then(|| encode(&ToDevice::Private(parts)).into()))
+    }
+
+    fn page(&self) -> usize {
+        self.log.site.limits.page().min(LARGEST_BLOCK)
     }
 
     fn block_from(&mut self, cursor: Cursor) -> Option<(Mark, Block)> {
@@ -112,7 +153,7 @@ impl<'a> Plan<'a> {
         let (View { state, tail, .. }, end) = (self.view, self.pulse.head.max(after));
         let is_plain = tail.reaches_back_to(after)
             && state.end_of(Stream::Roster(Audience::Store)) <= after
-            && tail.block_end(after, end, self.log.site.limits.page().min(LARGEST_BLOCK)) == end;
+            && tail.block_end(after, end, self.page()) == end;
         let through = tail.mark_at(end).filter(|_| is_plain)?;
         let encode = || encode_block(sent, through, tail.shown(after, end));
         Some((through, self.log.blocks.get_or_encode(sent, end, encode)))
@@ -120,11 +161,20 @@ impl<'a> Plan<'a> {
 }
 
 impl Idler {
-    /// Returns whether the block is all on its way. If not, the session must take over.
-    pub(super) fn send(&mut self, through: Mark, block: &Block, now: Duration, session: &Waker) -> bool {
+    /// Returns whether it is all on its way. If not, the session must take over.
+    pub(super) fn send(
+        &mut self,
+        Parcel { through, private, block }: Parcel,
+        now: Duration,
+        session: &Waker,
+    ) -> bool {
         let cx = &mut Context::from_waker(session);
-        let Poll::Ready(Ok(())) = self.line.poll_feed(cx, &block.message) else { return false };
+        let is_done = |poll| matches!(poll, Poll::Ready(Ok(())));
+        if private.is_some_and(|private| !is_done(self.line.poll_feed(cx, &private))) {
+            return false;
+        }
         self.cursor = Cursor { sent: through.position, sent_at: Some(now), scanned: through };
-        matches!(self.line.poll_flush(cx), Poll::Ready(Ok(())))
+        self.unsent = Some(block).filter(|block| !is_done(self.line.poll_feed(cx, block)));
+        self.unsent.is_none() && is_done(self.line.poll_flush(cx))
     }
 }

@@ -124,7 +124,7 @@ impl Feed {
         place: &Place<'_>,
         replies: &mut Replies,
         takes_chunk: bool,
-        outlet: &Outlet<'_>,
+        outlet: &mut Outlet<'_>,
     ) -> Result<Event, End> {
         let (is_owed, standby) = (self.is_owed(), self.standby(outlet));
         let event = tokio::select! {
@@ -136,17 +136,28 @@ impl Feed {
             Some(chunk) = replies.chunks.next(), if takes_chunk => chunk.map(Event::Chunk),
             () = self.allowance.count_to(self.replaced_at) => Ok(Event::Wave(self.log.pulse())),
         };
-        self.data = place.rise().unwrap_or(self.data);
-        self.roster = self.roster.max(self.data.scanned.position);
+        if let Some(Idler { cursor, unsent, .. }) = place.rise() {
+            (self.data, self.roster) = (cursor, self.roster.max(cursor.scanned.position));
+            if let Some(block) = unsent {
+                outlet.send_encoded(block).await?;
+            }
+        }
         event
     }
 
     fn standby(&self, outlet: &Outlet<'_>) -> Option<Standby> {
-        let (Reader { user, is_admin, .. }, cursor) = (self.reader, self.data);
+        let (Reader { id: device, user, is_admin }, cursor) = (self.reader, self.data);
         (!self.is_owed()).then(|| match (self.cadence.is_zero(), self.is_jumping) {
             (false, _) => Standby::Until(cursor.due_after(self.cadence)),
             (true, true) => Standby::Until(cursor.due_after(self.log.site.limits.quiet())),
-            (true, false) => Standby::Live(Idler { line: outlet.line.clone(), user, is_admin, cursor }),
+            (true, false) => Standby::Live(Idler {
+                line: outlet.line.clone(),
+                device,
+                user,
+                is_admin,
+                cursor,
+                unsent: None,
+            }),
         })
     }
 

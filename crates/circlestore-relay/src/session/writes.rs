@@ -10,7 +10,7 @@ use crate::{
     Unserved,
     engine::Stretch,
     log::{Block, Cursor, Log, Shown, View, encode_block},
-    record::{Record, Stream},
+    record::Stream,
 };
 
 /// The next page of the log, as one reader may see it.
@@ -36,7 +36,8 @@ impl Delivery {
             changes_store.then(|| revocation(rosters, reader)).flatten().map_or(head, |it| it.min(head));
         let (through, writes) = tail.page_for(reader.user, after, end, log.site.limits.page());
         let through = tail.mark_at(through)?;
-        let private = writes.into_iter().filter_map(|record| private_copy(rosters, reader, record)).collect();
+        let private =
+            writes.into_iter().filter_map(|record| record.private_copy(rosters, reader.id)).collect();
         let may_have_rosters = may_have_rosters(&view, reader, after);
         let encode = || encode_block(cursor.sent, through, tail.shown(after, through.position));
         let block = log.blocks.get_or_encode(cursor.sent, through.position, encode);
@@ -77,7 +78,7 @@ impl Delivery {
         let shown = Shown::of(page.items.iter());
         let view = log.view();
         let private =
-            page.items.iter().filter_map(|it| private_copy(view.state.rosters(), reader, it)).collect();
+            page.items.iter().filter_map(|it| it.private_copy(view.state.rosters(), reader.id)).collect();
         let block = encode_block(sent, through, [&shown].into_iter());
         Ok(Self { through, block, private, may_have_rosters: true })
     }
@@ -93,15 +94,6 @@ fn may_have_rosters(view: &View, reader: Reader, after: Position) -> bool {
 /// Where a reader's log ends, if it has been revoked.
 pub(super) fn revocation(rosters: &Rosters, reader: Reader) -> Option<Position> {
     rosters.store().holder(reader.id)?.span.until
-}
-
-/// A write with the parts that the reader could read at its position, if a circle's is among them.
-fn private_copy(rosters: &Rosters, reader: Reader, record: &Record) -> Option<Placed> {
-    let reads = |audience| {
-        audience == Audience::Store || rosters.access(reader.id, audience, record.position()).is_some()
-    };
-    let mut audiences = record.entry.write()?.parts().map(|part| part.audience);
-    audiences.any(|audience| audience != Audience::Store && reads(audience)).then(|| record.showing(reads))
 }
 
 /// A page of a circle's writes up to `cursor`. A reader who is not in it there gets none.

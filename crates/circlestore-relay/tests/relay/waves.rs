@@ -23,7 +23,7 @@ fn a_store_write_reaches_idle_devices_without_waking_their_sessions() {
 }
 
 #[test]
-fn only_a_circles_members_are_woken_for_its_part() {
+fn only_a_circles_members_get_its_part_and_none_is_woken_for_it() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
     let outsider = world.user();
     world.pass(10);
@@ -33,25 +33,28 @@ fn only_a_circles_members_are_woken_for_its_part() {
     world.read_all();
     assert_eq!(world[cy].shown(at), [STORE, circle.into()]);
     assert_eq!(world[outsider].shown(at), [STORE]);
-    assert_eq!(world.metric("direct_blocks_total") - before, 2, "the founder's and the outsider's");
+    assert_eq!(world.metric("direct_blocks_total") - before, 3, "all but the author's");
 }
 
 #[test]
 fn a_device_that_stops_reading_holds_up_nobody_and_then_misses_nothing() {
-    let mut world = World::new();
-    let (stalled, other) = (world.user(), world.user());
-    let write = |_| {
-        let submission = world[ADA].write(&[STORE]);
-        let at = world.submit(ADA, &submission).unwrap();
-        world.pass(2);
-        world.read(other);
-        assert_eq!(world[other].data.position, at);
-        at
-    };
-    let written: Vec<_> = (0..200).map(write).collect();
-    assert!(world[stalled].data.position < written[0]);
-    world.read(stalled);
-    assert!(written.iter().all(|at| world[stalled].shown(*at) == [STORE]));
+    // With and without an odd message first, so that its line fills both before a circle's part and just after one.
+    for odd in [0, 1] {
+        let (mut world, bob, stalled, circle) = World::with_circle(Limits::default());
+        world.read_all();
+        let audiences = |number| if number < odd { vec![STORE] } else { vec![STORE, circle.into()] };
+        let write = |number| {
+            let at = world.write(bob, &audiences(number));
+            world.pass(2);
+            world.read(ADA);
+            assert_eq!(world[ADA].data.position, at);
+            (at, audiences(number))
+        };
+        let written: Vec<_> = (0..100).map(write).collect();
+        assert!(world[stalled].data.position < written[0].0);
+        world.read(stalled);
+        assert!(written.iter().all(|(at, audiences)| world[stalled].shown(*at) == *audiences));
+    }
 }
 
 #[test]
