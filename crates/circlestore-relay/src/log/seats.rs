@@ -35,8 +35,10 @@ pub(crate) struct Place<'a> {
 
 impl Group {
     /// Brings each session to the pulse, or wakes it to see to that. Returns how many needed either.
-    pub fn serve(&self, log: &Log, pulse: Pulse) -> usize {
-        let (mut seats, now) = (self.0.lock(), log.site.host.now());
+    pub fn serve(&self, log: &Log) -> usize {
+        let mut seats = self.0.lock();
+        // Read under the lock, or a thread that was overtaken would put an earlier pulse in the place of a later one.
+        let (pulse, now) = (log.pulse(), log.site.host.now());
         let steps = {
             let view = log.view();
             let mut plan = Plan::new(log, &view, pulse);

@@ -48,7 +48,7 @@ struct Rota {
     due: Duration,
 }
 
-/// When a group was last served, and with what.
+/// When a group was last served, and the earliest pulse that it can have got.
 struct Turn {
     group: Arc<Group>,
     pulse: Pulse,
@@ -98,16 +98,16 @@ impl Log {
         let _ = self.waves.groups.subscribe().wait_for(|groups| *groups > thread).await;
         let (mut pulses, mut credit) = (self.pulse.subscribe(), Duration::ZERO);
         loop {
-            while let Some((group, pulse)) = self.next_turn() {
+            while let Some(group) = self.next_turn() {
                 // Tokio's budget is for a task with one socket.
-                let served = tokio::task::coop::unconstrained(async { group.serve(&self, pulse) }).await;
+                let served = tokio::task::coop::unconstrained(async { group.serve(&self) }).await;
                 credit = self.give_way(self.site.limits.time_to_wake(served), credit).await;
             }
             let _ = pulses.changed().await;
         }
     }
 
-    fn next_turn(&self) -> Option<(Arc<Group>, Pulse)> {
+    fn next_turn(&self) -> Option<Arc<Group>> {
         let mut rota = self.waves.rota.lock();
         let (pulse, now) = (self.pulse(), self.site.host.now());
         let Some(Turn { group, at, .. }) = rota.turns.pop_front_if(|turn| turn.pulse != pulse) else {
@@ -117,7 +117,7 @@ impl Log {
         rota.lag = now.saturating_sub(at.max(*rota.busy_since.get_or_insert(now)));
         self.site.metrics.wave_seconds.observe(rota.lag.as_secs_f64());
         rota.turns.push_back(Turn { group: group.clone(), pulse, at: now });
-        Some((group, pulse))
+        Some(group)
     }
 
     /// Pays for a group. The credit is how much longer it may go on before other work has a turn.
@@ -143,5 +143,28 @@ impl Log {
             tokio::task::yield_now().await;
         }
         if lag > LATE { (host.now() - now).min(LONGEST_TURN) } else { Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::{Limits, Stepped, engine::Memory, log::View, state::LogState};
+
+    #[test]
+    fn a_wave_maker_that_was_overtaken_leaves_a_session_the_latest_pulse() {
+        let relay = Stepped::new(Memory::default(), Limits::default(), 0);
+        let view = View::new(LogState::new(Default::default()), Default::default());
+        let log = Log::new(relay.hub().site.clone(), view, tokio::sync::mpsc::unbounded_channel().0);
+        let place = log.take_seat();
+        let turns = [(); 2].map(|()| {
+            log.pulse.send_modify(|pulse| pulse.head = pulse.head.next());
+            log.next_turn().unwrap()
+        });
+        turns.iter().rev().for_each(|group| _ = group.serve(&log));
+        assert!(log.next_turn().is_none());
+        assert_eq!(place.sit(None).now_or_never(), Some(log.pulse()));
     }
 }
