@@ -109,10 +109,13 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | e6c2393 | 12,667, from 0 | Five failed, each with text of a purged audience on a disk: [free pages, and second moves](purges.md). Seeds 2520, 4074, 5358, 9050 and 11442 all hold on that commit with the fixes. |
 | 1997bdf | 6,392, from 20,000 | None failed. |
 | 26981dd | 50,000, from 0 | None failed. |
-| f51d56f | 20,000, from 50,000 | Four failed. Seed 54669, a dispute sent for ever, is fixed in ca2ef56, and 58212, a lost move's row that outlasted a purge, in 9a2d8fc. **Two are not fixed.** In 61243 a restored backup sends a write that its device had since rejected, and the conflict is `Malformed`, without its rows. In 69760 a device on a slow link is still publishing one circle's checkpoint after another when its time is up; whether it would end was not checked. |
-| 9a2d8fc | 30,000, from 70,000 | One failed, **not fixed or traced**: in 91803 a device is still greeting long after the last fault. |
+| f51d56f | 20,000, from 50,000 | Four failed. Seed 54669, a dispute sent for ever, is fixed in ca2ef56, and 58212, a lost move's row that outlasted a purge, in 9a2d8fc. Two were [fixed later](#the-three-seeds-that-were-left). In 61243 a restored backup sends a write that its device had since rejected, and the conflict is `Malformed`, without its rows. In 69760 a device on a slow link is still publishing one circle's checkpoint after another when its time is up. |
+| 9a2d8fc | 30,000, from 70,000 | One failed, fixed later too: in 91803 a device is still greeting long after the last fault. |
+| d48218f, 1216c70 | about 11,000 from 130,000, and 12,000 from 200,000 | None failed. |
+| 88fe6ad | about 17,000, from 300,000 | One failed, by the simulation's fault. In 314109 its app wrote to a circle that a jump had just taken out of view, and the refusal was counted. Mended in 781b7b8. |
+| 781b7b8, 34176c5 | about 12,000 from 400,000, and 13,000 from 500,000 | None failed. |
 
-The last three runs cover seeds 0 to 99,999 between them. The five before were stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
+The runs at 26981dd, f51d56f and 9a2d8fc cover seeds 0 to 99,999 between them. The five before and those since were stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
 
 ## The checker can fail
 
