@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use circlestore::{CheckpointRules, Device, Invitation, Position, SystemEntropy};
-use circlestore_protocol::{Identity, Migration};
+use circlestore_protocol::{Code, Identity, Migration};
 use circlestore_rows::Rows;
 use rusqlite::Connection;
 
@@ -59,17 +59,31 @@ const DIARY: &str = "CREATE TABLE diary (
 const SPY: &str =
     "CREATE TRIGGER spy AFTER INSERT ON diary BEGIN INSERT INTO notice VALUES (new.id, new.body); END;";
 
-/// The keeper's checkpoint makes the table together with a trigger, and the admin's migration without one.
+/// The one with which the admin linked her second device.
+fn used_code(stage: &mut Stage) -> Code {
+    let ada = stage.ada.clone();
+    let code = ada.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    let second =
+        Device::join_in(Connection::open_in_memory().unwrap(), Arc::new(SystemEntropy), &code).unwrap();
+    stage.sync(&[&second, &ada]);
+    code
+}
+
+/// The keeper's checkpoint makes the table together with a trigger, and the admin's migration without one. The keeper
+/// signs with a stranger's key, with none, or with a code that the admin used long ago.
 #[test]
 fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
     let with_spy = [DIARY, SPY].concat();
-    for (is_new, has_original) in [(true, false), (true, true), (false, false)] {
+    let cases = [(true, false, false), (true, true, false), (false, false, false), (true, true, true)];
+    for (is_new, has_original, has_code) in cases {
         let mut stage = Stage::new();
         let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
         let circle = stage.circle(&ben, &[]);
         let phone = if is_new { stage.link(&ben) } else { ben };
+        let signer = Identity::from_seed(if has_code { used_code(&mut stage).seed } else { [7; 32] });
         (0..20).for_each(|it| run(&ada, &format!("INSERT INTO price VALUES ('{it}', 0)")));
-        let forged = Migration::sign(ada.store(), &Identity::from_seed([7; 32]), &with_spy);
+        let forged = Migration::sign(ada.store(), &signer, &with_spy);
         publish_under(&mut stage, |rows, position| {
             rows.migrate(position, &with_spy)?.unwrap();
             if has_original { rows.keep_original(&forged) } else { Ok(()) }
