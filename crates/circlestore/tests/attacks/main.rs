@@ -1,6 +1,7 @@
 //! Attacks on the promises of `docs/security.md`, each against real devices and a real relay.
 
 mod admin;
+mod backlog;
 mod checkpoints;
 mod copies;
 mod drops;

@@ -15,6 +15,8 @@ use crate::stage::Stage;
 pub struct Script {
     syncer: Syncer,
     pub head: Position,
+    /// For each entry so far, whether the device marked it as made offline.
+    pub queued: Vec<bool>,
     now_ms: u64,
     attempt: u32,
 }
@@ -23,8 +25,14 @@ impl Script {
     /// Returns what the device sends once it has been welcomed with these receipts.
     pub fn begin(stage: &Stage, device: &Device, own: Vec<Receipt>) -> (Self, Vec<Entry>) {
         let head = stage.engine.filings(device.store()).last().unwrap().record.tip().mark();
-        let mut script =
-            Self { syncer: Syncer::new(device).unwrap(), head: head.position, now_ms: 0, attempt: 0 };
+        let mut script = Self {
+            syncer: Syncer::new(device).unwrap(),
+            head: head.position,
+            queued: Vec::new(),
+            now_ms: 0,
+            attempt: 0,
+        };
+        script.syncer.connected().unwrap();
         let challenge = ToDevice::Challenge { version: VERSION, nonce: [0; 16] };
         let sent =
             script.tell(vec![challenge, ToDevice::Own(own), ToDevice::Welcome { head, heartbeat_ms: 500 }]);
@@ -36,8 +44,9 @@ impl Script {
         self.now_ms += 1000;
         let mut entries = Vec::new();
         for message in self.syncer.poll(self.now_ms)? {
-            if let ToRelay::Submit { attempt, submission, .. } = message {
+            if let ToRelay::Submit { attempt, queued, submission } = message {
                 self.attempt = attempt;
+                self.queued.push(queued);
                 entries.push(submission.entry);
             }
         }
