@@ -83,7 +83,7 @@ fn every_reader_takes_it_once(update: &str, expected: [i64; 2]) {
         stage.rules.load = loads;
         let error = stage.sync_with(reader, |_, _| {}).err().map(|error| error.name());
         assert_eq!((error, loaded.get()), (Some("RelayTampered"), loads));
-        assert_eq!(column(reader, "SELECT id FROM stock WHERE masks = 8"), []);
+        assert_eq!(column(reader, "SELECT id FROM stock WHERE masks = 8 OR counted_by = 'Ben'"), []);
     };
     check(&ada, false);
     check(&replayer, false);
