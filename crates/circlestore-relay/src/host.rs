@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 
+/// A relay that stays crowded still lets new work in this often.
+const LONGEST_COURTESY: Duration = Duration::from_millis(100);
+
 /// Time, tasks and randomness: Tokio's for a real relay, and a simulation's for [`crate::Stepped`].
 pub trait Host: Send + Sync + 'static {
     /// The time since some fixed moment. It never goes backwards.
@@ -47,8 +50,13 @@ impl dyn Host {
 
     /// Lets the sessions that are ready run first. Yielding alone lets only some dozens go.
     pub(crate) async fn let_others_run(&self) {
+        let latest = self.now() + LONGEST_COURTESY;
         tokio::task::yield_now().await;
-        while self.is_crowded() {
+        self.let_crowd_pass(latest).await;
+    }
+
+    pub(crate) async fn let_crowd_pass(&self, latest: Duration) {
+        while self.is_crowded() && self.now() < latest {
             tokio::task::yield_now().await;
         }
     }

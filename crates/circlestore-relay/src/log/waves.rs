@@ -139,9 +139,7 @@ impl Log {
             }
             tokio::task::yield_now().await;
         }
-        while host.is_crowded() && host.now() < now + LONGEST_PAUSE {
-            tokio::task::yield_now().await;
-        }
+        host.let_crowd_pass(now + LONGEST_PAUSE).await;
         if lag > LATE { (host.now() - now).min(LONGEST_TURN) } else { Duration::ZERO }
     }
 }
