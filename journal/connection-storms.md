@@ -74,3 +74,33 @@ only lost its connection is exempt, since a busy writer was otherwise kept waiti
 
 The fleet's checker also found a real fault here. A device that was revoked in the middle of a jump was refused a chunk before it heard
 why, and reported a bad checkpoint. The refusal now waits for the roster change, and the device reads on to its revocation.
+
+## Keeping the live devices live
+
+With a cheaper [fan-out](relay-fan-out.md#third-not-waking-the-sessions) I ran the reconnect at the density that is asked for: three relays
+of two cores, on three machines that also held the fleet and the engines, with 9 full devices. One run each. The load lasted 90 and 80 s in the first two
+and 50 or 60 s in the rest, where the storm is thus a larger share of the p99.
+
+| step | the others' visible p99, store | all current | connections lost |
+| --- | --- | --- | --- |
+| as it was | 21 s | 95 s | 3,681 |
+| devices say which writes are queued; twice the pace, which follows the relay that lags most | 3.4 s; with the shorter load 8.6 s | 64 s; 65 s | 6; 1,025 |
+| turnstiles wait for the run queue to drain | 3.7 s | 61 s | 6 |
+| so do waves; a greeting no longer looks at all circles; a jump keeps its socket | 2.7 s | 59 s | 6 |
+| the fleet's threads each have their own rosters (5c0233d, 0f6295b) | 0.93 s | 57 s | 6 |
+
+- **The relay's guess was wrong too often.** Its waves were only 200 ms behind while writes took 30 s to be saved. A device that lost its
+  connection, or wrote within two seconds of emptying its outbox, counted as returning, and each refusal prolonged that. The device knows
+  which writes it made offline, so now it says. A liar gains nothing that waiting two seconds did not give it.
+- **The pace is now both fixed and adaptive.** Every entry carries its relay's lag to the sequencer, which answers the objection that a fast
+  relay lets in what a slow one cannot pass on. Lag rarely reached its 200 ms in these runs, so its effect was not measured apart.
+- **The turnstiles did not do what I thought.** A probe task showed 5,000 tasks in the run queue and waits of up to 1.8 s. It was the same mistake as
+  with the waves: yielding lets 61 tasks go, and each admitted device makes more work than that. They now look at the queue's depth, and
+  in the storm it stayed at a few hundred tasks and mostly under 60 ms.
+- **The last two seconds were the generator's.** Full devices had their verdicts in 0.3 s while light ones took 5 s to save. Revoking 2,000 users
+  closes 3,400 circles' epochs, and a light device wrapped each new key while holding a lock that its whole process needed.
+
+**What remains.** With 300 full devices on eight machines the same run had a p99 of 35 s, and 19 s at three eighths of the pace. Their cores were
+saturated and the relays' were not. A relay with few sessions lets in more than its devices can fold, and no relay sees that. A cap on each device's
+share would, but it would also slow one large outbox in a small store tenfold, so it is left to the operator's setting. Devices reporting how far
+behind they are is the design to try next.
