@@ -172,5 +172,12 @@ seeds.** It needs a store delete in the instant before a guarded write to a `fir
 then failed first at seed 264. Its author always hears the wrong verdict before any reader's rows are looked at, so the promise that
 it breaks is now listed as Outcome. The new action also found that an admin who could not load the store could not name a keeper.
 
+`serials-need-not-rise` was first run at eaa3925, and is caught by seed 66: "Order: d0.46 has the serial 27, after 27".
+
+**A kept seed is a poor guard.** Seeds 54669 and 58212 were run as a test for ca2ef56 and 9a2d8fc. After serials came, both held
+with the first fix undone, and with the half of the second that drops a lost move's keys. Only its scrubbing was still missed, by 58212,
+which stays. Both fixes now have scenes in `regressions`, which were seen to fail without them. So has the half of d2b9667 that
+lets a new writer publish.
+
 The two schema rules take longest. One run in eight offers such a schema, and a hidden child must then be there just when an outsider
 deletes.

@@ -31,13 +31,10 @@ fn a_seed_replays_byte_for_byte_in_another_process_and_with_a_trace() {
     Sweep { program, seeds: 0..12, jobs: 2 }.run(compare).unwrap();
 }
 
-/// A change to what a seed draws takes these off their old paths, where they showed a dispute that was sent for ever,
-/// and the row of a lost move outlasting a purge.
+/// It fails unless the outbox is scrubbed after a move that lost. A change to what a seed draws can take it off that path.
 #[test]
-fn seeds_that_once_failed_hold() {
-    for seed in [54_669, 58_212] {
-        let program = env!("CARGO_BIN_EXE_circlestore-sim").into();
-        let summary = Sweep { program, seeds: seed..seed + 1, jobs: 1 }.run(|_| Continue(())).unwrap();
-        assert!(summary.failures.is_empty(), "{summary}");
-    }
+fn a_seed_that_once_failed_holds() {
+    let program = env!("CARGO_BIN_EXE_circlestore-sim").into();
+    let summary = Sweep { program, seeds: 58_212..58_213, jobs: 1 }.run(|_| Continue(())).unwrap();
+    assert!(summary.failures.is_empty(), "{summary}");
 }

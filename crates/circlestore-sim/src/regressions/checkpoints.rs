@@ -87,6 +87,22 @@ fn a_backlog_ends_in_a_base_and_in_no_tier_as_large() {
 }
 
 #[test]
+fn a_read_only_member_who_is_made_a_writer_while_connected_publishes_what_is_due() {
+    stage_with_checkpoints(2, NEVER, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.set_rules(FOUNDER, |rules| (rules.keeper, rules.first_weight) = (false, u64::MAX));
+        world.change(FOUNDER, |device| device.add_read_only(circle, &[nurse]))?;
+        world.fill(circle.into())?;
+        let is_published = |world: &mut World| {
+            world.checker.shelves.manifests.values().any(|it| it.audience == circle.into())
+        };
+        assert!(!is_published(world));
+        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], false))?;
+        world.until(is_published)
+    });
+}
+
+#[test]
 fn the_outbox_can_be_read_while_the_store_is_installed() {
     stage_with_checkpoints(1, NEVER, |world, _| {
         world.fill(Store)?;
@@ -157,6 +173,20 @@ fn a_dispute_that_came_second_does_not_hold_up_the_next() {
         world.fill(Store)?;
         world.link_to(FOUNDER)?;
         world.until(|world| world.diary.counts().get("dispute: just") >= Some(&3))
+    });
+}
+
+/// It cannot read its disputes back, so it sends them on every connection, and pauses for longer after each refusal.
+#[test]
+fn a_device_with_no_route_goes_on_saying_so_although_its_disputes_are_refused() {
+    stage_with_checkpoints(1, SOON, |world, _| {
+        world.misleader = Some(Misleader::of_chunk_keys(FOUNDER));
+        world.fill(Store)?;
+        let new = world.link_to(FOUNDER)?;
+        world.until(|world| world.diary.counts().get("dispute: just") >= Some(&3))?;
+        world.take_offline(FOUNDER);
+        world.let_pass(10_000)?;
+        world.until(|world| world.phones[new].standing() == Standing::BadCheckpoint(Store))
     });
 }
 

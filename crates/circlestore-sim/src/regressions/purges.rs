@@ -29,8 +29,15 @@ impl World {
     fn let_the_nurse_move_a_secret(&mut self, circle: CircleId) -> Checked {
         let own = self.team(NURSE)?;
         self.leave_a_secret(circle)?;
-        let (device, audiences) = (self.phones[NURSE].device(), vec![circle.into(), own.into()]);
-        let moved = device.move_row("note", &["n".into()], audiences[0], audiences[1])?;
+        self.let_the_nurse_move_the_note(own)
+    }
+
+    /// The nurse moves the only note that she has into another of her circles.
+    fn let_the_nurse_move_the_note(&mut self, to: CircleId) -> Checked {
+        let device = self.phones[NURSE].device();
+        let [from, id] = select(device, "SELECT audience, id FROM note", &[])?.remove(0);
+        let audiences = vec![from.parse().unwrap(), to.into()];
+        let moved = device.move_row("note", &[id.into()], audiences[0], audiences[1])?;
         self.checker.app_made(NURSE, device, moved, Made::Repair { audiences })
     }
 
@@ -83,12 +90,29 @@ fn a_second_move_that_lost_because_the_first_was_rejected_keeps_no_rows_of_a_pur
     stage(3, |world, circle| {
         let own = world.team(NURSE)?;
         world.let_the_nurse_move_a_secret(circle)?;
-        let device = world.phones[NURSE].device();
-        let [from] = select(device, "SELECT audience FROM note", &[])?.remove(0);
-        let audiences = vec![from.parse().unwrap(), own.into()];
-        let moved = device.move_row("note", &["n".into()], audiences[0], audiences[1])?;
-        world.checker.app_made(NURSE, device, moved, Made::Repair { audiences })?;
+        world.let_the_nurse_move_the_note(own)?;
         world.remove_the_nurse(circle)
+    });
+}
+
+/// It ends after the purge, and its delete would keep the row's key under a circle that is not purged.
+#[test]
+fn a_second_move_that_lost_because_the_first_did_keeps_not_even_the_key_of_a_purged_row() {
+    stage(3, |world, circle| {
+        let (first, second, nurse) = (world.team(NURSE)?, world.team(NURSE)?, world.user(NURSE));
+        let sql = format!("INSERT INTO note (audience, id) VALUES ('{circle}', '{}')", marker::of(1));
+        world.execute(FOUNDER, &sql)?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        world.let_the_nurse_move_the_note(first)?;
+        world.change(NURSE, |device| device.remove_members(circle, &[nurse]))?;
+        world.let_the_nurse_move_the_note(second)?;
+        world.execute(FOUNDER, "UPDATE note SET origin = 'changed'")?;
+        world.settle()?;
+        world.stop_faults();
+        world.settle()?;
+        assert!(!world.phones[NURSE].disk.image().contains(marker::of(1).as_bytes()));
+        Ok(())
     });
 }
 
