@@ -9,6 +9,7 @@ mod jumps;
 mod keeper;
 mod mallory;
 mod member;
+mod recall;
 mod relay;
 mod script;
 mod stage;
