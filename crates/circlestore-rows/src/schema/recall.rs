@@ -4,8 +4,8 @@ use sqlite3_parser::lexer::sql::TokenType::{TK_EQ, TK_INTEGER, TK_PRAGMA};
 
 use super::{source::Source, statement::Statement};
 
-/// In positions of the log: a hundred days at a million writes a day.
-const USUAL: u64 = 100_000_000;
+/// A recall is counted in positions, and a dishonest relay can skip any number of those. So forgetting is the app's choice.
+const FOR_EVER: u64 = u64::MAX;
 const LEAST: u64 = 100;
 
 /// The number in `PRAGMA circlestore_recall = N`, if that is the statement.
@@ -17,5 +17,5 @@ pub(super) fn declared_by(statement: Statement) -> Option<u64> {
 }
 
 pub(super) fn of(schema_file: &Source) -> u64 {
-    schema_file.statements().into_iter().rev().find_map(declared_by).unwrap_or(USUAL)
+    schema_file.statements().into_iter().rev().find_map(declared_by).unwrap_or(FOR_EVER)
 }

@@ -134,7 +134,7 @@ fn a_base_that_leaves_out_records_within_the_recall_is_refused_though_its_digest
 #[test]
 fn only_the_schema_file_sets_the_recall() {
     let recall = |sql: &str| Schema::check(sql).map(|schema| schema.recall()).ok();
-    assert_eq!(recall(""), Some(100_000_000));
+    assert_eq!(recall(""), Some(u64::MAX));
     assert_eq!(recall("PRAGMA circlestore_recall = 99"), None);
     let mut device = device(&[]);
     assert!(device.try_migrate("PRAGMA circlestore_recall = 500").is_err());

@@ -1,4 +1,4 @@
-//! Two limits that `docs/security.md` states. Readers forget lost writes by position, and positions are a relay's word.
+//! Two limits that `docs/security.md` states, of a store that sets a recall. Readers forget lost writes by position, and positions are a relay's word.
 
 use circlestore::{CheckpointRules, Device, OutboxItem, Position, Value};
 use circlestore_protocol::{
@@ -15,8 +15,9 @@ const RECALL: u64 = 100;
 const CLAIM: &str = "INSERT INTO notice VALUES ('lunch', NULL)";
 
 /// Ben signs his writes, and Ada's claim gets into the log before any of them.
-fn outrun(writes: &[&str]) -> (Stage, Device, Vec<Entry>) {
-    let mut stage = Stage::with_schema(&format!("PRAGMA circlestore_recall = {RECALL}; {SCHEMA}"));
+fn outrun(recall: Option<u64>, writes: &[&str]) -> (Stage, Device, Vec<Entry>) {
+    let pragma = recall.map(|recall| format!("PRAGMA circlestore_recall = {recall};")).unwrap_or_default();
+    let mut stage = Stage::with_schema(&format!("{pragma} {SCHEMA}"));
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     stage.sync(&[&ben]);
     writes.iter().for_each(|sql| run(&ben, sql));
@@ -28,7 +29,7 @@ fn outrun(writes: &[&str]) -> (Stage, Device, Vec<Entry>) {
 
 /// Ben's outcome for a claim that lost long ago, if the relay adds `shift` to the position in its receipt.
 fn outcome_of_a_forgotten_claim(shift: u64) -> Vec<Value> {
-    let (mut stage, ben, sent) = outrun(&[CLAIM]);
+    let (mut stage, ben, sent) = outrun(Some(RECALL), &[CLAIM]);
     force(&mut stage, sent[0].clone());
     let ada = stage.ada.clone();
     stage.sync(&[&ada]);
@@ -56,8 +57,8 @@ fn a_write_that_lost_beyond_recall_passes_for_applied_only_by_a_false_position()
 }
 
 /// Ada's row, once she has been shown Ben's lost claim, and his edit of it `gap` positions later.
-fn row_after_a_gap(gap: u64) -> Vec<Value> {
-    let (stage, _, sent) = outrun(&[CLAIM, "UPDATE notice SET body = 'Edited'"]);
+fn row_after_a_gap(recall: Option<u64>, gap: u64) -> Vec<Value> {
+    let (stage, _, sent) = outrun(recall, &[CLAIM, "UPDATE notice SET body = 'Edited'"]);
     let (mut script, _) = Script::begin(&stage, &stage.ada, Vec::new());
     let (after, end) = (script.head, Position(script.head.0 + 1 + gap));
     let entries =
@@ -69,6 +70,11 @@ fn row_after_a_gap(gap: u64) -> Vec<Value> {
 
 #[test]
 fn an_edit_outlives_its_lost_claim_only_if_more_positions_than_the_recall_are_left_between_them() {
-    assert_eq!(row_after_a_gap(RECALL), [Value::Null]);
-    assert_eq!(row_after_a_gap(RECALL + 1), ["Edited".into()]);
+    assert_eq!(row_after_a_gap(Some(RECALL), RECALL), [Value::Null]);
+    assert_eq!(row_after_a_gap(Some(RECALL), RECALL + 1), ["Edited".into()]);
+}
+
+#[test]
+fn without_a_recall_no_gap_lets_an_edit_outlive_its_lost_claim() {
+    assert_eq!(row_after_a_gap(None, 1 << 60), [Value::Null]);
 }
