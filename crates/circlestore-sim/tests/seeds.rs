@@ -31,10 +31,13 @@ fn a_seed_replays_byte_for_byte_in_another_process_and_with_a_trace() {
     Sweep { program, seeds: 0..12, jobs: 2 }.run(compare).unwrap();
 }
 
-/// It fails unless the outbox is scrubbed after a move that lost. A change to what a seed draws can take it off that path.
+/// The first fails unless the outbox is scrubbed after a move that lost, and the second unless a commit is announced when
+/// the disk fills just after it. A change to what a seed draws can take them off those paths.
 #[test]
-fn a_seed_that_once_failed_holds() {
-    let program = env!("CARGO_BIN_EXE_circlestore-sim").into();
-    let summary = Sweep { program, seeds: 58_212..58_213, jobs: 1 }.run(|_| Continue(())).unwrap();
-    assert!(summary.failures.is_empty(), "{summary}");
+fn seeds_that_once_failed_hold() {
+    for seed in [58_212, 54_095] {
+        let program = env!("CARGO_BIN_EXE_circlestore-sim").into();
+        let summary = Sweep { program, seeds: seed..seed + 1, jobs: 1 }.run(|_| Continue(())).unwrap();
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
 }

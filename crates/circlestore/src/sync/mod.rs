@@ -308,17 +308,18 @@ impl Syncer {
     fn follow_commit(&mut self, mut locked: MutexGuard<'_, Database>, events: Vec<Event>) -> Result<()> {
         self.ahead_of_disk = false;
         // An app that has been shown a circle must not find its writes to it refused after a power cut.
-        if events.iter().any(|event| matches!(event, Event::Circle { .. })) {
+        let synced = events.iter().any(|event| matches!(event, Event::Circle { .. })).then(|| {
             locked.write(Durability::Durable, |database| {
                 database.put("circles shown at", &self.device.random().bytes::<8>())
-            })?;
-        }
+            })
+        });
+        // The commit stands even if that has failed, so the app must hear of it.
         self.device.announce(locked, events);
         if self.has_traces {
             self.has_traces = !self.device.wipe_traces();
             // A search index that is built again lists its rows in another order.
             self.device.refresh_watches();
         }
-        Ok(())
+        synced.unwrap_or(Ok(()))
     }
 }
