@@ -57,3 +57,20 @@ in etcd (df9cc5c). The others look for it only within that last eighth, so a clu
 
 In 49 trials devices logged 301 pins and manifests, and jumped by a checkpoint once. Nothing was trimmed, since the retention is a week and the
 checker reads the whole log back. No test had real devices use a cluster that trims while it fails, so `trimming.rs` was added. It found nothing.
+
+Nor did any trial reach the two transactions that run on a second connection, so `killed_loads.rs` was added. It knows that a kill fell inside
+one by the sign that is left in the folder. Its first version never ended: a writing app takes the sign down, so the kill did not count, the next
+came just as early, and a device that starts again has forgotten how often it was interrupted. It too found nothing.
+
+## The timetable that overran
+
+At df9cc5c, on servers of 4 cores, the run at 20,000 writes a second was ended while it checked its history, and the one at 21,000 fell behind.
+At 4ae21be, on 8 cores, both kept their time, so I could only look at where it goes. I suspected the checker, or its history file of 190 MB. Together
+they take 3 s on the build machine and about 6 s there. Reading 300,000 entries back took 23 s, against about 4 s from an embedded relay. The
+fleet's machine was idle meanwhile, the relay used a fifth of a core, and PostgreSQL two thirds of one.
+
+For each page the archive takes up to a page's worth of positions from *every* stream that the reader follows, and then keeps the first page of them
+all. The reader here is in 50 circles. On a made-up table of that shape, the query took 3.4 ms for one stream and 44 ms for 51, where it
+looked at 52,326 index rows to keep 1,026. So a replay from the archive costs in proportion to the reader's busy circles. That is the likely
+reason for the first overrun, on slower machines; the second is still unexplained but for the cores. A bound on the positions that a page may span should
+mend it, and has not been tried.
