@@ -114,8 +114,9 @@ was tuned. The thousand seeds of the test command took 27 s on 12 cores.
 | d48218f, 1216c70 | about 11,000 from 130,000, and 12,000 from 200,000 | None failed. |
 | 88fe6ad | about 17,000, from 300,000 | One failed, by the simulation's fault. In 314109 its app wrote to a circle that a jump had just taken out of view, and the refusal was counted. Mended in 781b7b8. |
 | 781b7b8, 34176c5 | about 12,000 from 400,000, and 13,000 from 500,000 | None failed. |
+| eaa3925 | **100,000, from 0, in one run**, with 5,227,211 writes | One failed. In 54095 the disk filled between the commit that showed a circle and its sync, so the app was not told, and a live query stayed stale. Fixed in 7624785, where that seed holds. |
 
-The runs at 26981dd, f51d56f and 9a2d8fc cover seeds 0 to 99,999 between them. The five before and those since were stopped early, on a busy machine. **No single run of 100,000 has been made since checkpoints came.** One takes about seven hours of one core.
+The others since checkpoints came were shorter, or stopped early on a busy machine. A run of 100,000 takes about seven hours of one core.
 
 ## The checker can fail
 
