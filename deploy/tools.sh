@@ -40,6 +40,10 @@ install_packages() {
 
 # SQLite's bindings need libclang, and the etcd client needs protoc.
 need_rust_build() {
+  # Debian's usual Rust is too old. It keeps a recent one for building browsers.
+  if [[ $(command -v cargo) =~ ^(/usr/bin/cargo|/bin/cargo|)$ ]]; then
+    need_packages rustc-web cargo-web rustfmt-web rust-web-clippy ca-certificates
+  fi
   command -v cargo >/dev/null || { echo "There is no cargo. Install Rust 1.95 or later: https://rustup.rs" >&2 && return 1; }
   need_packages build-essential pkg-config libclang-dev protobuf-compiler libprotobuf-dev
 }

@@ -18,7 +18,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [The app's own `last_insert_rowid()`, `changes()` and `total_changes()`](app-counters.md) | partly replaced by [existing-schemas](existing-schemas.md) |
 | [Merge rules, resolving conflicts, moves and permissions](merge-rules.md) | current |
 | [Renames, drops and new constraints](migrations.md) | partly replaced by [rebuilds](rebuilds.md) |
-| [Migrations that carry data](rebuilds.md) | current |
+| [Migrations that carry data](rebuilds.md) | current; [limits](migration-limits.md) were added |
+| [What a migration may cost, and what it may show](migration-limits.md) | current |
 | [Changes that destroy what their author cannot see](destroying.md) | current; [rebuilds](rebuilds.md) adds the statements that change rows |
 | [Restoring whole, and at any size](restoring.md) | current |
 | [Write rules](write-rules.md) | current |
@@ -28,7 +29,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Local tables and search indexes](search-indexes.md) | current |
 | [Leaving nothing of a purged circle](purges.md) | current |
 | [Binding a care team to its patient](care-teams.md) | current |
-| [What grows with history](growth.md) | partly replaced by [loss-window](loss-window.md) |
+| [What grows with history](growth.md) | partly replaced by [loss-window](loss-window.md) and [roster-snapshots](roster-snapshots.md) |
 
 ## Syncing
 
@@ -36,7 +37,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | --- | --- |
 | [Two cursors, and one transaction a batch](sync-protocol.md) | partly replaced by [incremental-outbox](incremental-outbox.md) |
 | [An incremental outbox](incremental-outbox.md) | current |
-| [Sending a spanning write before catching up](early-spanning-writes.md) | current |
+| [Sending a spanning write before catching up](early-spanning-writes.md) | current; [summaries](summaries.md) extend it |
+| [Guards that a write can carry from behind](summaries.md) | current |
 | [Guards in a busy circle](guards.md) | current |
 | [Authors' numbers in checkpoints](authors-numbers.md) | current |
 | [Serials: one write, once](serials.md) | partly replaced by [copied-devices](copied-devices.md) |
@@ -44,6 +46,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Greetings, kinds of code, and clocks](greetings-and-codes.md) | current |
 | [What a revoked device is still given](revoked-devices.md) | current |
 | [Recovery that gives an admin no way into a circle](recovery.md) | current |
+| [Going on after a restore from an old backup](restarts.md) | current |
+| [Roster snapshots](roster-snapshots.md) | current |
+| [Upgrading without a flag day](upgrades.md) | current |
 | [Verifying signatures in batches](signatures.md) | current |
 | [Bytes of overhead](overhead.md) | current |
 | [Audits: whose clock, and where the history is](audits.md) | current |
@@ -69,6 +74,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Storing page differences](page-differences.md) | current |
 | [Encryption at rest](encryption-at-rest.md) | partly replaced by [one-dialect](one-dialect.md) and [page-differences](page-differences.md) |
 | [Measuring a phone](measuring-a-phone.md) | current |
+| [Where a phone's time and memory went](phone-costs.md) | current |
 
 ## Relays and clusters
 
@@ -78,6 +84,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [The embedded engine, and group commit](relay-engine.md) | current |
 | [Fan-out: waves, not ticks](relay-fan-out.md) | replaced by [flow-control](flow-control.md) |
 | [Flow control, and a pace that finds itself](flow-control.md) | current |
+| [A mass reconnect and slow links, on 200 machines](two-hundred-machines.md) | current |
 | [Saving while others catch up](saving-under-load.md) | current |
 | [Thirty thousand devices at once](connection-storms.md) | partly replaced by [flow-control](flow-control.md) |
 | [What one user can cost](user-limits.md) | current |
@@ -112,4 +119,10 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Checking a fleet against plain SQLite](plain-sqlite-model.md) | current |
 | [The first runs of 30,000 devices](scale.md) | its figures are replaced by [ninety-machines](ninety-machines.md) |
 | [A lab that hides nothing, on 90 machines](ninety-machines.md) | current; its figures are from before [saving-under-load](saving-under-load.md) |
+
+## The code's shape
+
+| page | status |
+| --- | --- |
 | [Plain words](plain-words.md) | current |
+| [Giving state one owner](one-owner.md) | current |

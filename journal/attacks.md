@@ -2,7 +2,7 @@
 
 **The problem.** The simulation's liars tell the lies that its authors thought of. So a reviewer who had written none of
 the code read it as each party in turn, guessed what should break, and staged each guess against real devices and a
-real relay before changing anything. [security.md](../docs/internals/security.md#attacks-tried) lists the results.
+real relay before changing anything. [security.md](../docs/internals/security/attacks.md) lists the results.
 
 Most of what worked was of three kinds, and none was in the cryptography or in the fold's verdicts.
 
@@ -65,7 +65,7 @@ That was 0ab29d9. It grew without bound and could cost an honest user a write, s
 ## Rebuilds, recovery and FTS
 
 A second reviewer read these features and ran each suspicion through the command line, with an admin outside a circle of two.
-[security.md](../docs/internals/security.md#attacks-tried) lists what worked. Most had one cause. The rules compared the *text* that a
+[security.md](../docs/internals/security/attacks.md) lists what worked. Most had one cause. The rules compared the *text* that a
 write runs before and after a migration, and a rebuild can change what unchanged text does. It can change the order of columns, a formula, a default,
 a conflict clause, or the rows themselves. Each of those is now part of what is compared.
 
@@ -92,3 +92,36 @@ and most of the write rules were only read.
 - A cover of large manifests should have made an offer too large for a message. The relay already bounds it.
 - The first test of a checkpoint older than the ledger passed: the device failed once and recovered, because the manifest
   itself lay under the ledger's start. It is stuck for good only if the ledger's last page falls between pin and manifest.
+
+## A restart makes a device a newcomer again
+
+A later reviewer attacked restarts, and seven attacks worked. They had one cause. A device that rewinds throws away the rosters and the schema that protected it, and kept only a list of who had been out.
+Whatever else an admin and a relay put in the restored log, it took as a new device would: a custodian, another table under an old number, a removed manager's accomplice.
+
+| option | why not, or why |
+| --- | --- |
+| Follow a restored log only if it is a prefix of the device's own. | It would close all of them. But the restored relay accepts writes and roster changes before anyone restarts, and those are saved. |
+| Check the restored rosters once, before the rewind. | That was the first design. A relay can show other rosters afterwards, and a thief can act after the check. |
+| Distrust whoever was added while a removed member was a manager. | It also removes those whom honest managers added, and a snapshot leaves no such history. |
+| **Remember who was in, the custodian, and what created each circle table, and compare for as long as the rewind is remembered.** | Chosen. A newcomer to a circle is accepted if someone who was accepted has signed her add. |
+
+The first version of this dropped the rule for removals that a roster had forgotten, as no longer needed. But the old add is replayed, and its author is accepted. No test had covered that, and one does now.
+
+A device that never had the true history cannot be protected in this way. [security.md](../docs/internals/security/relays.md#a-relay-with-an-admins-help) says what an admin and a relay can show it.
+
+## A table's number is not its identity
+
+The attack on a new phone was thought to need a relay. The next reviewer found two ways without one, and a test read a circle's row from the store by each: a checkpoint with a second migration for the table,
+and a reset that voids the first, so that the next table takes its number. The cause is that a circle's data names a table by number, and not by the statements that created it.
+
+| option | why not, or why |
+| --- | --- |
+| Seal a hash of the table's migration in each circle part and checkpoint. | This is the whole remedy, and it is not built. It changes verdicts, so it protects only rows that are written after a raise, and the admin decides when to raise. It belongs in a later format, in which new stores then start. |
+| Remember the tables at a reset, and stop syncing if they differ. | It leaves out a phone that is linked after the reset, and nothing could start the device again. |
+| Put a hash in a new version of the code. | An older app could not join. |
+| **Put it in the code's seed, remember it before each reset's replay, and refuse the app's writes while a suspect trigger or view exists.** | Chosen. Triggers run only on the writer, so this changes no verdict and no format. A store whose migrations have no such trigger or view never meets it. A seed keeps 144 secret bits. |
+
+It does not protect a newcomer whom the dishonest admin has invited, since all that her device knows comes from that admin.
+
+Closed circles got a rule in format 6. A relay alone could have refused such writes in format 5, but an honest older app would then retry for ever, and hold up its outbox.
+While a restart is open the rule does not apply. A circle may have been closed between the restore and the restart, and its saved writes must still come back.

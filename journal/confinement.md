@@ -63,4 +63,4 @@ The schema records when each table first had each name, and whether it ever lost
 and a statement with none of them in its text is not looked at. An app that is written after the migration is refused too, since nothing says which schema a
 statement was written for. The message says which name to qualify.
 
-The bit that an admin learns from a failure cannot be closed, and [security.md](../docs/internals/security.md#what-a-failure-tells-an-admin) says what an app can do.
+The bit that an admin learns from a failure cannot be closed, and [security.md](../docs/internals/security/admins.md#what-a-failure-tells-an-admin) says what an app can do.

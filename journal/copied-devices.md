@@ -31,7 +31,7 @@ Only the last was built. The others were weighed on paper.
 The other copy's write shows that in two ways. If its sequence number is no higher than ours, the copies had parted before ours was made.
 That fails for an old backup, where the relay has only the latest write. So each id also holds the time at which the write was made, by a clock
 that never goes back within one copy. If the other copy's write is earlier than ours, and we did not make it, that copy cannot have held ours.
-This is a matter of logic, so a wrong clock can only set a write aside. The time is encrypted under a key that only the copies have, and costs no bytes.
+This is a matter of logic, so a wrong clock can only set a write aside. The time is encrypted under a key that relays do not have, and costs no bytes.
 
 ## The old id is not revoked
 
@@ -66,24 +66,36 @@ Every number up to its latest is then queued, rejected or in the log, so it noti
 it. In the other, A has signed it and the relay hides that from B. B's disk and all that B is told are the same in both, so B sends it in both. A cannot
 help either: it may have signed before C wrote anything. That leaves the readers, who see both entries.
 
-| what readers could do | why it was not built |
+The relay chooses the order, so both orders must be covered. A reader that has loaded a checkpoint must refuse the second entry too, and no honest
+device may ever send one that readers refuse, since they then report tampering. Only the last option was built.
+
+| what readers could do | why not, or why |
 | --- | --- |
 | Refuse the old id's writes that the enrolment lists as moved | It covers only a write that is logged after the enrolment. The relay can log it before. |
 | Refuse a moved write whose sequence number the old id has reached | That is every new write after the restore of an old backup. |
-| Keep the id of every write, in checkpoints too | This would close it, for 8 bytes a write for ever: 276 MB a day at 400 writes a second. |
+| Keep the id of every write, in checkpoints too | It costs 8 bytes a write for ever: 276 MB a day at 400 writes a second. |
+| Take a moved write only if it was made after the old id's last | Of two copies in use, one always loses the writes that it made before the other's latest. Relays would have to be shown the times. |
+| Have the write name the other ids' counts, or the head of the chain | A relay can show the copy other writes with the same counts, and heads are checked only for 128 writes. |
+| **Have the write name a running hash of the other ids' writes** | Chosen. |
 
-So the fault can be closed, but only at a price that honest use would pay. The relay chooses the order, so both orders must be covered. If the moved write comes first,
-the enrolment could list the moved ids, and readers refuse them under the old id. The other order is the hard one. A reader that has loaded a checkpoint, or the copy on its
-behalf, must then know whether one given write is anywhere in the old id's history, of any age. Two more designs can answer that. Both were weighed on paper only.
+Each audience keeps, for each author, a hash of the ids of the writes that could apply. The rule covers only a write whose sequence number some
+enrolment has taken along, under whichever id it is sent. It works as a guard does: the sequencer refuses a stale hash, and the device reads on and tries again.
 
-- **Relays keep every id, and readers keep a running hash of each author's ids in each audience.** The copy checks the list against the hash, and its moved write names
-  the hash, which readers compare. No write is lost, and devices store little. But the relay's list can never be trimmed, and each write of the old id in the meantime makes the moved write
-  stale, so it needs a guard that the sequencer checks.
-- **Readers are shown when each write was made,** require an author's times to rise, and take a moved write only if it is later than the old id's last. That needs one more number
-  for each author. But of two copies that are both in use, one then loses every write that it made before the other's latest, with an honest relay.
+The hash says that the author knew the other ids' state. The author must then know that its write is not in that state. It compares each write that it folds with
+its outbox. For the writes in a checkpoint it has only the latest time at which one was made, which readers keep beside the hash. A write that was made later is safe.
 
-Either would put new state in every checkpoint that a vouch must cover. Both would guard against a fault that takes three copies of one device and a relay that lies to them,
-and whose effect is one more of a write that its author did mean to make.
+For readers to keep that time, the key of a device's ids now comes from the store's first key, and no longer from its seed. Putting the time in the sealed part
+would have cost 7 bytes a write. The first try derived the store's first key from the founder's seed, since she writes before any relay has heard of the store.
+The simulation refuses a key that is not random, so she now draws it when she creates the store.
+
+It has three costs.
+
+- An author takes about 20 bytes in a checkpoint, where it took under 7. That is 400 kB more in a full checkpoint with 30,000 authors.
+- A part that is guarded, or is one of several, takes one more byte.
+- With two copies in use and an honest relay, a write is now set aside if its copy loads a checkpoint that holds a later write of the other's to the same audience.
+  It used to apply. A copy that folds those writes loses nothing, and nor does a write made after a restore.
+
+The hash has 64 bits, as a chain's head has. A relay that holds dozens of signed writes of two copies could search for two lists with one hash, in about 2³² steps.
 
 ## An item that a copy cannot send
 
@@ -107,4 +119,5 @@ only from its enrolment on.
 ## What is left
 
 - A write that was being sent when the other copy's arrived is set aside, although an honest relay has discarded it.
-- Three copies and a dishonest relay can [still double a write](../docs/internals/security.md#limits).
+- The times in a checkpoint are [its publisher's word](../docs/internals/security.md#limits). No vouch covers them.
+- A copy that writes to an audience more often than once in a round trip can keep the other's moved writes waiting.

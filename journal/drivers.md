@@ -31,7 +31,7 @@ time in the same run, with one figure for each run. `sqlite3` took 4.4 to 6.9 µ
 | Node | 1.5, 1.3, **2.5** | 1.2, 1.3, 1.3 |
 
 Three more runs at 235af38 had a load of about 14. The disk was then quicker, at 0.3 ms for a plain commit, so changing threads counted for more.
-**A commit from asyncio misses the target**, since it still goes through UniFFI and four changes of thread. Node is at about the target.
+**A commit from asyncio missed the target**, since it went through UniFFI and four changes of thread. Node was at about the target.
 
 | | a read by primary key | a durable commit |
 | --- | --- | --- |
@@ -39,6 +39,30 @@ Three more runs at 235af38 had a load of about 14. The disk was then quicker, at
 | Python, DB-API | 0.8, **2.1**, 1.6 | 1.4, 1.9, 1.5 |
 | Python, asyncio | 0.7, 1.8, 1.3 | **3.0, 2.6, 2.4** |
 | Node | **2.3**, 1.3, **2.1** | 1.8, **2.4**, 1.7 |
+
+### Without UniFFI for asyncio
+
+The native module now queues asyncio's statements itself, and the device's thread wakes the loop through a socket. It therefore never waits for the interpreter's lock,
+and Python has no second way to convert values. In Node a short query makes one promise where it made two, and copies its rows once less.
+
+These runs had a load of 70 to 100, and a plain commit took 0.8 to 6 ms. **So they say little about a commit on a quick disk**, except that asyncio's now costs what the blocking one does.
+
+| | a read by primary key | a durable commit |
+| --- | --- | --- |
+| Python, `Device` | 0.9, 0.9, 1.0 | **3.3**, 1.1, 0.9 |
+| Python, DB-API | 1.3, 1.3, 1.5 | **2.3**, 1.0, 1.0 |
+| Python, asyncio | 1.1, 1.1, 1.2 | **3.3**, 1.1, 1.0 |
+| Node, before that change | **2.8, 2.8, 2.2** | 1.0, 1.0, 1.0 |
+| Node | 2.0, 1.9, 2.0, 2.0, **2.5** | 1.2, 1.0, 1.7, 1.0, 1.3 |
+
+On an idle machine at 05c5e6cb, where a plain commit took 0.21 to 0.27 ms, **every driver met its target in each of three runs.** They had no encryption, and a virtual disk.
+
+| | a read by primary key | a durable commit |
+| --- | --- | --- |
+| Python, `Device` | 1.0, 1.0, 1.0 | 1.4, 1.3, 1.1 |
+| Python, DB-API | 1.3, 1.4, 1.3 | 1.4, 1.3, 1.1 |
+| Python, asyncio | 1.1, 1.1, 1.2 | 1.7, 1.8, 1.4 |
+| Node | 1.8, 1.8, 1.8 | 1.4, 1.3, 1.2 |
 
 ## Wrong guesses
 

@@ -43,8 +43,8 @@ only under the default conflict clause.
 
 A table with a text key also has a rowid in SQLite, and Room's and most FTS triggers use it. To sync it would add nine bytes to each
 insert, and a load in key order would fill the table's b-tree at random. So each device numbers those itself, and the commit puts back
-the numbers that the fold has disturbed (`local/rowids.rs`). Tables that were written for this library, with an audience column or a
-`uuid7()` key, stay `WITHOUT ROWID` unless their schema needs one. Larkspur's large tables are therefore stored as before.
+the numbers that the fold has disturbed (`local/rowids.rs`). Tables with an audience column or a `uuid7()` key at first
+stayed `WITHOUT ROWID`, and [now have one too](importing.md#the-size-of-a-file).
 
 **A wrong guess.** The code that rebuilds indexes after a load names each column of an entry. For the rowid it wrote `"_rowid_"`, which
 `CREATE INDEX` silently takes for a string. The integrity checks in the tests of loads caught the damaged index.
@@ -79,7 +79,18 @@ view of what its query reads.
 Joining an app's migrations into one file gave a store for none of 14 apps, because a first schema's rows are written after all its definitions.
 The creating device now runs such a file in plain SQLite and takes a dump of the result. That gives a store for 13.
 
+## Updating a key
+
+It used to fail, and Prisma writes `ON UPDATE CASCADE` on every relation.
+
+| option | why not, or why |
+| --- | --- |
+| a new kind of change, from which readers derive the action | It would follow children that its author had not seen. But the reference history, versions, footprints and the conversion of late writes all know a row by its key. |
+| a plain delete and insert | The insert would put back values that another device had changed, and the delete would take its new children. |
+| **a strict delete and insert, with the children's changes spelt out** | Chosen. It is how a row already moves between audiences, so the fold and the formats are unchanged. |
+
+A key of the store that circles may reference stays fixed. An outsider could not update their rows, and they would be set aside.
+
 ## Not done
 
-Keys still cannot be updated. To readers that would be a delete and an insert, and the rows of circles that reference the old key would
-be set aside. Functions and collations that an app registers are still refused, since other devices would not have them.
+A referenced column outside the primary key cannot be updated. Functions and collations that an app registers are still refused, since other devices would not have them.

@@ -74,3 +74,22 @@ all. The reader here is in 50 circles. On a made-up table of that shape, the que
 looked at 52,326 index rows to keep 1,026. So a replay from the archive costs in proportion to the reader's busy circles. That is the likely
 reason for the first overrun, on slower machines; the second is still unexplained but for the cores. A bound on the positions that a page may span should
 mend it, and has not been tried.
+
+## What real devices found in restores and guards
+
+**Sums that came out short.** In the first two runs of `restore.py`, every row came back, but three devices' sums were each one too low. A device that leaves its history replays the restored log from its start, and
+took writes meanwhile. An `UPDATE` that ran before its row had been replayed matched nothing. The simulation had stepped round this, by writing only where it found rows. I could have refused writes until all that was lost
+is back, but that can take days. They are now refused until the device has read as far as the restored log then went. An update of a row that only the lost part had can still change nothing, and the guide says so.
+
+**A backlog that would not drain.** In one store of the second round, four steady writers fell behind after a fault, and then saved one write a second or fewer on idle machines. The relays had refused 1,078 entries for a failed guard, and 520,423
+for following one. Those count against a user's rate of 1,000 unsaved entries a second. So each try cost half a second, in which another device's write made the next guard stale. A device now keeps 32 entries in flight after a
+failed guard, and one more for each that is saved. The same four folders then saved 13 writes a second each. Not charging for such refusals would have let anyone make a relay work for nothing. I did not trace
+why those writes needed guards that any write could fail.
+
+**What the recorders and judges got wrong.**
+
+- `judge.py` passed a run on a broken build, because setting up had used all its time and no role had run. It now fails a run in which a role never got to its point.
+- It compared neither rosters nor a circle's conflicts, and now does.
+- `restore.py` waited for a `sync` on a device that wrote 40 times a second. Its outbox never emptied, so two stores missed their timetable. That device now writes once a second, and another has taken over its load. Its writes
+  were guarded and contested, so this was probably the same defect, seen earlier and misread.
+- After a power cut `record.py` waited for a format that had been raised already, and its judge failed that store.

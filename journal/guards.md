@@ -21,7 +21,7 @@ The real `GuardTurns` under a throwaway model: one circle with 220 writes and 1.
 An early turn holds up only writes that would have failed the second try. The rests that bound a turn's abuse are as they were.
 With five guarded writes a second, the guarded p99 went from 180 to 141, and the others' from 95 to 63.
 
-**Not built:** a guard that ignores writes which cannot conflict. Only that gets a guarded write down to one append. It needs a clear flag on each
+**Not built then** ([it is now](summaries.md))**:** a guard that ignores writes which cannot conflict. Only that gets a guarded write down to one append. It needs a clear flag on each
 part, which tells the relay something of the content, and which every reader must check.
 
 ## In the fleet

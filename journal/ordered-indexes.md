@@ -23,7 +23,7 @@ Creating an index of 3 million rows took over 9 s, in one step that an app which
 
 SQL cannot change a table without its indexes. SQLite's own extension for bulk updates does that with *imposter tables*, which are second declarations of a b-tree
 that exist only in one connection's memory. The load now does the same (`rows/src/checkpoint/indexes.rs`). A first install takes this route too, so the edits of
-`sqlite_schema` by which it used to fill indexes are gone. A table with a partial index, an index on an expression, or a rowid beside its key is not written alone.
+`sqlite_schema` by which it used to fill indexes are gone. Where a table has a rowid beside its key, the imposter keeps that key's index up too. A table with a partial index or an index on an expression is not written alone.
 A delta checkpoint changes it row by row, and an install drops its indexes and creates them again.
 
 ## What it risks

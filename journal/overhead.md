@@ -8,6 +8,7 @@ The benchmark's wire stage, 300 one-row writes that each pay for a whole block, 
 | before | 153 | 161 | 166 | 177 |
 | ec0de65 | 133 | 140 | 146 | **156** |
 | 1216c70, with [serials](serials.md) | 135 | 142 | 147 | **158** |
+| 05c5e6c, which misses the target again, for a cause that was not traced | 135 | 142 | 152 | **163** |
 
 A circle's write on the way down was the worst: 64 bytes of signature, 28 of nonce and tag, 26 to name the write, 12 for the circle,
 10 for the head that it saw, 24 of block and frames, and 13 of tags and counts. Encoding alone could take off about 9 of the 17 needed.
@@ -47,6 +48,6 @@ The price is a second cipher, which runs in software in a browser. That was not 
 
 - **A spanning write.** It has two parts, and a member of the circle is sent it twice: in the shared block, and whole beside it. The
   benchmark does not measure it. By the sizes above it is about 185 bytes up, 180 down for an outsider and 360 for a member.
-- **The margin is 2 bytes.** Past 2 million positions, two positions grow by 2 bytes each, and a circle's write that comes alone is at 162.
+- **The margin was 2 bytes at 1216c70, and is gone.** Even then, past 2 million positions, two positions grew by 2 bytes each, and a circle's write that came alone was at 162.
   Writes that share a block pay its 24 bytes once.
 - A write to a column with a [merge rule](merge-rules.md) adds about 7 bytes and the value that it read.

@@ -93,6 +93,7 @@ changes in memory left 13,300, and a table of changes under views left 11,400 an
 - **SQLite's journal keeps page numbers.** The pages are in the file already. Changing 120 MB in one transaction and merging takes 24 MB.
 - **Two locks for writers, and one for appending.** A load commits to its staging copy while it holds the main database's lock.
 - **The change counter is never stored.** A copy of a database would repeat its values with other contents, and SQLite would trust a stale cache.
+- **A merge is due at 1.2 times the database**, so that [a folder stays near a plain file's size](importing.md#the-size-of-a-file). Rows that do not compress are then written up to six times over.
 - **The syncer merges, a step for each poll.** A thread would have needed its own simulation. A merge of 2 million rows takes 8 s of a server's
   processor and a phone is slower, so it saves its progress.
 - **Merges for purges have a daily budget.** With one for each purge, a day with two would write 1.25 GB. If purges always waited for the day's merge, even
@@ -148,10 +149,28 @@ lock is never waited for inside the crate, so they cannot deadlock. A purge or a
 
 These remain:
 
-- **Against decay, the outbox is less safe than it was.** One damaged byte in the latest saved map, or in a summary after it, refuses the whole file, where SQLCipher
-  lost one page. The commits before that byte are intact, but no tool gets them out. Against kills, power cuts and a full disk it is as safe.
 - An append rewrites the disk's block that holds the end of the commit before it. SQLite's write-ahead log does too. But on a disk that spoils such a block in a
   power cut, SQLite would drop those commits silently, and the page file is refused.
 - A reader can see a commit whose sync then fails, and which its writer takes back. SQLite shows a commit only after its sync.
 - A process that is suspended while it appends holds up the other database's writer, without a time limit.
 - A member who can write rows and also watch the file's size can still test guesses. Padding to 64 bytes only makes her need more tries.
+
+## Parity, against decay
+
+The second review also found that one damaged byte in the latest saved map, or in a summary after it, refused the whole file, with its outbox and keys.
+At 2 million rows that is a megabyte of map, and up to 16 MB of frames. A plain SQLite file loses those tables only through a page of its schema or
+of their own, or through its write-ahead log.
+
+| option | why not |
+| --- | --- |
+| Ignore a damaged map, and read the log from its start. | It mends the map alone. |
+| Write each summary twice. | Flash loses whole blocks. One block holds the records of about eight commits, and the outbox's pages are differences that depend on them. |
+| Salvage the commits before the damage. | It drops the later ones, which the app was told are durable. |
+| Keep the outbox and keys in a second file. | They must change in one transaction with the rows. |
+
+So the file now has [parity](../docs/internals/page-file.md#damaged-blocks), which mends any one block of a group, whatever it holds. A test damages each block
+of a file in turn. Only the header and the last 17 blocks can still cost a row, however large the file is. Parity for those last blocks would have
+to be rewritten by each commit, and was not built.
+
+A wrong guess: the first repair wrote the whole block back, and did not sync. The simulation then cut the power, which garbled the sound bytes of that block, and
+damaged a second block of the group. A repair now writes only the bytes that are wrong, and syncs.

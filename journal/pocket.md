@@ -48,5 +48,8 @@ purge a circle, and the five promises rest on the same code as before.
 A resting device first allowed three missed heartbeats, as a live one does, and so kept a dead socket for 12 minutes. TCP never loses a heartbeat, so
 the second and third told it nothing that the first had not. It now gives up when one is overdue by a sixteenth of the interval, after 4 minutes and 15 seconds.
 
+That still failed the fault check, which allows 150 s from a removal to the purge: it took 246 s when the relay's machine lost power. The heartbeat is now
+sent every two minutes, so the bound is 128 s. The radio wakes 30 times an hour for it, where it woke 15 times.
+
 Probing sooner, with a ping or with TCP's keepalive, would wake the radio, which is what resting is meant to avoid. A device with a reason to use the
 connection needs no probe: its `Hello` is one, and it waits 1.5 seconds for the answer, as on a new connection.

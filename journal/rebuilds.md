@@ -56,7 +56,7 @@ migration would have taken only the rows that break the rule and those beneath t
 
 [The rules](confinement.md) used to forbid any new constraint on a circle's values, because a write that fails tells the admin a bit. Accepting
 rebuilds gives that up, and no way was found to have both. What remains forbidden is moving values: to another audience, or to another column
-that apps already know. [security.md](../docs/internals/security.md#limits) states the rest.
+that apps already know. [A later page](migration-limits.md) narrows what is left.
 
 ## Real histories
 

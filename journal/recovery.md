@@ -69,3 +69,20 @@ and 32 refills by the custodian. Ten mutants drop one rule each. The one that le
 before a replacement. One now does.
 
 Consent is never required in a run that has a lying member, because the run must be able to end by revoking her.
+
+## A pass for a person who is added before she joins
+
+At first the invite alone led into the circle, and an admin who used it herself was in. Keeping the key from the invite did not help, since any member's device
+answers a member who asks for it.
+
+| option | why not |
+| --- | --- |
+| The manager confirms the person after she has joined. | The manager must come back. |
+| The manager makes the invite. | Only admins may enrol users, and a person can be put in several circles. |
+| Always ask for a secret of the manager's. | It is needless where the inviting admin is in the circle, as in most small stores. |
+
+So the add names the keys of a pass, and the person enters by signing with it. The invite alone is enough only while its maker is a member. The pass derives from the
+manager's seed and the person's id, so nothing is stored and it can be shown again. The add also wraps the circle's key for it, so no member need be online.
+
+Two races needed care. The maker may be removed before the invite is used, so a removal bars her invites. And the invite may be used while the add is still on the
+manager's phone, so the add remembers who was only invited when she asked for it.

@@ -44,6 +44,8 @@ These changes affect the figures, so runs before and after them do not compare e
 
 ## Not built
 
+[Summaries](summaries.md) have since solved this in another way.
+
 A spanning write that needs a guard waits for a current device, and holds up that device's later writes. That is the miss in a burst and behind slow
 links. The device could look ahead at the circle's unfolded writes, and move its guard past those that cannot conflict. That would lengthen the time in which a row can
 be orphaned, and by estimate still take 5 to 10 s on such a link.

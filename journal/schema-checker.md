@@ -42,6 +42,8 @@ again with triggers switched off.
 
 ## Every table is WITHOUT ROWID
 
+This was [later reversed](importing.md#the-size-of-a-file).
+
 It is the only way to give an `INTEGER PRIMARY KEY` a default. For other tables it was a choice. 200,000 notes in one
 circle, key `(circle, id)`, one more index, a 16 MB cache, no fsync; one run on a busy machine:
 

@@ -18,6 +18,8 @@ text to delete a row and an exchange leaves none.
 | a declaration that changes nothing, as at each start | 0.01 |
 | the file | 112 MB before, 144 MB after this and a purge |
 
+A schema's FTS5 table with external content has [since done without that copy](importing.md#an-index-without-a-copy).
+
 **The miss:** those seconds are spent under the write lock, so an index on a large circle lengthens the otherwise short
 step that shows it.
 

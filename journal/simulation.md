@@ -183,14 +183,125 @@ lets a new writer publish.
 The two schema rules take longest. One run in eight offers such a schema, and a hidden child must then be there just when an outsider
 deletes.
 
-## Seeds that fail at 235af38
+## Seeds beyond the first thousand
 
-Seeds 0 to 999 hold. Of the next 4,000, seven fail. The first two are fixed since. The others are not, and what is said of them comes from reading the traces only.
+At 235af38 seven of seeds 1,000 to 4,999 failed. Two were a lost pending write: a staging copy's frame was damaged, a power cut took the sync mark, and
+the commits after the frame were cut off as a torn write. A commit now syncs a copy's frames first. At 7ae252bc, 21 of seeds 5,000 to 14,999 failed.
+Seeds are named here as they were at those commits. Each bug has a staged test that needs no seed.
 
-| seeds | what the checker reports | what the trace shows |
+| seed | what the checker saw | cause | fix |
+| --- | --- | --- | --- |
+| 6682 | A write that was made after a restore lost as `DeviceCopied`. | It was made while the device greeted the relay, and so counted as signed. | A device signs at once only after it has been welcomed. |
+| 3657 | A device that is out was given a checkpoint. | One commit took a new id and read its revocation. The seed was then erased, so the old id stayed in memory, and that was still good. | Take up the id on disk, erased or not. |
+| 3839 | A copy's enrolment was refused as stale for ever. | Its user had left a circle. The old id was revoked and the new one came later, so neither was sent the removal. | A copy is sent the rosters of its first id. |
+| 7031 | A returning manager's add was rejected as `AccessLost`. | Her old membership period ends only at her confirmation, which counted as leaving. | Periods from before her keys changed do not count. |
+| 8809 | A device accused an honest relay of losing history. | An outside admin was stood down before she had read her own removal of a member. She was never sent it, so it stayed `saved`. | A former admin is sent the circles' rosters as far as she was one. |
+| 11348 | A backup rejected a write as `NotPermitted`, with no cause. | The original had rejected it because its circle could not be created. | It gives the same reason, `AccessLost`. |
+| 11624 | A removal passed a write, and no budget was spent. | A refused write got in by an old connection, and the pause went on. | Its receipt ends the pause. |
+| found with the [rule for three copies](copied-devices.md#three-copies) | A new write of a restored backup lost. | Restores, undos, confirmations and first rows queued items under random ids, whose times were then believed. | Every id follows the one before. A debug build checks that. |
+
+The checker was wrong in six cases. The first three have staged tests.
+
+- It did not take a write for one if its commit had never been answered (2477).
+- It wanted the cause of a rejection to last for as long as the item was listed (11429).
+- It did not let a copy go on showing as rejected what an older backup had since sent (10015).
+- It did not let a revoked device lack a key, although none is sent to it (10126).
+- It judged an answer on an old connection by the id that a restore had since brought back.
+- It wanted an audit to tell of a change to a table whose migration a reset had given up.
+
+**Three checks were too loose.** Any local `NotPermitted` was excused on the schema with write rules. Now the rows before and after the write, or the conflict that it
+resolves, must show a broken rule (`actions/local_rules.rs`). `KeysChanged` was excused by any departure of anyone's. Now that user's keys must have changed since the change was
+made, or its circle or its author must have been waiting to confirm them (`check/new_keys.rs`). A device of an imported store could be stuck after any false checkpoint. Now that
+must be the first checkpoint, or one past the retention.
+
+**What is left.** A device on a slow link, with a hundred queued writes and a checkpoint due after every few, can still be at work when the minute of patience ends (9367).
+A write that must be withdrawn waits for the verdicts before it, so such an outbox drains at about one write to a round trip.
+Seed 1840 ended with `NotAMember` from a call on a revoked device. It was not traced further. Neither has been mended.
+
+## After snapshots, passes and restarts came
+
+About 6,000 seeds were run, at several commits from ac18a35a to 5b84b356, and twelve failed. That is few seeds: the machine was busy, and a seed now takes
+0.8 s of one core in a release build and 1.1 s in a debug build. Three were bugs, and each has a test that needs no seed.
+
+| what the checker saw | cause | fix |
 | --- | --- | --- |
-| 4441, 4450 | **A pending write has gone from its outbox.** | The staging copy is damaged, the device restarts, and it then loses power. In a page file the copy and the outbox share one log. The power cut took the sync mark, so the damaged frame was taken for a torn write, and the commits after it were cut off. **Fixed:** a commit now syncs a copy's frames first, and says so. That is one more sync for each commit during a load, whose cost was not measured. |
-| 2477, 3023 | An item is `lost`, and is not in the log. | It ends as `DeviceCopied` on a copied device. It is not known whether the device or the checker is wrong. |
-| 3657 | A device that is out of the store is given a checkpoint. | The device is a copy, and greets under its original's id. |
-| 3839 | A device is still greeting long after the last fault. | A copy's new id is still being refused as stale. |
-| 1840 | A write fails with `NotAMember`. | This was not traced. |
+| A device accused an honest relay. | It was fetching the last writes of a circle that it had been removed from. A snapshot forgot it meanwhile, so the relay answered with the empty page that a stranger gets. | A former member takes an empty page to mean that the writes are gone. Had the relay said so, it would have told strangers that the circle exists. |
+| An undo said that nothing was left, and a listed row was not back. | A conflict kept the delete in reach past the retention. Its expired records were passed over, although no sync had pruned them yet. | Expiry decides only whether a delete can be found. |
+| A debug assertion failed. | A pass for several circles queued all but the last entry under random ids, whose times were then believed. | Every id follows the one before. |
+
+The simulation was wrong in the other nine. These corrections have no staged tests.
+
+- While an audit waited, only the relay's clock moved, so the relay seemed to trim up to 20 ms early (three seeds). Now all clocks move together.
+- It wanted an entry that was left out of an audit to be missed, although the relay had trimmed the log since. The device had claimed no proof.
+- It did not know two ways in which a restore breaks a write rule: a deleted parent comes back as the restorer's own insert, and a restored delete can reach a restored child.
+- It did not know that revoking a forgotten device ends as `UnknownUser`, or that a circle reloads when a snapshot forgets writes that are waiting on the disk.
+- Its oracle could not read a scratch table that a failed rebuild had left.
+
+Two excuses were narrowed. Any revoked device could lack a key, and now only one that a relay has served as revoked. Anyone's empty summary counted as a lie, and now only a dishonest member's.
+
+**The newer mutants.** The 32 that were added or reworded after 7ae252bc were run. To save builds they were compiled into one program, each behind a switch, so
+the `mutants` command itself was not run. Twenty-nine were caught as listed, each by seed 171. Two broke another promise than they named, in several hundred seeds, and their entries
+were corrected. With `a-forgotten-member-is-not-told` and `an-admin-enters-a-circle-without-its-history`, a device accuses an honest relay.
+`a-live-devices-first-wraps-are-trimmed` survived several hundred seeds. The checker now has that rule, and catches it at seed 4.
+
+### Wrong outcomes in the long run at 0b8b503d
+
+Twelve of its first 149 failures were wrong outcomes that had nothing to do with a restore or an undo. Five came from two bugs, which have staged tests. Those seeds were not
+replayed with the fixes, since they mean other runs on later code.
+
+| seeds | what the checker saw | cause | fix |
+| --- | --- | --- | --- |
+| 16347, 53370, 88452 | A revoked device showed as rejected a write that was in the log. | The store had forgotten the device, and with it where its entries end, so the relay found no receipts to send. | It reads them from the engine. |
+| 20849, 45016 | A newcomer listed a manager as a plain member. | A key change had confirmed an heir. The newcomer read it behind the store's roster, and did not list the members again. | It does now. |
+
+**Seven are left.**
+
+- In 12929 and 98032 a copy's write to a circle that was not loaded was withdrawn as `DeviceCopied`, although no other copy had it. Its content is kept as a conflict.
+- In 40171 a copy showed as pending a write that it had read past.
+- In 68190 a restored backup refused a write as `DependsOnLostWrite`, which the checker does not expect of a commit.
+- In 68026, 80127 and 89595 an item was rejected, and the checker found no cause.
+
+The last five were not traced, so the checker may be at fault.
+
+The checker was wrong once more. An add can land after a snapshot has forgotten the invite that its user joined with, and she then needs her pass.
+That raises a doubt which no seed has shown. If the invite is forgotten only after the add, a newcomer who reads the add behind the store's snapshot may bar her where others did not.
+
+### The rest of that run
+
+All 100,000 seeds ran at 0b8b503d, in a debug build on 200 cores for ten minutes. **307 failed.** Most came from the newest features: roster snapshots, passes and
+[restarts](restarts.md). In each class only a few seeds were traced, and the others were grouped by their message. These bugs were fixed as well:
+
+- A device accused an honest relay that had forgotten its user's earlier membership of a circle, or that showed a lagging session a removal early.
+- A copy that got a snapshot in place of the other copy's roster change was refused as `OutOfOrder` for good.
+- A newcomer could not load the store, because the trim point's checkpoint had too short a reference history for one circle.
+
+These were left:
+
+| seeds | what happens |
+| --- | --- |
+| 21 | After a restore, a write that a device had read does not come back, or comes back as lost. [The guide](../docs/operating/restoring.md#limits) lists the cases. |
+| 1 (77412) | Damage inside a value of an unencrypted staging copy passes the check when the load resumes. Here it hit a digest, and the device reported `Diverged`. It could as well change a row. |
+| 15 | A snapshot has forgotten a member's invite, so she needs a pass although her inviter is in the circle. |
+| 13 | One change adds someone and her inviter. She enters with neither a pass nor the key, and asks for the key. |
+| 7 | A copy's migration shows as lost with `DeviceCopied`, although it was never sent. |
+| 1 (84409) | A device that joined, lost power, and was revoked and forgotten accuses the relay. |
+| 1 (55554) | A relay dropped an entry, and nobody noticed. The cause is not known. |
+| 10 | A device is slower than the checker allows: it pauses in asking for a key (6), waits after a restore (2), or drains a backlog (2). |
+| 2 (48795, 21096) | A key stays on a disk after a power cut, and an edit applies to a row whose moves both lost. The checker is probably wrong. |
+| 5 | The simulation revokes a liar although no admin is left. |
+
+### The long run at 2b047c23
+
+After those fixes, at least 97,800 fresh seeds ran, from 100,000 on. **102 failed, and none has been traced to its cause.** That checker allowed a device longer to give a key than
+the present one does. These are the kinds that the earlier run did not show, or that matter most:
+
+| seeds | what the checker saw | for example |
+| --- | --- | --- |
+| 22 | A device refuses writes as `SqlNotAllowed`, by the new defence against [a forged migration](attacks.md). | 102088, 111090 |
+| 19 | After a restore, a device lacks a write. | 106584 |
+| 8 | A device is still working long after the last fault. | 111434 |
+| 3 | A device accuses an honest relay. | 142830 |
+| 1 | **A device lacks a row of its circle.** | 153871 |
+| 1 | **A device can decrypt an entry that was written while it was out of the circle.** A manager had added its user together with her inviter, so this is probably the case above. | 102799 |
+| 1 | **A device shows a write as applied, and the oracle disagrees.** | 152230 |
+| 1 each | A write enters the log before an earlier one, and a change trusts keys that its author had not seen. | 106886, 167728 |

@@ -21,3 +21,12 @@ It is not automatic in circles. A member's device would have to write without it
 outsider could use that to attach a circle's old rows to a different patient.
 
 Rows that were set aside stay out of the record, so that dismissing them still erases them. So do moved rows, which are often moved in order to hide them.
+
+## The retention, and devices that load
+
+The record at first lasted a fixed week, and only a device that had folded the delete had it. A phone in a pocket catches up by checkpoints, so the person who
+noticed a mistake often could not undo it. Now a relay states its retention in each welcome, and checkpoints carry the record in a section of their own.
+
+The record stays out of the digest, since devices forget it at different times. No vouch covers it, then. The store's publishers are admins and keepers, but any
+member publishes a circle's, and a made-up record would have its victim insert a row under her own name. So a loader drops a circle's records for tables with an
+author or for admins. Putting the record in the digest would close that gap, at the price of forgetting by a count of writes and not by time.

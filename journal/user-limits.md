@@ -74,7 +74,15 @@ Sending it always ahead of the outbox was tried, and the simulation rightly obje
 | --- | --- |
 | A write loses if it reaches more rows than its size pays for. | It is a true bound. But a restore must work at any size, and an honest delete would lose to rows that its author had not seen. |
 | The author declares the rows in the clear, and the fold checks that. | It has the same race, and tells the relay how many rows a circle has. |
-| **Readers report what they folded.** | Chosen. It changes no verdict. It acts late. At first any member of a circle was believed, and her lie held up a colleague's whole outbox. Now only its managers are, so a circle is unprotected while none is connected. |
+| Readers report what they folded, and the relay holds the author back. | It was built first, and has been deleted. It acted late, and a report cannot be checked. Believing any member let her hold up a colleague's whole outbox. Believing only managers left a circle's sole manager with no limit. |
+| **A restore is padded, and only a device that keeps losing is limited.** | Chosen. Every reader checks it, and the relay needs nothing but its count of bytes. |
+
+A row can be deleted only once for each time that it was inserted or restored. So a delete that applies needs no limit, once restores pay for their rows. An honest
+delete then never loses to rows that its author had not seen, which was the fault of the first option.
+
+That argument misses a delete that cascades and then loses, since it leaves the rows for the next attempt. Its cost is known only afterwards, so it is the next attempts that
+are limited. The records of lost writes are already state that every reader has, and such a loss is recorded there as `TooCostly`. The price is that an honest write which
+loses a race after a large cascade gets that name, and not the name of the rule. The records name devices and not users, so each new device of hers has three more attempts.
 
 ## Measurements
 

@@ -89,8 +89,13 @@ impl History {
         };
         let ada = Device::create_in(Connection::open_in_memory()?, dice.clone(), &new)?;
         sync(&ada, relay)?;
+        // Only a part of a code's seed is drawn, so the dice do not see it.
+        let noted = |invitation: Invitation| {
+            dice.0.lock().1.push(invitation.code.seed);
+            invitation.code
+        };
         let mut enrol = |name| {
-            let code = ada.invite(name, false, Invitation::WEEK)?.code;
+            let code = noted(ada.invite(name, false, Invitation::WEEK)?);
             sync(&ada, relay)?;
             let device = Device::join_in(Connection::open_in_memory()?, dice.clone(), &code)?;
             sync(&device, relay).map(|_| device)
@@ -109,11 +114,11 @@ impl History {
         ada.migrate("ALTER TABLE t ADD COLUMN more TEXT")?;
         ada.revoke(
             &[],
-            &[ada.link(Invitation::WEEK)?.code.seed].map(|seed| Identity::from_seed(seed).id()),
+            &[noted(ada.link(Invitation::WEEK)?).seed].map(|seed| Identity::from_seed(seed).id()),
         )?;
         let spare_codes = [
-            ada.link(Invitation::WEEK)?.code,
-            ada.link(Invitation::WEEK)?.code,
+            noted(ada.link(Invitation::WEEK)?),
+            noted(ada.link(Invitation::WEEK)?),
         ];
         sync(&ada, relay)?;
         // The revocation has closed the circle's epoch, and whatever goes on from here must find
@@ -129,7 +134,7 @@ impl History {
         let mut ben_sent = sync(&ben, relay)?.to_relay.split_off(1);
         ben.add_members(team, &[cleo.user()?], true)?;
         ben.create_circle("another")?;
-        ben.link(Invitation::WEEK)?;
+        noted(ben.link(Invitation::WEEK)?);
         ben.execute("DELETE FROM t", &[])?;
         ben.leave_circle(team)?;
         ben_sent.extend(sync(&ben, relay)?.to_relay.split_off(1));

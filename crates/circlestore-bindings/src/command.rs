@@ -129,6 +129,16 @@ pub enum Command {
     RetractProposal {
         proposal: u64,
     },
+    UpgradeStore,
+    RestartStore,
+    EndRestart,
+    PassFor {
+        user: String,
+    },
+    /// It gives the id of the last of its outbox items.
+    EnterWith {
+        pass: String,
+    },
     RenameCircle {
         circle: String,
         name: String,

@@ -18,7 +18,7 @@ use crate::{
 pub enum Reply {
     Nothing,
     Flag(bool),
-    /// Of an outbox item or a circle.
+    /// Of an outbox item or a circle, or else a pass.
     Id(String),
     Texts(Vec<String>),
     Rows(Rows),

@@ -244,6 +244,18 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::RetractProposal { proposal } => {
             device.retract_proposal(Position(proposal))?.into()
         }
+        Command::UpgradeStore => Reply::Flag(device.upgrade_store()?),
+        Command::RestartStore => device.restart_store()?.into(),
+        Command::EndRestart => device.end_restart()?.into(),
+        Command::PassFor { user } => {
+            Reply::Id(device.pass_for(device.find_user(&user)?).to_string())
+        }
+        Command::EnterWith { pass } => {
+            let entered = device.enter_with(&pass.parse().map_err(circlestore::Error::from)?)?;
+            entered
+                .last()
+                .map_or(Reply::Nothing, |(_, id)| (*id).into())
+        }
         Command::RenameCircle { circle, name } => device
             .rename_circle(device.find_circle(&circle)?, &name)?
             .into(),

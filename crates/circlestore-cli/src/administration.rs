@@ -123,3 +123,30 @@ pub fn creators(device: &Device, command: CreatorsCommand, output: Output) -> Re
         ),
     }
 }
+
+pub fn restart(device: &Device, end: bool, output: Output) -> Result<()> {
+    match end {
+        true => output.queued(device.end_restart()?, "end the restart"),
+        false => output.queued(
+            device.restart_store()?,
+            "restart the store from this device",
+        ),
+    }
+}
+
+pub fn upgrade(device: &Device, output: Output) -> Result<()> {
+    let (is_due, format) = (
+        device.upgrade_store()?,
+        circlestore_protocol::StoreFormat::NEWEST,
+    );
+    let text = match is_due {
+        true => format!(
+            "The store will have format {format} once this device syncs with relays that all read it."
+        ),
+        false => format!("The store has format {format} already."),
+    };
+    output.reply(
+        serde_json::json!({ "format": format.0, "done": !is_due }),
+        text,
+    )
+}

@@ -42,6 +42,15 @@ pub enum Command {
     Backup(Box<backup::Backup>),
     /// Copy a backup to a relay's folder or to a cluster
     Restore(Box<backup::Restore>),
+    /// As an admin, raise the store to the newest format; older apps then stop until they are updated
+    Upgrade,
+    /// As an admin, after a restore that lost writes: have every device follow the restored log, and give
+    /// back what it lacks
+    Restart {
+        /// End the restart, once the devices that had read further are back
+        #[arg(long)]
+        end: bool,
+    },
     /// Move every store of an embedded relay to a cluster, and retire its folder
     Move(Box<backup::BackupArguments>),
     /// Show the latest entries in a relay's folder: all that the relay can tell of them
@@ -177,7 +186,7 @@ pub enum Command {
         #[command(subcommand)]
         command: Option<conflicts::ConflictsCommand>,
     },
-    /// Bring back what a write deleted in the last week, with its cascades and its nulled references
+    /// Bring back what a write deleted within the store's retention, with its cascades and its nulled references
     Undo(conflicts::Deletion),
     /// Work with one row
     #[command(subcommand)]

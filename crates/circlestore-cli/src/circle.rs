@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore::{Allow, Audience, Device, Error};
+use circlestore::{Allow, Audience, CircleId, Device, Error, Pass, WriteId};
 use serde_json::json;
 
 use crate::{
@@ -53,6 +53,16 @@ pub enum CircleCommand {
         #[arg(long, value_name = "NUMBER")]
         safety_number: Option<String>,
     },
+    /// Show the pass of an invited person whom you have added to circles, to give to her yourself
+    Pass {
+        /// An id or a name
+        user: String,
+    },
+    /// Enter the circles that a manager put you in before you joined
+    Enter {
+        /// From that manager; `-` reads it from stdin
+        pass: String,
+    },
     /// Give a circle another name
     Rename {
         /// An id or a name
@@ -97,9 +107,6 @@ const LIST: &str = "
     ORDER BY name NULLS LAST, id";
 
 pub fn run(device: &Device, command: CircleCommand, output: Output) -> Result<()> {
-    if let CircleCommand::Add { whom, .. } = &command {
-        warn_of_unproven_keys(device, &whom.users, output)?;
-    }
     match command {
         CircleCommand::Create { name } => {
             let id = device.create_circle(&name)?;
@@ -109,32 +116,23 @@ pub fn run(device: &Device, command: CircleCommand, output: Output) -> Result<()
             )
         }
         CircleCommand::Add {
-            whom: MemberArguments { circle, users },
-            read_only: true,
-            ..
-        } => {
-            let id =
-                device.add_read_only(device.find_circle(&circle)?, &find_users(device, &users)?)?;
-            output.queued(
-                id,
-                format_args!(
-                    "add {} to {circle}",
-                    counted(users.len(), "read-only member")
-                ),
-            )
-        }
-        CircleCommand::Add {
-            whom: MemberArguments { circle, users },
+            whom,
             manager,
-            ..
-        } => {
-            let id = device.add_members(
-                device.find_circle(&circle)?,
-                &find_users(device, &users)?,
-                manager,
-            )?;
-            let whom = counted(users.len(), if manager { "manager" } else { "member" });
-            output.queued(id, format_args!("add {whom} to {circle}"))
+            read_only,
+        } => add(device, &whom, (manager, read_only), output),
+        CircleCommand::Pass { user } => {
+            let pass = device.pass_for(device.find_user(&user)?);
+            output.reply(json!({ "pass": pass.to_string() }), pass)
+        }
+        CircleCommand::Enter { pass } => {
+            let entered = enter(device, &read_pass(pass)?)?;
+            let items = entered
+                .iter()
+                .map(|(circle, id)| json!({ "circle": circle.to_string(), "id": id.to_string() }));
+            output.reply(
+                json!({ "id": entered.last().map(|it| it.1.to_string()), "circles": items.collect::<Vec<_>>() }),
+                format_args!("Queued: enter {}. It takes effect on sync.", counted(entered.len(), "circle")),
+            )
         }
         CircleCommand::Remove {
             whom: MemberArguments { circle, users },
@@ -186,18 +184,77 @@ pub fn run(device: &Device, command: CircleCommand, output: Output) -> Result<()
     }
 }
 
-/// An admin could be behind an invite, or behind keys that came with a replacement code.
-fn warn_of_unproven_keys(device: &Device, names: &[String], output: Output) -> Result<()> {
-    let sql =
-        "SELECT safety_number FROM circlestore_users WHERE id = ?1 AND safety_number IS NOT NULL
-               UNION ALL SELECT NULL FROM circlestore_codes WHERE id = ?1";
+fn add(
+    device: &Device,
+    whom: &MemberArguments,
+    (manager, read_only): (bool, bool),
+    output: Output,
+) -> Result<()> {
+    warn_of_changed_keys(device, &whom.users, output)?;
+    let (circle, users) = (
+        device.find_circle(&whom.circle)?,
+        find_users(device, &whom.users)?,
+    );
+    let (id, role) = match (read_only, manager) {
+        (true, _) => (device.add_read_only(circle, &users)?, "read-only member"),
+        (false, true) => (device.add_members(circle, &users, true)?, "manager"),
+        (false, false) => (device.add_members(circle, &users, false)?, "member"),
+    };
+    let mut json = json!({ "id": id.to_string() });
+    let mut text = format!(
+        "Queued {id}: add {} to {}. It takes effect on sync.",
+        counted(users.len(), role),
+        whom.circle
+    );
+    for (user, name) in users.iter().zip(&whom.users) {
+        let sql = "SELECT 1 FROM circlestore_codes WHERE kind = 'invite' AND user = ?";
+        if !device
+            .query(sql, &[user.to_string().into()])?
+            .rows
+            .is_empty()
+        {
+            let pass = device.pass_for(*user).to_string();
+            text += &format!(
+                "
+{} has yet to join. Give her this pass yourself. She needs it unless the admin who invited her is in the circle:
+{pass}",
+                printable(name)
+            );
+            json["passes"][user.to_string()] = pass.into();
+        }
+    }
+    output.reply(json, text)
+}
+
+/// Reads a pass from the command line, or for `-` from stdin.
+pub fn read_pass(mut text: String) -> Result<Pass> {
+    if text == "-" {
+        text.clear();
+        (std::io::stdin().read_line(&mut text))
+            .map_err(crate::CommandFailure::system("read the pass from stdin"))?;
+    }
+    Ok(text.parse().map_err(Error::from)?)
+}
+
+/// Queues the entering. The manager may have synced only a moment ago, so this device may not have heard.
+fn enter(device: &Device, pass: &Pass) -> Result<Vec<(CircleId, WriteId)>> {
+    Ok(match device.enter_with(pass) {
+        Err(Error::Rejected(_)) if sync_what_it_can(device).is_ok() => device.enter_with(pass)?,
+        entered => entered?,
+    })
+}
+
+/// An admin could be behind keys that came with a replacement code.
+fn warn_of_changed_keys(device: &Device, names: &[String], output: Output) -> Result<()> {
+    let sql = "SELECT safety_number FROM circlestore_users WHERE id = ?";
     for name in names {
         let found = device.query(sql, &[device.find_user(name)?.to_string().into()])?;
-        let name = printable(name);
-        match found.rows.first().map(|row| row[0].as_text()) {
-     Some(Some(number)) => output.hint(format_args!("{name} has used a replacement code. Before you sync, check that her safety number is {number}.")),
-     Some(None) => output.hint(format_args!("{name} has yet to join. Whoever uses her invite will be a member.")),
-     None => {} }
+        if let Some(number) = found.rows.first().and_then(|row| row[0].as_text()) {
+            output.hint(format_args!(
+                "{} has used a replacement code. Before you sync, check that her safety number is {number}.",
+                printable(name)
+            ));
+        }
     }
     Ok(())
 }

@@ -55,6 +55,9 @@ pub struct Join {
     /// Refuse a code of any other kind. Without it, all but an invite need a yes at a terminal
     #[arg(long, value_name = "KIND", env = "CIRCLESTORE_EXPECT")]
     expect: Option<Expect>,
+    /// Also enter the circles that a manager put you in, with the pass that she gave you
+    #[arg(long = "pass", value_name = "PASS")]
+    passes: Vec<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -122,6 +125,7 @@ pub fn join(
         mut code,
         relays,
         expect,
+        passes,
     }: Join,
     output: Output,
 ) -> Result<()> {
@@ -132,6 +136,10 @@ pub fn join(
             .map_err(CommandFailure::system("read the code from stdin"))?;
     }
     let mut code: Code = code.parse().map_err(Error::from)?;
+    let passes = passes
+        .into_iter()
+        .map(crate::circle::read_pass)
+        .collect::<Result<Vec<_>>>()?;
     if !relays.is_empty() {
         code.relays = relays;
     }
@@ -151,7 +159,16 @@ pub fn join(
         },
     )?;
     folder.remember()?;
-    let synced = progress::sync(&device, None);
+    let mut synced = progress::sync(&device, None);
+    if synced.is_ok() && !passes.is_empty() {
+        // The code is used up by now, so a wrong pass must not make the join look failed.
+        for pass in &passes {
+            if device.enter_with(pass).is_err() {
+                output.hint("No circle is waiting for that pass. Once its manager has synced: circlestore circle enter PASS");
+            }
+        }
+        synced = progress::sync(&device, None);
+    }
     // Someone who was put in a circle before she joined may have to wait for a member to give her its key.
     let awaits_key = code.kind == CodeKind::Invite
         && synced.as_ref().is_err_and(|error| error.name() == "BadKey")
@@ -229,6 +246,10 @@ pub fn join(
     }
     if let Some(custodian) = &custodian {
         notes += &format!("\nThis store has a custodian, {custodian}, who can read every circle.");
+    }
+    let sql = "SELECT circle FROM circlestore_waiting WHERE user = ? AND reason = 'pass'";
+    if first_text(sql, &[user.to_string().into()])?.is_some() {
+        notes += "\nA manager has put you in a circle. Ask her for your pass, then: circlestore circle enter PASS";
     }
     if awaits_key {
         notes += "\nA circle is waiting for its key, and loads once any of its members has synced.";

@@ -119,6 +119,8 @@ fn kind_name(kind: &WriteKind) -> &'static str {
         WriteKind::Changes => "write",
         WriteKind::Withdrawn => "withdrawn write",
         WriteKind::Pin => "pin",
+        WriteKind::Returned(_) => "write given back",
+        WriteKind::Restated(_) => "restated rows",
         WriteKind::Manifest(_) => "manifest",
         WriteKind::Vouch(_) => "vouch",
         WriteKind::AskFullCheckpoint => "request for a full checkpoint",
@@ -136,6 +138,7 @@ fn change_name(change: &Change) -> &'static str {
         Change::Circle(CircleChange::Add { .. }) => "add",
         Change::Circle(CircleChange::Remove { .. }) => "remove",
         Change::Key(KeyChange::Open(_)) => "open epoch",
+        Change::Snapshot(_) => "roster snapshot",
         Change::Key(KeyChange::AskKey(_)) => "ask for key",
         Change::Key(KeyChange::Rewrap(..)) => "wrap again",
         Change::Store(StoreChange::Keeper { .. }) => "keeper",
@@ -146,5 +149,7 @@ fn change_name(change: &Change) -> &'static str {
         Change::Circle(CircleChange::Confirm { .. }) => "confirm",
         Change::Circle(CircleChange::Rename { .. }) => "rename",
         Change::Circle(CircleChange::Close { .. }) => "close",
+        Change::Circle(CircleChange::Enter { .. }) => "enter",
+        Change::Store(StoreChange::Restart(_)) => "restart",
     }
 }

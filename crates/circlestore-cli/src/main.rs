@@ -98,6 +98,8 @@ fn run(
         Command::Backup(arguments) => backup::backup(*arguments, output),
         Command::Restore(arguments) => backup::restore(*arguments, output),
         Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
+        Command::Upgrade => administration::upgrade(&folder.open()?, output),
+        Command::Restart { end } => administration::restart(&folder.open()?, end, output),
         Command::Inspect(arguments) => inspect::run(&arguments, output),
         Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),
         Command::Init(arguments) => enrolment::init(&folder, arguments, output),

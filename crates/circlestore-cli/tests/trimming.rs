@@ -17,7 +17,7 @@ use std::{
 
 use circlestore::{CheckpointRules, Options};
 use nodes::Nodes;
-use rig::{Device, Relay, SetOnDrop, Site, assert_agree};
+use rig::{Device, Relay, SetOnDrop, Site, assert_agree, eventually};
 
 /// Each write counts itself, so one that is lost or applied twice shows. Few rows make full
 /// checkpoints frequent.
@@ -82,6 +82,104 @@ fn no_write_is_lost_or_doubled_while_a_failing_cluster_trims() {
         trim_points(&dan),
         dan.status()["position"]
     );
+}
+
+#[test]
+fn rosters_are_trimmed_on_one_relay_and_those_who_were_away_come_back() {
+    let site = Site::new();
+    let mut relay = Relay::new(site.path("relay"))
+        .with(&["--retention=1s"])
+        .started();
+    outlive_the_rosters(&site, &relay.url.clone(), || {
+        relay.kill();
+        relay.start();
+    });
+}
+
+#[test]
+fn rosters_are_trimmed_on_a_cluster_and_those_who_were_away_come_back() {
+    let site = Site::new();
+    let mut cluster = Cluster::start(&site);
+    outlive_the_rosters(&site, &cluster.urls(), || {
+        for relay in &mut cluster.relays {
+            relay.kill();
+            relay.start();
+        }
+    });
+}
+
+/// Dan, Eve and Fay stay away while Cleo comes and goes, until both rosters have forgotten what they
+/// last saw. Eve is removed meanwhile, and Fay revoked. After `restart`, relays have only what their
+/// engine has kept.
+fn outlive_the_rosters(site: &Site, urls: &str, restart: impl FnOnce()) {
+    let ada = site.store_with_token(urls, SCHEMA);
+    let [ben, cleo, dan, eve, fay] =
+        ["ben", "cleo", "dan", "eve", "fay"].map(|name| ada.invite(name));
+    let team = ada.circle("team", &["ben", "cleo", "dan", "eve", "fay"]);
+    Device::spread(&[&ada, &ben, &dan, &eve, &fay]);
+    assert_agree(&[&ada, &ben, &dan, &eve, &fay]);
+    let note = |carer| format!("INSERT INTO note VALUES ('{team}', 0, '{carer}', 1)");
+    let [kept, refused] = [dan.write(&note("dan")), eve.write(&note("eve"))];
+    ada.change(&["circle", "remove", "team", "eve"]);
+    ada.change(&["revoke", "fay"]);
+    let (admin, left_at) = (ada.link("office"), ada.status()["position"].as_u64());
+
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _ending = SetOnDrop(&is_over);
+        for writer in [&ada, &ben] {
+            scope.spawn(|| write_until(&is_over, writer, &team));
+        }
+        let office = circlestore::Device::open(&admin.folder, Options::default()).unwrap();
+        let (circle, cleo) = (team.parse().unwrap(), office.find_user("cleo").unwrap());
+        let forgotten = |audience: &[&str]| {
+            let log = ben.run(&[&["log", "--roster", "--limit", "1"], audience].concat());
+            log.json()["after"].as_u64()
+        };
+        // The second round's horizons are past whole epochs, whose changes then go.
+        let mut goal = left_at;
+        for _ in 0..2 {
+            eventually("both rosters forget", || {
+                for _ in 0..3 {
+                    office.remove_members(circle, &[cleo]).unwrap();
+                    office.add_members(circle, &[cleo], false).unwrap();
+                    let link = office.link(Duration::from_secs(600)).unwrap();
+                    office
+                        .revoke(
+                            &[],
+                            &[circlestore_protocol::Identity::from_seed(link.code.seed).id()],
+                        )
+                        .unwrap();
+                }
+                office.sync(None).unwrap();
+                forgotten(&[]).min(forgotten(&["--circle", "team"])) > goal
+            });
+            goal = Some(office.status().unwrap().position.0);
+        }
+    });
+    restart();
+
+    let newcomer = ben.link("newcomer");
+    assert_agree(&[&ada, &ben, &cleo, &dan, &newcomer]);
+    eve.sync();
+    assert_eq!(
+        [dan.outcome(&kept), eve.outcome(&refused)],
+        ["applied", "rejected AccessLost"]
+    );
+    assert_eq!(
+        [eve.count("circlestore_circles"), eve.count("note")],
+        [0, 0]
+    );
+    assert_eq!(
+        newcomer.rows("SELECT name FROM circlestore_circles"),
+        ["team"]
+    );
+    assert_eq!(
+        newcomer.count("circlestore_users WHERE name IS NOT NULL"),
+        5
+    );
+    fay.run(&["sync"]);
+    assert_eq!(fay.count("circlestore_users"), 0);
 }
 
 /// Returns how many writes it made to each audience. Only the admin may keep the store.

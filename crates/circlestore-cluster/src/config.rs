@@ -87,6 +87,10 @@ pub struct Peering {
     /// What other relays dial, if not that address; the certificate must name its host
     #[cfg_attr(feature = "clap", arg(long, value_name = "HOST:PORT"))]
     pub peer_advertise: Option<String>,
+    /// How long every relay must have been able to read a newer format before the logs are converted
+    /// to it; until then a relay can go back to its older version
+    #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration))]
+    pub convert_after: std::time::Duration,
 }
 
 impl Default for Peering {
@@ -94,6 +98,7 @@ impl Default for Peering {
         Self {
             peer_listen: ([127, 0, 0, 1], 0).into(),
             peer_advertise: None,
+            convert_after: std::time::Duration::from_secs(3600),
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Every version must be able to read this key, so neither its name nor its form may change.
-const FORMAT_KEY: &str = "/circlestore/format";
+pub(crate) const FORMAT_KEY: &str = "/circlestore/format";
 pub(crate) const HEADS: &str = "/circlestore/head/";
 const MESSAGE_BYTES: usize = 64 << 20;
 const CHECK_BYTES: usize = 8;
@@ -43,7 +43,7 @@ pub(crate) struct EtcdMember {
 
 pub(crate) struct Etcd {
     pub members: Replicas<EtcdMember>,
-    format: FormatCheck,
+    pub format: FormatCheck,
 }
 
 /// What the members say of themselves.
@@ -139,7 +139,10 @@ impl Etcd {
         let mark = async {
             let txn = Txn::new()
                 .when([is_absent(FORMAT_KEY), is_absent(HEADS).with_prefix()])
-                .and_then([mark_format(), TxnOp::get(FORMAT_KEY, None)])
+                .and_then([
+                    TxnOp::put(FORMAT_KEY, pack(&FORMAT), None),
+                    TxnOp::get(FORMAT_KEY, None),
+                ])
                 .or_else([TxnOp::get(FORMAT_KEY, None)]);
             self.ask(txn, 0, |found| {
                 found.read(0).first().map(unpack).transpose()
@@ -147,6 +150,25 @@ impl Etcd {
             .await
         };
         self.format.pass(mark).await
+    }
+
+    /// Raises the mark to this version's format, unless it is that or a later one.
+    pub async fn raise_format(&self) -> Result<(), Fault> {
+        self.check_format().await?;
+        let in_use = self.format.in_use();
+        if in_use < FORMAT {
+            let read = TxnOp::get(FORMAT_KEY, None);
+            let txn = Txn::new()
+                .when([Compare::value(FORMAT_KEY, CompareOp::Equal, pack(&in_use))])
+                .and_then([TxnOp::put(FORMAT_KEY, pack(&FORMAT), None), read.clone()])
+                .or_else([read]);
+            let mark = |found: TransactionOutcome| {
+                unpack(found.read(0).first().ok_or(Fault::DamagedCopy)?)
+            };
+            self.format.note(self.run(txn, 0, mark).await?);
+            tracing::info!(format = FORMAT, "the cluster has moved to a new format");
+        }
+        Ok(())
     }
 
     async fn ask<T>(
@@ -206,8 +228,11 @@ impl Etcd {
     }
 }
 
-pub(crate) fn mark_format() -> TxnOp {
-    TxnOp::put(FORMAT_KEY, pack(&FORMAT), None)
+/// Sets the mark to the format in use, unless there is one.
+pub(crate) fn restore_mark(format: &FormatCheck) -> TxnOp {
+    let mark = TxnOp::put(FORMAT_KEY, pack(&format.in_use()), None);
+    let is_absent = Compare::version(FORMAT_KEY, CompareOp::Equal, 0);
+    TxnOp::txn(Txn::new().when([is_absent]).and_then([mark]))
 }
 
 /// A value's encoding and its hash: etcd itself serves a flipped bit without noticing.

@@ -2,15 +2,16 @@
 //!
 //! etcd and PostgreSQL each hold a mark, which the first relay to find them empty sets. A relay
 //! must be able to start while either is down, so it looks at a mark before its first request to
-//! that engine.
+//! that engine. It looks at etcd's again whenever it renews its lease, since newer relays raise the
+//! marks once no lease is an older relay's.
 
 use std::{
     fmt,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicI64, Ordering},
     time::Duration,
 };
 
-use circlestore_relay::engine::FORMAT;
+use circlestore_relay::engine::{FORMAT, OLDEST_FORMAT};
 use tokio::time::sleep;
 
 use crate::fault::Fault;
@@ -33,56 +34,69 @@ impl fmt::Display for UnknownFormat {
         let engine = self.engine;
         write!(
             f,
-            "the logs in {engine} have {found}, and this version reads {FORMAT}; run the one that wrote them"
+            "the logs in {engine} have {found}, and this version reads {OLDEST_FORMAT} to {FORMAT}; run the one that wrote them"
         )
     }
 }
 
-/// Whether one engine's mark has been seen to be this version's.
+/// One engine's mark, as it was last seen.
 pub(crate) struct FormatCheck {
     engine: &'static str,
-    has_passed: AtomicBool,
+    /// 0 until a mark has been seen.
+    seen: AtomicI64,
 }
 
 impl FormatCheck {
     pub fn of(engine: &'static str) -> Self {
         Self {
             engine,
-            has_passed: false.into(),
+            seen: 0.into(),
         }
     }
 
-    /// Awaits `mark` until that has once been right. Callers do not queue, so a silent engine costs
-    /// each one wait.
+    /// The format in which to write.
+    pub fn in_use(&self) -> i64 {
+        self.seen.load(Ordering::Relaxed).max(OLDEST_FORMAT)
+    }
+
+    /// Marks only rise, so an answer that was overtaken by a later one changes nothing.
+    pub fn note(&self, mark: i64) {
+        self.seen.fetch_max(mark, Ordering::Relaxed);
+    }
+
+    /// Awaits `mark` unless the last one seen was readable. Callers do not queue, so a silent engine
+    /// costs each one wait.
     pub async fn pass(
         &self,
         mark: impl Future<Output = Result<Option<i64>, Fault>>,
     ) -> Result<(), Fault> {
-        if !self.has_passed.load(Ordering::Relaxed) {
-            let found = mark.await?;
-            if found != Some(FORMAT) {
-                return Err(UnknownFormat {
-                    engine: self.engine,
-                    found,
+        let readable = OLDEST_FORMAT..=FORMAT;
+        if !readable.contains(&self.seen.load(Ordering::Relaxed)) {
+            match mark.await? {
+                Some(found) if readable.contains(&found) => {
+                    self.seen.store(found, Ordering::Relaxed)
                 }
-                .into());
+                found => {
+                    return Err(UnknownFormat {
+                        engine: self.engine,
+                        found,
+                    }
+                    .into());
+                }
             }
-            self.has_passed.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
 }
 
-/// Repeats a request until its engine answers, and ends only if the answer is that it holds another
-/// format.
+/// Repeats a request for ever, and ends only if the answer is that its engine holds another format.
 pub(crate) async fn refusal<F: Future<Output = Result<(), Fault>>>(
     request: impl Fn() -> F,
 ) -> UnknownFormat {
     loop {
-        match request().await {
-            Ok(()) => return std::future::pending().await,
-            Err(Fault::Format(unknown)) => return unknown,
-            Err(_) => sleep(ASK_AGAIN_AFTER).await,
+        if let Err(Fault::Format(unknown)) = request().await {
+            return unknown;
         }
+        sleep(ASK_AGAIN_AFTER).await;
     }
 }

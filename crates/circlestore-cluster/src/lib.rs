@@ -24,6 +24,7 @@
 
 mod archive;
 mod config;
+mod conversion;
 mod engine;
 mod etcd;
 mod fault;

@@ -7,6 +7,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 pub(crate) struct ClusterMetrics {
     pub relays: Gauge,
     pub settled_relays: Gauge,
+    pub log_format: Gauge,
     pub sequencing: Gauge,
     pub cut_off: Gauge,
     pub etcd_members: Gauge,
@@ -44,6 +45,11 @@ impl ClusterMetrics {
                 "etcd_members",
                 "etcd members that answer this relay",
                 &self.etcd_members,
+            ),
+            (
+                "log_format",
+                "The format in which the cluster writes its logs",
+                &self.log_format,
             ),
             ("etcd_bytes", "Bytes in use in etcd", &self.etcd_bytes),
             (

@@ -11,6 +11,7 @@ use tokio::{
 
 use crate::{
     ClusterStorage, Clustered, JoinClusterError, Peering,
+    conversion::convert_when_ready,
     engine::OpenLogs,
     sequencing::{ByLease, LeaseHolder, RENEW_EVERY, serve_peers},
     tls::Credentials,
@@ -64,6 +65,11 @@ impl ClusteredRelay {
         let mut tasks = JoinSet::new();
         tasks.spawn(serve_peers(port, acceptor, hub.clone()));
         tasks.spawn(Upkeep::new(logs.clone(), holder.clone(), hub.clone(), open_stores).run());
+        tasks.spawn(convert_when_ready(
+            logs.clone(),
+            holder.clone(),
+            peering.convert_after,
+        ));
         tasks.spawn(async move { renewing.hold(|| hub.alarms().into_keys().collect()).await });
         Ok(Self {
             relay,

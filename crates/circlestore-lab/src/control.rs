@@ -71,7 +71,7 @@ pub struct Reading {
 }
 
 #[derive(Serialize)]
-struct Figures {
+struct ControlFigures {
     wanted_mb_per_second: Figure,
     carried_mb_per_second: Figure,
     /// From when a block was due until it had been read.
@@ -117,7 +117,7 @@ async fn serve(mut stream: TcpStream, zero: Instant) -> Result<()> {
 }
 
 /// One sender, as a reader knows it.
-struct Source {
+struct KnownSender {
     address: String,
     /// When its clock read 0, in microseconds after `anchor`.
     zero: i64,
@@ -125,7 +125,7 @@ struct Source {
     delays: Mutex<Latency>,
 }
 
-impl Source {
+impl KnownSender {
     /// Reads its clock by the quickest of several round trips.
     async fn meet(address: &str) -> Result<Self> {
         let (mut stream, anchor, mut samples) = (connect(address).await?, Instant::now(), vec![]);
@@ -190,7 +190,7 @@ async fn read(reading: &Reading) -> Result<ExitCode> {
     let count = reading.seconds * reading.blocks_per_second;
     let mut sources = Vec::new();
     for address in &reading.senders {
-        sources.push(Arc::new(Source::meet(address).await?));
+        sources.push(Arc::new(KnownSender::meet(address).await?));
     }
     let from = Instant::now() + BETWEEN_CONNECTIONS * reading.connections as u32 + MARGIN;
     let mut connections = JoinSet::new();
@@ -214,7 +214,7 @@ async fn read(reading: &Reading) -> Result<ExitCode> {
     }
     let rate =
         |blocks: u64| Figure(blocks as f64 * f64::from(size) / 1e6 / f64::from(reading.seconds));
-    let figures = Figures {
+    let figures = ControlFigures {
         wanted_mb_per_second: rate(all.count()),
         carried_mb_per_second: rate(all.count() - all.missing()),
         delay_ms: (&all).into(),

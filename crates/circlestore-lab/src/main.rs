@@ -52,7 +52,7 @@ enum Command {
     Import(moving_in::import::Arguments),
     /// One of those imports
     #[command(hide = true)]
-    ImportOnce(moving_in::import::Order),
+    ImportOnce(moving_in::import::ImportOrder),
     /// Compares the size of a synced folder with that of plain SQLite's file
     Sizes(moving_in::sizes::Arguments),
     /// Sends a fleet's traffic between machines with nothing of Circlestore in it
@@ -60,7 +60,7 @@ enum Command {
     Control(control::Arguments),
     /// The relay that a run starts for itself
     #[command(hide = true)]
-    Relay(relay_process::Arguments),
+    Relay(Box<relay_process::Arguments>),
     /// One timed catch-up of the benchmark, in a process whose memory is its own
     #[command(hide = true)]
     Replay {
@@ -77,7 +77,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bench(arguments) => bench::run(&arguments)?,
         Command::Control(arguments) => return control::run(&arguments),
         Command::Run(arguments) => return fleet::run(arguments),
-        Command::Relay(arguments) => relay_process::serve(arguments)?,
+        Command::Relay(arguments) => relay_process::serve(*arguments)?,
         Command::Phone(arguments) => phone::run(&arguments)?,
         Command::PhoneApp { order } => phone::app::run(&order)?,
         Command::Storage(arguments) => phone::storage::run(&arguments)?,

@@ -12,6 +12,9 @@ pub enum Error {
     /// The file does not start as a page file does.
     #[error("this is not a page file")]
     NotAPageFile,
+    /// A later version of this crate wrote the file.
+    #[error("the page file has format {0}, which is newer than this library")]
+    NewerFormat(u8),
     /// The file has another key, or its header was changed.
     #[error("the key does not open this file")]
     WrongKey,

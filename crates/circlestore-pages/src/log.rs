@@ -11,22 +11,19 @@ use crate::{
     disk::{Disk, File},
     format::{
         cipher::{Cipher, Purpose, Sealer, TAG_SIZE, Tag},
-        frame::{Change, Frame, MARKER, PREFIX_SIZE, Prefix, Summary},
+        frame::{Change, Frame, PREFIX_SIZE, Summary},
         header::{
-            self, FIRST_FRAME, HEADER_SIZE, MARK_OFFSET, MARK_SIZE, MapPointer, POINTER_OFFSET,
-            POINTER_SIZE, SyncMark,
+            self, FIRST_FRAME, HEADER_SIZE, MARK_OFFSET, MapPointer, POINTER_OFFSET, POINTER_SIZE,
+            SyncMark,
         },
     },
+    frame_reader::FrameReader,
     page_map::{Catalog, Location, MergeProgress},
+    parity::Parity,
 };
 
 /// A durable commit syncs all that is unsynced, so no more than this is left to gather.
 const MOST_UNSYNCED: u64 = 1 << 20;
-const SEARCH_STEP: usize = 1 << 20;
-/// A summary this long would be the saved map of a database of over 100 GB. The bound keeps a
-/// damaged prefix from taking all memory.
-const LONGEST_SUMMARY: u32 = 256 << 20;
-const USUAL_SUMMARY: u32 = 64 << 10;
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -87,7 +84,7 @@ impl Log {
         let Some(file) = disk.open_next()? else {
             return Ok(None);
         };
-        let Ok(cipher) = header::unlock(&read_header(&*file)?, key) else {
+        let Ok(cipher) = header::unlock(&*file, key) else {
             return Ok(None);
         };
         let mut log = Self::at_start(disk.clone(), file, cipher, Name::Next);
@@ -125,7 +122,7 @@ impl Log {
     pub fn unread(disk: &Arc<dyn Disk>, key: &Key) -> Result<Self> {
         loop {
             let file = disk.open()?.ok_or(Error::NotAPageFile)?;
-            match header::unlock(&read_header(&*file)?, key) {
+            match header::unlock(&*file, key) {
                 // A merge has replaced the file just now, and erased this one's header.
                 Err(_) if !file.is_current()? => {}
                 cipher => {
@@ -173,6 +170,10 @@ impl Log {
         &self.catalog
     }
 
+    pub fn cores(&self) -> usize {
+        self.disk.cores()
+    }
+
     pub fn end(&self) -> u64 {
         self.end
     }
@@ -202,23 +203,27 @@ impl Log {
         let stop = loop {
             // One read shows both that the last frame is still there, and whether there is another.
             let mut bytes = [0; TAG_SIZE + PREFIX_SIZE];
-            let count = self.file.read_at(&mut bytes, self.end - TAG_SIZE as u64)?;
+            let count = self
+                .frames()
+                .read_at(&mut bytes, self.end - TAG_SIZE as u64)?;
             let Some(prefix) = bytes[..count].strip_prefix(&self.last_tag) else {
                 return Ok(Stop::TakenBack);
             };
             if prefix.is_empty() {
                 break Stop::End;
             }
-            let frame = self.read_summary(self.end, prefix)?;
+            let frame = self.frames().frame_with_prefix(self.end, prefix)?;
             let Some(frame) = frame.filter(|it| it.summary.previous == self.last_tag) else {
                 break Stop::BadFrame;
             };
             if mark.is_none() {
-                mark = Some(self.read_mark()?);
+                mark = Some(self.frames().mark()?);
             }
             // A power cut can keep a summary and lose a record before it. A frame that was synced
             // is not torn, and damage to one of its records need only fail the reads of that page.
-            if frame.end() > proven.max(mark.unwrap_or(0)) && !self.has_whole_records(&frame)? {
+            if frame.end() > proven.max(mark.unwrap_or(0))
+                && !self.frames().has_whole_records(&frame)?
+            {
                 break Stop::BadFrame;
             }
             if keep.is_some() && frame.summary.change.commits_to() == keep {
@@ -240,9 +245,19 @@ impl Log {
 
     /// Opens a record into `buffer`.
     pub fn read_record(&self, location: Location, buffer: &mut Vec<u8>) -> Result<()> {
+        let bytes = location.offset()..location.offset() + location.size() as u64;
+        match self.open_record(location, buffer) {
+            Err(Error::Damaged { .. }) if self.frames().repair(bytes) => {
+                self.open_record(location, buffer)
+            }
+            result => result,
+        }
+    }
+
+    fn open_record(&self, location: Location, buffer: &mut Vec<u8>) -> Result<()> {
         let offset = location.offset();
         buffer.resize(location.size(), 0);
-        let count = self.file.read_at(buffer, offset)?;
+        let count = self.frames().read_at(buffer, offset)?;
         let size = self
             .catalog
             .salt_at(offset)
@@ -274,6 +289,23 @@ impl Log {
 
     /// Appends a frame. The caller holds the append lock, and has followed to the end.
     pub fn append(&mut self, change: Change, records: &[Vec<u8>]) -> Result<Frame> {
+        let frame = self.append_one(change, records)?;
+        // The frame counts whether or not this works, and the next one tries again.
+        if let Err(error) = self.append_parity_if_due() {
+            tracing::warn!(%error, "could not append parity");
+        }
+        Ok(frame)
+    }
+
+    fn append_parity_if_due(&mut self) -> Result<()> {
+        let unprotected = self.catalog.parity_end().max(FIRST_FRAME)..self.end;
+        if let Some(parity) = Parity::of(&*self.file, unprotected)? {
+            self.append_one(Change::Parity(parity), &[])?;
+        }
+        Ok(())
+    }
+
+    fn append_one(&mut self, change: Change, records: &[Vec<u8>]) -> Result<Frame> {
         // A sealer is ahead of the end after a failed write, and behind it after another's frame.
         let mut sealer = match self.sealer.take() {
             Some(sealer) if sealer.offset() == self.end => sealer,
@@ -326,7 +358,7 @@ impl Log {
     /// Writes the sync mark that a writer was killed before writing. The caller holds the append
     /// lock, and has followed to the end.
     pub fn complete_mark(&self) -> Result<()> {
-        if self.durable_end <= self.synced && self.durable_end > self.read_mark()? {
+        if self.durable_end <= self.synced && self.durable_end > self.frames().mark()? {
             self.write_mark(self.durable_end);
         }
         Ok(())
@@ -334,7 +366,11 @@ impl Log {
 
     pub fn is_map_due(&self, settings: &Settings) -> bool {
         // However large the databases are, maps stay a small share of what is written.
-        let pages: usize = self.catalog.databases().map(|it| it.1.pages().len()).sum();
+        let pages: usize = self
+            .catalog
+            .databases()
+            .map(|it| it.1.pages().count())
+            .sum();
         self.end - self.map_end > settings.map_interval.max(64 * pages as u64)
     }
 
@@ -352,6 +388,9 @@ impl Log {
     /// Makes this, the next file, the current one. The first durable commit syncs its name.
     pub fn promote(&mut self) -> Result<()> {
         self.save_map(None)?;
+        // Only what is below the mark can be repaired.
+        let mark = SyncMark(self.map_end).seal(&*self.disk, &self.cipher)?;
+        self.file.write_at(&mark, MARK_OFFSET)?;
         self.file.sync()?;
         Ok(self.disk.promote_next()?)
     }
@@ -385,13 +424,6 @@ impl Log {
         }
     }
 
-    /// A mark that is torn says nothing.
-    fn read_mark(&self) -> Result<u64> {
-        let mut bytes = [0; MARK_SIZE];
-        self.file.read_at(&mut bytes, MARK_OFFSET)?;
-        Ok(SyncMark::open(bytes, &self.cipher).map_or(0, |mark| mark.0))
-    }
-
     fn take_in(&mut self, frame: &Frame) {
         self.catalog.apply(frame);
         self.end = frame.end();
@@ -416,7 +448,11 @@ impl Log {
         let Some(MapPointer { offset, tag }) = MapPointer::open(bytes, &self.cipher) else {
             return Ok(None);
         };
-        let frame = self.read_summary_at(offset)?.filter(|it| it.tag == tag);
+        let mut frame = self.frames().frame_at(offset)?;
+        if frame.is_none() && self.frames().repair(offset..offset + 1) {
+            frame = self.frames().frame_at(offset)?;
+        }
+        let frame = frame.filter(|it| it.tag == tag);
         let mut frame = frame.ok_or(Error::Damaged { offset })?;
         let Change::SavedMap(catalog, progress) = &mut frame.summary.change else {
             return Err(Error::Damaged { offset });
@@ -428,54 +464,24 @@ impl Log {
         Ok(progress)
     }
 
-    fn has_whole_records(&self, frame: &Frame) -> Result<bool> {
-        let start = frame.offset + PREFIX_SIZE as u64;
-        let mut bytes = vec![0; frame.prefix.records_size as usize];
-        self.file.read_at(&mut bytes, start)?;
-        Ok(frame.records().all(|(_, location)| {
-            let (salt, offset) = (&frame.prefix.salt, location.offset());
-            let from = (offset - start) as usize;
-            bytes
-                .get_mut(from..from + location.size())
-                .and_then(|sealed| self.cipher.open(salt, offset, Purpose::Record, sealed))
-                .is_some()
-        }))
-    }
-
-    fn read_summary_at(&self, offset: u64) -> Result<Option<Frame>> {
-        let mut prefix = [0; PREFIX_SIZE];
-        let count = self.file.read_at(&mut prefix, offset)?;
-        self.read_summary(offset, &prefix[..count])
-    }
-
-    fn read_summary(&self, offset: u64, prefix: &[u8]) -> Result<Option<Frame>> {
-        let Some(prefix) = Prefix::parse(prefix, offset, &self.cipher) else {
-            return Ok(None);
-        };
-        let (start, size) = (prefix.summary_offset(offset), prefix.summary_size);
-        if size > USUAL_SUMMARY
-            && (size > LONGEST_SUMMARY || start + u64::from(size) > self.file.size()?)
-        {
-            return Ok(None);
-        }
-        let mut sealed = vec![0; size as usize];
-        if self.file.read_at(&mut sealed, start)? < sealed.len() {
-            return Ok(None);
-        }
-        Ok(Frame::open(&self.cipher, offset, prefix, &mut sealed))
-    }
-
     /// Fails if the log ends before what is known to have been synced. Taking that for a torn write
     /// would silently drop commits. This may take in more frames.
     pub fn refuse_damage(&mut self) -> Result<Stop> {
+        let mut repaired_at = None;
         loop {
-            let (end, mark) = (self.end, self.read_mark()?);
+            let (end, mark) = (self.end, self.frames().mark()?);
             let proven = mark.max(self.synced_by_later_frames()?);
             // Without the append lock, the frame may only have been incomplete when it was read, and
             // the later frames may have been taken back since.
             match self.follow_beyond(None, proven, |_| {})? {
                 Stop::BadFrame if self.end > end => {}
-                Stop::BadFrame if proven > end => return Err(self.damaged()),
+                Stop::BadFrame if proven > end => {
+                    // A disk that does not keep the repair must not be asked for ever.
+                    let is_second_try = repaired_at.replace(end) == Some(end);
+                    if is_second_try || !self.frames().repair(end..end + 1) {
+                        return Err(self.damaged());
+                    }
+                }
                 Stop::End if mark > self.end => return Err(self.damaged()),
                 stop @ (Stop::BadFrame | Stop::End | Stop::Commit | Stop::TakenBack) => {
                     return Ok(stop);
@@ -486,19 +492,13 @@ impl Log {
 
     /// Looks beyond the end for a frame that says that more than the end had been synced.
     fn synced_by_later_frames(&self) -> Result<u64> {
-        let mut bytes = Vec::new();
-        for start in (self.end + 1..self.file.size()?).step_by(SEARCH_STEP) {
-            bytes.resize(SEARCH_STEP + MARKER.len() - 1, 0);
-            let count = self.file.read_at(&mut bytes, start)?;
-            self.cipher.mask(&mut bytes[..count], start);
-            for found in memchr::memmem::find_iter(&bytes[..count], MARKER) {
-                let frame = self.read_summary_at(start + found as u64)?;
-                if let Some(frame) = frame.filter(|frame| frame.summary.synced > self.end) {
-                    return Ok(frame.summary.synced);
-                }
-            }
-        }
-        Ok(0)
+        let frames = self.frames();
+        let frame = frames.search(self.end + 1, |frame| frame.summary.synced > self.end)?;
+        Ok(frame.map_or(0, |frame| frame.summary.synced))
+    }
+
+    fn frames(&self) -> FrameReader<'_> {
+        FrameReader::new(&*self.file, &self.cipher)
     }
 
     fn damaged(&self) -> Error {
@@ -520,13 +520,11 @@ pub fn discard_next(disk: &dyn Disk) -> Result<()> {
 
 fn erase_header(file: &dyn File) -> Result<()> {
     // An empty file has no header, and a full disk would have no room for one.
-    let length = file.size()?.min(HEADER_SIZE as u64) as usize;
-    file.write_at(&[0; HEADER_SIZE][..length], 0)?;
+    for offset in header::HEADER_OFFSETS {
+        let length = file.size()?.saturating_sub(offset).min(HEADER_SIZE as u64);
+        if length > 0 {
+            file.write_at(&[0; HEADER_SIZE][..length as usize], offset)?;
+        }
+    }
     Ok(file.sync()?)
-}
-
-fn read_header(file: &dyn File) -> Result<[u8; HEADER_SIZE]> {
-    let mut bytes = [0; HEADER_SIZE];
-    file.read_at(&mut bytes, 0)?;
-    Ok(bytes)
 }

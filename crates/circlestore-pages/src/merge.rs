@@ -211,8 +211,8 @@ impl Merge {
             }
             let copied = self.copied.get(&number).map_or(&[][..], Vec::as_slice);
             let mut pages: Vec<u32> = (0..)
-                .zip(map.pages())
-                .filter(|(page, version)| copied.get(*page as usize) != Some(&Some(**version)))
+                .zip(map.pages().iter())
+                .filter(|(page, version)| copied.get(*page as usize) != Some(&Some(*version)))
                 .map(|(page, _)| page)
                 .collect();
             // If the app only ever runs briefly, what keeps changing must not hold up the rest.
@@ -236,22 +236,23 @@ impl Merge {
             return Ok(());
         };
         let map = self.source.log.catalog().database(*number)?;
-        let (size, page_count) = (map.size(), map.pages().len());
+        let (size, page_count) = (map.size(), map.pages().count());
         let versions: Vec<(u32, Location)> = (remaining.iter())
             .take(self.file.settings.buffered_pages.max(1))
             .map(|page| (*page, map.committed(*page)))
             .collect();
-        let mut pages = BTreeMap::new();
-        for (page, location) in &versions {
-            match self.source.read(*location) {
-                Ok(version) => pages.insert(*page, Box::new(version.bytes)),
-                Err(error) => {
-                    // Its frame may have been taken back, so another try needs a new snapshot.
-                    self.remaining.clear();
-                    return Err(error);
-                }
-            };
-        }
+        let locations: Vec<_> = versions.iter().map(|(_, location)| *location).collect();
+        let read = match self.source.read_all(&locations) {
+            Ok(read) => read,
+            Err(error) => {
+                // Its frame may have been taken back, so another try needs a new snapshot.
+                self.remaining.clear();
+                return Err(error);
+            }
+        };
+        let pages: BTreeMap<_, _> = (versions.iter().zip(read))
+            .map(|((page, _), version)| (*page, Box::new(version.bytes)))
+            .collect();
         // Nobody reads the target yet, so each batch can be a commit.
         let batch = Batch {
             database: *number,

@@ -41,7 +41,7 @@ impl Default for Settings {
             map_interval: 16 << 20,
             buffered_pages: 256,
             temporary_pages: 512,
-            least_log: 16 << 20,
+            least_log: 1 << 20,
         }
     }
 }
@@ -58,27 +58,28 @@ pub struct Sizes {
     least_log: u64,
 }
 
+/// A database of this many bytes is merged in two or three seconds.
+const QUICKLY_MERGED: u64 = 256 << 20;
+
 impl Sizes {
-    /// Whether a merge is worth its writes. Merging then adds two thirds to what commits write.
+    /// Whether the file takes a fifth more room than a plain one would. A first load does not make it
+    /// so: its log is long, but has few old versions to drop.
     pub fn is_merge_due(self) -> bool {
-        self.is_beyond(6, 5)
+        // The base alone can be that large, if it holds a staging copy too.
+        self.log > self.base / 8 && self.base + self.log > self.database * 6 / 5 + self.least_log
     }
 
-    /// Whether the file takes so much room, and reads so slowly, that a merge should wait no longer.
+    /// Whether a merge should wait no longer, even if the app has to. That of a large database takes
+    /// seconds, so it is put off until the file reads slowly.
     pub fn is_merge_overdue(self) -> bool {
-        self.is_beyond(10, 7)
+        let reads_slowly =
+            self.log > self.base * 5 / 2 && self.base + self.log > self.database * 7 / 4;
+        self.is_merge_due() && (self.database <= QUICKLY_MERGED || reads_slowly)
     }
 
     /// About how much a merge would write.
     pub fn next_base(self) -> u64 {
         self.base.max(self.database / 2)
-    }
-
-    /// The second condition is for a database that has grown, as by its first load. Its log is
-    /// long, but has few old versions to drop.
-    fn is_beyond(self, quarters_of_base: u64, quarters_of_database: u64) -> bool {
-        self.log > self.base * quarters_of_base / 4
-            && self.base + self.log > (self.database + self.least_log) * quarters_of_database / 4
     }
 }
 
@@ -137,7 +138,7 @@ impl PageFile {
         let map = versions.log.catalog().database(database)?.clone();
         for (location, start) in map.pages().iter().zip((0..).step_by(PAGE_SIZE)) {
             let length = (map.size() - start).min(PAGE_SIZE as u64) as usize;
-            plain.write_all(&versions.read(*location)?.bytes[..length])?;
+            plain.write_all(&versions.read(location)?.bytes[..length])?;
         }
         Ok(plain.flush()?)
     }
@@ -146,7 +147,7 @@ impl PageFile {
     pub fn check(&self, database: u64) -> Result<()> {
         let mut versions = self.open_versions()?;
         let catalog = versions.log.catalog().clone();
-        for (page, &location) in (0..).zip(catalog.database(database)?.pages()) {
+        for (page, location) in (0..).zip(catalog.database(database)?.pages().iter()) {
             let mut others = catalog.databases().filter(|it| it.0 != database);
             if others.all(|(_, other)| other.committed(page) != location) {
                 versions.read(location)?;
@@ -321,5 +322,27 @@ impl PageFile {
         self.prepare_to_append(&mut versions)?;
         versions.log.catalog().database(needed)?;
         versions.log.append(change, &[]).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_merge_of_a_large_database_is_due_long_before_it_is_overdue() {
+        let need = |log: u64| {
+            let sizes = Sizes {
+                base: 400 << 20,
+                log: log << 20,
+                database: 800 << 20,
+                least_log: 1 << 20,
+            };
+            (sizes.is_merge_due(), sizes.is_merge_overdue())
+        };
+        assert_eq!(
+            [500, 600, 1100].map(need),
+            [(false, false), (true, false), (true, true)]
+        );
     }
 }

@@ -10,6 +10,7 @@ use crate::{
         cipher::RunSalt,
         frame::{Batch, Change, Frame},
     },
+    locations::Locations,
 };
 
 /// Where a sealed record is: its offset and its size. It identifies a version of a page.
@@ -42,6 +43,8 @@ pub struct Catalog {
     salts: Vec<(u64, RunSalt)>,
     /// Where the base ends. A file that a merge has not finished has none.
     base_size: Option<u64>,
+    /// Where the last block that has parity ends.
+    parity_end: u64,
     /// The database that was removed last. Those who have it open go on seeing it, as they would a
     /// deleted file.
     #[serde(skip)]
@@ -65,7 +68,7 @@ pub type Copied = BTreeMap<u64, Vec<Option<Location>>>;
 /// One database.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PageMap {
-    pages: Vec<Location>,
+    pages: Locations,
     size: u64,
     /// Where the frame of its latest commit starts.
     committed_at: u64,
@@ -108,6 +111,10 @@ impl Catalog {
         self.base_size
     }
 
+    pub fn parity_end(&self) -> u64 {
+        self.parity_end
+    }
+
     /// Takes in the file's next frame.
     pub fn apply(&mut self, frame: &Frame) {
         if self.salt_at(frame.offset) != Some(&frame.prefix.salt) {
@@ -127,6 +134,7 @@ impl Catalog {
             Change::Remove(number) => self.removed = self.databases.remove_entry(number),
             Change::SavedMap(_, None) => drop(self.base_size.get_or_insert(frame.offset)),
             Change::SavedMap(_, Some(_)) => {}
+            Change::Parity(parity) => self.parity_end = parity.end(),
         }
     }
 }
@@ -141,12 +149,12 @@ impl PageMap {
         self.committed_at
     }
 
-    pub fn pages(&self) -> &[Location] {
+    pub fn pages(&self) -> &Locations {
         &self.pages
     }
 
     pub fn committed(&self, page: u32) -> Location {
-        self.pages.get(page as usize).copied().unwrap_or_default()
+        self.pages.get(page as usize)
     }
 
     /// The page as the transaction that is under way sees it.
@@ -183,14 +191,12 @@ impl PageMap {
         }
         let Uncommitted { pages, cut_at } = std::mem::take(&mut self.uncommitted);
         if let Some(cut_at) = cut_at {
-            self.pages.truncate(cut_at as usize);
+            self.pages.resize(self.pages.count().min(cut_at as usize));
         }
         let count = batch.size.div_ceil(PAGE_SIZE as u64) as usize;
-        self.pages.resize(count, Location::ZEROS);
+        self.pages.resize(count);
         for (page, location) in pages {
-            if let Some(entry) = self.pages.get_mut(page as usize) {
-                *entry = location;
-            }
+            self.pages.set(page as usize, location);
         }
         self.size = batch.size;
         self.committed_at = frame.offset;

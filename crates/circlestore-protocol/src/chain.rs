@@ -6,9 +6,10 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Denial, Hash, Part, Position, VerifiedEntry,
+    Denial, Hash, Part, Position, StoreGuard, VerifiedEntry, Write,
     codec::{digest, prefix},
     denial::require,
+    guard::RecentSummaries,
 };
 
 /// How many recent heads a chain remembers.
@@ -34,6 +35,7 @@ pub struct Chain {
     hash: Hash,
     last: Position,
     recent: VecDeque<[u8; 8]>,
+    summaries: RecentSummaries,
 }
 
 impl Chain {
@@ -48,6 +50,11 @@ impl Chain {
     /// A hash of all that it holds.
     pub fn digest(&self) -> Hash {
         digest("whole chain", self)
+    }
+
+    /// Whether both are of the same entries, however many of their heads each remembers.
+    pub fn ends_like(&self, other: &Self) -> bool {
+        (self.length, self.hash, self.last) == (other.length, other.hash, other.last)
     }
 
     /// The position of the last entry.
@@ -68,6 +75,9 @@ impl Chain {
     /// The entry's digest would not do alone. A dishonest author can sign two parts for one circle,
     /// and a relay can show each reader one and hide the other, as if it were another circle's.
     pub fn extend_with_part(&mut self, entry: &VerifiedEntry, part: &Part, position: Position) {
+        if entry.write().is_some_and(Write::has_changes) {
+            self.summaries.add(part, position);
+        }
         self.push(
             digest(
                 "chain of writes",
@@ -75,6 +85,11 @@ impl Chain {
             ),
             position,
         );
+    }
+
+    /// Forgets the earlier heads, once no entry may claim to have seen one of them.
+    pub(crate) fn forget_heads(&mut self) {
+        self.recent = VecDeque::new();
     }
 
     fn push(&mut self, hash: Hash, position: Position) {
@@ -99,17 +114,36 @@ impl Chain {
     }
 
     /// Whether a part may come next in this chain of writes: what it saw is true, and its guard
-    /// holds.
+    /// holds. Tags that the chain [has forgotten](Self::has_forgotten_tags) pass unchecked.
     pub fn check_part(&self, part: &Part) -> Result<(), Denial> {
         self.check_seen(part.seen)?;
-        // A relay can show a writer any position, but not a write that was never made. So a guard
-        // also fails if the chain is longer than its writer claims to have seen. One who has seen
-        // nothing guards with the log's start.
-        let is_level = part.seen.length == self.length || part.seen.length == 0;
-        require(
-            part.guard
-                .is_none_or(|guard| self.last <= guard && is_level),
-            Denial::GuardFailed,
-        )
+        let Some(guard) = &part.guard else {
+            return Ok(());
+        };
+        let holds = if self.last <= guard.after {
+            // A relay can show a writer any position, but not a write that was never made. So a guard
+            // also fails if the chain is longer than its writer claims to have seen. One who has seen
+            // nothing guards with the log's start.
+            part.seen.length == self.length || part.seen.length == 0
+        } else {
+            let tags = guard.tags.as_ref();
+            tags.is_some_and(|tags| !self.summaries.threaten_part(part, guard.after, tags))
+        };
+        require(holds, Denial::GuardFailed)
+    }
+
+    /// Whether some write after this position had a tag that the chain no longer remembers.
+    pub fn has_forgotten_tags(&self, after: Position) -> bool {
+        self.summaries.has_forgotten_since(after)
+    }
+
+    /// Whether a guard against the store's deletes holds, where this is the store's chain.
+    ///
+    /// Only the relay checks this. One that cheats here sets a row aside by the orphan rule, which it
+    /// can also do by holding a write back until a delete has come.
+    pub fn check_store_guard(&self, guard: &StoreGuard) -> Result<(), Denial> {
+        let fails = self.summaries.threaten(guard.after, &guard.tables)
+            || self.has_forgotten_tags(guard.after);
+        require(!fails, Denial::GuardFailed)
     }
 }

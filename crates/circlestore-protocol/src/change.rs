@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, CircleId, CodeKind, DeviceId, Epoch, Hash, Head, Position, PublicKeys, Sealed,
-    Signature, StoreId, UserId, WriteId,
+    Audience, CircleId, CodeKind, DeviceId, Epoch, Fingerprint, FirstSigned, Hash, Head,
+    PassRecord, Position, PublicKeys, RestartStep, Sealed, Signature, Snapshot, Stamp, StoreFormat,
+    StoreId, UserId, WriteId,
     codec::{digest, prefix},
 };
 
@@ -50,8 +51,27 @@ pub struct RosterChange {
     pub seen: Head,
     /// The position of the latest change to the store's roster that the author had seen.
     pub store_seen: Position,
+    /// For each user whom it lets into a circle or makes an admin: the keys of the first device in
+    /// her chain, unless she has yet to join or to show a pass. They let the entry stand in a snapshot's line of signers.
+    pub first_keys: Vec<Option<Fingerprint>>,
     /// What changes.
     pub change: Change,
+    /// Set if its author only gives back a change that a restored log lacks.
+    pub returned: Option<Box<FirstSigned>>,
+}
+
+impl RosterChange {
+    /// The device by whose rights it is decided, given its entry's author.
+    pub fn actor(&self, author: DeviceId) -> DeviceId {
+        self.returned.as_ref().map_or(author, |first| first.author)
+    }
+}
+
+impl RosterChange {
+    /// What its author signs.
+    pub(crate) fn signed_digest(&self, store: StoreId, author: DeviceId, stamp: Stamp) -> Hash {
+        digest("roster change", &((store, author, stamp), self))
+    }
 }
 
 /// Whom a code will enrol.
@@ -124,6 +144,9 @@ pub enum Setting {
     /// If set, an admin needs a second one's consent to change who the admins are, and to revoke
     /// more than so many users since she last had that consent.
     Consent(Option<u32>),
+    /// The store's format from here on, which only ever rises. A device that does not read it stops
+    /// here until its app is updated.
+    Format(StoreFormat),
 }
 
 /// A change to the store that can need a second admin's consent. The fields are those of
@@ -169,9 +192,10 @@ impl Motion {
                 right: Right::CreateCircles,
                 ..
             }
-            | StoreChange::Set(Setting::LimitCreators(_))
+            | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))
             | StoreChange::Propose(_)
-            | StoreChange::Retract(_) => None,
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_) => None,
         }
     }
 
@@ -229,6 +253,8 @@ pub enum Change {
     Circle(CircleChange),
     /// To the keys of either kind of audience.
     Key(KeyChange),
+    /// To what either kind of roster remembers.
+    Snapshot(Box<Snapshot>),
 }
 
 /// A change to the store's users and their devices.
@@ -309,6 +335,8 @@ pub enum StoreChange {
     Propose(Motion),
     /// Takes back the author's user's proposal at this position.
     Retract(Position),
+    /// Takes a step in going on from a restored backup.
+    Restart(RestartStep),
 }
 
 /// A change to a circle's members.
@@ -335,6 +363,8 @@ pub enum CircleChange {
         /// As in [`Opening`]: those users' devices. A revocation that is put before the add closes
         /// no epoch for it.
         recipients: Hash,
+        /// The passes of those who had yet to join, in the order of their ids.
+        passes: Vec<PassRecord>,
     },
     /// Removes users from a circle. To leave is to remove oneself.
     Remove {
@@ -371,6 +401,13 @@ pub enum CircleChange {
         closed: bool,
         /// How far the author had seen the rosters when the user asked for this.
         decided_at: Position,
+    },
+    /// Uses a [pass](crate::Pass). Its author's user takes the place that an add has kept for her.
+    Enter {
+        /// The pass's signature for the author and the circle.
+        proof: Signature,
+        /// As in [`Opening`]: her devices.
+        recipients: Hash,
     },
 }
 
@@ -411,7 +448,17 @@ impl Change {
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
-            | StoreChange::Retract(_) => None,
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_) => None,
+        }
+    }
+
+    /// The keys of the device or the code that it brings into the roster.
+    pub fn new_keys(&self) -> Option<PublicKeys> {
+        if let Self::Store(StoreChange::Invite { keys, .. }) = self {
+            Some(*keys)
+        } else {
+            self.enrolling_keys()
         }
     }
 
@@ -430,7 +477,8 @@ impl Change {
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
-            | StoreChange::Retract(_) => None,
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_) => None,
         }
     }
 
@@ -467,15 +515,18 @@ impl Change {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
-                | StoreChange::Retract(_),
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             )
             | Self::Circle(
                 CircleChange::Create { .. }
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
-                | CircleChange::Close { .. },
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
             )
-            | Self::Key(KeyChange::AskKey(_)) => true,
+            | Self::Key(KeyChange::AskKey(_))
+            | Self::Snapshot(_) => true,
         }
     }
 }

@@ -2,22 +2,41 @@
 
 use std::{fmt, str::FromStr};
 
-use data_encoding::BASE64URL_NOPAD;
+use data_encoding::{BASE64URL_NOPAD, Encoding, Specification};
 use serde::{Deserialize, Serialize};
 
+use self::BadCode::Garbled;
 use crate::{
     StoreId,
     codec::{decode, digest, encode, prefix},
 };
 
-const PREFIX: &str = "cs1_";
+/// A code's text starts with `cs`, its version and `_`.
+const VERSION: u32 = 2;
 
-/// The text is not a code.
+/// Version 2, for paper keys, which are typed in by hand. It is Crockford's base 32: case does not
+/// matter, letters that look like digits count as those, and hyphens and spaces are passed over.
+fn typed_by_hand() -> Encoding {
+    let mut base32 = Specification::new();
+    base32.symbols = "0123456789ABCDEFGHJKMNPQRSTVWXYZ".into();
+    base32.translate.from = "abcdefghjkmnpqrstvwxyzIiLlOo".into();
+    base32.translate.to = "ABCDEFGHJKMNPQRSTVWXYZ111100".into();
+    base32.ignore = "- \t\r\n".into();
+    base32.encoding().expect("no character is named twice")
+}
+
+/// The text is not a code that this library can use.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "this is not a Circlestore code, or part of it is missing; copy the whole code, which starts with {PREFIX}"
-)]
-pub struct BadCode;
+pub enum BadCode {
+    /// It is no code, or only part of one.
+    #[error(
+        "this is not a Circlestore code, or part of it is missing; copy the whole code, which starts with cs and a digit"
+    )]
+    Garbled,
+    /// It says that it has a later version.
+    #[error("this code was made by a newer app; update this one, and the code will still work")]
+    Newer,
+}
 
 /// Whose device a code enrols.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,9 +78,10 @@ impl fmt::Display for CodeKind {
 /// let code = Code { kind: CodeKind::Link, store: StoreId([1; 16]), seed: [2; 32], relays };
 /// let text = code.to_string();
 /// assert!(text.starts_with("cs1_link_"));
-/// assert!(text.replace("cs1_link_", "cs1_invite_").parse::<Code>() == Err(BadCode));
+/// assert!(text.replace("cs1_link_", "cs1_invite_").parse::<Code>() == Err(BadCode::Garbled));
 /// assert!(text.parse() == Ok(code));
-/// assert!(text[..text.len() - 1].parse::<Code>() == Err(BadCode));
+/// assert!(text[..text.len() - 1].parse::<Code>() == Err(BadCode::Garbled));
+/// assert!("cs9_link_anything".parse::<Code>() == Err(BadCode::Newer));
 /// ```
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Code {
@@ -83,12 +103,14 @@ impl Code {
 
 impl fmt::Display for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{PREFIX}{}_{}",
-            self.kind,
-            BASE64URL_NOPAD.encode(&encode(&(self, self.checksum())))
-        )
+        let bytes = encode(&(self, self.checksum()));
+        // The other kinds are copied, and often to an app that is older than their maker.
+        if self.kind != CodeKind::PaperKey {
+            return write!(f, "cs1_{}_{}", self.kind, BASE64URL_NOPAD.encode(&bytes));
+        }
+        let base32 = typed_by_hand();
+        let groups: Vec<_> = bytes.chunks(5).map(|group| base32.encode(group)).collect();
+        write!(f, "cs2_{}_{}", self.kind, groups.join("-"))
     }
 }
 
@@ -105,16 +127,21 @@ impl FromStr for Code {
     type Err = BadCode;
 
     fn from_str(text: &str) -> Result<Self, BadCode> {
-        let text = text.trim().strip_prefix(PREFIX).ok_or(BadCode)?;
-        let (label, text) = text.split_once('_').ok_or(BadCode)?;
-        let bytes = BASE64URL_NOPAD
-            .decode(text.as_bytes())
-            .map_err(|_| BadCode)?;
-        let (code, checksum): (Self, [u8; 4]) = decode(&bytes).map_err(|_| BadCode)?;
+        let text = text.trim().strip_prefix("cs").ok_or(Garbled)?;
+        let (version, text) = text.split_once('_').ok_or(Garbled)?;
+        let encoding = match version.parse::<u32>() {
+            Ok(1) => BASE64URL_NOPAD,
+            Ok(2) => typed_by_hand(),
+            Ok(later) if later > VERSION => return Err(BadCode::Newer),
+            Ok(_) | Err(_) => return Err(Garbled),
+        };
+        let (label, text) = text.split_once('_').ok_or(Garbled)?;
+        let bytes = encoding.decode(text.as_bytes()).map_err(|_| Garbled)?;
+        let (code, checksum): (Self, [u8; 4]) = decode(&bytes).map_err(|_| Garbled)?;
         if checksum == code.checksum() && label == code.kind.name() {
             Ok(code)
         } else {
-            Err(BadCode)
+            Err(Garbled)
         }
     }
 }

@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audience, AudienceKey, Body, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry,
-    Epoch, Head, Identity, Invitee, KeyChange, Keyring, Motion, MovedWrites, Opening, Part,
-    PartSlot, Position, PublicKeys, Rejection, RequiredWrap, Right, Role, RosterChange, Rosters,
-    SealPurpose, Setting, Signature, Stamp, StoreChange, Submission, UserId, Wrap, Write,
-    WriteKind, limits, map_on_all_cores,
+    Epoch, Guard, Head, Identity, Invitee, KeyChange, Keyring, LostChange, Motion, MovedWrites,
+    Opening, Part, PartSlot, Pass, PassRecord, Position, PublicKeys, Rejection, RequiredWrap,
+    RestartStep, Right, Role, RosterChange, Rosters, SealPurpose, Setting, Signature,
+    SnapshotTerms, Stamp, StoreChange, StoreFormat, Subject, Submission, Summary, UserId, Wrap,
+    Write, WriteId, WriteKind, WritesHash, limits, map_on_all_cores,
 };
 
 /// A roster change as its author means it, with no key or epoch in it. The fields are those of
@@ -51,6 +52,8 @@ pub enum Intent {
         users: Vec<UserId>,
         role: Role,
         decided_at: Position,
+        /// Those of the users who had yet to join when this was asked for.
+        invited: Vec<UserId>,
     },
     Remove {
         circle: CircleId,
@@ -116,6 +119,15 @@ pub enum Intent {
         closed: bool,
         decided_at: Position,
     },
+    Enter {
+        circle: CircleId,
+        pass: Pass,
+    },
+    Restart(RestartStep),
+    Snapshot {
+        audience: Audience,
+        terms: SnapshotTerms,
+    },
 }
 
 impl From<Motion> for Intent {
@@ -139,11 +151,48 @@ pub struct UnsealedPart {
     /// As in [`Part`].
     pub audience: Audience,
     /// As in [`Part`].
-    pub guard: Option<Position>,
+    pub guard: Option<Guard<Subject>>,
+    /// As in [`Part`].
+    pub summary: Option<Summary<Subject>>,
+    /// As in [`Part`].
+    pub other_copies: Option<WritesHash>,
     /// As in [`Part`].
     pub seen: Head,
     /// What to seal.
     pub body: Vec<u8>,
+}
+
+impl UnsealedPart {
+    /// A part with no guard and no summary, whose author claims to have seen nothing.
+    pub fn new(audience: Audience, body: Vec<u8>) -> Self {
+        Self {
+            audience,
+            guard: None,
+            summary: None,
+            other_copies: None,
+            seen: Head::default(),
+            body,
+        }
+    }
+
+    /// Seals it for one write, with the key of this epoch.
+    pub fn seal(
+        &self,
+        write: (DeviceId, WriteId),
+        format: StoreFormat,
+        epoch: Epoch,
+        key: &AudienceKey,
+    ) -> Part {
+        Part {
+            audience: self.audience,
+            epoch,
+            guard: self.guard.as_ref().map(|guard| guard.tagged(key)),
+            summary: self.summary.as_ref().map(|summary| summary.tagged(key)),
+            other_copies: self.other_copies,
+            seen: self.seen,
+            sealed: key.seal_part(write, &format.pad(&self.body)),
+        }
+    }
 }
 
 /// Why an entry cannot be built now.
@@ -191,7 +240,7 @@ impl Composer<'_> {
         )
     }
 
-    /// Seals and signs a write that is about a checkpoint.
+    /// Seals and signs a write that is not from the outbox.
     pub fn write_as(
         &self,
         stamp: Stamp,
@@ -228,23 +277,16 @@ impl Composer<'_> {
         {
             return Err(Denial::from(Rejection::CircleClosed).into());
         }
+        let format = self.rosters.store().format();
         let mut slots = Vec::with_capacity(parts.len());
-        for &UnsealedPart {
-            audience,
-            guard,
-            seen,
-            ref body,
-        } in parts
-        {
-            let (epoch, key) = self.open_key(audience)?;
-            let sealed = key.seal_part((author, stamp.id), body);
-            slots.push(PartSlot::Shown(Part {
-                audience,
+        for part in parts {
+            let (epoch, key) = self.open_key(part.audience)?;
+            slots.push(PartSlot::Shown(part.seal(
+                (author, stamp.id),
+                format,
                 epoch,
-                guard,
-                seen,
-                sealed,
-            }));
+                key,
+            )));
         }
         let in_store = parts
             .first()
@@ -252,6 +294,7 @@ impl Composer<'_> {
         Ok(self.sign(
             stamp,
             Body::Write(Write {
+                format,
                 kind,
                 write_sequence,
                 in_store,
@@ -269,25 +312,23 @@ impl Composer<'_> {
         rng: &mut impl CryptoRng,
     ) -> Result<Submission, Unready> {
         let author = self.identity.id();
-        let minted = AudienceKey::generate(rng);
+        // A founder may have drawn the store's first key beforehand, to make ids with.
+        let drawn = self.keyring.get(Audience::Store, Epoch(0));
+        let drawn = drawn.filter(|_| matches!(intent, Intent::Found { .. }));
+        let minted = drawn.cloned().unwrap_or_else(|| AudienceKey::generate(rng));
         let (audience, change) = self.word(stamp, intent, &minted, rng)?;
-        let seen = self
-            .rosters
-            .chain(audience)
-            .map(Chain::head)
-            .unwrap_or_default();
-        let store_seen = self
-            .rosters
-            .chain(Audience::Store)
-            .map(Chain::last)
-            .unwrap_or_default();
-        let roster = RosterChange {
-            audience,
-            seen,
-            store_seen,
-            change,
-        };
+        let roster = self.on_current_rosters(author, audience, change);
         self.rosters.decide(author, &roster, Rosters::NOW)?;
+        // Its changes that have come back after a restart can be ahead of its entries.
+        let has_restarted = self.rosters.restarts().latest().is_some();
+        let passed = self.rosters.last_number(audience, author);
+        let stamp = match has_restarted && stamp.number <= passed {
+            true => Stamp {
+                number: passed.saturating_add(1),
+                ..stamp
+            },
+            false => stamp,
+        };
 
         let required = self.rosters.required_wraps(author, &roster);
         let makes_code = matches!(roster.change, Change::Store(StoreChange::Invite { .. }));
@@ -299,9 +340,12 @@ impl Composer<'_> {
             intent,
             Intent::Found { .. } | Intent::Create { .. } | Intent::Open { .. }
         );
+        let from_pass = self.key_from_pass(intent);
         let key_of = |it: &RequiredWrap| {
             if mints {
                 Some(&minted)
+            } else if let Intent::Enter { .. } = intent {
+                from_pass.get(it.audience, it.epoch)
             } else {
                 self.keyring.get(it.audience, it.epoch)
             }
@@ -313,12 +357,99 @@ impl Composer<'_> {
         {
             return Err(Unready::NeedsEpoch(lacking.audience));
         }
+        let wraps = Self::wraps(required, key_of, rng);
+        Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
+    }
+
+    /// Builds, decides and signs the entry that gives a roster change back to a restored log.
+    pub fn give_back(
+        &self,
+        stamp: Stamp,
+        lost: LostChange<'_>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, Unready> {
+        crate::returning::compose(self, stamp, lost, rng)
+    }
+
+    pub(crate) fn on_current_rosters(
+        &self,
+        actor: DeviceId,
+        audience: Audience,
+        change: Change,
+    ) -> RosterChange {
+        let chain = |audience| self.rosters.chain(audience);
+        RosterChange {
+            audience,
+            seen: chain(audience).map(Chain::head).unwrap_or_default(),
+            store_seen: chain(Audience::Store).map(Chain::last).unwrap_or_default(),
+            first_keys: (self.rosters).first_keys(actor, audience, &change, Rosters::NOW),
+            change,
+            returned: None,
+        }
+    }
+
+    /// The circle's keys that a pass opens, for an intent to enter with it.
+    fn key_from_pass(&self, intent: &Intent) -> Keyring {
+        let mut keyring = Keyring::default();
+        if let Intent::Enter { circle, pass } = intent
+            && let Ok(user) = self.user()
+            && let Some(record) = self
+                .rosters
+                .circle(*circle)
+                .and_then(|it| it.awaited_pass(user))
+        {
+            keyring.accept(&pass.identity(), self.rosters, &record.wrap);
+        }
+        keyring
+    }
+
+    fn user(&self) -> Result<UserId, Denial> {
+        Ok(self
+            .rosters
+            .store()
+            .acting_user(self.identity.id(), Rosters::NOW)?)
+    }
+
+    /// The passes for those of an add's users who have yet to join, or had when it was asked for.
+    fn passes(
+        &self,
+        circle: CircleId,
+        (users, invited): (&[UserId], &[UserId]),
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<PassRecord>, Unready> {
+        let needs_one = |user: &&UserId| invited.contains(user) || self.rosters.is_invited(**user);
+        let (audience, mut passes) = (circle.into(), Vec::new());
+        for &user in BTreeSet::from_iter(users.iter().filter(needs_one)) {
+            // An outsider could open no epoch, and would wait for one for ever. Her add is rejected.
+            if self
+                .rosters
+                .access(self.identity.id(), audience, Rosters::NOW)
+                .is_none()
+            {
+                break;
+            }
+            let (epoch, key) = self.open_key(audience)?;
+            if self.keyring.loose_ends(audience, self.rosters).len() > 1 {
+                return Err(Unready::NeedsEpoch(audience));
+            }
+            let keys = Pass::new(self.identity, user).identity().keys();
+            let wrap = key.wrap(audience, epoch, &keys, rng);
+            passes.push(PassRecord { user, keys, wrap });
+        }
+        Ok(passes)
+    }
+
+    pub(crate) fn wraps<'k>(
+        required: Vec<RequiredWrap>,
+        key_of: impl Fn(&RequiredWrap) -> Option<&'k AudienceKey> + Sync,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Wrap> {
         // Each has its own randomness, so that the result is the same on any number of threads.
         let seeded = required
             .into_iter()
             .map(|it| (it, ChaCha20Rng::from_rng(rng)))
             .collect();
-        let wraps = map_on_all_cores(seeded, |(required, mut rng)| {
+        map_on_all_cores(seeded, |(required, mut rng)| {
             let RequiredWrap {
                 audience,
                 epoch,
@@ -336,8 +467,7 @@ impl Composer<'_> {
                     bytes: Default::default(),
                 },
             }
-        });
-        Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
+        })
     }
 
     /// What to propose when an intent is denied for want of a second admin's consent, unless it is
@@ -353,7 +483,7 @@ impl Composer<'_> {
             .ok()?
         {
             (_, Change::Store(change)) => Motion::of(&change),
-            (_, Change::Circle(_) | Change::Key(_)) => None,
+            (_, Change::Circle(_) | Change::Key(_) | Change::Snapshot(_)) => None,
         }
     }
 
@@ -392,7 +522,7 @@ impl Composer<'_> {
                 schema,
                 has_rows,
             } => {
-                let name = minted.seal(SealPurpose::Name, name.as_bytes(), rng);
+                let name = minted.seal_name(self.rosters.store().format(), &name, rng);
                 let schema = minted.seal(SealPurpose::Schema, schema.as_bytes(), rng);
                 let commitment = minted.commitment(store, Epoch(0));
                 (
@@ -413,7 +543,7 @@ impl Composer<'_> {
                 admin,
             } => {
                 let (epoch, key) = self.open_key(store)?;
-                let name = key.seal(SealPurpose::Name, name.as_bytes(), rng);
+                let name = key.seal_name(self.rosters.store().format(), &name, rng);
                 code(keys, expires, Invitee::NewUser { admin, epoch, name })
             }
             Intent::Link { keys, expires } => code(keys, expires, Invitee::OwnDevice),
@@ -425,7 +555,7 @@ impl Composer<'_> {
             } => code(keys, expires, Invitee::Replacement { user }),
             Intent::Custodian { keys, name } => {
                 let (epoch, key) = self.open_key(store)?;
-                let name = key.seal(SealPurpose::Name, name.as_bytes(), rng);
+                let name = key.seal_name(self.rosters.store().format(), &name, rng);
                 code(keys, u64::MAX, Invitee::Custodian { epoch, name })
             }
             Intent::Grant {
@@ -471,7 +601,7 @@ impl Composer<'_> {
                     .access(self.identity.id(), circle.into(), Rosters::NOW);
                 access.ok_or(Denial::from(Rejection::AccessLost))?;
                 let (epoch, key) = self.open_key(circle.into())?;
-                let name = key.seal(SealPurpose::Name, name.as_bytes(), rng);
+                let name = key.seal_name(self.rosters.store().format(), &name, rng);
                 (
                     circle.into(),
                     Change::Circle(CircleChange::Rename {
@@ -524,7 +654,7 @@ impl Composer<'_> {
                 let creator = self.rosters.store().first_id(self.identity.id());
                 let id = CircleId::created_by(creator, stamp.id);
                 let circle = id.into();
-                let name = minted.seal(SealPurpose::Name, name.as_bytes(), rng);
+                let name = minted.seal_name(self.rosters.store().format(), &name, rng);
                 let user = self
                     .rosters
                     .store()
@@ -548,9 +678,12 @@ impl Composer<'_> {
                 users,
                 role,
                 decided_at,
+                invited,
             } => {
                 let users = distinct(users);
-                let recipients = self.rosters.newcomers_digest(circle, &users, Rosters::NOW);
+                let passes = self.passes(circle, (&users, &invited), rng)?;
+                let let_in = self.rosters.let_in(circle, &users, &passes, Rosters::NOW);
+                let recipients = self.rosters.newcomers_digest(circle, &let_in, Rosters::NOW);
                 (
                     circle.into(),
                     Change::Circle(CircleChange::Add {
@@ -558,6 +691,7 @@ impl Composer<'_> {
                         role,
                         decided_at,
                         recipients,
+                        passes,
                     }),
                 )
             }
@@ -574,6 +708,18 @@ impl Composer<'_> {
                     destroy,
                 }),
             ),
+            Intent::Enter { circle, pass } => {
+                let message = Pass::proof(self.rosters.id(), circle, self.identity.id());
+                let proof = pass.identity().sign(message);
+                let recipients =
+                    self.rosters
+                        .newcomers_digest(circle, &[self.user()?], Rosters::NOW);
+                (
+                    circle.into(),
+                    Change::Circle(CircleChange::Enter { proof, recipients }),
+                )
+            }
+            Intent::Restart(step) => (store, Change::Store(StoreChange::Restart(step))),
             Intent::Open { audience, void } => (
                 audience,
                 Change::Key(KeyChange::Open(self.opening(audience, void, minted, rng))),
@@ -584,6 +730,11 @@ impl Composer<'_> {
                 epoch,
                 devices,
             } => (audience, Change::Key(KeyChange::Rewrap(epoch, devices))),
+            Intent::Snapshot { audience, terms } => {
+                let mend = |epochs: &_| self.keyring.mend(audience, epochs, rng);
+                let snapshot = self.rosters.draft_snapshot(audience, terms, mend)?;
+                (audience, Change::Snapshot(snapshot.into()))
+            }
         })
     }
 
@@ -620,13 +771,13 @@ impl Composer<'_> {
         }
     }
 
-    fn open_key(&self, audience: Audience) -> Result<(Epoch, &AudienceKey), Unready> {
+    pub(crate) fn open_key(&self, audience: Audience) -> Result<(Epoch, &AudienceKey), Unready> {
         let epoch = self.rosters.open_epoch(audience, Rosters::NOW);
         let key = epoch.and_then(|epoch| Some((epoch, self.keyring.get(audience, epoch)?)));
         key.ok_or(Unready::NeedsEpoch(audience))
     }
 
-    fn sign(&self, stamp: Stamp, body: Body, wraps: Vec<Wrap>) -> Submission {
+    pub(crate) fn sign(&self, stamp: Stamp, body: Body, wraps: Vec<Wrap>) -> Submission {
         Submission {
             entry: Entry::sign(self.rosters.id(), self.identity, stamp, body),
             wraps,

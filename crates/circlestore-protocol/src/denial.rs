@@ -92,8 +92,8 @@ pub enum Denial {
     /// It was built for an epoch or a set of devices that has since changed.
     #[error("the entry was built for an epoch or a set of devices that has changed")]
     Stale,
-    /// A guarded circle has had a write since.
-    #[error("a guarded circle has had a write since the entry was checked")]
+    /// The log has had a write that a guard of this one names.
+    #[error("a write that could make the entry apply in part has come since it was checked")]
     GuardFailed,
     /// Its author saw another history than this one.
     #[error("the entry's author saw a different history")]

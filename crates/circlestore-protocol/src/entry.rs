@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Change, Denial, DeviceId, Epoch, Hash, Head, Identity, Manifest,
-    Position, PublicKeys, RosterChange, SequenceProof, Signature, StoreChange, StoreId, Vouch,
-    Wrap, WriteId, codec::digest, denial::require, limits, replay,
+    Audience, AudienceKey, Change, CoveredWrites, Denial, DeviceId, Epoch, Guard, Hash, Head,
+    Identity, Manifest, PublicKeys, ReturnedWrite, RosterChange, SequenceProof, Signature,
+    StoreChange, StoreFormat, StoreId, Summary, Vouch, Wrap, WriteId, WritesHash, codec::digest,
+    denial::require, limits, replay,
 };
 
 /// Where an entry stands among those of its device.
@@ -46,9 +47,13 @@ pub struct Part {
     pub audience: Audience,
     /// Which key sealed it.
     pub epoch: Epoch,
-    /// If set, the audience must have had no write after this position, which is that of the last
-    /// one in `seen`.
-    pub guard: Option<Position>,
+    /// The condition on which the relay admits the write.
+    pub guard: Option<Guard>,
+    /// What other writes' guards are checked against.
+    pub summary: Option<Summary>,
+    /// If two ids of one device may hold this write: all that the others have written to the
+    /// audience, as its writer knew it. See [`OtherCopies`](crate::OtherCopies).
+    pub other_copies: Option<WritesHash>,
     /// The audience's chain of writes, as far as the writer had seen it.
     pub seen: Head,
     /// The body, from [`AudienceKey::seal_part`]. Its tag, which nobody without the key can guess,
@@ -60,6 +65,16 @@ impl Part {
     /// What its entry's signature covers of it.
     pub(crate) fn hash(&self) -> Hash {
         digest("part", self)
+    }
+
+    fn has_few_tags(&self) -> bool {
+        let guard = self.guard.as_ref();
+        let lists = [
+            self.summary.as_ref().map(|summary| &summary.tags),
+            guard.and_then(|guard| guard.tags.as_ref()),
+            guard.and_then(|guard| Some(&guard.store.as_ref()?.tables)),
+        ];
+        lists.iter().flatten().all(|it| it.len() <= limits::TAGS)
     }
 }
 
@@ -88,7 +103,7 @@ impl PartSlot {
     }
 }
 
-/// What a write is for. Any but the first two has one part, and changes no row.
+/// What a write is for. One that is about a checkpoint has one part, and changes no row.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
     /// Changes to rows, or to the schema.
@@ -105,6 +120,11 @@ pub enum WriteKind {
     /// Its author could not load a checkpoint, and asks for a new full checkpoint. No reader
     /// changes a row because of it.
     AskFullCheckpoint,
+    /// A write that a restored log lacks, or some of its parts.
+    Returned(Box<ReturnedWrite>),
+    /// Changes that bring one audience's rows to what its author's device had before a restart. The
+    /// last such write lists what they cover, which can then not come back in any other way.
+    Restated(Vec<CoveredWrites>),
 }
 
 impl WriteKind {
@@ -118,10 +138,13 @@ impl WriteKind {
 /// One transaction, or a step in publishing a checkpoint.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
+    /// The rules by which its parts are read. It is signed, so no relay can make two readers judge
+    /// one write by different rules. It is no newer than the store's format at its position.
+    pub format: StoreFormat,
     /// What it is for.
     pub kind: WriteKind,
     /// Higher than that of its device's earlier writes, however often either is signed: see
-    /// [`SequenceProof`]. It counts only if the write [has changes](Self::has_changes).
+    /// [`SequenceProof`]. It counts only if the write [has one](Self::has_sequence).
     pub write_sequence: u64,
     /// Whether the first slot is the store's, so that a relay cannot pass it off as some circle's.
     pub in_store: bool,
@@ -142,7 +165,26 @@ impl Write {
 
     /// Whether it is for the fold, and not about a checkpoint.
     pub fn has_changes(&self) -> bool {
+        self.has_sequence() || matches!(self.kind, WriteKind::Returned(_) | WriteKind::Restated(_))
+    }
+
+    /// Whether it comes from its author's outbox, so that its `write_sequence` counts.
+    pub fn has_sequence(&self) -> bool {
         matches!(self.kind, WriteKind::Changes | WriteKind::Withdrawn)
+    }
+
+    /// The write that it gives back, if that is what it does.
+    pub fn returned(&self) -> Option<&ReturnedWrite> {
+        if let WriteKind::Returned(write) = &self.kind {
+            Some(write)
+        } else {
+            None
+        }
+    }
+
+    /// Whether it loses for everyone, whatever its changes are.
+    pub fn is_withdrawn(&self) -> bool {
+        self.kind == WriteKind::Withdrawn || self.returned().is_some_and(|it| it.withdrawn)
     }
 
     /// The manifest, if it is one.
@@ -180,11 +222,13 @@ impl Write {
             })
         };
         let holds = (1..=limits::PARTS).contains(&self.slots.len())
+            && self.format >= StoreFormat::FIRST
             && self.write_sequence <= replay::HIGHEST
             && self.slots.iter().enumerate().all(in_place)
+            && self.parts().all(Part::has_few_tags)
             && self.parts().is_sorted_by(|a, b| a.audience < b.audience);
         require(
-            holds && (self.has_changes() || !self.is_spanning()),
+            holds && (self.has_sequence() || self.returned().is_some() || !self.is_spanning()),
             Denial::Invalid,
         )?;
         self.manifest().map_or(Ok(()), Manifest::check_shape)
@@ -290,6 +334,26 @@ impl Entry {
         }
     }
 
+    /// The device that it counts as made by: its author, unless it gives back another's entry.
+    pub fn actor(&self) -> DeviceId {
+        match &self.body {
+            Body::Write(write) => write.returned().map_or(self.author, |it| it.author),
+            Body::Roster(change) => change.actor(self.author),
+        }
+    }
+
+    /// Its id, or that of the entry that it gives back.
+    pub fn first_id(&self) -> WriteId {
+        let returned = self.write().and_then(Write::returned);
+        returned.map_or(self.first_stamp().id, |it| it.proof.id)
+    }
+
+    /// Its stamp, or that of the roster change that it gives back.
+    pub(crate) fn first_stamp(&self) -> Stamp {
+        let returned = self.roster().and_then(|it| it.returned.as_ref());
+        returned.map_or(self.stamp, |first| first.stamp)
+    }
+
     /// For a write with changes: the proof that its author gave it this sequence number.
     pub fn prove_sequence(&self, store: StoreId) -> Option<SequenceProof> {
         self.signed(store).1
@@ -328,7 +392,7 @@ impl Entry {
                 let parts: Vec<_> = write.slots.iter().map(PartSlot::hash).collect();
                 let rest = digest(
                     "rest of a write",
-                    &(stamp, &write.kind, write.in_store, parts),
+                    &(stamp, write.format, &write.kind, write.in_store, parts),
                 );
                 let proof = SequenceProof {
                     id: stamp.id,
@@ -338,13 +402,10 @@ impl Entry {
                 };
                 (
                     proof.signed_digest(store, author),
-                    write.has_changes().then_some(proof),
+                    write.has_sequence().then_some(proof),
                 )
             }
-            Body::Roster(change) => (
-                digest("roster change", &((store, author, stamp), change)),
-                None,
-            ),
+            Body::Roster(change) => (change.signed_digest(store, author, stamp), None),
         }
     }
 }
@@ -380,7 +441,8 @@ impl VerifiedEntry {
     /// Opens one of its parts. With the key that the roster commits to, `None` means that the
     /// author sealed garbage.
     pub fn open(&self, part: &Part, key: &AudienceKey) -> Option<Vec<u8>> {
-        key.open_part((self.author, self.stamp.id), &part.sealed)
+        let opened = key.open_part((self.author, self.stamp.id), &part.sealed)?;
+        self.write()?.format.unpad(opened)
     }
 
     /// Checks a join's proof ahead of time, where that can be done on many cores. The rosters check
@@ -405,7 +467,8 @@ impl VerifiedEntry {
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
-            | StoreChange::Retract(_) => return false,
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_) => return false,
         };
         self.voucher.as_deref() == Some(code) || code.signed(message, *proof)
     }

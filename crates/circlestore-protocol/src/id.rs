@@ -18,7 +18,8 @@ macro_rules! id {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&HEXLOWER.encode(&self.0))
+                let mut digits = [0; 2 * size_of::<Self>()];
+                f.pad(HEXLOWER.encode_mut_str(&self.0, &mut digits))
             }
         }
 
@@ -60,6 +61,10 @@ id!(
 id!(
     /// One write or roster change among those of its device. It is random, and survives re-sealing.
     WriteId, 8
+);
+id!(
+    /// Public keys, by a hash that is long enough to vouch for them.
+    Fingerprint, 16
 );
 id!(
     /// A BLAKE3 hash.

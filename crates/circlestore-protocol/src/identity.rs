@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    DeviceId, Hash, Signature, StoreId,
+    DeviceId, Fingerprint, Hash, Signature, StoreId,
     codec::{digest, prefix},
     signature::Claim,
 };
@@ -28,6 +28,11 @@ impl PublicKeys {
     /// for them.
     pub fn id(&self) -> DeviceId {
         DeviceId(prefix(digest("device id", self)))
+    }
+
+    /// What stands for these keys where they must be told from any others.
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint(prefix(digest("fingerprint", self)))
     }
 
     /// The id of the store that these keys would found.

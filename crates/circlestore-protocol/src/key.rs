@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
-    Audience, DeviceId, Epoch, Hash, Identity, PublicKeys, WriteId,
+    Audience, DeviceId, Epoch, Hash, Identity, PublicKeys, StoreFormat, WriteId,
     codec::{digest, encode},
     identity::Kem,
+    padding::unpad_name,
 };
 
 type WrapAead = hpke::aead::ChaCha20Poly1305;
@@ -35,7 +36,7 @@ pub enum SealPurpose {
 ///
 /// The nonce is random, never counted, since a device restored from a backup would count the same
 /// again.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
     /// The nonce.
     pub nonce: [u8; 12],
@@ -137,6 +138,21 @@ impl AudienceKey {
             .ok()
     }
 
+    /// Seals the name of a user or a circle, as a store of this format does.
+    pub fn seal_name(&self, format: StoreFormat, name: &str, rng: &mut impl CryptoRng) -> Sealed {
+        self.seal(SealPurpose::Name, &format.pad_name(name), rng)
+    }
+
+    /// Opens a name or a schema.
+    pub fn open_text(&self, purpose: SealPurpose, sealed: &Sealed) -> Option<String> {
+        let opened = self.open(purpose, sealed)?;
+        String::from_utf8(match purpose {
+            SealPurpose::Name => unpad_name(opened),
+            SealPurpose::Schema | SealPurpose::BackChain | SealPurpose::Chunk => opened,
+        })
+        .ok()
+    }
+
     /// Seals the body of one write's part, under a subkey for that write alone.
     ///
     /// It sends no nonce. AES-GCM-SIV derives its keystream from the body, so sealing a write
@@ -183,6 +199,12 @@ impl AudienceKey {
             recipient: recipient.id(),
             bytes: bytes.unwrap_or_default().into(),
         }
+    }
+
+    /// A hash that nobody without the key can make or reverse.
+    pub(crate) fn short_hash(&self, value: &impl Serialize) -> u32 {
+        let hash = blake3::keyed_hash(&self.0, &encode(&("tag", value)));
+        u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 
     fn cipher<C: KeyInit>(&self, purpose: &impl Serialize) -> C {

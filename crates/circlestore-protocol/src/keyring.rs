@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Audience, AudienceKey, Epoch, EpochRecord, Identity, Rosters, SealPurpose, Sealed, Wrap,
+    Audience, AudienceKey, CryptoRng, Epoch, EpochRecord, Epochs, Identity, KeyLink, Rosters,
+    SealPurpose, Sealed, Wrap, limits,
 };
 
 /// Keys that have passed their commitments.
@@ -16,18 +17,63 @@ impl Keyring {
         self.0.get(&(audience, epoch))
     }
 
+    /// The audience's latest key that is here.
+    pub fn latest(&self, audience: Audience) -> Option<(Epoch, &AudienceKey)> {
+        self.latest_first(audience).next()
+    }
+
     /// The audience's keys that no later one here leads back to, latest first. Among honest members
     /// there is one.
     pub fn loose_ends(&self, audience: Audience, rosters: &Rosters) -> Vec<(Epoch, &AudienceKey)> {
+        (rosters.epochs(audience)).map_or(Vec::new(), |epochs| self.loose_ends_in(audience, epochs))
+    }
+
+    /// The links that join up the back chain of these epochs, as far as this keyring can.
+    pub(crate) fn mend(
+        &self,
+        audience: Audience,
+        epochs: &Epochs,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<KeyLink> {
+        let link = |(earlier, key): (Epoch, &AudienceKey)| {
+            let mut later = self
+                .0
+                .range((audience, earlier)..=(audience, Epoch(u32::MAX)))
+                .skip(1);
+            let ((_, later), sealing) = later.find(|((_, epoch), _)| {
+                let record = epochs.get(*epoch);
+                record.is_some_and(|it| it.back.len() < limits::BACK_LINKS)
+            })?;
+            Some(KeyLink {
+                later: *later,
+                earlier,
+                sealed: sealing.seal(SealPurpose::BackChain, key.as_bytes(), rng),
+            })
+        };
+        let ends = self.loose_ends_in(audience, epochs).into_iter();
+        let mut links: Vec<_> = ends.filter_map(link).collect();
+        links.dedup_by_key(|link| link.later);
+        links
+    }
+
+    /// Drops the keys of the epochs that an audience's roster has forgotten, and returns which.
+    pub fn forget_old(&mut self, audience: Audience, epochs: &Epochs) -> Vec<Epoch> {
+        let held = self.latest_first(audience).map(|(epoch, _)| epoch);
+        let old: Vec<_> = held.filter(|epoch| epochs.has_forgotten(*epoch)).collect();
+        for epoch in &old {
+            self.0.remove(&(audience, *epoch));
+        }
+        old
+    }
+
+    fn loose_ends_in(&self, audience: Audience, epochs: &Epochs) -> Vec<(Epoch, &AudienceKey)> {
         let (mut ends, mut reached) = (Vec::new(), BTreeSet::new());
-        for (epoch, key) in self.latest_first(audience) {
+        let is_remembered = |(epoch, _): &(Epoch, _)| epochs.get(*epoch).is_some();
+        for (epoch, key) in self.latest_first(audience).filter(is_remembered) {
             if !reached.contains(&epoch) {
                 ends.push((epoch, key));
             }
-            let links = rosters
-                .epochs(audience)
-                .and_then(|it| it.get(epoch))
-                .into_iter();
+            let links = epochs.get(epoch).into_iter();
             let links = links.flat_map(|record| earlier_keys(record, key));
             let true_links =
                 links.filter(|(earlier, found)| self.get(audience, *earlier) == Some(found));
@@ -93,7 +139,7 @@ impl Keyring {
         purpose: SealPurpose,
         sealed: &Sealed,
     ) -> Option<String> {
-        String::from_utf8(self.get(audience, epoch)?.open(purpose, sealed)?).ok()
+        self.get(audience, epoch)?.open_text(purpose, sealed)
     }
 }
 

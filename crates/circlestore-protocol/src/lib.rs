@@ -43,6 +43,7 @@ mod cores;
 mod denial;
 mod entry;
 mod flow;
+mod guard;
 mod id;
 mod identity;
 mod key;
@@ -50,11 +51,20 @@ mod keyring;
 pub mod limits;
 pub mod message;
 mod migration;
+mod other_copies;
+mod padding;
+mod pass;
 mod replay;
+#[deny(clippy::wildcard_enum_match_arm)]
+mod restart;
+#[deny(clippy::wildcard_enum_match_arm)]
+mod returning;
 #[deny(clippy::wildcard_enum_match_arm)]
 mod roster;
 mod short_forms;
 mod signature;
+mod snapshot;
+mod versions;
 
 pub use chain::{Chain, Head};
 pub use change::{
@@ -69,12 +79,21 @@ pub use cores::{map_batches_on_a_few_cores, map_on_all_cores};
 pub use denial::{Denial, Rejection};
 pub use entry::{Body, Entry, Part, PartSlot, Stamp, Submission, VerifiedEntry, Write, WriteKind};
 pub use flow::FlowReceiver;
+pub use guard::{Guard, StoreGuard, Subject, Summary, Tag};
 pub use id::*;
 pub use identity::{Identity, PublicKeys};
 pub use key::{AudienceKey, SealPurpose, Sealed, Wrap};
 pub use keyring::Keyring;
 pub use migration::Migration;
+pub use other_copies::OtherCopies;
+pub use pass::{Pass, PassRecord};
 pub use rand_core::{self, CryptoRng};
-pub use replay::{AuthorSequences, SequenceNumbers, SequenceProof};
+pub use replay::{AuthorSequences, GivenBack, SequenceNumbers, SequenceProof, WritesHash};
+pub use restart::{CoveredWrites, FirstSigned, RestartStep, ReturnedWrite};
+pub use returning::LostChange;
 pub use roster::*;
 pub use signature::Signature;
+pub use snapshot::{
+    CircleClaim, KeyLink, MemberTag, SignerLink, Snapshot, SnapshotCopy, SnapshotTerms,
+};
+pub use versions::{StoreFormat, Versions};

@@ -48,3 +48,12 @@ pub const REFUSED: usize = 64;
 
 /// The most proposals that one admin may have waiting for another's consent.
 pub const PROPOSALS: usize = 16;
+
+/// The most tags in a part's summary, and in each list of its guard.
+pub const TAGS: usize = 64;
+
+/// The most devices and codes that one snapshot may have the store's roster forget.
+pub const FORGOTTEN: usize = 16_384;
+
+/// The most bytes in the roster that a snapshot states. The store's takes about 300 for a device.
+pub const SNAPSHOT_BYTES: usize = 256 << 20;

@@ -12,6 +12,9 @@
 //! seal and send before it has caught up. Its **data** cursor follows in blocks. Roster changes are
 //! never in a block, and always arrive before the block that covers their position.
 //!
+//! Where a roster has a [snapshot](crate::Snapshot), a device that is new to it, or further behind
+//! than the relay's oldest change, is sent `Snapshots` among its `Rosters`.
+//!
 //! A device that is far behind, and gives its terms in `Hello`, is sent an `Offer` just before
 //! `Welcome`. Blocks then start at the head, only to keep its rosters current, and hold no writes.
 //! It fetches the offer's chunks and its circles' share of the gap, and loads. For the rest it says
@@ -33,13 +36,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::versions::{OLDEST_VERSION, VERSION};
 use crate::{
-    Audience, CircleId, Denial, DeviceId, Entry, Hash, Offer, OfferTerms, Position, PublicKeys,
-    SequenceProof, Signature, Stamp, StoreId, Submission, Wrap, WriteId, codec::digest,
+    Audience, CircleClaim, CircleId, Denial, Entry, Hash, Offer, OfferTerms, Position, PublicKeys,
+    SequenceProof, Signature, SnapshotCopy, SnapshotTerms, Stamp, StoreId, Submission, Versions,
+    Wrap, WriteId, codec::digest,
 };
-
-/// The version of these messages.
-pub const VERSION: u32 = 5;
 
 /// A position, with the start of the relay's hash of the whole log up to it.
 ///
@@ -74,6 +76,9 @@ pub struct EntryReceipt {
 /// A device, or an unused code, says who it is and how far it has read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
+    /// The wire version of this connection, which is the newest that both ends know, and the newest
+    /// store format that the device reads.
+    pub versions: Versions,
     /// The store.
     pub store: StoreId,
     /// The URL that the device dialled. A relay refuses one that is not its own, since whoever
@@ -98,6 +103,9 @@ pub struct Hello {
     /// It ends a rest, only because the device has something to send. The relay then answers from
     /// what it has in memory, and holds its blocks back until it has answered a request.
     pub woke_to_send: bool,
+    /// The circles that list the device's user, as far as it knows. A relay may have forgotten that
+    /// they ever did, and [asks](CloseReason::NameCircles) for this if it must.
+    pub circles: Option<Vec<CircleClaim>>,
 }
 
 impl Hello {
@@ -193,21 +201,6 @@ pub enum ToRelay {
         /// About how long the probe waited for the device's own work, and not for the network.
         busy_ms: u32,
     },
-    /// Says that another device's writes have cost this one more to fold than their size shows. It
-    /// has no answer.
-    ReportFolding(FoldingReport),
-}
-
-/// What a relay cannot see for itself: that small writes have reached many rows, by cascading or by
-/// restoring them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FoldingReport {
-    /// The device that made the writes.
-    pub author: DeviceId,
-    /// Whose rows they were.
-    pub audience: Audience,
-    /// How many the fold looked at, beyond what writes of that size could have carried.
-    pub rows: u32,
 }
 
 /// Some of an audience's history.
@@ -298,6 +291,8 @@ pub enum Refusal {
     /// The user has used up a budget. Removals are still admitted, and so are revocations of
     /// devices. One of codes alone is admitted unless the budget is [`Budget::ClosingWraps`].
     OverBudget(Budget),
+    /// From version 6. It would raise the store to a format that some relay does not read yet.
+    RelaysOutdated,
 }
 
 /// What a relay counts for each user, day by day.
@@ -314,9 +309,6 @@ pub enum Budget {
     /// The wraps of the store's key that she makes necessary while writes wait, by a revocation or
     /// by a new device before the next epoch is open. This one is counted hour by hour.
     ClosingWraps,
-    /// The rows of one audience that its readers [report](FoldingReport) her writes to have
-    /// reached. This one is a rate, so it comes back little by little.
-    FoldedRows,
 }
 
 impl From<Denial> for Refusal {
@@ -344,6 +336,15 @@ pub enum CloseReason {
     Unavailable,
     /// The URL in the `Hello` is not one of this relay's.
     WrongRelay,
+    /// The device's wire version is no longer served, or the store has a format that it does not
+    /// read.
+    UpdateNeeded,
+    /// As `RolledBack`, and an admin has restarted the store. This is the id of the latest restart.
+    Restarted(WriteId),
+    /// The device has been away for so long that its next `Hello` must name its circles.
+    NameCircles,
+    /// From version 6, in place of `Unavailable`: its operator is stopping it, as for an upgrade.
+    Stopping,
 }
 
 /// From a relay to a device.
@@ -351,7 +352,7 @@ pub enum CloseReason {
 pub enum ToDevice {
     /// The first message of every version.
     Challenge {
-        /// The relay's [`VERSION`].
+        /// The newest wire version that the relay knows.
         version: u32,
         /// Random bytes to sign.
         nonce: [u8; 16],
@@ -379,6 +380,9 @@ pub enum ToDevice {
         head: Mark,
         /// The longest that the relay will stay silent, in milliseconds.
         heartbeat_ms: u32,
+        /// How long the relay keeps every write, in seconds. Devices keep what undoes a delete, and what
+        /// they could give back after a restore, for as long.
+        retention_s: u32,
     },
     /// Belongs to the next block: its writes that have a part in one of the device's circles, in
     /// order, showing those parts and the store's. Each replaces the block's copy at the same
@@ -465,4 +469,12 @@ pub enum ToDevice {
     /// Comes before `Welcome` if the operator has named an HTTP cache. It is the URL to which a
     /// [`crate::ChunkPath`] is appended.
     ChunkCache(String),
+    /// Takes the place of the `Rosters` up to each of these snapshots. The store's comes before any
+    /// change, and a circle's after the store's changes up to its position.
+    Snapshots(Vec<SnapshotCopy>),
+    /// The next bytes of a roster that is too large for one message. Its end is in the first copy
+    /// of the next `Snapshots`.
+    SnapshotBytes(Bytes),
+    /// Asks a device to sign snapshots of rosters whose admin or manager its user is. It need not.
+    SnapshotsDue(Vec<(Audience, SnapshotTerms)>),
 }

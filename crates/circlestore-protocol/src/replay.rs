@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Denial, DeviceId, Entry, Hash, Position, PublicKeys, Signature, Stamp, StoreId, WriteId,
-    codec::digest, denial::require, message::Refusal,
+    WriteKind,
+    codec::{digest, prefix},
+    denial::require,
+    message::Refusal,
 };
 
 /// The highest sequence number that a reader can store.
@@ -28,7 +31,7 @@ pub(crate) const HIGHEST: u64 = i64::MAX.cast_unsigned();
 ///
 /// ```
 /// # use circlestore_protocol::{Denial, SequenceNumbers};
-/// let first = SequenceNumbers { entry: 4, write: 2, write_count: 1 };
+/// let first = SequenceNumbers { entry: 4, write: 2, write_count: 1, ..Default::default() };
 /// let reached = SequenceNumbers::default().advance(first)?;
 /// // The same write, signed again as a later entry.
 /// assert_eq!(reached.advance(SequenceNumbers { entry: 5, ..first }), Err(Denial::OutOfOrder));
@@ -42,6 +45,23 @@ pub struct SequenceNumbers {
     pub write: u64,
     /// How many writes with changes there have been.
     pub write_count: u64,
+    /// Which of them could have applied: all but the withdrawn.
+    pub writes_hash: WritesHash,
+}
+
+/// A short hash of a list of writes. That of no writes is 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WritesHash(pub [u8; 8]);
+
+impl WritesHash {
+    /// The hash of this list, followed by another.
+    pub(crate) fn followed_by(self, next: Self) -> Self {
+        if next == Self::default() {
+            self
+        } else {
+            Self(prefix(digest("author's writes", &(self, next))))
+        }
+    }
 }
 
 impl SequenceNumbers {
@@ -49,9 +69,13 @@ impl SequenceNumbers {
     pub fn of(entry: &Entry) -> Self {
         let write = entry
             .write()
-            .filter(|write| write.has_changes())
+            .filter(|write| write.has_sequence())
             .map(|write| write.write_sequence);
+        let may_apply = entry
+            .write()
+            .is_some_and(|it| it.kind == WriteKind::Changes);
         Self {
+            writes_hash: WritesHash(if may_apply { entry.stamp.id.0 } else { [0; 8] }),
             entry: entry.stamp.number,
             write: write.unwrap_or(0),
             write_count: write.is_some().into(),
@@ -107,12 +131,68 @@ impl SequenceNumbers {
         self.write_count >= saved
     }
 
+    /// The devices whose writes an entry of this kind brings back to each of its audiences.
+    pub fn authors_given_back(kind: &WriteKind) -> Vec<(DeviceId, GivenBack)> {
+        match kind {
+            WriteKind::Returned(it) => vec![(it.author, GivenBack::of(it))],
+            WriteKind::Restated(covered) => {
+                let given =
+                    |it: &crate::CoveredWrites| GivenBack::Through(it.write_sequence, it.count);
+                covered.iter().map(|it| (it.author, given(it))).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// An author's numbers once writes of its own have come back. Fails for one that is there already.
+    pub fn take_back(self, given: GivenBack) -> Result<Self, Denial> {
+        let (write, write_count) = match given {
+            GivenBack::One(write, _) if write <= self.write => return Err(Denial::Redundant),
+            GivenBack::One(write, _) => (write, self.write_count.saturating_add(1)),
+            GivenBack::Through(write, count) => {
+                (self.write.max(write), self.write_count.max(count))
+            }
+        };
+        let hash = match given {
+            GivenBack::One(_, hash) => hash,
+            GivenBack::Through(write, _) => WritesHash(write.to_le_bytes()),
+        };
+        Ok(Self {
+            write,
+            write_count,
+            writes_hash: self.writes_hash.followed_by(hash),
+            ..self
+        })
+    }
+
     fn with(self, next: Self) -> Self {
         Self {
             entry: next.entry,
             write: self.write.max(next.write),
             write_count: self.write_count.saturating_add(next.write_count),
+            writes_hash: self.writes_hash.followed_by(next.writes_hash),
         }
+    }
+}
+
+/// The writes of one device that an entry brings back after a restart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum GivenBack {
+    /// The one with this sequence number, and what it adds to the hash of its author's writes.
+    One(u64, WritesHash),
+    /// All up to this sequence number, which are so many.
+    Through(u64, u64),
+}
+
+impl GivenBack {
+    /// What a write with this header brings back.
+    pub fn of(write: &crate::ReturnedWrite) -> Self {
+        let hash = if write.withdrawn {
+            [0; 8]
+        } else {
+            write.proof.id.0
+        };
+        Self::One(write.proof.write_sequence, WritesHash(hash))
     }
 }
 
@@ -129,6 +209,22 @@ impl AuthorSequences {
     pub fn note(&mut self, enrolment: Position, next: SequenceNumbers) {
         let reached = self.0.entry(enrolment).or_default();
         *reached = reached.with(next);
+    }
+
+    /// Those of one author.
+    pub fn of(&self, enrolment: Position) -> SequenceNumbers {
+        self.0.get(&enrolment).copied().unwrap_or_default()
+    }
+
+    /// Takes writes of an author that have come back, in an entry that has been admitted.
+    pub fn take_back(&mut self, enrolment: Position, given: GivenBack) {
+        let reached = self.0.entry(enrolment).or_default();
+        *reached = reached.take_back(given).unwrap_or(*reached);
+    }
+
+    /// Each author's.
+    pub fn iter(&self) -> impl Iterator<Item = (Position, SequenceNumbers)> {
+        self.0.iter().map(|(author, numbers)| (*author, *numbers))
     }
 
     /// A hash of them all.

@@ -7,19 +7,23 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Audience, Body, CircleId, Epoch, Head, Part, PartSlot, Position, RosterChange, Write,
-    WriteKind,
+    Audience, Body, CircleId, Epoch, Head, Part, PartSlot, Position, RosterChange, StoreFormat,
+    Summary, Tag, Write, WriteKind,
     message::{Block, Mark, PositionedEntry},
 };
 
-/// A [`Body`]. Most are changes to one audience with no guard, and for those one tag does the work
-/// of seven.
+/// A [`Body`]. Most are changes to one audience with no guard and next to nothing in their summary,
+/// and for those one byte does the work of ten.
 #[derive(Serialize, Deserialize)]
 enum Form<'a> {
     Write(Cow<'a, Write>),
     Roster(Cow<'a, RosterChange>),
+    /// This and the next two are in the first format. Its summary is empty, as is that of the next.
     ToStore(Lone),
     ToCircle(CircleId, Lone),
+    /// Its summary has one short tag.
+    RowToCircle(CircleId, [u8; 2], Lone),
+    ToEither(StoreFormat, Audience, Cow<'a, Option<Summary>>, Lone),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,38 +34,49 @@ struct Lone {
     sealed: Bytes,
 }
 
-impl Form<'_> {
-    fn short(write: &Write) -> Option<Self> {
-        let [
-            PartSlot::Shown(Part {
-                audience,
-                epoch,
-                guard: None,
-                seen,
-                sealed,
-            }),
-        ] = &write.slots[..]
-        else {
+impl<'a> Form<'a> {
+    fn short(write: &'a Write) -> Option<Self> {
+        let [PartSlot::Shown(part)] = &write.slots[..] else {
             return None;
         };
-        let lone = Lone {
+        let is_plain = write.kind == WriteKind::Changes
+            && write.in_store == (part.audience == Audience::Store)
+            && part.guard.is_none()
+            && part.other_copies.is_none();
+        let lone = is_plain.then(|| Lone {
             write_sequence: write.write_sequence,
-            epoch: *epoch,
-            seen: *seen,
-            sealed: sealed.clone(),
-        };
-        match (&write.kind, write.in_store, audience) {
-            (WriteKind::Changes, true, Audience::Store) => Some(Self::ToStore(lone)),
-            (WriteKind::Changes, false, Audience::Circle(circle)) => {
-                Some(Self::ToCircle(*circle, lone))
+            epoch: part.epoch,
+            seen: part.seen,
+            sealed: part.sealed.clone(),
+        })?;
+        let summary = part.summary.as_ref();
+        let first_keys = summary.filter(|summary| {
+            summary.keys_since == Position::START && write.format == StoreFormat::FIRST
+        });
+        Some(match (part.audience, first_keys.map(|it| &it.tags[..])) {
+            (Audience::Store, Some([])) => Self::ToStore(lone),
+            (Audience::Circle(circle), Some([])) => Self::ToCircle(circle, lone),
+            (Audience::Circle(circle), Some(&[Tag(tag)])) if tag <= u16::MAX.into() => {
+                Self::RowToCircle(circle, (tag as u16).to_le_bytes(), lone)
             }
-            _ => None,
-        }
+            (audience, _) => {
+                Self::ToEither(write.format, audience, Cow::Borrowed(&part.summary), lone)
+            }
+        })
     }
 }
 
 impl Lone {
-    fn into_body(self, audience: Audience) -> Body {
+    fn into_first_body(self, audience: Audience, tags: Vec<Tag>) -> Body {
+        let keys_since = Position::START;
+        self.into_body(
+            StoreFormat::FIRST,
+            audience,
+            Some(Summary { keys_since, tags }),
+        )
+    }
+
+    fn into_body(self, format: StoreFormat, audience: Audience, summary: Option<Summary>) -> Body {
         let Self {
             write_sequence,
             epoch,
@@ -72,10 +87,13 @@ impl Lone {
             audience,
             epoch,
             guard: None,
+            summary,
+            other_copies: None,
             seen,
             sealed,
         })];
         Body::Write(Write {
+            format,
             kind: WriteKind::Changes,
             write_sequence,
             in_store: audience == Audience::Store,
@@ -99,8 +117,15 @@ impl<'de> Deserialize<'de> for Body {
         Ok(match Form::deserialize(deserializer)? {
             Form::Write(write) => Self::Write(write.into_owned()),
             Form::Roster(change) => Self::Roster(change.into_owned().into()),
-            Form::ToStore(lone) => lone.into_body(Audience::Store),
-            Form::ToCircle(circle, lone) => lone.into_body(circle.into()),
+            Form::ToStore(lone) => lone.into_first_body(Audience::Store, Vec::new()),
+            Form::ToCircle(circle, lone) => lone.into_first_body(circle.into(), Vec::new()),
+            Form::RowToCircle(circle, tag, lone) => {
+                let tag = Tag(u16::from_le_bytes(tag).into());
+                lone.into_first_body(circle.into(), vec![tag])
+            }
+            Form::ToEither(format, audience, summary, lone) => {
+                lone.into_body(format, audience, summary.into_owned())
+            }
         })
     }
 }

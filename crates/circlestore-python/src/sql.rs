@@ -1,21 +1,31 @@
 //! A device's statements, outside a transaction.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use circlestore_bindings::Failure;
-use circlestore_uniffi::SharedDevice;
+use circlestore_uniffi::{Core, SharedDevice};
 use pyo3::prelude::*;
 
 use crate::{
+    awaiting::Call,
     failure::{call, exception},
+    queued::{QueuedTransaction, QueuedWatch, rows_call},
     transaction::SqlTransaction,
     values::{Form, read_parameters},
 };
 
-/// Runs SQL on a device, on the caller's thread.
+/// Runs SQL on a device. The methods that return a [`Call`] use its thread, and the others the caller's.
 #[pyclass(frozen)]
 pub(crate) struct Sql {
     device: SharedDevice,
+}
+
+impl Sql {
+    fn core(&self, python: Python<'_>) -> PyResult<Arc<Core>> {
+        self.device
+            .core()
+            .map_err(|failure| exception(python, failure))
+    }
 }
 
 #[pymethods]
@@ -70,7 +80,7 @@ impl Sql {
         let done = call(python, || {
             Ok(self.device.native()?.device().execute(sql, &parameters)?)
         })?;
-        form.shape(python, &done.value, done.write)
+        form.shape(python, &done.value, done.write.map(|id| id.to_string()))
     }
 
     /// Opens a transaction, which is rolled back once it has been idle for this many seconds.
@@ -89,5 +99,55 @@ impl Sql {
             }
             Ok(SqlTransaction::new(open, longest_idle))
         })
+    }
+
+    fn queue_query(
+        &self,
+        sql: String,
+        parameters: &Bound<'_, PyAny>,
+        form: Form,
+    ) -> PyResult<Call> {
+        let (core, parameters) = (self.core(parameters.py())?, read_parameters(parameters)?);
+        Ok(rows_call(form, async move {
+            core.query_values(sql, parameters).await
+        }))
+    }
+
+    fn queue_execute(
+        &self,
+        sql: String,
+        parameters: &Bound<'_, PyAny>,
+        form: Form,
+    ) -> PyResult<Call> {
+        let (core, parameters) = (self.core(parameters.py())?, read_parameters(parameters)?);
+        Ok(rows_call(form, async move {
+            core.execute_values(sql, parameters).await
+        }))
+    }
+
+    fn queue_conflicts(&self, python: Python<'_>, form: Form) -> PyResult<Call> {
+        let core = self.core(python)?;
+        Ok(rows_call(form, async move { core.conflict_values().await }))
+    }
+
+    fn queue_outbox(&self, python: Python<'_>, form: Form) -> PyResult<Call> {
+        let core = self.core(python)?;
+        Ok(rows_call(form, async move { core.outbox_values().await }))
+    }
+
+    fn queue_begin(&self, python: Python<'_>, strict: bool) -> PyResult<Call> {
+        let core = self.core(python)?;
+        Ok(Call::new(
+            async move { core.begin(strict).await },
+            QueuedTransaction::wrap,
+        ))
+    }
+
+    fn queue_watch(&self, sql: String, parameters: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let (core, parameters) = (self.core(parameters.py())?, read_parameters(parameters)?);
+        Ok(Call::new(
+            async move { core.watch_values(sql, parameters).await },
+            QueuedWatch::wrap,
+        ))
     }
 }

@@ -1,7 +1,7 @@
 //! SQL values as Python's own.
 
-use circlestore::{ResultSet, Value, WriteId};
-use circlestore_bindings::Failure;
+use circlestore::{ResultSet, Value};
+use circlestore_bindings::{Failure, Rows};
 use pyo3::{
     IntoPyObjectExt,
     prelude::*,
@@ -54,6 +54,25 @@ fn read_value(given: &Bound<'_, PyAny>) -> PyResult<Value> {
     })
 }
 
+/// A row's key, for the calls that go through UniFFI. `class` is its enum of values.
+#[pyfunction]
+pub(crate) fn for_uniffi<'py>(
+    key: &Bound<'py, PyAny>,
+    class: &Bound<'py, PyAny>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let make = |value: &Value| {
+        let variant = match value {
+            Value::Null => return class.call_method0("NULL"),
+            Value::Integer(_) => "INTEGER",
+            Value::Real(_) => "REAL",
+            Value::Text(_) => "TEXT",
+            Value::Blob(_) => "BLOB",
+        };
+        class.call_method1(variant, (to_python(key.py(), value),))
+    };
+    read_parameters(key)?.iter().map(make).collect()
+}
+
 fn to_python<'py>(python: Python<'py>, value: &Value) -> Bound<'py, PyAny> {
     match value {
         Value::Null => python.None().into_bound(python),
@@ -89,11 +108,22 @@ impl<'py> FromPyObject<'_, 'py> for Form {
 }
 
 impl Form {
+    /// The same for what the device's thread has returned.
+    pub(crate) fn shape_rows(self, python: Python<'_>, done: Rows) -> PyResult<Bound<'_, PyAny>> {
+        let result = ResultSet {
+            columns: done.columns,
+            rows: done.rows,
+            changes: done.changes,
+            last_insert_rowid: done.last_insert_rowid,
+        };
+        self.shape(python, &result, done.write)
+    }
+
     pub(crate) fn shape<'py>(
         self,
         python: Python<'py>,
         done: &ResultSet,
-        write: Option<WriteId>,
+        write: Option<String>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let values =
             |row: &Vec<Value>| -> Vec<_> { row.iter().map(|it| to_python(python, it)).collect() };
@@ -102,7 +132,6 @@ impl Form {
             Self::Rows => dicts(python, done)?.into_bound_py_any(python),
             Self::Arrays => (&done.columns, arrays()).into_bound_py_any(python),
             Self::Whole => {
-                let write = write.map(|id| id.to_string());
                 let rows = dicts(python, done)?;
                 (
                     rows,

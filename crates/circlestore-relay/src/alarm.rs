@@ -1,6 +1,6 @@
 //! Why a relay stops serving a store.
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Position, StoreFormat};
 
 use crate::engine::EngineError;
 
@@ -21,6 +21,9 @@ pub enum Alarm {
         /// Where the engine says that it ends.
         head: Position,
     },
+    /// A newer relay has let the store be raised to a format that this one cannot judge.
+    #[error("the store has format {0}, which is newer than this relay; upgrade the relay")]
+    NewerFormat(StoreFormat),
     /// The engine itself found damage.
     #[error(transparent)]
     Engine(EngineError),

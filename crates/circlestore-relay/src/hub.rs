@@ -24,8 +24,8 @@ const READY_WITHIN: Duration = Duration::from_secs(2);
 /// The core of a relay. It reaches the world only through its [`Engine`], its [`Host`] and the
 /// connections that it is given, and never depends on the order of a hash table.
 pub struct Hub {
-    pub(crate) site: Arc<RelayContext>,
-    pub(crate) stores: Arc<OpenStores>,
+    context: Arc<RelayContext>,
+    stores: Arc<OpenStores>,
 }
 
 impl Hub {
@@ -37,9 +37,9 @@ impl Hub {
         limits: Limits,
         creation: Creation,
     ) -> Arc<Self> {
-        let site = Arc::new(RelayContext::new(engine, router, host.clone(), limits));
-        let stores = Arc::new(OpenStores::new(site.clone(), creation));
-        let hub = Arc::new(Self { site, stores });
+        let context = Arc::new(RelayContext::new(engine, router, host.clone(), limits));
+        let stores = Arc::new(OpenStores::new(context.clone(), creation));
+        let hub = Arc::new(Self { context, stores });
         host.spawn(Box::pin(close_idle_stores(
             Arc::downgrade(&hub.stores),
             host.clone(),
@@ -47,9 +47,17 @@ impl Hub {
         host.spawn(Box::pin(trim_stores(
             Arc::downgrade(&hub.stores),
             host.clone(),
-            hub.site.limits.trim_round(),
+            hub.context.limits().trim_round(),
         )));
         hub
+    }
+
+    pub(crate) fn context(&self) -> &Arc<RelayContext> {
+        &self.context
+    }
+
+    pub(crate) fn stores(&self) -> &Arc<OpenStores> {
+        &self.stores
     }
 
     /// Serves one connection, given as its binary messages, until either side ends it. Then it
@@ -79,7 +87,7 @@ impl Hub {
         incoming: impl Stream<Item = Bytes> + Unpin,
         line: Arc<dyn Line>,
     ) {
-        let _counted = Counted::new(&self.site.metrics.connections);
+        let _counted = Counted::new(&self.context.metrics().connections);
         session::serve(&self.stores, caller, is_own_url, incoming, line).await;
     }
 
@@ -92,30 +100,30 @@ impl Hub {
     /// Whether it is not draining, and its engine answers.
     pub async fn is_ready(&self) -> bool {
         let head = self
-            .site
-            .host
-            .within(READY_WITHIN, self.site.engine.head(StoreId::default()));
-        !self.site.is_draining() && matches!(head.await, Some(Ok(_)))
+            .context
+            .host()
+            .within(READY_WITHIN, self.context.engine().head(StoreId::default()));
+        !self.context.is_draining() && matches!(head.await, Some(Ok(_)))
     }
 
     /// The stores that it has stopped, and why.
     pub fn alarms(&self) -> BTreeMap<StoreId, Alarm> {
-        self.site.alarms()
+        self.context.alarms()
     }
 
     /// Its metrics, in the OpenMetrics text format that Prometheus reads.
     pub fn metrics(&self) -> String {
-        self.site.metrics.render()
+        self.context.metrics().render()
     }
 
     /// Adds a metric of an engine or a router, whose name gets the prefix `circlestore_`.
     pub fn register_metric(&self, name: &str, help: &str, metric: impl Metric) {
-        self.site.metrics.register(name, help, metric);
+        self.context.metrics().register(name, help, metric);
     }
 
     /// Has every session answer the requests that it has taken, and send its device elsewhere.
     pub fn drain(&self) {
-        self.site.start_draining();
+        self.context.start_draining();
         self.stores.dismiss();
     }
 }

@@ -1,6 +1,7 @@
 //! What a relay counts. Only the metric of throttled users names a store or a user, and none names
 //! a circle or a device.
 
+use circlestore_protocol::{StoreFormat, Versions};
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -36,6 +37,7 @@ pub(crate) struct Metrics {
     pub direct_blocks: Counter,
     pub early_blocks: Counter,
     pub sessions_behind: Gauge,
+    pub catch_up_bytes_per_second: Gauge,
     pub advised_loads: Counter,
     pub queueing_seconds: Histogram,
     pub offers: Counter,
@@ -53,6 +55,7 @@ pub(crate) struct Metrics {
     pub batch_entries: Histogram,
     refused: ByReason,
     close_reasons: ByReason,
+    greetings: Family<[(&'static str, u32); 2], Counter>,
 }
 
 impl Metrics {
@@ -128,6 +131,11 @@ impl Metrics {
                 "early_blocks",
                 "Blocks sent to a circle's readers ahead of the round",
             ),
+            catch_up_bytes_per_second: new(
+                r,
+                "catch_up_bytes_per_second",
+                "The most that is sent, in all, to devices that are catching up",
+            ),
             sessions_behind: new(
                 r,
                 "sessions_behind",
@@ -179,6 +187,11 @@ impl Metrics {
                 "Rounds in which a store could not be trimmed",
             ),
             close_reasons: new(r, "close_reasons", "Sessions that this relay ended"),
+            greetings: new(
+                r,
+                "greetings",
+                "Connections, by their wire version and the newest store format that the device reads",
+            ),
             append_seconds: register(
                 r,
                 "append_seconds",
@@ -214,6 +227,14 @@ impl Metrics {
         self.close_reasons
             .get_or_create(&[("reason", format!("{close_reason:?}"))])
             .inc();
+    }
+
+    /// A device chooses its own labels, so all the formats that this relay does not know share one.
+    pub fn count_greeting(&self, versions: Versions) {
+        let known = StoreFormat::FIRST.0..=StoreFormat::NEWEST.0 + 1;
+        let format = versions.store.0.clamp(*known.start(), *known.end());
+        let labels = [("wire", versions.wire), ("store_format", format)];
+        self.greetings.get_or_create(&labels).inc();
     }
 
     pub fn register(&self, name: &str, help: &str, metric: impl Metric) {

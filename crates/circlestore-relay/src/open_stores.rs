@@ -25,18 +25,26 @@ struct StoreSlot {
 }
 
 pub(crate) struct OpenStores {
-    pub site: Arc<RelayContext>,
-    pub creation: Creation,
+    context: Arc<RelayContext>,
+    creation: Creation,
     slots: Mutex<BTreeMap<StoreId, Arc<StoreSlot>>>,
 }
 
 impl OpenStores {
-    pub(crate) fn new(site: Arc<RelayContext>, creation: Creation) -> Self {
+    pub(crate) fn new(context: Arc<RelayContext>, creation: Creation) -> Self {
         Self {
-            site,
+            context,
             creation,
             slots: Mutex::default(),
         }
+    }
+
+    pub fn context(&self) -> &Arc<RelayContext> {
+        &self.context
+    }
+
+    pub fn creation(&self) -> &Creation {
+        &self.creation
     }
 
     /// Sends every store's devices away.
@@ -50,11 +58,12 @@ impl OpenStores {
 
     /// A store that has a log. Asking for any other takes no memory.
     pub(crate) async fn find(&self, id: StoreId) -> Result<Option<Arc<Store>>, Unserved> {
-        if !self.site.router.is_in_touch(id) {
+        if !self.context.router().is_in_touch(id) {
             return Err(Unserved::Closed);
         }
         let is_open = self.slots.lock().contains_key(&id);
-        let is_empty = async || Ok::<_, Unserved>(self.site.engine.head(id).await?.position.0 == 0);
+        let is_empty =
+            async || Ok::<_, Unserved>(self.context.engine().head(id).await?.position.0 == 0);
         if !is_open && is_empty().await? && !self.has_left_traces(id).await? {
             return Ok(None);
         }
@@ -70,23 +79,23 @@ impl OpenStores {
 
     /// Whether a store whose log is empty once had one. Opening it then raises the alarm.
     async fn has_left_traces(&self, id: StoreId) -> Result<bool, EngineError> {
-        match self.site.engine.snapshot(id).await {
+        match self.context.engine().snapshot(id).await {
             Err(EngineError::Corrupt(_)) => Ok(true),
             snapshot => Ok(snapshot?.is_some()),
         }
     }
 
     pub(crate) async fn open(&self, id: StoreId) -> Result<Arc<Store>, Unserved> {
-        if let Some(alarm) = self.site.alarm_of(id) {
+        if let Some(alarm) = self.context.alarm_of(id) {
             return Err(alarm.into());
         }
         let slot = self.slot(id)?;
         let opened = slot
             .store
-            .get_or_try_init(|| Store::open(self.site.clone(), id))
+            .get_or_try_init(|| Store::open(self.context.clone(), id))
             .await;
         if let Err(Unserved::Stopped(alarm)) = &opened {
-            self.site.raise(id, alarm);
+            self.context.raise(id, alarm);
         }
         opened.cloned()
     }
@@ -94,12 +103,12 @@ impl OpenStores {
     fn slot(&self, id: StoreId) -> Result<Arc<StoreSlot>, Unserved> {
         let mut slots = self.slots.lock();
         let is_full = |slots: &BTreeMap<_, _>| {
-            slots.len() >= self.site.limits.open_stores && !slots.contains_key(&id)
+            slots.len() >= self.context.limits().open_stores && !slots.contains_key(&id)
         };
         if is_full(&slots) {
             slots.retain(|_, slot| is_in_use(slot));
         }
-        if is_full(&slots) || self.site.is_draining() {
+        if is_full(&slots) || self.context.is_draining() {
             return Err(Unserved::Closed);
         }
         let slot = slots.entry(id).or_default();

@@ -43,7 +43,8 @@ const MESSAGES_BURST: Duration = Duration::from_secs(4);
 /// With the default rate, four devices can each load a store of two million rows.
 const DOWNLOADS_BURST: Duration = Duration::from_secs(16);
 const UNSAVED_BURST: Duration = Duration::from_secs(2);
-const SAVED_BURST: Duration = Duration::from_secs(8);
+/// With the default rate, a supervisor can add 20 users to each of 2,000 circles without a pause.
+const SAVED_BURST: Duration = Duration::from_secs(10);
 /// While others write, a user spends what she has saved up on openings at so many times her
 /// sustained rate.
 const OPENING_SHARES: u32 = 4;
@@ -298,21 +299,21 @@ impl UserRates {
         &self,
         rate: &UserRate,
         work: Work,
-        site: &RelayContext,
+        context: &RelayContext,
         store: StoreId,
     ) {
         let _first_in_line = rate.line.lock().await;
         let mut is_reported = false;
         loop {
-            let now = site.host.now();
+            let now = context.host().now();
             let is_contended = rate.user.is_some_and(|user| self.is_contended(user, now));
             let Err((wait, limit)) = rate.buckets.lock().admit_work(work, is_contended, now) else {
                 return;
             };
             if !std::mem::replace(&mut is_reported, true) {
-                rate.report(limit, site, store);
+                rate.report(limit, context, store);
             }
-            site.host.sleep(wait.min(RECHECK)).await;
+            context.host().sleep(wait.min(RECHECK)).await;
         }
     }
 
@@ -359,8 +360,8 @@ impl UserRate {
     }
 
     /// Charges for a message of any kind, and waits until it may be served.
-    pub async fn pace_message(&self, bytes: usize, site: &RelayContext, store: StoreId) {
-        let (limits, now) = (&site.limits, site.host.now());
+    pub async fn pace_message(&self, bytes: usize, context: &RelayContext, store: StoreId) {
+        let (limits, now) = (&context.limits(), context.host().now());
         let cost = time_at(1, limits.user_messages_per_second)
             .max(time_at(bytes, limits.user_bytes_per_second));
         let wait = {
@@ -369,26 +370,26 @@ impl UserRate {
             messages.level(now).saturating_sub(MESSAGES_BURST)
         };
         if !wait.is_zero() {
-            self.report(Limit::Messages, site, store);
-            site.host.sleep(wait).await;
+            self.report(Limit::Messages, context, store);
+            context.host().sleep(wait).await;
         }
     }
 
     /// Charges for a page that was read from the log for her, and returns how long the next must
     /// wait.
-    pub fn charge_read(&self, bytes: usize, site: &RelayContext, store: StoreId) -> Duration {
-        let now = site.host.now();
+    pub fn charge_read(&self, bytes: usize, context: &RelayContext, store: StoreId) -> Duration {
+        let now = context.host().now();
         let wait = {
             let reads = &mut self.buckets.lock().reads;
             reads.fill(
-                time_at(bytes, site.limits.user_bytes_per_second),
+                time_at(bytes, context.limits().user_bytes_per_second),
                 Duration::MAX,
                 now,
             );
             reads.level(now).saturating_sub(MESSAGES_BURST)
         };
         if !wait.is_zero() {
-            self.report(Limit::Reads, site, store);
+            self.report(Limit::Reads, context, store);
         }
         wait
     }
@@ -403,11 +404,12 @@ impl UserRate {
         self.buckets.lock().downloads.fill(cost, Duration::MAX, now);
     }
 
-    pub fn report(&self, limit: Limit, site: &RelayContext, store: StoreId) {
-        site.metrics.throttled.inc();
-        site.metrics
+    pub fn report(&self, limit: Limit, context: &RelayContext, store: StoreId) {
+        context.metrics().throttled.inc();
+        context
+            .metrics()
             .throttled_users
-            .report(store, self.user, limit, site.host.now());
+            .report(store, self.user, limit, context.host().now());
     }
 }
 

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use circlestore_protocol::{
-    DeviceId, Position, PublicKeys, StoreId, Submission,
-    message::{EntryReceipt, FoldingReport, Refusal},
+    DeviceId, Position, PublicKeys, StoreId, Submission, Versions,
+    message::{EntryReceipt, Refusal},
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -28,8 +28,6 @@ pub enum Request {
     },
     /// Let this device open the store's closed epoch.
     AskReservation(DeviceId),
-    /// Count what this device says that another's writes have cost it.
-    ReportFolding(DeviceId, FoldingReport),
 }
 
 /// Whether what an entry relies on is safe from trimming: a manifest's
@@ -69,8 +67,6 @@ pub enum SequencerAnswer {
         /// 0 if the reservation is the device's. Otherwise when to ask again, in milliseconds.
         retry_ms: u32,
     },
-    /// Answers [`Request::ReportFolding`]. The device is told nothing.
-    Noted,
 }
 
 /// An answer to come. If its sender is dropped, nobody knows whether the entry was saved: the
@@ -94,6 +90,12 @@ pub trait Router: Send + Sync + 'static {
     /// are sent away.
     fn is_in_touch(&self, _store: StoreId) -> bool {
         true
+    }
+
+    /// The newest wire version that this relay speaks, and the newest store format that every relay
+    /// reads.
+    fn versions(&self) -> Versions {
+        Versions::NEWEST
     }
 }
 

@@ -33,25 +33,27 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub async fn open(site: Arc<RelayContext>, id: StoreId) -> Result<Arc<Self>, Unserved> {
-        let follower = LogFollower::open(site.clone(), id).await?;
+    pub async fn open(context: Arc<RelayContext>, id: StoreId) -> Result<Arc<Self>, Unserved> {
+        let follower = LogFollower::open(context.clone(), id).await?;
         let log = follower.log().clone();
         let (following, upkeep) = abortable(join3(
             follower.run(),
             log.clone().serve_shared_reads(),
             log.clone().heed_router(),
         ));
-        site.host.spawn(following.map(drop).boxed());
+        context.host().spawn(following.map(drop).boxed());
         let fan_out = Arc::new(FanOut::new(log.clone()));
-        let rounds = (0..site.host.session_threads()).map(|thread| {
+        let rounds = (0..context.host().session_threads()).map(|thread| {
             let (running, task) = abortable(fan_out.clone().run(thread));
-            site.host.spawn_among_sessions(running.map(drop).boxed());
+            context
+                .host()
+                .spawn_among_sessions(running.map(drop).boxed());
             task
         });
         let tasks = rounds.chain([upkeep]).collect();
         let local = Arc::new(Local::start(log.clone()));
-        let sequencer = site.router.route(id, local.clone());
-        let _counted = Counted::new(&site.metrics.open_stores);
+        let sequencer = context.router().route(id, local.clone());
+        let _counted = Counted::new(&context.metrics().open_stores);
         Ok(Arc::new(Self {
             log,
             fan_out,

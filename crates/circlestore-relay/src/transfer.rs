@@ -213,7 +213,7 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// Every device's first entry is a change to the store's roster, and those are never trimmed.
+    /// Every device's first entry is a change to the store's roster, and is kept until it is revoked.
     async fn receipts(&self, trimmed: Position) -> Result<(), TransferError> {
         let mut rest = LogRange {
             stream: RecordStream::Roster(Audience::Store),

@@ -98,7 +98,7 @@ fn definition(table: &str, name: &str, key: &str, status: &str) -> String {
     )
 }
 
-fn changes(table: &str, key: &str) -> [(&'static str, String); 4] {
+fn changes(table: &str, key: &str) -> Vec<(&'static str, String)> {
     let rebuild = |status: &str, value: &str| {
         definition(table, "fresh", key, status)
             + &format!(
@@ -106,7 +106,9 @@ fn changes(table: &str, key: &str) -> [(&'static str, String); 4] {
                  DROP TABLE {table}; ALTER TABLE fresh RENAME TO {table}"
             )
     };
-    [
+    let join = "UPDATE visit SET status = (SELECT b.body FROM visit AS b WHERE b.id = visit.id)";
+    let joins = (table == "visit").then(|| ("a subquery for every row", join.to_owned()));
+    let changes = [
         ("drop a column", format!("ALTER TABLE {table} DROP status")),
         (
             "rebuild, no value changed",
@@ -120,7 +122,8 @@ fn changes(table: &str, key: &str) -> [(&'static str, String); 4] {
             "rebuild, every row changed",
             rebuild("status TEXT", "upper(status) || '.'"),
         ),
-    ]
+    ];
+    changes.into_iter().chain(joins).collect()
 }
 
 /// A circle has a thousand rows.

@@ -65,11 +65,19 @@ const LIMITS: [(Limit, i32); 13] = [
     (Limit::SQLITE_LIMIT_TRIGGER_STEPS, 65_000),
 ];
 
-/// How the compile options start that change SQLite's syntax or results, and that no connection can
-/// switch off.
-const REFUSED_OPTIONS: [&str; 9] = [
+/// How the compile options start that change SQLite's syntax, its results or the steps that a statement
+/// takes, and that no connection can switch off.
+const REFUSED_OPTIONS: [&str; 17] = [
     "ALLOW_ROWID_IN_VIEW",
     "CASE_SENSITIVE_LIKE",
+    "DEBUG",
+    "ENABLE_COLUMN_USED_MASK",
+    "ENABLE_COSTMULT",
+    "ENABLE_CURSOR_HINTS",
+    "ENABLE_EXPLAIN_COMMENTS",
+    "ENABLE_NULL_TRIM",
+    "ENABLE_SORTER_REFERENCES",
+    "ENABLE_STMT_SCANSTATUS",
     "ENABLE_HIDDEN_COLUMNS",
     "ENABLE_ICU",
     "ENABLE_ORDERED_SET_AGGREGATES",
@@ -79,10 +87,9 @@ const REFUSED_OPTIONS: [&str; 9] = [
     "SUBSTR_COMPATIBILITY",
 ];
 /// These leave out parts of the C interface, and no SQL.
-const HARMLESS_OMISSIONS: [&str; 5] = [
+const HARMLESS_OMISSIONS: [&str; 4] = [
     "OMIT_DEPRECATED",
     "OMIT_LOAD_EXTENSION",
-    "OMIT_PROGRESS_CALLBACK",
     "OMIT_SHARED_CACHE",
     "OMIT_UTF16",
 ];

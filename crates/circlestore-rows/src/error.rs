@@ -16,9 +16,9 @@ pub enum Error {
     /// verdicts.
     #[error(transparent)]
     Rule(#[from] LossDetail),
-    /// The write changes a primary key or a referenced column.
+    /// The write changes an audience, a hidden key, a key that circles may reference, or another referenced column.
     #[error(
-        "{table}.{column} is part of a key or is referenced, so it cannot change; \
+        "{table}.{column} cannot change, since rows on other devices may depend on it; \
          insert a row under a new key and delete the old one"
     )]
     KeyIsImmutable {
@@ -103,6 +103,10 @@ pub enum Error {
     /// There is no write in progress, perhaps because `OR ROLLBACK` or `RAISE(ROLLBACK)` ended it.
     #[error("the transaction has been rolled back; start a new one")]
     RolledBack,
+    /// A migration has been stopped for its cost, which has rolled the transaction back. When the same
+    /// [`Rows`](crate::Rows) gets to it again, it loses at once.
+    #[error("a migration was too much work, and has been stopped; read the log again")]
+    MigrationAbandoned,
     /// The schema to install breaks a rule.
     #[error(transparent)]
     Schema(#[from] SchemaErrors),
@@ -182,7 +186,7 @@ impl Error {
             Self::BadLocal(crate::BadLocal::Syntax(_)) => "InvalidSql",
             Self::BadLocal(_) => "BadLocalSchema",
             Self::UnknownTable(_) => "UnknownTable",
-            Self::RolledBack => "RolledBack",
+            Self::RolledBack | Self::MigrationAbandoned => "RolledBack",
             Self::Schema(errors) => errors.name(),
             Self::UpdateNeeded { .. } => "UpdateNeeded",
             Self::BadCheckpoint(_) => "BadCheckpoint",

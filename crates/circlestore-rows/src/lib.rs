@@ -38,6 +38,7 @@ mod sum;
 mod value;
 mod verdict;
 
+pub use capture::Restater;
 pub use capture::{
     ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LogDescriber,
     LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
@@ -54,8 +55,9 @@ pub use part::{
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;
 pub use state::conflicts::NewConflicts;
+pub use state::former_state::FormerState;
 pub use state::lost::Losses;
 pub use state::originals::Originals;
-pub use state::sequences::Sequences;
+pub use state::sequences::{MadeAt, Sequences};
 pub use value::Value;
 pub use verdict::{Loss, LossDetail, Verdicts};

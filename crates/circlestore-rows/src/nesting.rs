@@ -53,7 +53,7 @@ pub(crate) fn screen(sql: &str) -> Result<()> {
 
 /// Whether every statement of a script is within [`DEPTH`].
 pub(crate) fn is_shallow(sql: &str) -> bool {
-    sql.len() <= SURELY_SHALLOW_BYTES || depth(tokens(sql.as_bytes()), Level::total) <= DEPTH
+    sql.len() <= SURELY_SHALLOW_BYTES || depth(tokens(sql.as_bytes()), NestingLevel::total) <= DEPTH
 }
 
 /// The depth of a query or an expression without its subqueries, for a caller that follows those
@@ -86,19 +86,19 @@ fn tokens(mut rest: &[u8]) -> impl Iterator<Item = TokenType> {
 
 /// The depth of the deepest statement among these tokens. It gives up on parentheses that no build
 /// accepts.
-fn depth(tokens: impl Iterator<Item = TokenType>, measure: fn(Level) -> usize) -> usize {
+fn depth(tokens: impl Iterator<Item = TokenType>, measure: fn(NestingLevel) -> usize) -> usize {
     const MOST_LEVELS: usize = 2500;
-    let (mut around, mut level) = (Vec::new(), Level::default());
+    let (mut around, mut level) = (Vec::new(), NestingLevel::default());
     let (mut deepest, mut previous) = (0, TK_SEMI);
     for token in tokens.chain([TK_SEMI]) {
         match token {
             TK_LP | TK_CASE if around.len() > MOST_LEVELS => return around.len(),
             TK_LP | TK_CASE => {
                 let is_common_table = matches!(previous, TK_AS | TK_MATERIALIZED);
-                let inner = Level {
+                let inner = NestingLevel {
                     is_case: token == TK_CASE,
                     is_common_table,
-                    ..Level::default()
+                    ..NestingLevel::default()
                 };
                 around.push(std::mem::replace(&mut level, inner));
             }
@@ -126,7 +126,7 @@ fn depth(tokens: impl Iterator<Item = TokenType>, measure: fn(Level) -> usize) -
 
 /// A statement, a pair of parentheses, or a CASE.
 #[derive(Default)]
-struct Level {
+struct NestingLevel {
     is_case: bool,
     is_common_table: bool,
     /// The cost of its SELECT, with its compound terms. 0 for an expression.
@@ -149,7 +149,7 @@ struct Level {
     common_tables: usize,
 }
 
-impl Level {
+impl NestingLevel {
     fn read(&mut self, token: TokenType) {
         match token {
             TK_SELECT | TK_VALUES => self.query = self.query.max(QUERY),

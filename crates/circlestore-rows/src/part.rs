@@ -53,6 +53,9 @@ pub struct PartConditions {
     /// through the later rewrites. A rewrite that makes no difference to writes counts only once
     /// another follows it.
     pub rewrites_seen: u32,
+    /// Whether it restates rows after a restart, to which no write rule applies. Whoever opens a part
+    /// must take this as a claim, and check it against the entry.
+    pub restates: bool,
 }
 
 /// Why a write was made. Only an edit leaves conflicts when it loses: what the others hold is still
@@ -83,6 +86,23 @@ pub struct Restored {
     /// The positions at which copies of the author's device logged the same write again. Those
     /// conflicts are dismissed, so that nobody restores the write twice.
     pub repeats: Vec<Position>,
+    /// Zeros, as many as [`padding_for`](Self::padding_for) says. A relay limits a user by her bytes,
+    /// so these make her pay for the rows that she names.
+    #[serde(with = "serde_bytes")]
+    pub padding: Vec<u8>,
+}
+
+impl Restored {
+    /// About the least that an insert takes.
+    const BYTES_A_ROW: usize = 16;
+    /// The most that a write's parts need together, so that a restore of any size fits in one.
+    const MOST_PADDING: usize = 1 << 20;
+
+    /// How much padding a part needs that names so many rows, in a write of so many parts.
+    pub fn padding_for(named_rows: usize, part_count: usize) -> usize {
+        let most = Self::MOST_PADDING / part_count.max(1);
+        named_rows.saturating_mul(Self::BYTES_A_ROW).min(most)
+    }
 }
 
 impl WritePurpose {
@@ -92,6 +112,22 @@ impl WritePurpose {
             Self::Dismiss(positions) => positions.clone(),
             Self::Restore(Some(restored)) => [self.restored(), &restored.repeats].concat(),
             Self::Restore(None) | Self::Edit | Self::Move => Vec::new(),
+        }
+    }
+
+    /// Puts other positions in the place of those that [`Self::resolved`] lists, in that order. Any
+    /// that are left over name no conflicts afterwards.
+    pub fn move_conflicts(&mut self, positions: &[Position]) {
+        let places: Vec<_> = match self {
+            Self::Dismiss(places) => places.iter_mut().collect(),
+            Self::Restore(Some(it)) => [&mut it.position]
+                .into_iter()
+                .chain(&mut it.repeats)
+                .collect(),
+            Self::Restore(None) | Self::Edit | Self::Move => Vec::new(),
+        };
+        for (index, place) in places.into_iter().enumerate() {
+            *place = positions.get(index).copied().unwrap_or_default();
         }
     }
 
@@ -105,6 +141,16 @@ impl WritePurpose {
         };
         let range = named.get(named.partition_point(|it| it.end <= ordinal));
         *position == at && range.is_some_and(|it| it.contains(&ordinal))
+    }
+
+    /// How many conflicts it names in the place of their changes.
+    pub(crate) fn named_rows(&self) -> usize {
+        let Self::Restore(Some(restored)) = self else {
+            return 0;
+        };
+        let lengths = restored.named.iter().map(Range::len);
+        // No more can exist, and a `usize` holds this many on every platform.
+        lengths.fold(0, usize::saturating_add).min(1 << 30)
     }
 
     /// Those of them that must still be there.

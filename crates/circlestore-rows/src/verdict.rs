@@ -35,6 +35,9 @@ pub enum Loss {
     DeviceCopied,
     /// It was made before a migration that converted a column, and cannot be converted too.
     SchemaChanged,
+    /// It would be too much work for its readers, or it broke a rule only after it had reached many
+    /// rows.
+    TooCostly,
 }
 
 impl Loss {
@@ -54,6 +57,7 @@ impl Loss {
             Self::AlreadyResolved => "AlreadyResolved",
             Self::DeviceCopied => "DeviceCopied",
             Self::SchemaChanged => "SchemaChanged",
+            Self::TooCostly => "TooCostly",
         }
     }
 
@@ -81,6 +85,9 @@ impl Loss {
             Self::NotPermitted => "ask someone whom the table's rules allow to make the change",
             Self::DependsOnLostWrite | Self::ChangedSinceRead | Self::SchemaChanged => {
                 "look at the rows as they are now, and make the write again"
+            }
+            Self::TooCostly => {
+                "do the work in smaller steps, and delete children before their parents"
             }
             Self::AnotherPartLost => "put right the part that lost, and make the write again",
             Self::Malformed => "check that the writing device runs a current, unmodified library",

@@ -21,7 +21,7 @@ CREATE TABLE vital (
   note TEXT,
   PRIMARY KEY (audience, id),
   UNIQUE (audience, claim),
-  FOREIGN KEY (audience, note) REFERENCES note ON DELETE CASCADE
+  FOREIGN KEY (audience, note) REFERENCES note ON UPDATE CASCADE ON DELETE CASCADE
 );
 CREATE TABLE drug (
   audience TEXT NOT NULL REFERENCES circlestore_circles,

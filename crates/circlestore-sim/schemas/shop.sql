@@ -1,5 +1,5 @@
--- What existing apps have: AUTOINCREMENT, text keys beside a rowid, tables that merge inserts, and an FTS table that
--- triggers feed.
+-- What existing apps have: AUTOINCREMENT, text keys beside a rowid, tables that merge inserts, tables with no primary
+-- key, and FTS tables that triggers feed.
 CREATE TABLE customer (
   id INTEGER PRIMARY KEY AUTOINCREMENT, origin TEXT, text TEXT,
   claim INTEGER UNIQUE
@@ -13,7 +13,7 @@ CREATE TABLE upsert_stock ( /* merge: upsert */
 CREATE TABLE sale (
   id INTEGER PRIMARY KEY AUTOINCREMENT, origin TEXT, text TEXT,
   customer INTEGER REFERENCES customer ON DELETE CASCADE,
-  stock TEXT REFERENCES upsert_stock ON DELETE CASCADE
+  stock TEXT REFERENCES upsert_stock ON UPDATE CASCADE ON DELETE CASCADE
 );
 CREATE TABLE receipt (
   audience TEXT NOT NULL REFERENCES circlestore_circles,
@@ -28,7 +28,18 @@ CREATE TABLE upsert_basket ( /* merge: upsert */
   sale INTEGER REFERENCES sale ON DELETE CASCADE,
   PRIMARY KEY (audience, id)
 );
+CREATE TABLE keyless_log (
+  origin TEXT, text TEXT,
+  claim INTEGER UNIQUE,
+  customer INTEGER REFERENCES customer ON DELETE CASCADE
+);
+CREATE TABLE keyless_remark (
+  audience TEXT NOT NULL REFERENCES circlestore_circles,
+  origin TEXT, text TEXT,
+  sale INTEGER REFERENCES sale ON DELETE SET NULL
+);
 
+CREATE VIRTUAL TABLE fulltext_in_place USING fts5(text, content = receipt);
 CREATE VIRTUAL TABLE fulltext USING fts5(text);
 CREATE TRIGGER index_insert AFTER INSERT ON receipt BEGIN
   INSERT INTO fulltext (rowid, text) VALUES (new.rowid, new.text);

@@ -25,5 +25,5 @@ CREATE TABLE item (
   depot TEXT REFERENCES depot ON DELETE CASCADE,
   PRIMARY KEY (audience, id),
   UNIQUE (audience, first_claim),
-  FOREIGN KEY (audience, crate) REFERENCES crate ON DELETE CASCADE
+  FOREIGN KEY (audience, crate) REFERENCES crate ON UPDATE CASCADE ON DELETE CASCADE
 );

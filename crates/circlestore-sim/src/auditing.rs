@@ -104,9 +104,13 @@ impl World {
         let log = self.read_log(phone, query, |page| {
             page.entries.retain(|(_, it)| it.position.0 != position)
         })?;
-        let is_caught = log.is_err_and(|error| error.name() == "RelayTampered");
+        let is_honest = match log {
+            Err(error) => error.name() == "RelayTampered",
+            // The relay has trimmed since the first audit, and the device claims no proof.
+            Ok(log) => log.after > Position::START && !log.is_proven_whole,
+        };
         ensure!(
-            is_caught,
+            is_honest,
             Detection,
             "d{phone} does not miss position {position} in {query:?}"
         );
@@ -123,17 +127,17 @@ impl World {
             Ok(audit) => audit,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        let relay = &mut self.relays.running[0];
-        let connection = relay.connect();
+        let connection = self.relays.running[0].connect();
         let mut fragments = FlowReceiver::default();
         for _ in 0..STEPS {
+            let relay = &mut self.relays.running[0];
             if audit.is_done() {
                 relay.disconnect(connection);
                 return Ok(audit.finish());
             }
             relay.run();
             let Some(bytes) = relay.receive(connection) else {
-                relay.advance(std::time::Duration::from_millis(1));
+                self.set_clocks(self.now() + 1);
                 continue;
             };
             let mut message =
@@ -188,7 +192,7 @@ fn is_about(entry: &Entry, query: &LogQuery) -> bool {
             it.audience == audience
                 && !matches!(
                     it.change,
-                    Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..))
+                    Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..)) | Change::Snapshot(_)
                 )
         }),
         _ => entry

@@ -5,6 +5,9 @@
 //! one. A reference names a primary key. Each UNIQUE and CHECK reads a nullable column that is in
 //! no reference. An FTS table is called `fulltext`, and indexes the first table of circles. The
 //! first table of each kind does not merge inserts, since staged scenes need a second claim to lose.
+//!
+//! A table whose name starts with `keyless_` declares no primary key. Plain SQLite is given the
+//! [key that a device hides](with_hidden_keys) as an ordinary column.
 
 use std::collections::BTreeSet;
 
@@ -13,12 +16,43 @@ use rusqlite::Connection;
 
 use crate::violation::Checked;
 
+/// A table's key is whichever of these columns it has.
+pub const KEYS: [&str; 3] = ["id", "_rowid_", "circlestore__key"];
+
+/// The schema, with a last column for the key of each table that declares none.
+pub fn with_hidden_keys(schema: &str) -> String {
+    let with_key = |statement: &str| match statement.rsplit_once(')') {
+        Some((items, rest)) if items.contains("CREATE TABLE keyless_") => {
+            match items.contains("audience") {
+                true => format!(
+                    "{items}, circlestore__key INTEGER NOT NULL, PRIMARY KEY (audience, circlestore__key)){rest}"
+                ),
+                false => format!("{items}, _rowid_ INTEGER PRIMARY KEY){rest}"),
+            }
+        }
+        _ => statement.to_owned(),
+    };
+    schema.split_inclusive(';').map(with_key).collect()
+}
+
+/// The key in the JSON of a row, or of a change to one.
+pub fn key_in(content: &serde_json::Value) -> &serde_json::Value {
+    let key = KEYS.iter().find_map(|name| content.get(name));
+    key.unwrap_or(&serde_json::Value::Null)
+}
+
 #[derive(Debug, Clone)]
 pub struct ModelColumn {
     pub name: String,
     pub is_text: bool,
     pub not_null: bool,
     pub generated: bool,
+}
+
+impl ModelColumn {
+    pub fn is_key(&self) -> bool {
+        KEYS.contains(&&*self.name)
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -102,6 +136,21 @@ impl ModelTable {
             in_store,
             in_circles: system.is_some(),
         })
+    }
+
+    /// The name of its key, beside any audience.
+    pub fn key(&self) -> &str {
+        let key = self.columns.iter().find(|it| it.is_key());
+        &key.expect("every table has a key").name
+    }
+
+    pub fn is_keyless(&self) -> bool {
+        self.key() != "id"
+    }
+
+    /// The key among the values of an insert.
+    pub fn key_among<'v>(&self, values: &'v [Value]) -> Option<&'v Value> {
+        values.get(self.plain_columns().position(ModelColumn::is_key)?)
     }
 
     pub fn holds(&self, audience: Audience) -> bool {
@@ -208,7 +257,8 @@ impl ModelCatalog {
                 .map(|column| column.name.as_str())
                 .collect();
             let (name, audience, columns) = (&table.name, table.audience(), columns.join(", "));
-            format!("SELECT {audience}, '{name}', quote(id), json_array({columns}) FROM {name}")
+            let key = table.key();
+            format!("SELECT {audience}, '{name}', quote({key}), json_array({columns}) FROM {name}")
         });
         let dangling = tables
             .iter()
@@ -228,6 +278,17 @@ impl ModelCatalog {
         })
     }
 
+    /// Whether the row's key is hidden, or is one of the store's that a circle's row could reference.
+    pub fn has_fixed_key(&self, row: &ModelRow) -> bool {
+        let in_circles = self.tables.iter().filter(|it| it.in_circles);
+        let crosses = |it: &ModelReference| {
+            it.parent == row.table && it.audience.as_deref() != Some("audience")
+        };
+        row.table.starts_with("keyless_")
+            || row.audience == Audience::Store
+                && in_circles.flat_map(|it| &it.references).any(crosses)
+    }
+
     /// Every row that a device shows its app.
     pub fn rows_of(&self, device: &Device) -> Checked<BTreeSet<ModelRow>> {
         Ok(select(device, &self.all_rows, &[])?
@@ -238,7 +299,7 @@ impl ModelCatalog {
 }
 
 fn dangling(
-    ModelTable { name, .. }: &ModelTable,
+    table: &ModelTable,
     ModelReference {
         parent,
         audience,
@@ -253,8 +314,9 @@ fn dangling(
         ),
         None => (column.clone(), String::new()),
     };
+    let (name, key) = (&table.name, table.key());
     format!(
-        "SELECT '{name} ' || id FROM {name} AS child WHERE {set} IS NOT NULL \
+        "SELECT '{name} ' || {key} FROM {name} AS child WHERE {set} IS NOT NULL \
          AND NOT EXISTS (SELECT 1 FROM {parent} WHERE {found} id = child.{column})"
     )
 }

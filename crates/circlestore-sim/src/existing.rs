@@ -8,7 +8,7 @@ use rusqlite::{Connection, config::DbConfig, functions::FunctionFlags};
 
 use crate::{
     actions::statements::StatementWriter,
-    catalog::{ModelCatalog, ModelRow},
+    catalog::{ModelCatalog, ModelRow, with_hidden_keys},
     mix::Mix,
     violation::Checked,
 };
@@ -24,19 +24,7 @@ pub struct ExistingDatabase {
 impl ExistingDatabase {
     /// Its rows have the keys and claims that the devices' later writes will meet.
     pub fn draw(mix: &Mix, rng: &mut Rng) -> Checked<Self> {
-        let (connection, minted) = (Connection::open_in_memory()?, AtomicU32::new(0));
-        connection.create_scalar_function("uuid7", 0, FunctionFlags::SQLITE_UTF8, move |_| {
-            let number = minted.fetch_add(1, Ordering::Relaxed);
-            Ok(format!("00000000-0000-7000-8000-{number:012}"))
-        })?;
-        connection.execute_batch(&format!(
-            "PRAGMA foreign_keys = ON;
-             CREATE TABLE circlestore_circles (id TEXT PRIMARY KEY);
-             CREATE TABLE circlestore_audiences (id TEXT PRIMARY KEY);
-             INSERT INTO circlestore_audiences VALUES ('store'); {}",
-            mix.schema
-        ))?;
-        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        let connection = empty_database(&with_hidden_keys(mix.schema))?;
         let catalog = ModelCatalog::read(&connection)?;
         for _ in 0..STATEMENTS {
             let mut writer = StatementWriter {
@@ -65,9 +53,28 @@ impl ExistingDatabase {
             );
             inserts += &connection.query_one(&select, [], |row| row.get::<_, String>(0))?;
         }
+        // The file itself has the schema as the app wrote it.
+        let connection = empty_database(mix.schema)?;
+        connection.execute_batch(&format!("PRAGMA foreign_keys = OFF; {inserts}"))?;
         Ok(Self {
             connection,
             inserts,
         })
     }
+}
+
+fn empty_database(schema: &str) -> rusqlite::Result<Connection> {
+    let (connection, minted) = (Connection::open_in_memory()?, AtomicU32::new(0));
+    connection.create_scalar_function("uuid7", 0, FunctionFlags::SQLITE_UTF8, move |_| {
+        let number = minted.fetch_add(1, Ordering::Relaxed);
+        Ok(format!("00000000-0000-7000-8000-{number:012}"))
+    })?;
+    connection.execute_batch(&format!(
+        "PRAGMA foreign_keys = ON;
+         CREATE TABLE circlestore_circles (id TEXT PRIMARY KEY);
+         CREATE TABLE circlestore_audiences (id TEXT PRIMARY KEY);
+         INSERT INTO circlestore_audiences VALUES ('store'); {schema}"
+    ))?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    Ok(connection)
 }

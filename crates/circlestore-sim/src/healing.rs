@@ -6,7 +6,7 @@ use circlestore::SyncStatus;
 use circlestore_relay::Limits;
 
 use crate::{
-    actions::{faults, membership::queue, pockets, recovery},
+    actions::{faults, membership::queue, pockets, recovery, upgrades},
     violation::{Checked, ensure},
     world::World,
 };
@@ -48,6 +48,7 @@ impl World {
                 .into_iter()
                 .find(|phone| !self.is_at_rest(*phone))
             {
+                upgrades::update_stopped_phones(self)?;
                 let standing = self.phones[phone].standing();
                 ensure!(
                     self.now() < deadline,
@@ -76,6 +77,7 @@ impl World {
     pub fn heal(&mut self) -> Checked {
         self.diary.note(|| "the faults stop".into());
         self.stop_faults();
+        upgrades::end(self)?;
         pockets::check_and_empty_pockets(self)?;
         self.give_uploads_time();
         if let Some(liar) = &mut self.liar {

@@ -10,6 +10,8 @@
 //! - `check` watches the log, the wire and each device's SQL, and knows the promises.
 //! - `story` is one run: a start, the actions, healing, the last checks, and a relay that turns
 //!   dishonest.
+//! - `restoring` is a second story, in which a relay is restored from an old backup. One seed in three
+//!   plays it after the first.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
 //! ```
@@ -33,6 +35,7 @@ mod mutants;
 #[cfg(test)]
 mod regressions;
 mod remedies;
+mod restoring;
 mod story;
 mod sweep;
 mod theft;

@@ -6,9 +6,6 @@ use std::{io, num::NonZero, ops::ControlFlow, process::ExitCode};
 use circlestore_sim::{MUTANTS, Report, Sweep};
 use clap::{Args, Parser};
 
-/// A run stops once this many seeds have failed.
-const MOST_FAILURES: usize = 50;
-
 /// Circlestore's deterministic simulation
 #[derive(Parser)]
 enum Command {
@@ -16,6 +13,9 @@ enum Command {
     Run {
         /// How many
         seeds: u64,
+        /// Stops once this many have failed
+        #[arg(long, default_value_t = 50)]
+        most_failures: usize,
         #[command(flatten)]
         spread: Spread,
     },
@@ -65,7 +65,11 @@ impl Spread {
 
 fn main() -> io::Result<ExitCode> {
     let holds = match Command::parse() {
-        Command::Run { seeds, spread } => run(&spread.sweep(seeds)?)?,
+        Command::Run {
+            seeds,
+            most_failures,
+            spread,
+        } => run(&spread.sweep(seeds)?, most_failures)?,
         Command::Replay { seed } => replay(seed),
         Command::Mutants {
             names,
@@ -81,7 +85,7 @@ fn main() -> io::Result<ExitCode> {
     })
 }
 
-fn run(sweep: &Sweep) -> io::Result<bool> {
+fn run(sweep: &Sweep, most_failures: usize) -> io::Result<bool> {
     let (mut done, mut failed) = (0, 0);
     let summary = sweep.run(
         |Report {
@@ -93,7 +97,7 @@ fn run(sweep: &Sweep) -> io::Result<bool> {
                 None if done % 1_000 == 0 => eprintln!("{done} so far"),
                 None => {}
             }
-            if failed < MOST_FAILURES {
+            if failed < most_failures {
                 ControlFlow::Continue(())
             } else {
                 ControlFlow::Break(())

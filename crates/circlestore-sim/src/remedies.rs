@@ -166,7 +166,7 @@ impl World {
             return if audience == Audience::Store {
                 self.leave_one_keeper(publisher)
             } else {
-                Ok(())
+                self.leave_one_member(publisher, audience, &principals)
             };
         }
         let Some(&phone) = principals.first() else {
@@ -211,6 +211,58 @@ impl World {
         Ok(())
     }
 
+    /// If one member alone has the rows, nobody can vouch for them. So she removes the others, and
+    /// adds them again. This is done only where no device could have found a route by itself.
+    fn leave_one_member(
+        &mut self,
+        publisher: usize,
+        audience: Audience,
+        holders: &[usize],
+    ) -> Checked {
+        let Some(circle) = audience.circle() else {
+            return Ok(());
+        };
+        let own = self.phones[publisher].device().user()?;
+        let (held, chunks) = (self.epochs_held(audience)?, self.relays.chunks(self.store));
+        let members = &self.checker.members;
+        let is_own =
+            |it: &usize| members.devices.get(&self.phones[*it].device().id()) == Some(&own);
+        if !holders.iter().all(is_own)
+            || self.checker.has_a_true_route(audience, &held, &chunks)
+            || self.checker.has_been_alone_since_trimming(audience, own)
+        {
+            return Ok(());
+        }
+        self.diary.count("others removed and added again");
+        let others: Vec<_> = members.circles[&circle]
+            .iter()
+            .filter(|(user, _)| *user != own && Some(*user) != members.custodian)
+            .map(|&(user, manages)| (user, manages, members.read_only.contains(&(circle, user))))
+            .collect();
+        if !members.manages(self.phones[publisher].device().id(), circle) {
+            let manager = self.manager_of(audience)?;
+            queue(self, manager, "appoint a manager", true, |device| {
+                device.add_members(circle, &[own], true)
+            })?;
+            self.settle()?;
+        }
+        let users: Vec<_> = others.iter().map(|(user, ..)| *user).collect();
+        queue(self, publisher, "remove the others", true, |device| {
+            device.remove_members(circle, &users)
+        })?;
+        self.settle()?;
+        for (user, manages, is_read_only) in others {
+            queue(self, publisher, "add a member again", true, |device| {
+                if is_read_only {
+                    device.add_read_only(circle, &[user])
+                } else {
+                    device.add_members(circle, &[user], manages)
+                }
+            })?;
+        }
+        Ok(())
+    }
+
     /// A reset is only for a key that no member could have given again.
     fn give_up_key(&mut self, needy: usize, audience: Audience) -> Checked {
         if let SyncStatus::BadKey(of, epoch) = self.phones[needy].standing() {
@@ -238,14 +290,35 @@ impl World {
         Ok(held)
     }
 
+    /// A device that is in use, and may manage the audience. If a circle's managers have none left,
+    /// an admin removes them, so that its longest-standing member takes over.
     fn manager_of(&mut self, audience: Audience) -> Checked<usize> {
-        let may = |world: &World, phone: usize| {
-            world
-                .checker
-                .members
-                .governs(world.phones[phone].device().id(), audience)
-        };
-        self.any_phone(may)
-            .ok_or_else(|| violation!(Liveness, "{audience} has nobody to manage it"))
+        for _ in 0..ROUNDS {
+            if let Some(manager) = self.governor_of(audience) {
+                return Ok(manager);
+            }
+            let Some(circle) = audience.circle() else {
+                break;
+            };
+            let Some(admin) = self.governor_of(Audience::Store) else {
+                break;
+            };
+            let members = self.checker.members.circles[&circle].iter();
+            let managers = members.filter(|(_, manages)| *manages);
+            let managers: Vec<_> = managers.map(|(user, _)| *user).collect();
+            self.diary.count("managers with no device removed");
+            queue(self, admin, "remove the managers", true, |device| {
+                device.remove_members(circle, &managers)
+            })?;
+            self.settle()?;
+        }
+        Err(violation!(Liveness, "{audience} has nobody to manage it"))
+    }
+
+    fn governor_of(&mut self, audience: Audience) -> Option<usize> {
+        self.any_phone(|world, phone| {
+            let phone = &world.phones[phone];
+            !phone.has_ended && world.checker.members.governs(phone.device().id(), audience)
+        })
     }
 }

@@ -2,6 +2,7 @@
 //! all threads.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     io::{self, BufRead, BufReader, Write},
     ops::{ControlFlow, Range},
@@ -76,7 +77,9 @@ impl Sweep {
         let workers = workers.collect::<io::Result<Vec<_>>>()?;
         drop(reports);
         let mut summary = Summary::default();
+        let mut left: BTreeSet<_> = self.seeds.clone().collect();
         let flow = received.into_iter().try_for_each(|report| {
+            left.remove(&report.seed);
             let flow = watch(&report);
             summary.add(report);
             flow
@@ -84,11 +87,12 @@ impl Sweep {
         workers
             .into_iter()
             .try_for_each(|mut worker| worker.kill().and_then(|()| worker.wait()).map(drop))?;
-        let is_complete = summary.seeds == self.seeds.end.saturating_sub(self.seeds.start);
-        if is_complete || flow.is_break() {
-            Ok(summary)
-        } else {
-            Err(io::Error::other("a worker died"))
+        match left.first().filter(|_| flow.is_continue()) {
+            None => Ok(summary),
+            Some(seed) => Err(io::Error::other(format!(
+                "a worker died at seed {seed}, and {} seeds were not run",
+                left.len()
+            ))),
         }
     }
 

@@ -11,7 +11,8 @@ pub fn describe_entry(entry: &Entry) -> String {
             let parts = write.parts().map(|part| {
                 let guard = part
                     .guard
-                    .map(|guard| format!(" guard {guard}"))
+                    .as_ref()
+                    .map(|guard| format!(" {guard:?}"))
                     .unwrap_or_default();
                 format!("{} epoch {}{guard}", part.audience, part.epoch.0)
             });

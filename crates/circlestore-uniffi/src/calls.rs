@@ -305,6 +305,34 @@ impl Core {
         self.queue.run(Command::CloseCircle { circle }).await
     }
 
+    /// Raises the store to this library's newest format, once every relay can follow. Older apps then stop
+    /// syncing until they are updated. Only an admin may. Returns false if it has that format already.
+    pub async fn upgrade_store(&self) -> Result<bool> {
+        self.queue.run(Command::UpgradeStore).await
+    }
+
+    /// After a relay was restored from an old backup: has every device follow it and give back what
+    /// it lacks. Only an admin may.
+    pub async fn restart_store(&self) -> Result<String> {
+        self.queue.run(Command::RestartStore).await
+    }
+
+    /// Ends a restart, once the devices that had read further are back. Only an admin may.
+    pub async fn end_restart(&self) -> Result<String> {
+        self.queue.run(Command::EndRestart).await
+    }
+
+    /// The pass of an invited person whom this device adds to circles. Give it to her yourself.
+    pub async fn pass_for(&self, user: String) -> Result<String> {
+        self.queue.run(Command::PassFor { user }).await
+    }
+
+    /// Enters the circles that a manager put this user in before she joined. Gives the id of the
+    /// last outbox item.
+    pub async fn enter_with(&self, secret: String) -> Result<String> {
+        self.queue.run(Command::EnterWith { pass: secret }).await
+    }
+
     /// Lets a closed circle take writes again.
     pub async fn reopen_circle(&self, circle: String) -> Result<String> {
         self.queue.run(Command::ReopenCircle { circle }).await

@@ -116,9 +116,9 @@ impl Core {
 
     /// For Python's own module: a number with which it can take this device, once, to run SQL on the
     /// caller's thread.
-    pub async fn share(&self) -> Result<u64> {
-        let unfinished = self.queue.unfinished();
-        let offer = |worker: &mut Worker| Ok(SharedDevice::offer(&worker.native, unfinished));
+    pub async fn share(self: Arc<Self>) -> Result<u64> {
+        let core = self.clone();
+        let offer = move |worker: &mut Worker| Ok(SharedDevice::offer(&core, &worker.native));
         self.queue.ask(offer).await
     }
 

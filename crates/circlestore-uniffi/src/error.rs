@@ -10,6 +10,7 @@ macro_rules! errors {
         /// next.
         #[derive(Debug, Clone, thiserror::Error, uniffi::Error)]
         #[uniffi(flat_error)]
+        #[allow(missing_docs, reason = "docs/reference/errors.md describes each name")]
         pub enum CirclestoreError {
             $(#[error("{0}")] $name(String),)*
             /// A name that this list lacks. The message starts with it.
@@ -24,6 +25,14 @@ macro_rules! errors {
                     _ => Self::Unlisted(name.into(), message),
                 }
             }
+
+            /// The name of its variant.
+            pub fn name(&self) -> &'static str {
+                match self {
+                    $(Self::$name(_) => stringify!($name),)*
+                    Self::Unlisted(..) => "Unlisted",
+                }
+            }
         }
     };
 }
@@ -35,7 +44,7 @@ errors! {
     // Why a write lost. One that cannot hold here fails at once with the same name.
     DuplicateKey UniqueTaken ParentMissing RowStillReferenced CheckFailed DependsOnLostWrite AnotherPartLost
     Malformed ChangedSinceRead AlreadyResolved DeviceCopied NotPermitted ParentDeleted RowDeleted
-    TableDropped ColumnDropped SchemaChanged
+    TableDropped ColumnDropped SchemaChanged TooCostly
     // Why this device refused a statement or a commit.
     NotAMember CircleReloading StoreReloading ReferenceOutsideAudience KeyIsImmutable WriteTooLarge
     NoSuchConflict NothingToUndo CannotRestore CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack

@@ -18,6 +18,10 @@ mod transaction;
 mod watch;
 mod worker;
 
+pub use device::Core;
+pub use error::CirclestoreError;
 pub use shared::SharedDevice;
+pub use transaction::CoreTransaction;
+pub use watch::CoreWatch;
 
 uniffi::setup_scaffolding!();

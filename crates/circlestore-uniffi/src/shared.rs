@@ -11,21 +11,25 @@ use std::{
 
 use circlestore_bindings::{Failure, Native};
 
+use crate::Core;
+
 static OFFERED: Mutex<BTreeMap<u64, SharedDevice>> = Mutex::new(BTreeMap::new());
 static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
 
 /// A way to a device from any thread, which does not keep it open.
 pub struct SharedDevice {
+    core: Weak<Core>,
     native: Weak<Native>,
     unfinished_jobs: Arc<AtomicUsize>,
 }
 
 impl SharedDevice {
-    pub(crate) fn offer(native: &Arc<Native>, unfinished_jobs: Arc<AtomicUsize>) -> u64 {
+    pub(crate) fn offer(core: &Arc<Core>, native: &Arc<Native>) -> u64 {
         let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
         let shared = Self {
+            core: Arc::downgrade(core),
             native: Arc::downgrade(native),
-            unfinished_jobs,
+            unfinished_jobs: core.queue.unfinished(),
         };
         let mut offered = OFFERED.lock().unwrap_or_else(PoisonError::into_inner);
         offered.insert(number, shared);
@@ -41,6 +45,11 @@ impl SharedDevice {
     /// The device, unless it has been closed.
     pub fn native(&self) -> Result<Arc<Native>, Failure> {
         self.native.upgrade().ok_or_else(Failure::closed)
+    }
+
+    /// The calls that run on the device's thread.
+    pub fn core(&self) -> Result<Arc<Core>, Failure> {
+        self.core.upgrade().ok_or_else(Failure::closed)
     }
 
     /// Whether the device's thread has done all that it was asked, so that a query would overtake

@@ -222,6 +222,7 @@ fn named(error: PageError, path: &Path) -> Error {
             path: path.into(),
             source,
         },
+        PageError::NewerFormat(format) => Error::NewerFormat(format.into()),
         PageError::WrongKey => KeyProblem::Wrong.into(),
         PageError::NotAPageFile | PageError::Damaged { .. } | PageError::NoDatabase(_) => {
             tracing::warn!(%error, "the page file is damaged");

@@ -133,12 +133,20 @@ pub enum Error {
     UnknownStore,
     #[error("the relay's operator does not allow this store to be created; ask them for a token")]
     MayNotCreate,
-    #[error("the relay speaks version {0} of the protocol; update the app or the relay")]
+    #[error(
+        "the relay speaks version {0} of the protocol, which is too old; its operator must upgrade it"
+    )]
     UnsupportedVersion(u32),
+    #[error(
+        "the store or its relay has been upgraded beyond this app; update the app. Until then it can be used offline, \
+         and its writes stay pending"
+    )]
+    UpdateNeeded,
     #[error("the relay broke the rules: {0}; nothing of it was applied, so tell the store's admin")]
     RelayTampered(#[from] Tampering),
     #[error(
-        "the relay has lost history that this device has seen; its operator must restore the newest backup"
+        "the relay has lost history that this device has seen, as after a restore from a backup; if there is no newer \
+         one, an admin must restart the store (`circlestore restart`), and this device then carries on by itself"
     )]
     RelayRolledBack,
     #[error(
@@ -204,6 +212,9 @@ pub enum Tampering {
     /// It refused an entry for having seen the history that it sent itself.
     #[error("its history differs from the one that it sent this device")]
     Fork,
+    /// It showed a new device a custodian that the maker of its code did not know.
+    #[error("it shows another custodian than the one that the code's maker knew")]
+    OtherCustodian,
     /// It sent a message that does not decode, or that came out of turn.
     #[error("it sent a message that makes no sense")]
     Nonsense,
@@ -227,7 +238,8 @@ impl Error {
             Self::WrongSafetyNumber => "WrongSafetyNumber",
             Self::UnknownProposal(_) => "UnknownProposal",
             Self::AmbiguousName { .. } => "AmbiguousName",
-            Self::BadCode(_) => "BadCode",
+            Self::BadCode(BadCode::Garbled) => "BadCode",
+            Self::BadCode(BadCode::Newer) | Self::UpdateNeeded => "UpdateNeeded",
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",
             Self::UnknownItem(_) => "UnknownItem",
             Self::WaitTimeout { .. } => "WaitTimeout",

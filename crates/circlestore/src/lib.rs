@@ -53,7 +53,7 @@ pub use api::repairs::Undone;
 pub use api::status::{AudienceStatus, Status};
 pub use api::transaction::{Committed, FullRebase, Transaction};
 pub use circlestore_protocol::{
-    Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Position, StoreId, UserId, WriteId,
+    Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, StoreId, UserId, WriteId,
 };
 pub use circlestore_rows::{Entropy, LoggedChange, NewConflicts, ResultSet, Value, schema};
 #[cfg(feature = "encryption")]

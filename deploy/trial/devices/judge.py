@@ -9,6 +9,7 @@ import copy, json, sys
 from collections import Counter, defaultdict
 
 EXPECTED = {"RelayUnreachable", "UniqueTaken", "NotAMember"}
+REFUSALS = {("claim", "UniqueTaken"), ("racing", "NotAMember"), ("forged", "NotPermitted"), ("booking", "DuplicateKey"), ("booking", "CircleReloading")}
 # A load that takes longer than the retention finds its chunks gone, says so, and takes another route.
 TROUBLES = {"RelayUnreachable"} | ({"BadCheckpoint"} if "--short-retention" in sys.argv else set())
 
@@ -24,7 +25,7 @@ def judge(record):
         need(False, "stuck", line["device"], line["message"][-380:])
     for line in of["error"]:
         counts["error " + line["error"]] += 1
-        need(line["error"] in EXPECTED, "error", line)
+        need(line["error"] in EXPECTED or line["error"] == "CircleReloading" and "INTO booked" in line["words"][-1], "error", line)
     each, last, saved, state = of["begin"][0]["rows_each"], {}, {}, {}
     frozen, sending = {}, set()
     for line in record:
@@ -43,22 +44,22 @@ def judge(record):
             # Others' rows can be fetched again, so only a device's own must survive a loss of power.
             last = {it: {who: n for who, n in seen.items() if who == it} for it, seen in last.items()}
         elif kind == "view":
-            # While the circle reloads, the device's own undecided writes to it are hidden, each one whole.
-            is_reloading = any(it[6] == "reloading" for it in line["rows"])
-            is_own = lambda who: who == device or device == "restored" and who[:3] in ("old", "new")
-            counts["views while reloading"] += is_reloading
+            counts["views while reloading"] += any(it[6] == "reloading" for it in line["rows"])
             for who, made, notes, items, highest, shown_notes, circle in line["rows"]:
-                need(items == made * each and (highest == made or is_reloading and is_own(who)), "5 order or part", device, who, made, items, highest)
+                need(items == made * each and highest == made, "5 order or part", device, who, made, items, highest)
                 need(circle != "ready" or shown_notes == notes, "5 part of a spanning write", device, line["t"], who, notes, shown_notes)
             now = {it[0]: it[1] for it in line["rows"]}
-            if is_reloading:
-                now.update({who: n for who, n in last.get(device, {}).items() if is_own(who)})
             need(all(now.get(who, 0) >= n for who, n in last.get(device, {}).items()), "went back", device, line["t"], now, last.get(device))
             last[device] = now
         elif kind == "levels":
             doses, charts, unmatched, circle, partial = line["row"]
             need(doses == charts == 0, "2 a write missed a rebuild", line)
             need(partial == 0 and (unmatched == 0 or circle != "ready"), "5 part of a write", line)
+        elif kind == "bookings":
+            booked, bookings, both, circle = line["row"]
+            need(circle != "ready" or booked == bookings == both, "5 part of a guarded write", line)
+        elif kind == "snapshot":
+            counts["started from a snapshot of " + line["of"]] += 1
         elif kind == "interrupted":
             counts["killed in " + line["what"]] += 1
         elif kind == "event" and line["event"] == "outbox" and line["state"] != "pending":
@@ -75,6 +76,7 @@ def judge(record):
         elif kind == "outbox":
             for write, now, error in line["rows"]:
                 need(now in ("applied", "lost", "rejected") or error == "NoVerdict", "4 no outcome", device, write, now, error)
+                counts["with no verdict"] += error == "NoVerdict"
                 need(now == "applied" or error, "4 no reason", device, write)
                 if now != "rejected":
                     saved.setdefault(write, None)
@@ -90,23 +92,42 @@ def judge(record):
     for line in of["recovered"]:
         need(line["waited"] is not None and line["again"] == "InviteEnded", "a recovery failed", line)
         need(line["revoked"] and not (line["leaked"] or line["kept"] or line["early"]), "3 leaked in a recovery", line)
+    for line in of["barred"]:
+        need(not line["leaked"], "3 read without a pass", line)
+    for line in of["passed"]:
+        need(line["waited"] is not None and line["strangers"] == "NotPermitted", "a pass failed", line)
+    for line in of["returned"]:
+        need(line["waited"] is not None and line["members"] == line["expected"], "2 a member who was away differs", line)
+    for line in of["stopped"]:
+        need(line["error"] == "UpdateNeeded" and line["pending"] >= 20, "an old app was not stopped", line)
+    if of["begin"][0]["is_mixed"]:
+        raised = of["raised"][-1] if of["raised"] else {}
+        need(raised.get("waited") is not None and all(it["format"] == raised["to"] for it in of["final"]), "the format was not raised", raised)
+        need(of["stopped"] or of["begin"][0]["loses_power"], "an old app was not stopped")
     for line in of["member"]:
         need(all(line["saw"].values()), "a member lacks a row", line)
     for line in of["follower"]:
         need(line["alive"] and line["waited"] is not None, "a follower stopped", line)
+    # A run in which a role never got to its point proves nothing about it.
+    tried = ["killed", "queue", "recovered", "imported", "rebuild", "bookings"] + ["snapshot"] * ("--short-retention" in sys.argv)
+    for kind in tried + (["power"] if of["begin"][0]["loses_power"] else ["removed", "restored", "passed", "returned", "damaged"]):
+        need(of[kind], "never tried", kind)
     need(of["truth"] and len(of["final"]) == of["begin"][0]["devices"], "unfinished", len(of["final"]))
     if not of["truth"]:
         return broken, counts
     reference = next(it for it in of["final"] if it["device"] == "newcomer")
     for line in of["final"]:
-        tables = [it for it in reference["hashes"] if it not in ("note", "chart") or line["in_team"]]
-        need(all(line["hashes"][it] == reference["hashes"][it] for it in tables), "2 different rows", line["device"])
+        tables = [it for it in reference["hashes"] if it not in ("note", "chart", "booking", "team conflicts", "team members") or line["in_team"]]
+        need(all(line["hashes"][it] == reference["hashes"][it] for it in tables), "2 different rows", line["device"],
+             [it for it in tables if line["hashes"][it] != reference["hashes"][it]])
         need(line["legacy"] == of["source"][0]["hash"], "an import differs", line["device"])
         need(line["in_team"] or line["notes"] == 0, "3 an outsider has notes", line["device"])
         need(line["doctor"].get("intact") and not line["staging"], "damaged", line["device"], line["doctor"], line["staging"])
     truth = of["truth"][0]
     items, number = Counter(it[0] for it in truth["items"]), {it[0]: it[2] for it in truth["items"]}
     marks, notes, visits, doses, charts, ruled = (Counter(it[0] for it in truth[key]) for key in ("marks", "notes", "visits", "doses", "charts", "ruled"))
+    bookings, booked = (Counter(it[0] for it in truth[key]) for key in ("bookings", "booked"))
+    need(bookings == booked, "5 applied in part", bookings - booked, booked - bookings)
     need(len(of["rebuild"]) <= truth["level"] <= len(of["rebuilding"]), "1 a migration lost or doubled", truth["level"], len(of["rebuild"]))
     conflicts, intents, previous, waits = dict(map(tuple, truth["conflicts"])), {it["token"]: it for it in of["intent"]}, {}, defaultdict(list)
     counted = items + marks
@@ -116,10 +137,11 @@ def judge(record):
         shape = intent["shape"]
         found = {"count": [counted], "claim": [marks], "secret": [marks], "ward": [notes], "racing": [notes], "visits": [],
                  "clock-in": [marks, notes, visits], "doomed": [marks, notes, visits], "dose": [doses, charts], "price": [ruled],
-                 "signature": [ruled], "late price": [ruled, marks], "forged": [marks], "edit": [marks]}[shape]
+                 "signature": [ruled], "late price": [ruled, marks], "forged": [marks], "edit": [marks],
+                 "booking": [bookings, booked], "private": []}[shape]
         found = {it[token] for it in found}
         if write is None:
-            need(found <= {0} and (shape, line["error"]) in {("claim", "UniqueTaken"), ("racing", "NotAMember"), ("forged", "NotPermitted")}, "4 refused", line, shape)
+            need(found <= {0} and (shape, line["error"]) in REFUSALS, "4 refused", line, shape)
             continue
         outcome = state.get(write)
         counts["committed"] += 1
@@ -131,6 +153,8 @@ def judge(record):
             need(shape != "forged" and outcome == "lost" and found == {0} and conflicts.get(write) == "NotPermitted", "a write rule broken", line, outcome, found)
         elif shape == "claim" and outcome == "lost":
             need(found == {0} and conflicts.get(write) == "UniqueTaken", "2 a lost claim", line, found)
+        elif shape == "booking" and outcome == "lost":
+            need(found == {0} and conflicts.get(write) in ("DuplicateKey", "AnotherPartLost"), "2 a lost booking", line, found, conflicts.get(write))
         elif shape == "racing" and outcome != "applied":
             need(found == {0} if outcome == "rejected" else write in saved, "4 a write that raced a removal", line, outcome, found)
         else:
@@ -141,9 +165,11 @@ def judge(record):
             previous[intent["who"]] = number[token]
         if saved.get(write) and line["device"][0] in "sp":
             waits[line["device"][0]].append(saved[write] - line["t"])
-    for kind in ("view", "killed", "restored", "removed", "queue", "power", "inspected", "imported", "recovered", "rebuild"):
+    for kind in ("view", "killed", "restored", "removed", "queue", "power", "inspected", "imported", "recovered", "rebuild", "passed", "returned", "damaged", "updated"):
         counts[kind] = len(of[kind])
     counts["commits cut short"] = sum(it["shape"] != "scan" for it in of["intent"]) - len(of["commit"])
+    counts["blocks rebuilt"] = sum(it["rebuilt"] for it in of["damaged"])
+    counts["updated in a load"] = sum(it["in_load"] for it in of["updated"])
     counts["killed in a load"] = sum(it["in_load"] for it in of["killed"])
     counts["longest wait for a purge"] = round(max([it["waited"] or 0 for it in of["removed"]], default=0), 1)
     for who, times in waits.items():
@@ -177,6 +203,10 @@ def tamperings():
     yield "3 leaked in a recovery", lambda r: first(r, "recovered").update(early=["x"])
     yield "an import differs", lambda r: first(r, "final").update(legacy="")
     yield "a damaged file", lambda r: first(r, "inspected").update(faults=["x"])
+    yield "5 part of a guarded write", lambda r: add(first(r, "bookings")["row"], 0)
+    yield "5 applied in part", lambda r: first(r, "truth")["bookings"].pop()
+    yield "3 read without a pass", lambda r: first(r, "barred").update(leaked=True)
+    yield "2 a member who was away differs", lambda r: first(r, "returned")["members"].append("x")
     yield "went back", lambda r: first(r, "view", device="s1").update(rows=[])
 
 

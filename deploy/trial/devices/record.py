@@ -5,198 +5,17 @@
 
 UNTIL is a Unix time. Run again with the same arguments after a loss of power, it goes on. With --power only the roles that can
 do so take part, and devices are frozen, so that the power fails in the middle of a load, a merge, a commit or an import.
-SCALE=0.4 in the environment makes the load lighter.
+SCALE=0.4 in the environment makes the load lighter. With UPGRADE=NEW-PROGRAM,FROM,TO each device is updated between those two Unix
+times, and the store's format is then raised.
 """
-import hashlib, json, os, random, re, shutil, signal, sqlite3, subprocess, sys, threading, time, traceback, uuid
+import hashlib, json, os, random, shutil, signal, sqlite3, time, uuid
+from driver import *
+from membership import absentees, dozer, passes
+from workload import *
 
-PROGRAM, RELAYS, FOLDERS, RECORD, UNTIL = *sys.argv[1:5], float(sys.argv[5])
-POWER = "--power" in sys.argv
-SCALE = float(os.environ.get("SCALE", 1))
-ROWS = 12
-SCHEMA = """
-CREATE TABLE total (who TEXT PRIMARY KEY, made INTEGER NOT NULL /* merge: sum */, notes INTEGER NOT NULL /* merge: sum */);
-CREATE TABLE item (who TEXT, n INTEGER, k INTEGER, token TEXT, body, PRIMARY KEY (who, n, k));
-CREATE INDEX item_by_body ON item (body);
-CREATE TABLE visit (id TEXT PRIMARY KEY, status TEXT);
-CREATE TABLE mark (token TEXT PRIMARY KEY, slot TEXT UNIQUE);
-CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT DEFAULT (uuid7()), who TEXT, token TEXT,
-  visit TEXT REFERENCES visit ON DELETE CASCADE, PRIMARY KEY (circle, id));
-CREATE INDEX note_by_who ON note (who);
-CREATE INDEX note_by_visit ON note (visit);
-CREATE TABLE gauge (id INTEGER PRIMARY KEY, level INTEGER NOT NULL);
-CREATE TABLE dose (token TEXT PRIMARY KEY, level INTEGER NOT NULL);
-CREATE TABLE chart (circle TEXT NOT NULL REFERENCES circlestore_circles, token TEXT NOT NULL, level INTEGER NOT NULL, PRIMARY KEY (circle, token));
-CREATE TABLE price (/* write: admins */ token TEXT PRIMARY KEY);
-CREATE TABLE signature (/* write: append */ /* write: author(nurse) */ token TEXT PRIMARY KEY, nurse TEXT NOT NULL REFERENCES circlestore_users);
-CREATE TABLE scan (token TEXT, k INTEGER, body BLOB, PRIMARY KEY (token, k));
-INSERT INTO gauge VALUES (1, 0);
-"""
-SCAN_ROWS, STOCK_ROWS = 400, 4000
-STOCK_COLUMNS = "id INTEGER PRIMARY KEY, name TEXT COLLATE NOCASE UNIQUE, amount INTEGER"
-STOCK_INDEXES = """CREATE INDEX stock_by_amount ON stock (amount DESC, name) WHERE amount > 0;
-CREATE INDEX stock_by_digit ON stock (abs(amount) % 10);"""
-SCHEMA += f"""CREATE TABLE stock ({STOCK_COLUMNS}); {STOCK_INDEXES}
-WITH RECURSIVE k (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM k WHERE i < {STOCK_ROWS}) INSERT INTO stock SELECT i, 'name' || i, 0 FROM k;"""
-LEGACY = """
-CREATE TABLE legacy (id INTEGER PRIMARY KEY, name TEXT COLLATE NOCASE UNIQUE, score REAL);
-CREATE INDEX legacy_by_score ON legacy (score DESC, name) WHERE score > 0;
-WITH RECURSIVE k (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM k WHERE i < %d)
-INSERT INTO legacy SELECT i, hex(randomblob(12)), random() %% 1000 / 4.0 FROM k;
-"""
 STEADY, RETURNERS, QUEUES = ["s1", "s2", "s3", "s4"], ["r1", "r2", "r3", "r4"], ["q1", "q2", "q3"]
-TEAM = STEADY + RETURNERS + QUEUES + ["pocket", "restored", "m1", "m2", "d1", "d2", "large", "editor"]
-OTHERS = ["keeper", "awake", "asleep", "away", "deputy"]
-# The others have a key. A search of the bytes for a secret would prove nothing in an encrypted folder.
-PLAIN = ("s4", "r4", "q3", "d2", "awake", "asleep", "away", "guest", "lost")
-record_file = os.open(RECORD, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-SOCKETS = shutil.ignore_patterns("*.listener", "*.doorbell", "*.new")
-followers = {}
-# A page file does not show its staging copy, so these are the devices whose latest sync has logged that it has one.
-staging = set()
-
-
-def note(kind, device, /, **fields):
-    """Appends one line to the record, in one system call so that threads cannot mix theirs."""
-    os.write(record_file, (json.dumps(dict(fields, t=time.time(), kind=kind, device=device)) + "\n").encode())
-
-
-def going():
-    return time.time() < UNTIL
-
-
-def rest(seconds):
-    time.sleep(max(0, min(seconds, UNTIL - time.time())))
-
-
-def folder(device):
-    return os.path.join(FOLDERS, device)
-
-
-def command(device, *words):
-    key = [] if device.startswith(PLAIN) else ["--key-file", folder("key")]
-    return [PROGRAM, "--json", "-C", folder(device), *key, *words]
-
-
-def call(device, *words, expecting=None):
-    ran = subprocess.run(command(device, *words), capture_output=True, text=True)
-    try:
-        reply = json.loads(ran.stdout)
-    except ValueError:
-        reply = {"error": "Crashed", "message": f"{ran.returncode} {ran.stderr[-600:]}"}
-    if reply.get("error", expecting) != expecting:
-        note("error", device, words=[it[:80] for it in words], **reply)
-    return reply
-
-
-def insist(device, *words):
-    """Repeats a command until it succeeds, for longer than any fault lasts."""
-    began = time.time()
-    while "error" in (reply := call(device, *words)):
-        assert time.time() < began + 150, (device, words, reply)
-        time.sleep(0.3)
-    return reply
-
-
-def rows(device, sql):
-    return call(device, "sql", "--arrays", sql).get("rows")
-
-
-class Syncing:
-    """A syncing process, whose events go into the record."""
-    def __init__(self, device, *words):
-        self.device, self.saved, self.connected = device, 0, False
-        staging.discard(device)
-        self.process = subprocess.Popen(command(device, *words), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True,
-                                        env=dict(os.environ, RUST_LOG="circlestore=info"))
-        self.reader = threading.Thread(target=self.read)
-        self.reader.start()
-
-    def read(self):
-        for line in self.process.stderr:
-            if '"decided"' in line or '"loading"' in line:
-                continue
-            if re.match(r"\S+ +(INFO|WARN) ", line):
-                if re.search("resumes in its staging copy|staging copy has been made", line):
-                    staging.add(self.device)
-                elif re.search("staging copy (has been switched in|is given up)", line):
-                    staging.discard(self.device)
-                elif " WARN " in line:
-                    note("warning", self.device, message=line)
-                continue
-            try:
-                event = json.loads(line)
-            except ValueError:
-                event = {"event": "text", "message": line}
-            self.saved += event.get("state") == "saved"
-            note("event", self.device, saved_so_far=self.saved, **event)
-        if self.process.wait() not in (0, -signal.SIGKILL):
-            note("error", self.device, error="Ended", message=str(self.process.returncode))
-
-    def is_running(self):
-        return self.process.poll() is None
-
-    def kill(self):
-        self.process.kill()
-        self.reader.join()
-
-
-def follow(device, *flags):
-    followers[device] = Syncing(device, "sync", "--follow", *flags)
-
-
-def commit(device, shape, sql, expecting=None, **fields):
-    """Makes a write in which TOKEN stands for a new random text, by which the judge finds its rows."""
-    token = uuid.uuid4().hex
-    note("intent", device, token=token, shape=shape, **fields)
-    reply = call(device, "sql", sql.replace("TOKEN", token), expecting=expecting)
-    note("commit", device, token=token, write=reply.get("write"), error=reply.get("error"))
-    return token
-
-
-def count_a_write(device, who=None):
-    """Numbers itself from the device's own rows, so a gap, a repeat or a part of it shows on any reader."""
-    who, spans = who or device, int(random.random() < 0.3)
-    # While a circle reloads, the device's own undecided writes to it are hidden whole, so its total is no basis for a number.
-    ready = f"(SELECT state FROM circlestore_circles WHERE id = '{team}') IS 'ready'"
-    sql = f"""INSERT INTO mark SELECT 'TOKEN', NULL WHERE NOT {ready};
-      INSERT INTO total SELECT '{who}', 1, {spans} WHERE {ready} ON CONFLICT DO UPDATE SET made = made + 1, notes = notes + {spans};
-      WITH RECURSIVE k (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM k WHERE i < {ROWS})
-      INSERT INTO item SELECT who, made, i, 'TOKEN', hex(randomblob(8)) FROM k, total WHERE who = '{who}' AND {ready};"""
-    if spans:
-        sql += f"INSERT INTO note (circle, who, token) SELECT '{team}', '{who}', 'TOKEN' WHERE {ready}"
-    commit(device, "count", sql, who=who)
-
-
-def claim(device):
-    """Claims this second as a unique value, as other devices may too."""
-    commit(device, "claim", f"INSERT INTO mark VALUES ('TOKEN', '{int(time.time())}')")
-
-
-def look(device):
-    """Records, from one query, what the device's app is shown of each author."""
-    seen = rows(device, f"""SELECT who, made, notes, (SELECT count(*) FROM item WHERE who = t.who),
-      (SELECT max(n) FROM item WHERE who = t.who), (SELECT count(*) FROM note WHERE who = t.who),
-      (SELECT state FROM circlestore_circles WHERE id = '{team}') FROM total t""")
-    if seen is not None:
-        note("view", device, rows=seen)
-    seen = rows(device, f"""SELECT (SELECT count(*) FROM dose WHERE level != g.level), (SELECT count(*) FROM chart WHERE level != g.level),
-      (SELECT count(*) FROM dose) - (SELECT count(*) FROM chart), (SELECT state FROM circlestore_circles WHERE id = '{team}'),
-      (SELECT count(*) FROM (SELECT 1 FROM scan GROUP BY token HAVING count(*) != {SCAN_ROWS})) + abs((SELECT count(*) FROM stock) - {STOCK_ROWS})
-      FROM gauge g""")
-    if seen is not None:
-        note("levels", device, row=seen[0])
-
-
-def has_staging_copy(device):
-    if not device.startswith(PLAIN):
-        return device in staging
-    return sum(bool(re.fullmatch(r"circlestore\.db(\.\d+)?", it)) for it in os.listdir(folder(device))) > 1
-
-
-def pending(device):
-    return call(device, "status").get("pending")
-
-
+TEAM = STEADY + RETURNERS + QUEUES + ["pocket", "restored", "m1", "m2", "d1", "d2", "large", "editor", "b1", "b2", "b3", "manager", "worn", "laggard"]
+OTHERS = ["keeper", "awake", "asleep", "away", "deputy", "dozer", "extra"]
 def steady(device):
     follow(device)
     for turn in range(10**9):
@@ -231,7 +50,7 @@ def returner(device):
             rest(random.uniform(15, 40))
             for visit, shape in zip(visits, ("clock-in", "doomed")):
                 commit(device, shape, f"""UPDATE visit SET status = 'TOKEN' WHERE id = '{visit}'; INSERT INTO mark VALUES ('TOKEN', NULL);
-                  INSERT INTO note (circle, token, visit) VALUES ('{team}', 'TOKEN', '{visit}')""")
+                  INSERT INTO note (circle, token, visit) VALUES ('{team()}', 'TOKEN', '{visit}')""")
             frozen = POWER and random.random() < 0.8
         else:
             frozen = False
@@ -312,21 +131,6 @@ def restored(device):
         look(device)
 
 
-def holds(device, text):
-    """Whether the text is anywhere in the bytes of the device's files."""
-    paths = [os.path.join(folder(device), it) for it in os.listdir(folder(device))]
-    return subprocess.run(["grep", "-qsF", "-D", "skip", text, *paths]).returncode == 0
-
-
-def waited_for(condition):
-    began = time.time()
-    while not condition():
-        if time.time() > began + 150:
-            return None
-        time.sleep(0.2)
-    return time.time() - began
-
-
 def removals(_):
     """Removes three members, who are on screen, off screen and offline, and revokes a fourth, and then writes secrets."""
     follow("awake")
@@ -364,51 +168,6 @@ def removals(_):
         note("removed", guest, waited=waited if call(guest, "status")["revoked"] else None,
              leaked=any(holds(guest, it) for it in secrets), purged=None if holds(guest, before) else 0)
         shutil.rmtree(folder(guest))
-
-
-def inspect(device):
-    """What another SQLite finds wrong with a copy of the device's file, such as an index that disagrees with its table."""
-    copy = device + "-copy"
-    shutil.rmtree(folder(copy), ignore_errors=True)
-    shutil.copytree(folder(device), folder(copy), ignore=SOCKETS)
-    if not device.startswith(PLAIN):
-        call(copy, "rekey", "--decrypt")
-    faults = []
-    for name in [it for it in os.listdir(folder(copy)) if re.fullmatch(r"circlestore\.db(\.\d+)?", it)] or ["missing"]:
-        database = sqlite3.connect(f"file:{folder(copy)}/{name}?mode=rw", uri=True)
-        faults += [it for it, in database.execute("PRAGMA integrity_check(3)") if it != "ok"]
-        database.close()
-    shutil.rmtree(folder(copy))
-    return faults
-
-
-def interrupt(device, what, words, is_inside=lambda: True, within=0.0):
-    """Kills a command a moment after it has got inside some work. With --power, it may instead be frozen there until the power fails."""
-    process = subprocess.Popen(command(device, *words), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    while process.poll() is None and not is_inside():
-        time.sleep(0.001)
-    time.sleep(random.uniform(0, within))
-    process.send_signal(signal.SIGSTOP)
-    if process.poll() is None and is_inside():
-        if POWER and random.random() < 0.5:
-            note("frozen", device, in_load=True, what=what)
-            rest(45)
-            note("thawed", device)
-        note("interrupted", device, what=what)
-    process.kill()
-    process.wait()
-
-
-def in_steps(name, *steps):
-    """Goes through the steps again and again. After a loss of power it repeats the one that it was in, which may be interrupted anew."""
-    path = f"{RECORD}.{name}"
-    state = json.load(open(path)) if os.path.exists(path) else {"step": 0}
-    while going() or state["step"]:
-        steps[state["step"]](state)
-        state["step"] = (state["step"] + 1) % len(steps)
-        with open(path + ".next", "w") as file:
-            json.dump(state, file)
-        os.rename(path + ".next", path)
 
 
 def merger(device):
@@ -455,7 +214,7 @@ def doser(device):
     while going():
         for _ in range(random.randint(1, 20)):
             commit(device, "dose", f"""INSERT INTO dose SELECT 'TOKEN', level FROM gauge;
-              INSERT INTO chart SELECT '{team}', 'TOKEN', level FROM gauge""")
+              INSERT INTO chart SELECT '{team()}', 'TOKEN', level FROM gauge""")
             rest(0.4)
         interrupt(device, "a sync past rebuilds", ["sync"], within=0.15)
         look(device)
@@ -472,6 +231,81 @@ def editor(device):
         if random.random() < 0.5:
             insist(device, "sync")
         rest(1)
+
+
+def booker(device):
+    """Books slots in the circle that others want too, together with a row in the store. Only a guard keeps such a write whole."""
+    if device != "b3":
+        follow(device)
+    while going():
+        for _ in range(random.randint(1, 8)):
+            slot = int(time.time() * 2) + random.randint(0, 2)
+            commit(device, "booking", f"INSERT INTO booked VALUES ('TOKEN'); INSERT INTO booking VALUES ('{team()}', '{slot}', 'TOKEN')", "DuplicateKey")
+            time.sleep(random.uniform(0, 0.6))
+        if device == "b3":
+            interrupt(device, "a sync of guarded writes", ["sync"], within=0.2)
+        seen = rows(device, f"""SELECT (SELECT count(*) FROM booked), (SELECT count(*) FROM booking), (SELECT count(*) FROM booking JOIN booked USING (token)),
+          (SELECT state FROM circlestore_circles WHERE id = '{team()}')""")
+        if seen is not None:
+            note("bookings", device, row=seen[0])
+        if device == "b3":
+            insist(device, "sync")
+
+
+def worn(device):
+    """Has one block of its page file overwritten while it holds unsent writes. Parity must rebuild the block."""
+    path, size = folder(device) + "/circlestore.db.pages", 4096
+    while going():
+        insist(device, "sync")
+        count_a_write(device)
+        with open(path, "r+b", buffering=0) as file:
+            # The header and the last 17 blocks have no parity.
+            at = random.randrange(4, os.path.getsize(path) // size - 18) * size
+            before, noise = os.pread(file.fileno(), size, at), random.choice([os.urandom(size), bytes(size)])
+            os.pwrite(file.fileno(), noise, at)
+            look(device)
+            note("inspected", device, faults=inspect(device))
+            count_a_write(device)
+            call(device, "doctor")
+            note("damaged", device, rebuilt=os.pread(file.fileno(), size, at) == before)
+            # A block that nothing reads stays damaged, and a second one in its group would be too many.
+            if os.pread(file.fileno(), size, at) == noise:
+                os.pwrite(file.fileno(), before, at)
+        rest(1)
+
+
+def raiser(device):
+    """Raises the store's format, once all devices but the laggard have been updated."""
+    rest(UPDATES_TO - time.time())
+    for it in [device] + TEAM + OTHERS:
+        waited_for(lambda: it in held_back or pending(it) is not None and it in updated)
+    waited_for(lambda: all(it.process.args[0] == NEW_PROGRAM for it in list(syncs)))
+    # The power may have failed after the raise, so the format before it is kept beside the record.
+    if not os.path.exists(path := RECORD + ".format"):
+        with open(path, "w") as file:
+            file.write(str(store_format(device)))
+    before = int(open(path).read())
+    insist(device, "upgrade")
+    waited = waited_for(lambda: insist(device, "sync") and store_format(device) > before)
+    note("raised", device, waited=waited, to=store_format(device))
+
+
+def store_format(device):
+    return int(rows(device, "SELECT value FROM circlestore_settings WHERE name = 'format'")[0][0])
+
+
+def laggard(device):
+    """Keeps its old app until the raise stops it, goes on writing, and is then updated."""
+    while time.time() < UNTIL + 60 and (error := call(device, "sync", expecting="UpdateNeeded").get("error")) != "UpdateNeeded":
+        count_a_write(device)
+        time.sleep(1)
+    for _ in range(20):
+        count_a_write(device)
+    look(device)
+    note("stopped", device, error=error, pending=pending(device))
+    held_back.clear()
+    insist(device, "sync")
+    look(device)
 
 
 def rebuilder(device):
@@ -594,10 +428,7 @@ def importer(device):
 
 
 def found():
-    with open(folder("key"), "wb") as file:
-        file.write(os.urandom(32))
-        file.flush()
-        os.fsync(file.fileno())
+    make_key()
     note("source", "ada", hash=make_database(folder("first.db"), SCHEMA + LEGACY % 5000))
     insist("ada", "init", "--relay", RELAYS, "--from", folder("first.db"), "--user", "ada")
     urls = RELAYS.split(",")
@@ -612,54 +443,48 @@ def found():
         insist(device, "sync")
 
 
-def guarded(role, device):
-    try:
-        role(device)
-    except Exception:
-        note("stuck", device, message=traceback.format_exc()[-900:])
-
-
-def together(jobs):
-    threads = [threading.Thread(target=guarded, args=job) for job in jobs]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-
-
 def record_ending(device):
     """Records hashes of the device's rows that owe nothing to the library's own digests."""
     insist(device, "sync")
-    staging.discard(device)
+    # A page file does not show its staging copy, but a further sync would find one that is left.
+    logged, began = "", time.time()
+    while True:
+        again = run(device, "sync")
+        logged += again.stderr
+        if again.returncode == 0:
+            break
+        assert time.time() < began + 150, (device, again.stdout)
+        time.sleep(0.3)
+    (staging.add if "resumes in its staging copy" in logged else staging.discard)(device)
     look(device)
-    tables = {"total": "*", "item": "*", "visit": "*", "mark": "*", "dose": "*", "gauge": "*", "price": "*", "signature": "*", "scan": "*",
-              "stock": "*", "chart": "*", f"note WHERE circle = '{team}'": "*",
-              "circlestore_conflicts WHERE audience = 'store'": "*"}
-    hashes = {}
-    for table in tables:
-        ran = subprocess.run(command(device, "sql", "--arrays", f"SELECT * FROM {table} ORDER BY 1" + ", 2" * (table != "price") +
-                                     ", 3" * table.startswith(("item", "circlestore"))), capture_output=True, check=True)
-        hashes[table.split()[0]] = hashlib.sha256(ran.stdout).hexdigest()
+    tables = {it: it for it in ("total", "item", "visit", "mark", "dose", "gauge", "price", "signature", "scan", "stock", "chart", "booking", "booked")}
+    tables |= {"note": f"note WHERE circle = '{team()}'", "conflicts": "circlestore_conflicts WHERE audience = 'store'",
+               "team conflicts": f"circlestore_conflicts WHERE audience = '{team()}'", "users": "circlestore_users",
+               "members": "circlestore_members WHERE audience = 'store'", "team members": f"circlestore_members WHERE audience = '{team()}'"}
+    hashes = {name: hash_of_rows(device, table) for name, table in tables.items()}
     note("outbox", device, rows=rows(device, "SELECT id, state, error FROM circlestore_outbox"), is_final=True)
     note("inspected", device, faults=inspect(device))
     note("final", device, legacy=hash_of(rows(device, "SELECT * FROM legacy ORDER BY id")), hashes=hashes, in_team=device not in OTHERS, doctor=call(device, "doctor"),
-         notes=rows(device, "SELECT count(*) FROM note")[0][0], staging=has_staging_copy(device))
+         notes=rows(device, "SELECT count(*) FROM note")[0][0], staging=has_staging_copy(device),
+         format=store_format(device) if NEW_PROGRAM else None)
 
 
 os.makedirs(FOLDERS, exist_ok=True)
+if NEW_PROGRAM and not POWER:
+    held_back.add("laggard")
 if not os.path.exists(folder("ada")):
     found()
 else:
     note("power", "all")
-team = rows("ada", "SELECT id FROM circlestore_circles WHERE name = 'team'")[0][0]
-note("begin", "all", rows_each=ROWS, devices=len(TEAM + OTHERS) + 2)
+note("begin", "all", rows_each=ROWS, devices=len(TEAM + OTHERS) + 2, is_mixed=bool(NEW_PROGRAM), loses_power=POWER)
 together([(look, it) for it in TEAM])
 followers["keeper"] = Syncing("keeper", "keeper")
 follow("ada")
 together([(steady, it) for it in STEADY] + [(returner, it) for it in RETURNERS] + [(queue, it) for it in QUEUES] + [(pocket, "pocket")]
          + [(merger, "m1"), (merger, "m2"), (large, "large"), (doser, "d1"), (doser, "d2"), (rebuilder, "ada"), (deputy, "deputy")]
          + [(recoverer, "paper"), (recoverer, "replacement"), (importer, "importer"), (editor, "editor")]
-         + ([] if POWER else [(restored, "restored"), (removals, "ada")]))
+         + [(booker, it) for it in ("b1", "b2", "b3")] + [(raiser, "ada")] * bool(NEW_PROGRAM) + [(laggard, it) for it in held_back]
+         + ([] if POWER else [(restored, "restored"), (removals, "ada"), (passes, "manager"), (absentees, "manager"), (dozer, "dozer"), (worn, "worn")]))
 for device, follower in followers.items():
     note("follower", device, alive=follower.is_running(), waited=waited_for(lambda: pending(device) == 0))
 together([(lambda it: insist(it, "sync"), it) for it in TEAM + OTHERS])
@@ -671,4 +496,5 @@ note("truth", "newcomer", items=rows("newcomer", "SELECT token, who, n, count(*)
      marks=rows("newcomer", "SELECT token FROM mark"), notes=rows("newcomer", "SELECT token FROM note"),
      doses=rows("newcomer", "SELECT token FROM dose"), charts=rows("newcomer", "SELECT token FROM chart"),
      ruled=rows("newcomer", "SELECT token FROM price UNION ALL SELECT token FROM signature"), level=rows("newcomer", "SELECT level FROM gauge")[0][0],
+     bookings=rows("newcomer", "SELECT token FROM booking"), booked=rows("newcomer", "SELECT token FROM booked"),
      visits=rows("newcomer", "SELECT status FROM visit"), conflicts=rows("newcomer", "SELECT DISTINCT write, error FROM circlestore_conflicts"))

@@ -27,7 +27,7 @@ function Start() {
     setShare(0);
     const onEvent = (event: DeviceEvent) => setShare((share) => shareOf(event)?.share ?? share);
     // Whoever made a link or a paper key keeps a way into the account. An invite or a replacement code leaves none.
-    const kind = KINDS.find((kind) => code.startsWith(`cs1_${kind}_`)) ?? "invite";
+    const kind = KINDS.find((kind) => code.split("_")[1] === kind) ?? "invite";
     const isOwnKind = kind === "link" || kind === "paper";
     const expect = isOwnKind && localStorage.getItem(EXPECTS_LINK) !== code ? "invite" : kind;
     try {

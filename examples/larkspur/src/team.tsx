@@ -14,7 +14,8 @@ interface Person {
 const PEOPLE = `
   SELECT user AS id, name, role FROM circlestore_members WHERE audience = ?1
   UNION ALL
-  SELECT user, name, iif(reason = 'invited', 'invited', 'has a new phone') FROM circlestore_waiting WHERE circle = ?1
+  SELECT user, name, iif(reason = 'keys-changed', 'has a new phone', 'invited')
+  FROM circlestore_waiting WHERE circle = ?1
   ORDER BY name`;
 /** Someone who has been invited can be added before she joins. */
 const OTHERS = `
@@ -44,6 +45,7 @@ export function Team({ id, name }: { id: string; name: string }) {
               <strong>{person.name}</strong>
               <small>{person.role}</small>
             </span>
+            {manages && person.role === "invited" && <Pass user={person.id} />}
             {mayRemove(person) && (
               <button onClick={() => attempt(device.removeMembers(id, [person.id]))}>
                 {person.id === device.user ? "Leave" : "Remove"}
@@ -56,6 +58,14 @@ export function Team({ id, name }: { id: string; name: string }) {
       </div>
     </section>
   );
+}
+
+/** The office knows every invite, so a new colleague also needs this, from the team's own manager. */
+function Pass({ user }: { user: string }) {
+  const { device, attempt } = useSession();
+  const [pass, setPass] = useState<string>();
+  if (!pass) return <button onClick={() => attempt(device.passFor(user).then(setPass))}>Show pass</button>;
+  return <input readOnly aria-label="Pass" value={pass} onFocus={(event) => event.target.select()} />;
 }
 
 function Adding({ team }: { team: string }) {

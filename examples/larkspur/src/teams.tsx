@@ -17,18 +17,21 @@ const RETURNING = `
   SELECT DISTINCT waiting.user AS id, waiting.name FROM circlestore_waiting AS waiting
   CROSS JOIN circlestore_members AS member ON audience = circle AND member.user = ? AND member.role = 'manager'
   WHERE reason = 'keys-changed'`;
+const NEEDS_PASS = `SELECT 1 FROM circlestore_waiting WHERE user = ? AND reason = 'pass'`;
 
 export function Teams() {
   const { device, me } = useSession();
   const [search, setSearch] = useState("");
   const teams = useRows<{ id: string; name: string }>(TEAMS, search, afterNamesWith(search));
   const returning = useRows<{ id: string; name: string }>(RETURNING, device.user);
+  const needsPass = useRows(NEEDS_PASS, device.user).length > 0;
   return (
     <>
       <h1>Care teams</h1>
       {returning.map((person) => (
         <Returning key={person.id} {...person} />
       ))}
+      {needsPass && <Entering />}
       {me.safety_number && (
         <p className="card">
           Your safety number is <strong aria-label="Your safety number">{me.safety_number}</strong>
@@ -44,6 +47,19 @@ export function Teams() {
       {teams.length === 0 && <Empty icon={<Users />}>You are on no such care team.</Empty>}
       <OwnPhones />
     </>
+  );
+}
+
+function Entering() {
+  const { device, attempt } = useSession();
+  return (
+    <article className="card list" aria-label="A care team is waiting for you">
+      <p>A manager has put you on a care team. Ask that manager for your pass.</p>
+      <Entry action={(field) => attempt(device.enterWith(field("pass")))}>
+        <input name="pass" aria-label="Your pass" placeholder="Your pass" required />
+        <button>Enter</button>
+      </Entry>
+    </article>
   );
 }
 

@@ -40,6 +40,7 @@ export const STATES: Record<ItemState, string> = {
 const KINDS: Record<string, string> = {
   create: "Started a care team",
   add: "Added a colleague to a team",
+  enter: "Entered a care team with a pass",
   remove: "Removed a colleague from a team",
   invite: "Invited a colleague",
   link: "Made a code for another phone",

@@ -72,7 +72,7 @@ pub fn run(input: &[u8]) {
         .try_for_each(|it| audit.handle(forged(it)).map(drop));
     if let Err(error) = read.and_then(|()| audit.finish()) {
         assert!(
-            ["Relay", "NotAMember", "Unsupported"]
+            ["Relay", "NotAMember", "Unsupported", "UpdateNeeded"]
                 .iter()
                 .any(|it| error.name().starts_with(it)),
             "{error}"

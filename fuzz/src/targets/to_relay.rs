@@ -85,6 +85,8 @@ fn greet(relay: &mut Stepped, connection: ConnectionId) {
         terms: None,
         own_after: None,
         woke_to_send: false,
+        versions: Default::default(),
+        circles: None,
     };
     relay.send(connection, encode(&ToRelay::Hello(hello.into())));
 }

@@ -17,7 +17,7 @@ android {
         sourceCompatibility = JavaVersion.VERSION_17
         targetCompatibility = JavaVersion.VERSION_17
     }
-    sourceSets["main"].java.srcDirs("../src/main/kotlin", "build/kotlin-bindings")
+    sourceSets["main"].java.srcDirs("src/main/kotlin", "../src/main/kotlin", "build/kotlin-bindings")
     sourceSets["main"].jniLibs.srcDir("build/libraries")
 }
 

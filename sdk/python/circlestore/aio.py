@@ -9,9 +9,10 @@ from contextlib import asynccontextmanager
 from datetime import timedelta
 from typing import Literal, Self, TypedDict, Unpack
 
+from .awaiting import outcome_of
 from .generated import circlestore_uniffi as core
 from .generated import native
-from .values import AS_ARRAYS, AS_ROWS, Arrays, Result, Row, Value, to_arrays, to_core, to_result, to_rows
+from .values import AS_ARRAYS, AS_RESULT, AS_ROWS, Arrays, Result, Row, Value
 
 # A thread of the core that was in Python while it exits would abort the process.
 atexit.register(core.stop_waking)
@@ -46,20 +47,20 @@ class Transaction:
     write: str | None = None
     """Once it has committed: the write's id in the outbox, if any row changed."""
 
-    def __init__(self, opened: core.CoreTransaction):
-        self._core = opened
+    def __init__(self, opened):
+        self._sql = opened
 
     async def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements."""
-        return to_result(await self._core.step(sql, to_core(parameters)))
+        return Result._make(await outcome_of(self._sql.execute(sql, parameters, AS_RESULT)))
 
     async def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
         """Runs one or more statements, and returns only the rows."""
-        return (await self.execute(sql, parameters)).rows
+        return await outcome_of(self._sql.execute(sql, parameters, AS_ROWS))
 
     async def query_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Arrays:
         """As `query`, with each row as a list."""
-        return to_arrays(await self._core.step(sql, to_core(parameters)))
+        return Arrays(*await outcome_of(self._sql.execute(sql, parameters, AS_ARRAYS)))
 
 
 def _as_it_is(method):
@@ -161,13 +162,13 @@ class Device:
         """Reads the confirmed rows, with this device's undecided writes on top."""
         if (found := await self._try_query(sql, parameters, AS_ROWS)) is not None:
             return found
-        return to_rows(await self._core.query_values(sql, to_core(parameters)))
+        return await outcome_of(self._sql.queue_query(sql, parameters, AS_ROWS))
 
     async def query_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Arrays:
         """As `query`, with each row as a list."""
         if (found := await self._try_query(sql, parameters, AS_ARRAYS)) is not None:
             return Arrays(*found)
-        return to_arrays(await self._core.query_values(sql, to_core(parameters)))
+        return Arrays(*await outcome_of(self._sql.queue_query(sql, parameters, AS_ARRAYS)))
 
     async def _try_query(self, sql, parameters, form):
         """Answers a short query on this thread if the device is free. Changing threads would cost far more."""
@@ -179,7 +180,7 @@ class Device:
 
     async def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements as one write, which is durable on this device when the call returns."""
-        return to_result(await self._core.execute_values(sql, to_core(parameters)))
+        return Result._make(await outcome_of(self._sql.queue_execute(sql, parameters, AS_RESULT)))
 
     @asynccontextmanager
     async def transaction(self, *, strict: bool = False) -> AsyncIterator[Transaction]:
@@ -187,27 +188,27 @@ class Device:
 
         A `strict` write loses as `ChangedSinceRead` if a row that it updates or deletes has changed since.
         """
-        opened = await self._core.begin(strict)
+        opened = await outcome_of(self._sql.queue_begin(strict))
         try:
             transaction = Transaction(opened)
             yield transaction
-            transaction.write = await opened.commit()
+            transaction.write = await outcome_of(opened.commit())
         finally:
             opened.roll_back()
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
-        return self._watch(sql, parameters, to_rows)
+        return self._watch(sql, parameters, AS_ROWS)
 
     def watch_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[Arrays]:
         """As `watch`, with each row as a list."""
-        return self._watch(sql, parameters, to_arrays)
+        return self._watch(sql, parameters, AS_ARRAYS)
 
-    async def _watch(self, sql, parameters, convert):
-        live = await self._core.watch_values(sql, to_core(parameters))
+    async def _watch(self, sql, parameters, form):
+        live = await outcome_of(self._sql.queue_watch(sql, parameters))
         try:
-            while (found := await live.next()) is not None:
-                yield convert(found)
+            while (found := await outcome_of(live.next(form))) is not None:
+                yield Arrays(*found) if form == AS_ARRAYS else found
         finally:
             live.cancel()
 
@@ -217,15 +218,15 @@ class Device:
 
     async def conflicts(self) -> list[Row]:
         """The rows of `circlestore_conflicts`: what lost or was set aside, oldest first."""
-        return to_rows(await self._core.conflict_values())
+        return await outcome_of(self._sql.queue_conflicts(AS_ROWS))
 
     async def outbox(self) -> list[Row]:
         """The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first."""
-        return to_rows(await self._core.outbox_values())
+        return await outcome_of(self._sql.queue_outbox(AS_ROWS))
 
     async def move_row(self, table: str, key: Sequence[Value], source: str, destination: str) -> str:
         """Moves a row and its descendants to another audience. `key` leaves out the audience."""
-        return await self._core.move_row_values(table, to_core(key), source, destination)
+        return await self._core.move_row_values(table, native.for_uniffi(key, core.Value), source, destination)
 
     async def log(
         self,
@@ -237,7 +238,7 @@ class Device:
         limit: int = 1000,
     ) -> core.Log:
         """Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced."""
-        return await self._core.log_values(audience, table, to_core(key), after, limit)
+        return await self._core.log_values(audience, table, native.for_uniffi(key, core.Value), after, limit)
 
     async def export(self, file: Folder) -> int:
         """Writes all that the device shows to a new SQLite file, which is not encrypted. Returns its position."""
@@ -287,6 +288,11 @@ class Device:
     rename_circle = _as_it_is(core.Core.rename_circle)
     close_circle = _as_it_is(core.Core.close_circle)
     reopen_circle = _as_it_is(core.Core.reopen_circle)
+    upgrade_store = _as_it_is(core.Core.upgrade_store)
+    restart_store = _as_it_is(core.Core.restart_store)
+    end_restart = _as_it_is(core.Core.end_restart)
+    pass_for = _as_it_is(core.Core.pass_for)
+    enter_with = _as_it_is(core.Core.enter_with)
     trust_keeper = _as_it_is(core.Core.trust_keeper)
     reset = _as_it_is(core.Core.reset)
     saved = _as_it_is(core.Core.saved)

@@ -84,7 +84,7 @@ class Transaction:
 
     def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements."""
-        return Result(*self._sql.execute(sql, parameters, AS_RESULT))
+        return Result._make(self._sql.execute(sql, parameters, AS_RESULT))
 
     def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
         """Runs one or more statements, and returns only the rows."""
@@ -124,7 +124,7 @@ class Device:
 
     def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements as one write, which is durable on this device when the call returns."""
-        return Result(*self._sql.execute(sql, parameters, AS_RESULT))
+        return Result._make(self._sql.execute(sql, parameters, AS_RESULT))
 
     @contextmanager
     def transaction(self, *, strict: bool = False) -> Iterator[Transaction]:
@@ -190,6 +190,11 @@ class Device:
     rename_circle = _blocking(aio.Device.rename_circle)
     close_circle = _blocking(aio.Device.close_circle)
     reopen_circle = _blocking(aio.Device.reopen_circle)
+    upgrade_store = _blocking(aio.Device.upgrade_store)
+    restart_store = _blocking(aio.Device.restart_store)
+    end_restart = _blocking(aio.Device.end_restart)
+    pass_for = _blocking(aio.Device.pass_for)
+    enter_with = _blocking(aio.Device.enter_with)
     trust_keeper = _blocking(aio.Device.trust_keeper)
     reset = _blocking(aio.Device.reset)
     saved = _blocking(aio.Device.saved)

@@ -73,7 +73,7 @@ _NAMES_OF_ERRORS = {
     IntegrityError: "DuplicateKey UniqueTaken ParentMissing RowStillReferenced CheckFailed KeyIsImmutable "
     "ReferenceOutsideAudience",
     DataError: "WriteTooLarge InvalidText",
-    ProgrammingError: "BadArgument Closed",
+    ProgrammingError: "BadArgument Closed CursorClosed",
     NotSupportedError: "SqlNotAllowed KeySpansAudiences StoreReferencesCircle ReferenceAcrossCircles "
     "HiddenVeto NonDeterministicRule MissingPrimaryKey UnsupportedSchema",
     InternalError: "Crashed",
@@ -357,7 +357,7 @@ class Cursor:
 
     def _require_open(self) -> None:
         if self._is_closed:
-            raise _error("Closed", "the cursor has been closed; make another")
+            raise _error("CursorClosed", "the cursor has been closed; make another")
 
 
 class Row(tuple):

@@ -59,7 +59,7 @@ class CirclestoreDialect(SQLiteDialect):
         return tuple(map(int, version.split(".")))
 
     def is_disconnect(self, error, connection, cursor):
-        return isinstance(error, dbapi.Error) and error.name == "Closed" and "cursor" not in str(error)
+        return isinstance(error, dbapi.Error) and error.name == "Closed"
 
     def get_isolation_level_values(self, dbapi_connection):
         return ["SERIALIZABLE", "AUTOCOMMIT"]

@@ -1,11 +1,6 @@
-"""SQL values as Python's own."""
+"""SQL values as Python's own. The native module converts them."""
 
-import math
-from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
-
-from .generated import circlestore_uniffi as core
 
 Value = None | int | float | str | bytes
 
@@ -23,8 +18,7 @@ class Arrays(NamedTuple):
     rows: list[list[Value]]
 
 
-@dataclass(slots=True)
-class Result:
+class Result(NamedTuple):
     """What some statements did."""
 
     rows: list[Row]
@@ -39,41 +33,3 @@ class Result:
     """The same rows as lists, in the order of `columns`."""
     last_insert_rowid: int | None
     """The `INTEGER PRIMARY KEY` of the last row that these statements inserted."""
-
-
-def to_core(parameters: Sequence[Value]) -> list[core.Value]:
-    if isinstance(parameters, str | bytes | dict):
-        raise core.CirclestoreError.BadArgument("parameters are a list or a tuple; correct the call")
-    return [_to_core(value) for value in parameters]
-
-
-def to_rows(found: core.Rows) -> list[Row]:
-    return [dict(zip(found.keys, map(_from_core, row))) for row in found.rows]
-
-
-def to_arrays(found: core.Rows) -> Arrays:
-    return Arrays(found.columns, [list(map(_from_core, row)) for row in found.rows])
-
-
-def to_result(done: core.Rows) -> Result:
-    return Result(to_rows(done), done.changes, done.write, *to_arrays(done), done.last_insert_rowid)
-
-
-def _to_core(value: Value) -> core.Value:
-    match value:
-        case None:
-            return core.Value.NULL()
-        case int() if -(2**63) <= value < 2**63:
-            return core.Value.INTEGER(int(value))
-        # SQLite would store NaN as NULL.
-        case float() if not math.isnan(value):
-            return core.Value.REAL(value)
-        case str():
-            return core.Value.TEXT(value)
-        case bytes() | bytearray() | memoryview():
-            return core.Value.BLOB(bytes(value))
-    raise core.CirclestoreError.BadArgument(f"SQL has no value for {value!r}; correct the call")
-
-
-def _from_core(value: core.Value) -> Value:
-    return None if isinstance(value, core.Value.NULL) else value[0]

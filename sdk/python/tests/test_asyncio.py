@@ -54,6 +54,21 @@ class Asyncio(RelayCase, unittest.IsolatedAsyncioTestCase):
                 await asyncio.sleep(0)
         self.assertEqual(await self.ada.query("SELECT * FROM item"), [])
 
+    async def test_a_result_cannot_be_changed_and_a_bad_value_is_refused_by_name(self):
+        done = await self.ada.execute(ADD, ["gloves", 1])
+        self.assertRaises(AttributeError, setattr, done, "changes", 2)
+        with self.assertRaises(CirclestoreError.BadArgument):
+            await self.ada.execute(ADD, ["masks", float("nan")])
+        with self.assertRaises(CirclestoreError.InvalidSql):
+            await self.ada.execute("SELEKT")
+
+    async def test_a_wait_for_a_transaction_that_is_given_up_leaves_the_device_free(self):
+        async with self.ada.transaction():
+            with self.assertRaises(TimeoutError):
+                async with asyncio.timeout(0.05), self.ada.transaction():
+                    self.fail("two transactions are open")
+        self.assertEqual((await self.ada.execute(ADD, ["gloves", 1])).changes, 1)
+
     async def test_a_loop_of_short_queries_lets_other_tasks_run(self):
         async with await Device.create(self.folder / "looping", **self.store) as device:
             writing = asyncio.create_task(device.execute(ADD, ["gloves", 1]))

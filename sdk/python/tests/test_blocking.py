@@ -195,6 +195,22 @@ class Blocking(RelayCase):
         new.sync()
         self.assertEqual(new.query("SELECT name FROM circlestore_circles"), [{"name": "Own"}])
 
+    def test_a_person_who_is_added_before_she_joins_enters_with_the_managers_pass(self):
+        bo = self.join("Bo")
+        invite = self.ada.invite("Cy")
+        self.ada.saved(invite.id)
+        bo.sync()
+        bo.verdict(bo.add_members(bo.create_circle("Own"), ["Cy"]))
+        cy = self.enterContext(Device.join(self.folder / "cy", invite.code))
+        self.assertEqual(cy.query("SELECT name FROM circlestore_circles"), [])
+        self.assertEqual(cy.verdict(cy.enter_with(bo.pass_for("Cy"))).state, "applied")
+        cy.sync()
+        self.assertEqual(cy.query("SELECT name FROM circlestore_circles"), [{"name": "Own"}])
+
+    def test_an_admin_begins_and_ends_a_restart(self):
+        for step in [self.ada.restart_store, self.ada.end_restart]:
+            self.assertEqual(self.ada.verdict(step()).state, "applied")
+
     def test_a_revoked_device_knows_it(self):
         bo = self.join("Bo")
         self.ada.sync()

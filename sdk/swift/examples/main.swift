@@ -1,7 +1,9 @@
 import Circlestore
+import Foundation
 
+let relay = ProcessInfo.processInfo.environment["RELAY"] ?? "ws://127.0.0.1:7420"
 let schema = "CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id INTEGER, body TEXT, PRIMARY KEY (circle, id))"
-let ada = try await Device.create(folder: "ada", relays: ["ws://127.0.0.1:7420"], schema: schema, user: "Ada")
+let ada = try await Device.create(folder: "ada", relays: [relay], schema: schema, user: "Ada")
 
 let invitation = try await ada.invite(name: "Bo")
 _ = try await ada.saved(id: invitation.id)

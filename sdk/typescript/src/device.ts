@@ -44,13 +44,13 @@ export class Device {
   }
 
   /** Reads the confirmed rows, with this device's undecided writes on top. */
-  async query<R = T.Row>(sql: string, parameters: readonly T.Parameter[] = []): Promise<R[]> {
-    return decodeRows(await this.#read("query", sql, parameters));
+  query<R = T.Row>(sql: string, parameters: readonly T.Parameter[] = []): Promise<R[]> {
+    return this.#read("query", sql, parameters, decodeRows<R>);
   }
 
   /** As `query`, with each row as an array. */
-  async queryArrays(sql: string, parameters: readonly T.Parameter[] = []): Promise<T.Arrays> {
-    return decodeArrays(await this.#read("query", sql, parameters));
+  queryArrays(sql: string, parameters: readonly T.Parameter[] = []): Promise<T.Arrays> {
+    return this.#read("query", sql, parameters, decodeArrays);
   }
 
   /** Runs one or more statements as one write, which is durable on this device when the promise resolves. */
@@ -60,7 +60,7 @@ export class Device {
   ): Promise<T.Result<R> & T.Written> {
     // Query builders run their reads through this call too.
     const done: JsonRows & Partial<T.Written> = await (/^\s*select\b/i.test(sql)
-      ? this.#read("execute", sql, parameters)
+      ? this.#read("execute", sql, parameters, (found) => found)
       : this.#run<JsonRows>("execute", { sql, parameters: parameters.map(encodeValue) }));
     return { ...decodeResult<R>(done), write: done.write ?? null };
   }
@@ -261,6 +261,37 @@ export class Device {
     return this.#run("closeCircle", { circle });
   }
 
+  /**
+   * After a relay was restored from an old backup: has every device follow it and give back what it lacks.
+   * Only an admin may.
+   */
+  restartStore(): Promise<string> {
+    return this.#run("restartStore");
+  }
+
+  /**
+   * Raises the store to this library's newest format, once every relay can follow. Older apps then stop
+   * syncing until they are updated. Only an admin may. Returns false if it has that format already.
+   */
+  upgradeStore(): Promise<boolean> {
+    return this.#run("upgradeStore");
+  }
+
+  /** Ends a restart, once the devices that had read further are back. Only an admin may. */
+  endRestart(): Promise<string> {
+    return this.#run("endRestart");
+  }
+
+  /** The pass of an invited person whom this device adds to circles. Give it to her yourself. */
+  passFor(user: string): Promise<string> {
+    return this.#run("passFor", { user });
+  }
+
+  /** Enters the circles that a manager put this user in before she joined. Gives the id of the last outbox item. */
+  enterWith(pass: string): Promise<string> {
+    return this.#run("enterWith", { pass });
+  }
+
   /** Lets a closed circle take writes again. */
   reopenCircle(circle: string): Promise<string> {
     return this.#run("reopenCircle", { circle });
@@ -371,10 +402,21 @@ export class Device {
   }
 
   /** Tries first to answer on this thread, unless that could overtake an earlier call or an open transaction. */
-  #read(command: string, sql: string, given: readonly T.Parameter[]): Promise<JsonRows> {
-    const parameters = given.map(encodeValue);
-    const isFree = this.#turns.isIdle && !this.#closing;
-    return (isFree && this.#host.tryQuery?.(sql, parameters)) || this.#run(command, { sql, parameters });
+  #read<V>(
+    command: string,
+    sql: string,
+    given: readonly T.Parameter[],
+    decode: (found: JsonRows) => V,
+  ): Promise<V> {
+    // It is no async function, since a second promise would add a tenth to a short query.
+    try {
+      const parameters = given.map(encodeValue);
+      const isFree = this.#turns.isIdle && !this.#closing;
+      const atOnce = isFree && this.#host.tryQuery?.(sql, parameters, decode);
+      return atOnce || this.#run<JsonRows>(command, { sql, parameters }).then(decode);
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   #run<V>(command: string, fields: object = {}): Promise<V> {

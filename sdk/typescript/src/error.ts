@@ -22,6 +22,7 @@ export type VerdictName =
   | "AlreadyResolved"
   | "DeviceCopied"
   | "SchemaChanged"
+  | "TooCostly"
   | "NotPermitted"
   | "ParentDeleted"
   | "TableDropped"

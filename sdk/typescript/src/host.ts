@@ -43,7 +43,7 @@ export interface Host {
   /** Runs a command. The caller waits for the answer before it sends another. */
   run(command: Command): Promise<unknown>;
   /** A query's rows, if they can be had at once and on this thread. No command may be under way. */
-  tryQuery?(sql: string, parameters: JsonValue[]): Promise<JsonRows> | undefined;
+  tryQuery?<V>(sql: string, parameters: JsonValue[], decode: (found: JsonRows) => V): Promise<V> | undefined;
   /** Waits until the device is current. Commands go on meanwhile. */
   sync(timeoutMs: number | undefined): Promise<void>;
   /** Reads an audit from a relay. Commands go on meanwhile. */

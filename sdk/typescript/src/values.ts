@@ -35,27 +35,33 @@ export function decodeValue(value: JsonValue): Value {
 }
 
 export function decodeArrays({ columns, rows }: JsonRows): Arrays {
-  return { columns, rows: rows.map((row) => row.map(decodeValue)) };
+  return { columns: [...columns], rows: rows.map((row) => row.map(decodeValue)) };
 }
 
 export function decodeRows<R>(found: JsonRows): R[] {
-  return toObjects(found.keys, decodeArrays(found).rows);
+  return toObjects(found.keys, found.rows, decodeValue);
 }
 
 export function decodeResult<R>(done: JsonRows): Result<R> {
   const { columns, rows: arrays } = decodeArrays(done);
   const lastInsertRowid = decodeValue(done.lastInsertRowid) as Result["lastInsertRowid"];
-  return { rows: toObjects(done.keys, arrays), columns, arrays, changes: done.changes, lastInsertRowid };
+  return {
+    rows: toObjects(done.keys, arrays, (value) => value),
+    columns,
+    arrays,
+    changes: done.changes,
+    lastInsertRowid,
+  };
 }
 
-function toObjects<R>(keys: string[], arrays: Value[][]): R[] {
+function toObjects<R, V>(keys: string[], arrays: V[][], decode: (value: V) => Value): R[] {
   // Unlike an assignment, `fromEntries` makes `__proto__` a property like any other. It is much slower.
   if (keys.includes("__proto__")) {
-    return arrays.map((row) => Object.fromEntries(row.map((value, at) => [keys[at], value])) as R);
+    return arrays.map((row) => Object.fromEntries(row.map((value, at) => [keys[at], decode(value)])) as R);
   }
   return arrays.map((row) => {
     const object: Record<string, unknown> = {};
-    for (let at = 0; at < keys.length; at++) object[keys[at]!] = row[at];
+    for (let at = 0; at < keys.length; at++) object[keys[at]!] = decode(row[at]!);
     return object as R;
   });
 }

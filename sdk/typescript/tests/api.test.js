@@ -136,7 +136,7 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         [
           "InvalidSql",
           "SqlNotAllowed",
-          "KeyIsImmutable",
+          "CheckFailed",
           "NotPermitted",
           "UnknownUser",
           "UnknownCircle",
@@ -153,7 +153,7 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
           return [
             await nameOf(ada.query("SELEKT")),
             await nameOf(ada.query("DELETE FROM supply")),
-            await nameOf(ada.execute("UPDATE supply SET name = 'masks'")),
+            await nameOf(ada.execute("UPDATE supply SET name = NULL")),
             await nameOf(bo.invite("Cy")),
             await nameOf(ada.revoke({ users: ["Nobody"] })),
             await nameOf(ada.leaveCircle("Nowhere")),
@@ -299,6 +299,27 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         const { content } = await ada.verdict(await ada.revoke({ users: [bo.user] }));
         return [refusal, state, JSON.parse(content).empties.join() === circle];
       }));
+
+    test("a person who is added before she joins enters with the manager's pass", () =>
+      returns([0, 1], async ({ sdk, at, ada, bo, devices }) => {
+        const { id, code } = await ada.invite("Pia");
+        await ada.saved(id);
+        await bo.sync();
+        await bo.verdict(await bo.addMembers(await bo.createCircle("Own"), ["Pia"]));
+        const pia = await sdk.join(at("pia"), code);
+        devices.push(pia);
+        const count = async () => (await pia.query("SELECT 1 FROM circlestore_circles")).length;
+        const before = await count();
+        await pia.verdict(await pia.enterWith(await bo.passFor("Pia")));
+        await pia.sync();
+        return [before, await count()];
+      }));
+
+    test("an admin begins and ends a restart", () =>
+      returns(["applied", "applied"], async ({ ada }) => [
+        (await ada.verdict(await ada.restartStore())).state,
+        (await ada.verdict(await ada.endRestart())).state,
+      ]));
 
     test("a user comes back with a replacement code, and is in her circle once she is confirmed", () =>
       returns(["WrongSafetyNumber", true, 0, 1], async ({ sdk, at, ada, bo, devices, nameOf }) => {

@@ -92,12 +92,60 @@ test("both builds find a statement too large from the same size on", async () =>
   assert.ok(inNode > 2 && inNode < 1400, String(inNode));
 });
 
+test("both builds find a migration too much work from the same step on", async () => {
+  const schema = `CREATE TABLE item (code TEXT PRIMARY KEY, kind INTEGER, price REAL, body TEXT);
+    CREATE INDEX item_by_kind ON item (kind, price);
+    CREATE TABLE digit (n INTEGER PRIMARY KEY);
+    CREATE TABLE result (id INTEGER PRIMARY KEY, value)`;
+  await shareStore(schema, [node, tab]);
+  const fill = `WITH RECURSIVE s (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 1499)
+    INSERT INTO item SELECT 'c' || (i * 7919 % 1500), i % 37, i / 7.0, json_array(i, printf('%.*c', i, 'x')) FROM s;
+    INSERT INTO digit SELECT DISTINCT kind FROM item WHERE kind < 10`;
+  await tab.run(({ device }, sql) => device.execute(sql), fill);
+  await syncBoth();
+
+  // Each of these takes another route through the planner, for over a thousand rows.
+  const queries = [
+    "SELECT 1 FROM item a JOIN item b ON a.price = b.price + 1",
+    "SELECT 1 FROM item a LEFT JOIN item b ON b.kind IN (a.kind, 3) AND b.price < 9 WHERE a.body NOTNULL",
+    "SELECT 1 FROM item a FULL JOIN digit ON n = kind WHERE code > 'c5' OR kind = 2 OR n ISNULL",
+    "SELECT DISTINCT body FROM item ORDER BY length(body) DESC LIMIT 700",
+    "SELECT group_concat(code ORDER BY price), count(DISTINCT body) FROM item GROUP BY kind % 5",
+    "SELECT sum(price) OVER (PARTITION BY kind ORDER BY code ROWS 3 PRECEDING) AS s FROM item ORDER BY s",
+    "SELECT code FROM item WHERE code LIKE 'c1%' UNION SELECT value FROM item, json_each(body) EXCEPT SELECT 'c1'",
+    "SELECT 1 FROM item WHERE EXISTS (SELECT 1 FROM item b WHERE b.code = 'c' || item.kind) AND kind NOT IN digit",
+  ];
+  const digits = Array.from({ length: 8 }, (_, at) => `digit d${at}`).join(", ");
+  const work = (rounds) =>
+    [...queries, `SELECT 1 FROM ${digits} LIMIT ${rounds}`]
+      .map(
+        (query) =>
+          `INSERT INTO result (value) SELECT count(*) FROM (${query} ${/LIMIT/.test(query) ? "" : "LIMIT -1"});`,
+      )
+      .join("\n") + `DELETE FROM result; INSERT INTO result VALUES (1, ${rounds})`;
+  const latest = async ({ device }) => (await device.query("SELECT value FROM result"))[0]?.value;
+  let [fits, tooMuch] = [0, 1 << 23];
+  while (tooMuch - fits > 64) {
+    const rounds = (fits + tooMuch) / 2;
+    const outcome = await node.run(migrate, work(rounds));
+    assert.match(outcome, /^(applied|TooCostly)$/);
+    if (outcome === "applied") fits = rounds;
+    else tooMuch = rounds;
+    await syncBoth();
+    assert.equal(await tab.run(latest), await node.run(latest), `${rounds} rounds`);
+  }
+  assert.ok(fits > 0 && tooMuch < 1 << 23, String(fits));
+});
+
 for (let part = 0; part < SCHEMAS; part++) {
   test(`generated writes have the same outcomes, rows, conflicts and digest in schema ${part}`, async () => {
     const generator = new Generator(SEED * SCHEMAS + part);
     const tables = generator.tables(part, SCHEMAS);
     const [first, ...added] = tables;
     const places = part % 2 ? [node, tab] : [tab, node];
+    await shareStore(BASE, places);
+    for (const sql of generator.tooCostly)
+      assert.deepEqual(await onBoth(migrate, sql), ["TooCostly", "TooCostly"], sql);
     await shareStore(first.sql, places);
     for (const [at, { sql }] of added.entries()) {
       assert.equal(await places[at % 2].run(migrate, sql), "applied", sql);

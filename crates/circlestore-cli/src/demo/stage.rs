@@ -252,7 +252,7 @@ pub fn quoted(word: &str) -> String {
 }
 
 fn shortened(word: &str) -> String {
-    if word.starts_with("cs1_") {
+    if word.starts_with("cs1_") || word.starts_with("cs2_") {
         console::truncate_str(word, CODE_SHOWN, "…").into()
     } else {
         word.into()

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::{
     SCHEMA,
     cluster::Cluster,
-    rig::{Device, Ran, Relay, Site, assert_agree, circlestore, eventually},
+    rig::{Device, Guide, Ran, Relay, Site, assert_agree, circlestore, eventually},
 };
 
 const NOTES: &str = "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, PRIMARY KEY (circle, id));";
@@ -118,6 +118,22 @@ fn a_running_cluster_is_backed_up_and_restored_to_a_new_one() {
         assert_eq!(position(restored), agency.ada.status()["position"]);
     }
     agency.goes_on_at(&site, &cluster.urls().join(","), 3);
+}
+
+#[test]
+fn the_guide_to_a_restore_from_an_old_backup_is_true_on_a_cluster() {
+    let guide = Guide(include_str!("../../../../docs/operating/restoring.md"));
+    let (site, cluster) = (Site::new(), Cluster::start(&[]));
+    let ada = site.store(&cluster.urls().join(","), &guide.schema());
+    let (logs, mut running) = (in_cluster(&cluster).join(" "), Some(cluster));
+    guide.follow_around(&ada, &logs, |folder| {
+        running = None;
+        let cluster = running.insert(Cluster::start(&[]));
+        run("restore", &folder.join("monday"), &in_cluster(cluster)).ok();
+        for name in ["ada", "ben", "cleo", "dan"] {
+            site.device(name).ok(&["relays", &cluster.urls().join(",")]);
+        }
+    });
 }
 
 #[test]

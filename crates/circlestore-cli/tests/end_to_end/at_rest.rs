@@ -300,13 +300,7 @@ fn an_encrypted_folder_gives_room_back_whether_it_follows_or_only_ever_syncs_onc
             ]);
         }
     };
-    grow_to(24);
-    ada.sync();
-    assert!(
-        megabytes() >= 24,
-        "a merge that is only due holds up no sync"
-    );
-    grow_to(34);
+    grow_to(4);
     ada.sync();
     assert!(megabytes() < 3);
 

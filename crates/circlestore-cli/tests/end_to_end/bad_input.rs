@@ -328,8 +328,8 @@ fn a_device_names_a_relay_that_talks_nonsense_and_keeps_its_writes() {
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
     let write = ada.write(&item("kept"));
-    let from_the_future = encode(&ToDevice::Challenge {
-        version: u32::MAX,
+    let from_the_past = encode(&ToDevice::Challenge {
+        version: 4,
         nonce: [0; 16],
         unix_ms: 0,
     });
@@ -340,7 +340,7 @@ fn a_device_names_a_relay_that_talks_nonsense_and_keeps_its_writes() {
     for (frame, error) in [
         (vec![0xff; 40], "RelayTampered"),
         (out_of_turn, "RelayTampered"),
-        (from_the_future, "UnsupportedVersion"),
+        (from_the_past, "UnsupportedVersion"),
     ] {
         let impostor = TcpListener::bind("127.0.0.1:0").unwrap();
         ada.ok(&[

@@ -1,6 +1,6 @@
 //! The guides' shell examples do what they say.
 
-use crate::rig::{Guide, Site};
+use crate::rig::{Guide, Ran, Site, circlestore};
 
 fn follow(guide: &'static str) {
     let (site, guide) = (Site::new(), Guide(guide));
@@ -66,4 +66,19 @@ fn the_guide_to_local_tables_and_search_is_true() {
 #[test]
 fn the_guide_to_audits_is_true() {
     follow(include_str!("../../../../docs/guide/audits.md"));
+}
+
+#[test]
+fn the_guide_to_a_restore_from_an_old_backup_is_true() {
+    let guide = Guide(include_str!("../../../../docs/operating/restoring.md"));
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, &guide.schema());
+    guide.follow_around(&ada, "--data relay", |folder| {
+        relay.kill();
+        relay.data = folder.join("restored");
+        let mut restore = circlestore(&["restore", "--json", "monday", "--data", "restored"]);
+        Ran::of(restore.current_dir(folder)).ok();
+        relay.start();
+    });
 }

@@ -16,6 +16,7 @@ mod destroying;
 mod disks;
 mod doctor;
 mod error_names;
+mod fixtures;
 mod following;
 mod guides;
 mod importing;
@@ -30,6 +31,7 @@ mod rust_guides;
 mod shell;
 mod sizes;
 mod sql;
+mod upgrades;
 mod write_rules;
 
 /// Rows of every kind of audience, with little else.

@@ -1,6 +1,6 @@
 //! Running a guide's shell examples.
 
-use std::process::Command;
+use std::{path::Path, process::Command};
 
 use super::{Device, LARKSPUR, Ran, assert_agree, process::program};
 
@@ -22,6 +22,12 @@ impl Guide {
     /// Every guide starts with the admin Ada and with Ben in the circle `$team`, and Cleo outside
     /// it. Where there are several relays, each of them has a different one.
     pub fn follow(self, ada: &Device) {
+        self.follow_around(ada, "", |_| {});
+    }
+
+    /// The same for a guide to restoring. `logs` names the relays' storage, and `lose_the_relay` is
+    /// run at the line of that name.
+    pub fn follow_around(self, ada: &Device, logs: &str, mut lose_the_relay: impl FnMut(&Path)) {
         let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
         Device::spread(&[ada, &ben, &cleo]);
         let team = ada.circle("team", &["ben"]);
@@ -37,12 +43,21 @@ impl Guide {
             program().parent().unwrap().display(),
             std::env::var("PATH").unwrap()
         );
-        let mut shell = Command::new("bash");
-        shell
-            .args(["-exc", &script.join("\n")])
-            .current_dir(ada.folder.parent().unwrap());
-        let ran = Ran::of(shell.env("PATH", path).env("team", team));
-        assert!(ran.status.success() && !script.is_empty(), "{}", ran.stderr);
+        let folder = ada.folder.parent().unwrap();
+        for (index, script) in script.split(|line| line == "lose_the_relay").enumerate() {
+            if index > 0 {
+                lose_the_relay(folder);
+            }
+            let mut shell = Command::new("bash");
+            shell.args(["-exc", &script.join("\n")]).current_dir(folder);
+            let ran = Ran::of(
+                shell
+                    .env("PATH", &path)
+                    .env("team", &team)
+                    .env("LOGS", logs),
+            );
+            assert!(ran.status.success() && !script.is_empty(), "{}", ran.stderr);
+        }
         assert_agree(&[ada, &ben, &cleo]);
     }
 }

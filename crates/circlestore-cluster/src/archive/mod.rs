@@ -24,7 +24,7 @@ use circlestore_protocol::{
     codec::{decode, encode},
 };
 use circlestore_relay::{
-    engine::FORMAT,
+    engine::OLDEST_FORMAT,
     record::{Record, RecordStream, Tip},
 };
 use deadpool_postgres::Pool;
@@ -91,6 +91,21 @@ impl Archive {
         .await
     }
 
+    /// Brings the tables to this version's format, in one transaction. It adds to them and changes no
+    /// row, so it waits for no archiver.
+    pub async fn convert(&self) -> Result<(), Fault> {
+        let convert = |node: ArchiveConnection| async move {
+            node.script(include_str!("conversions.sql")).await
+        };
+        self.on_primary(PACE, convert).await
+    }
+
+    /// Asks no node once the mark has been seen to be readable.
+    pub async fn check_format(&self) -> Result<(), Fault> {
+        let mark = async { self.reach_any().await.map(|()| Some(self.format.in_use())) };
+        self.format.pass(mark).await
+    }
+
     async fn on_any<T, F>(
         &self,
         pace: Pace,
@@ -132,7 +147,7 @@ impl Archive {
                 return Err(Fault::NotPrimary);
             }
             if !self.has_tables.load(Ordering::Relaxed) {
-                node.script(&format!(include_str!("format.sql"), FORMAT))
+                node.script(&format!(include_str!("format.sql"), OLDEST_FORMAT))
                     .await?;
                 self.format.pass(format_on(&node)).await?;
                 node.script(include_str!("tables.sql")).await?;

@@ -25,6 +25,7 @@ const FORGET: &str = "DELETE FROM receipts WHERE ctid = ANY(ARRAY(
         SELECT ctid FROM receipts WHERE store = $1 AND device = forgotten.device AND number <= through OFFSET 0) AS old))";
 const FILED: &str = "SELECT receipt FROM receipts WHERE store = $1 AND device = $2 AND position > $3 AND position <= $4 ORDER BY number";
 const TRIM_RECORDS: &str = "DELETE FROM records WHERE store = $1 AND position = ANY($2)";
+const TRIM_WRAPS: &str = "DELETE FROM wraps WHERE store = $1 AND position = ANY($2)";
 const DROP_WRAPS: &str =
     "DELETE FROM wraps WHERE store = $1 AND position = $2 AND recipient = ANY($3)";
 /// Row by row through the index, whatever the statistics say: a store's index can have a billion
@@ -132,7 +133,12 @@ impl Archive {
             .map(|record| number(record.position()))
             .collect();
         let (streams, in_streams) = &index_rows(records.iter());
+        let changes = records.iter().filter(|it| it.entry.roster().is_some());
+        let with_wraps: &Vec<_> = &changes.map(|it| number(it.position())).collect();
         let change = |node: ArchiveConnection| async move {
+            if !with_wraps.is_empty() {
+                node.query(TRIM_WRAPS, &[&&store.0[..], with_wraps]).await?;
+            }
             node.query(TRIM_RECORDS, &[&&store.0[..], positions])
                 .await?;
             node.query(TRIM_STREAMS, &[&&store.0[..], streams, in_streams])

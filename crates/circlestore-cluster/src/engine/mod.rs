@@ -172,7 +172,7 @@ impl OpenLogs {
     pub async fn unknown_format(&self) -> UnknownFormat {
         tokio::select! {
             unknown = refusal(|| self.etcd.check_format()) => unknown,
-            unknown = refusal(|| self.archive.reach_any()) => unknown,
+            unknown = refusal(|| self.archive.check_format()) => unknown,
         }
     }
 

@@ -14,6 +14,7 @@ use std::{
 };
 
 use circlestore_protocol::StoreId;
+use circlestore_relay::engine::FORMAT;
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 use parking_lot::Mutex;
 use tokio::{
@@ -23,7 +24,7 @@ use tokio::{
 
 use super::roll::{Address, Lease, Roll, SequencerRank};
 use crate::{
-    etcd::{Etcd, pack, unpack},
+    etcd::{Etcd, FORMAT_KEY, TransactionOutcome, pack, unpack},
     fault::Fault,
     metrics::ClusterMetrics,
 };
@@ -82,6 +83,11 @@ impl LeaseHolder {
     /// It changes with every renewal.
     pub fn roll(&self) -> watch::Receiver<Roll> {
         self.roll.subscribe()
+    }
+
+    /// The log format that the cluster is using.
+    pub fn log_format(&self) -> i64 {
+        self.etcd.format.in_use()
     }
 
     pub fn is_in_touch(&self) -> bool {
@@ -161,14 +167,22 @@ impl LeaseHolder {
             .seen
             .get(&self.address)
             .map_or(0, |(revision, _)| *revision);
+        let mark = TxnOp::get(FORMAT_KEY, None);
         let txn = Txn::new()
             .when([Compare::mod_revision(own.clone(), CompareOp::Equal, last)])
-            .and_then([TxnOp::put(own, pack(&lease), None), all.clone()])
-            .or_else([all]);
-        let renewals = self
-            .etcd
-            .run(txn, 0, |found| found.read(0).iter().map(renewal).collect())
-            .await?;
+            .and_then([
+                TxnOp::put(own, pack(&lease), None),
+                all.clone(),
+                mark.clone(),
+            ])
+            .or_else([all, mark]);
+        let read = |found: TransactionOutcome| {
+            if let Some(mark) = found.read(1).first() {
+                self.etcd.format.note(unpack(mark)?);
+            }
+            found.read(0).iter().map(renewal).collect()
+        };
+        let renewals = self.etcd.run(txn, 0, read).await?;
 
         let since_last = std::mem::replace(&mut *self.renewed_at.lock(), Instant::now()).elapsed();
         watchman.witnessed += since_last.min(RENEW_EVERY);
@@ -207,6 +221,7 @@ impl LeaseHolder {
             .filter(|store| !stopped.contains(store))
             .collect();
         Lease {
+            log_format: FORMAT,
             standing,
             open,
             unreachable: complaints.keys().cloned().collect(),
@@ -223,6 +238,7 @@ impl LeaseHolder {
             open.filter(|&&it| roll.sequencer(it) == Some(&self.address))
                 .count() as i64,
         );
+        self.metrics.log_format.set(self.log_format());
         self.metrics.relays.set(roll.leases.len() as i64);
         let settled = roll
             .leases

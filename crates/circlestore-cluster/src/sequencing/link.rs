@@ -1,12 +1,13 @@
 //! The connection over which one relay forwards one store's requests to another.
 //!
-//! The caller names the store, then sends requests, with pings among them. The sequencer answers in
+//! The caller names its versions and the store, then sends requests, with pings among them. The sequencer answers in
 //! order, and says that it is alive for as long as it hears the caller, so a cut in either
 //! direction is silence to the caller. If it cannot answer a request, it hangs up, and the caller
 //! sends the rest again.
 
 use std::{
     io,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -45,8 +46,8 @@ use tokio_util::{
 
 use super::route::QUEUE_REQUESTS;
 
-/// Relays of different versions of this exchange refuse each other.
-const VERSION: u32 = 3;
+/// The versions of this exchange that a relay knows. A link uses the newest that both ends do.
+const VERSIONS: RangeInclusive<u32> = 5..=6;
 const PING_EVERY: Duration = Duration::from_millis(100);
 const ALIVE_EVERY: Duration = Duration::from_millis(200);
 const SILENT_SEQUENCER: Duration = Duration::from_secs(2);
@@ -65,6 +66,8 @@ enum Call {
 pub(super) enum PeerReply {
     Alive,
     Answer(SequencerAnswer),
+    /// From version 6. Why it cannot open the store, for the caller's log. It then hangs up.
+    Unable(String),
 }
 
 trait Wire: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -103,7 +106,7 @@ pub(super) async fn forward<'a>(
         FramedRead::new(reader, frames()),
         FramedWrite::new(writer, frames()),
     );
-    writer.send(Bytes::from(encode(&(VERSION, store)))).await?;
+    writer.send(Bytes::from(encode(&(VERSIONS, store)))).await?;
     let replies = stream::unfold(reader, async |mut reader| {
         Some((
             timeout(SILENT_SEQUENCER, receive(&mut reader))
@@ -163,10 +166,20 @@ async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, hub: &Hub) -> io::Re
     });
     let (has_heard, is_listening) = (&AtomicBool::new(true), &AtomicBool::new(true));
     let mut reader = FramedRead::new(InspectReader::new(reader, hear(has_heard)), frames());
-    let Some((VERSION, store)) = timeout(GREETING_WITHIN, receive(&mut reader)).await? else {
+    let greeting: Option<(RangeInclusive<u32>, StoreId)> =
+        timeout(GREETING_WITHIN, receive(&mut reader)).await?;
+    let agreed = greeting.and_then(|(theirs, store)| Some((agreed_version(theirs)?, store)));
+    let Some((version, store)) = agreed else {
         return Err(io::ErrorKind::InvalidData.into());
     };
-    let sequencer = hub.local_sequencer(store).await.map_err(io::Error::other)?;
+    let sequencer = match hub.local_sequencer(store).await {
+        Ok(sequencer) => sequencer,
+        Err(error) => {
+            let reason = (version >= 6).then(|| PeerReply::Unable(error.to_string()));
+            send_all(stream::iter(reason), FramedWrite::new(writer, frames())).await?;
+            return Err(io::Error::other(error));
+        }
+    };
     let requests = stream::unfold(reader, |mut reader| async move {
         is_listening.store(true, Relaxed);
         let request = next_request(&mut reader).await?;
@@ -182,6 +195,10 @@ async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, hub: &Hub) -> io::Re
         FramedWrite::new(writer, frames()),
     )
     .await
+}
+
+fn agreed_version(theirs: RangeInclusive<u32>) -> Option<u32> {
+    VERSIONS.rev().find(|version| theirs.contains(version))
 }
 
 fn hear(has_heard: &AtomicBool) -> impl Fn(&[u8]) {

@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use circlestore_protocol::StoreId;
+use circlestore_protocol::{StoreFormat, StoreId, Versions};
 use circlestore_relay::sequencer::{Router, Sequencer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -59,6 +59,14 @@ impl Router for ByLease {
         routes.retain(|_, route| route.strong_count() > 0);
         routes.insert(store, Arc::downgrade(&route));
         route
+    }
+
+    /// Each log format came with the store format of the same number.
+    fn versions(&self) -> Versions {
+        Versions {
+            store: StoreFormat(self.holder.log_format() as u32).min(StoreFormat::NEWEST),
+            ..Versions::NEWEST
+        }
     }
 
     fn is_in_touch(&self, store: StoreId) -> bool {

@@ -23,9 +23,12 @@ pub(crate) enum SequencerRank {
     Settled,
 }
 
-/// What a relay says of itself each time that it renews.
+/// What a relay says of itself each time that it renews. Relays of every version read it, so its form
+/// never changes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lease {
+    /// The newest log format that it reads.
+    pub log_format: i64,
     pub standing: SequencerRank,
     /// The stores whose state it has in memory, so that it could take over at once.
     pub open: BTreeSet<StoreId>,
@@ -85,6 +88,7 @@ mod tests {
 
     fn roll() -> Roll {
         let lease = Lease {
+            log_format: circlestore_relay::engine::FORMAT,
             standing: SequencerRank::Settled,
             open: stores().collect(),
             unreachable: BTreeSet::new(),

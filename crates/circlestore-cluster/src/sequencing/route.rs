@@ -231,6 +231,9 @@ impl Courier {
             }
         };
         while let Some(reply) = replies.next().await {
+            if let PeerReply::Unable(reason) = reply {
+                return *self.dial_error.lock() = Some(reason);
+            }
             self.heard();
             if let PeerReply::Answer(answer) = reply
                 && let Some(pending) = self.unanswered.lock().pop_front()

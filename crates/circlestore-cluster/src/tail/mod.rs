@@ -1,5 +1,6 @@
 //! The order of each log, and its latest batches, in etcd.
 
+mod batches;
 mod keys;
 mod watch;
 
@@ -12,7 +13,7 @@ use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, 
 pub(crate) use self::watch::EtcdWatch;
 use crate::{
     archive::Edition,
-    etcd::{Etcd, HEADS, TransactionOutcome, mark_format, pack, unpack},
+    etcd::{Etcd, HEADS, TransactionOutcome, pack, restore_mark, unpack},
     fault::Fault,
 };
 
@@ -78,30 +79,41 @@ impl EtcdTail {
         let (Some(first), Some(last)) = (batch.first(), batch.last()) else {
             return Ok(true);
         };
-        let (value, tip) = (pack(batch), last.record.tip());
+        let format = self.etcd.format.in_use();
+        let (value, tip) = (batches::pack_batch(batch, format), last.record.tip());
         let key = keys::batch(store, tip.position, value.len());
         let mut puts = vec![
-            TxnOp::put(key.clone(), value.clone(), None),
+            TxnOp::put(key, value.clone(), None),
             TxnOp::put(keys::head(store), pack(&tip), None),
             TxnOp::put(keys::recent(store), pack(&tip), None),
         ];
         // If etcd has been wiped under this relay, a new store with no mark would pass for an old
         // one.
-        puts.extend((first.record.previous == Tip::default()).then(mark_format));
+        puts.extend(
+            (first.record.previous == Tip::default()).then(|| restore_mark(&self.etcd.format)),
+        );
+        // An earlier try may have written the batch in the previous format, with another length in its key.
+        let ending_here = TxnOp::get(
+            keys::boundary(store, last.record.previous.position),
+            Some(GetOptions::new().with_range(keys::boundary(store, tip.position))),
+        );
         let txn = Txn::new()
             .when([head_is(store, first.record.previous)])
             .and_then(puts)
-            .or_else([TxnOp::get(keys::head(store), None), TxnOp::get(key, None)]);
-        let is_in_log = |outcome: TransactionOutcome| {
-            // A member whose copy of the head is damaged fails the condition that the others find
-            // to hold.
-            tip_in(outcome.read(0))?;
-            Ok(outcome.held
-                || outcome
+            .or_else([TxnOp::get(keys::head(store), None), ending_here]);
+        let is_in_log =
+            |outcome: TransactionOutcome| {
+                // A member whose copy of the head is damaged fails the condition that the others find
+                // to hold.
+                tip_in(outcome.read(0))?;
+                let kept = outcome
                     .read(1)
                     .first()
-                    .is_some_and(|kept| kept.value() == value))
-        };
+                    .map(batches::unpack_batch)
+                    .transpose()?;
+                Ok(outcome.held
+                    || kept.is_some_and(|kept| batches::pack_batch(&kept, format) == value))
+            };
         self.etcd.run(txn, value.len(), is_in_log).await
     }
 
@@ -158,7 +170,11 @@ impl EtcdTail {
         let start = |found: TransactionOutcome| {
             let (head, oldest) = (
                 tip_in(found.read(0))?,
-                found.read(1).first().map(unpack::<Batch>).transpose()?,
+                found
+                    .read(1)
+                    .first()
+                    .map(batches::unpack_batch)
+                    .transpose()?,
             );
             Ok(oldest
                 .and_then(|batch| Some(batch.first()?.record.previous))
@@ -277,7 +293,7 @@ fn full_records_after<'a>(
 ) -> Result<Batch, Fault> {
     let mut full_records = Batch::new();
     for batch in batches {
-        for full_record in unpack::<Batch>(batch)? {
+        for full_record in batches::unpack_batch(batch)? {
             if full_record.record.previous.position.0 == after.0 + full_records.len() as u64 {
                 full_records.push(full_record);
             }

@@ -31,12 +31,15 @@ impl Log {
             audience,
             epoch: Epoch(0),
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Head::default(),
             sealed,
         };
         let body = Body::Write(Write {
             kind: WriteKind::Changes,
             write_sequence: 1,
+            format: Default::default(),
             in_store: audience == Audience::Store,
             slots: vec![PartSlot::Shown(part)],
         });

@@ -1,8 +1,10 @@
 //! The clustered engine, against real etcd and PostgreSQL.
 
 mod contract;
+mod fixtures;
 mod log;
 mod nodes;
 mod outages;
 mod paging;
 mod trimming;
+mod upgrades;

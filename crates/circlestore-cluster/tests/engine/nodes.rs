@@ -133,6 +133,11 @@ impl Nodes {
 
     /// Runs SQL as the superuser on one PostgreSQL node, and returns what `psql` prints.
     pub fn sql(&self, node: &str, sql: &str) -> String {
+        self.run_client("psql", node, &["-Atc", sql])
+    }
+
+    /// The same for any of PostgreSQL's client programs.
+    pub fn run_client(&self, program: &str, node: &str, arguments: &[&str]) -> String {
         let index = self
             .each("postgres", "name")
             .iter()
@@ -142,10 +147,11 @@ impl Nodes {
             "{}/circlestore?user=postgres&sslmode=require",
             self.each("postgres", "url")[index]
         );
-        let mut psql = Command::new("psql");
-        psql.env("PGSSLCERT", text(&self.summary["cert"]))
+        let mut client = Command::new(program);
+        client
+            .env("PGSSLCERT", text(&self.summary["cert"]))
             .env("PGSSLKEY", text(&self.summary["key"]));
-        let output = psql.args([&url, "-Atc", sql]).output().unwrap();
+        let output = client.arg(url).args(arguments).output().unwrap();
         assert!(
             output.status.success(),
             "{}",

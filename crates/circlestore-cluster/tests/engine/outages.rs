@@ -35,7 +35,7 @@ async fn eventually<T>(attempt: impl AsyncFn() -> Result<T, EngineError>) -> T {
     panic!("it never worked")
 }
 
-async fn etcd(storage: &ClusterStorage) -> Client {
+pub async fn etcd(storage: &ClusterStorage) -> Client {
     let read =
         |path: &Option<_>| std::fs::read::<&std::path::PathBuf>(path.as_ref().unwrap()).unwrap();
     let identity = Identity::from_pem(read(&storage.cluster_cert), read(&storage.cluster_key));

@@ -21,7 +21,7 @@ async fn relay(nodes: &Nodes) -> ClusteredRelay {
     };
     let peering = Peering {
         peer_listen: any_port,
-        peer_advertise: None,
+        ..Peering::default()
     };
     ClusteredRelay::start(config, &nodes.storage(), &peering)
         .await

@@ -17,7 +17,7 @@ use circlestore::Device;
 use circlestore_protocol::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Figures, Rig, Sizes, plain::Plain, rig::PATIENCE};
+use super::{BenchSizes, Figures, Rig, plain::Plain, rig::PATIENCE};
 use crate::{
     data::{Class, Statement},
     usage,
@@ -45,7 +45,7 @@ impl Cost {
     }
 }
 
-pub(super) fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
+pub(super) fn measure(rig: &mut Rig, sizes: BenchSizes, figures: &mut Figures) -> Result<()> {
     let (mut ours, mut plain, mut entries) = (Cost::default(), Cost::default(), 0);
     let (program, backlog) = (std::env::current_exe()?, rig.path("backlog"));
     for _ in 0..sizes.rounds {

@@ -4,12 +4,12 @@ use std::time::Instant;
 
 use anyhow::Result;
 
-use super::{Figures, Rig, Sizes};
+use super::{BenchSizes, Figures, Rig};
 use crate::{data::Class, latency::Latency};
 
 /// The writer is offline, so its outbox grows throughout. Plain SQLite repeats each write right
 /// after it.
-pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
+pub fn measure(rig: &mut Rig, sizes: BenchSizes, figures: &mut Figures) -> Result<()> {
     let (mut ours, mut plain, mut repeated) = (Latency::default(), Latency::default(), Vec::new());
     for _ in 0..sizes.commits {
         let mut write = rig.draw_one_row(&[Class::Store, Class::Circle]);

@@ -43,13 +43,13 @@ pub struct Arguments {
 struct Workload {
     seed: u64,
     data: Description,
-    bench: Sizes,
+    bench: BenchSizes,
 }
 
 /// A workload's `[bench]` table.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Sizes {
+struct BenchSizes {
     circles: u32,
     /// How often Circlestore and plain SQLite take turns at `visible_writes` and `catch_up_writes`.
     rounds: u32,

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use circlestore::{Event, WriteId};
 use circlestore_protocol::codec::encode;
 
-use super::{Figures, Rig, Sizes, plain::Plain, rig::PATIENCE};
+use super::{BenchSizes, Figures, Rig, plain::Plain, rig::PATIENCE};
 use crate::{
     contents::Readable,
     data::{Action, Class, Edit, Statement, Write},
@@ -32,7 +32,7 @@ struct Awaited {
     write: Write,
 }
 
-pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
+pub fn measure(rig: &mut Rig, sizes: BenchSizes, figures: &mut Figures) -> Result<()> {
     let log = Plain::create(&rig.path("log.db"), "CREATE TABLE log (entry BLOB)", &[])?;
     let gap = Duration::from_secs_f64(1.0 / sizes.visible_per_second);
     let (mut ours, mut plain) = (Latencies::new(), Latencies::new());

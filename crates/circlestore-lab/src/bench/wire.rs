@@ -12,12 +12,12 @@ use circlestore::{Device, Event, Options};
 use circlestore_protocol::codec::encode;
 
 use super::{
-    Figures, Rig, Sizes,
+    BenchSizes, Figures, Rig,
     rig::{PATIENCE, options},
 };
 use crate::{data::Class, link::Proxy};
 
-pub fn measure(rig: &mut Rig, sizes: Sizes, figures: &mut Figures) -> Result<()> {
+pub fn measure(rig: &mut Rig, sizes: BenchSizes, figures: &mut Figures) -> Result<()> {
     let mut unpublishing = options(rig.encrypt);
     unpublishing.checkpoints.first_weight = u64::MAX;
     reopen(rig, &unpublishing)?;

@@ -174,7 +174,7 @@ impl Dialer {
         let ToDevice::Challenge { version, nonce, .. } = socket.receive().await? else {
             bail!("no challenge")
         };
-        ensure!(version == VERSION, "the relay speaks version {version}");
+        ensure!(version >= VERSION, "the relay speaks version {version}");
         Ok((
             socket,
             Challenge {
@@ -217,6 +217,8 @@ pub fn hello(
             terms,
             own_after: None,
             woke_to_send: false,
+            versions: Default::default(),
+            circles: None,
         }
         .into(),
     )

@@ -95,7 +95,7 @@ impl World {
             .collect();
         Sent {
             class: Some(class),
-            needs_current_device: sending.needs_current_device(),
+            needs_current_device: sending.may_need_a_current_device(),
             inserts,
             deletes: edits(Action::Delete).count() as u32,
             ..self.sent(due, scopes)
@@ -136,6 +136,7 @@ impl Change {
                 users: directory.user_ids(users),
                 role: Role::Member,
                 decided_at,
+                invited: Vec::new(),
             },
             Self::Remove { circle, users } => Intent::Remove {
                 circle: id(circle),

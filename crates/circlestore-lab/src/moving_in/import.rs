@@ -11,7 +11,7 @@ use circlestore::{Device, Value};
 use clap::ValueEnum;
 use rusqlite::{Connection, types::ValueRef};
 
-use super::{Site, megabytes, new_store, options};
+use super::{ImportSite, megabytes, new_store, options};
 use crate::usage::Used;
 
 /// How many rows one statement inserts, and one write, when the rows go in as writes.
@@ -29,7 +29,7 @@ pub struct Arguments {
     rows: u64,
     /// The databases to try; by default, all
     #[arg(long, value_delimiter = ',')]
-    shapes: Vec<Shape>,
+    shapes: Vec<TableShape>,
     /// How often the import and plain SQLite take turns. The medians are printed
     #[arg(long, default_value_t = 3)]
     rounds: usize,
@@ -46,7 +46,7 @@ pub struct Arguments {
 
 /// One import, in a process whose memory is its own.
 #[derive(Debug, clap::Args)]
-pub struct Order {
+pub struct ImportOrder {
     relay: String,
     from: PathBuf,
     folder: PathBuf,
@@ -55,7 +55,7 @@ pub struct Order {
 }
 
 #[derive(Debug, Clone, Copy, ValueEnum)]
-enum Shape {
+enum TableShape {
     /// Integer keys, a reference and three indexes, as an ORM makes them
     Orm,
     /// The same with random text keys
@@ -66,7 +66,7 @@ enum Shape {
     Searched,
 }
 
-impl Shape {
+impl TableShape {
     fn schema(self) -> String {
         let key = match self {
             Self::Orm => "INTEGER",
@@ -142,15 +142,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "it needs a round and two rows"
     );
     let shapes = Some(&arguments.shapes[..]).filter(|it| !it.is_empty());
-    for &shape in shapes.unwrap_or(Shape::value_variants()) {
+    for &shape in shapes.unwrap_or(TableShape::value_variants()) {
         println!("{shape:?}, {} rows", arguments.rows);
         measure(shape, arguments)?;
     }
     Ok(())
 }
 
-fn measure(shape: Shape, arguments: &Arguments) -> Result<()> {
-    let site = Site::new(&arguments.scratch)?;
+fn measure(shape: TableShape, arguments: &Arguments) -> Result<()> {
+    let site = ImportSite::new(&arguments.scratch)?;
     let (source, folder) = (site.path("app.db"), site.path("founder"));
     shape.build(&source, arguments.rows)?;
     let (mut times, mut used) = (Times::default(), Used::default());
@@ -223,7 +223,7 @@ fn measure(shape: Shape, arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-pub fn once(order: &Order) -> Result<()> {
+pub fn once(order: &ImportOrder) -> Result<()> {
     let (started, new) = (Instant::now(), new_store(&order.relay, ""));
     let device = Device::prepare_import(
         &order.folder,
@@ -243,7 +243,7 @@ pub fn once(order: &Order) -> Result<()> {
 
 /// `INSERT … SELECT` into the same schema, in one durable transaction. With foreign keys off, SQLite
 /// copies the records of tables and indexes in order, without looking at their values.
-fn copy_plainly(shape: Shape, site: &Site, checks_references: bool) -> Result<f64> {
+fn copy_plainly(shape: TableShape, site: &ImportSite, checks_references: bool) -> Result<f64> {
     let (started, file) = (Instant::now(), site.path("copy.db"));
     let connection = Connection::open(&file)?;
     connection.execute_batch(
@@ -269,7 +269,7 @@ fn copy_plainly(shape: Shape, site: &Site, checks_references: bool) -> Result<f6
 }
 
 /// Large writes in the order of their keys, through the fold, while the device syncs.
-fn insert_as_writes(shape: Shape, site: &Site, encrypt: bool) -> Result<()> {
+fn insert_as_writes(shape: TableShape, site: &ImportSite, encrypt: bool) -> Result<()> {
     let (started, new) = (Instant::now(), new_store(&site.relay.url, &shape.schema()));
     let device = Device::create(&site.path("writer"), &new, options(encrypt))?;
     let (following, source) = (device.follow(), Connection::open(site.path("app.db"))?);

@@ -13,12 +13,12 @@ use tempfile::TempDir;
 use crate::relay_process::RelayProcess;
 
 /// A relay, and a folder for the databases.
-struct Site {
+struct ImportSite {
     relay: RelayProcess,
     folder: TempDir,
 }
 
-impl Site {
+impl ImportSite {
     fn new(scratch: &Path) -> Result<Self> {
         let folder = TempDir::with_prefix_in(".lab-", scratch)?;
         let relay = RelayProcess::start(&folder.path().join("relay"), &[])?;

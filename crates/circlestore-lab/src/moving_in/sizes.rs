@@ -9,7 +9,7 @@ use anyhow::Result;
 use circlestore::Device;
 use rusqlite::Connection;
 
-use super::{Site, megabytes, new_store, options};
+use super::{ImportSite, megabytes, new_store, options};
 
 const BYTES_A_WRITE: usize = 1 << 20;
 const CIRCLE: &str = "circle TEXT NOT NULL REFERENCES circlestore_circles";
@@ -17,7 +17,11 @@ const CIRCLE: &str = "circle TEXT NOT NULL REFERENCES circlestore_circles";
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bytes of text in each row
-    #[arg(long, value_delimiter = ',', default_value = "200,1200,2000,3000,6000")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "100,1200,3000,6000,10000"
+    )]
     row_bytes: Vec<usize>,
     /// How many writes there are, each of about a megabyte
     #[arg(long, default_value_t = 20)]
@@ -38,11 +42,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             "id INTEGER PRIMARY KEY, body TEXT".to_owned(),
         ),
         ("text key", "id TEXT PRIMARY KEY, body TEXT".to_owned()),
-        ("in a circle", in_circle.clone()),
         (
-            "in a circle, with a rowid",
-            in_circle + " /* keep: rowid */",
+            "uuid7() key",
+            "id TEXT PRIMARY KEY DEFAULT (uuid7()), body TEXT".to_owned(),
         ),
+        ("in a circle", in_circle),
     ];
     println!(
         "| table | bytes in a row | plain MB | writer | second device |\n| --- | --- | --- | --- | --- |"
@@ -59,7 +63,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 /// The megabytes of plain SQLite, the writer and the second device.
 fn measure(columns: &str, bytes: usize, arguments: &Arguments) -> Result<[f64; 3]> {
-    let site = Site::new(&arguments.scratch)?;
+    let site = ImportSite::new(&arguments.scratch)?;
     let (schema, options) = (
         format!("CREATE TABLE note ({columns})"),
         options(arguments.encrypt),
@@ -72,6 +76,7 @@ fn measure(columns: &str, bytes: usize, arguments: &Arguments) -> Result<[f64; 3
     };
     writer.sync(None)?;
     let plain = Connection::open(site.path("plain.db"))?;
+    let schema = schema.replace("uuid7()", "NULL");
     plain.execute_batch(&format!("PRAGMA foreign_keys = OFF; {schema}"))?;
 
     let rows = (BYTES_A_WRITE / (bytes + 64)).max(1);

@@ -54,7 +54,7 @@ pub enum Job {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Order {
+pub struct AppOrder {
     pub job: Job,
     pub folder: PathBuf,
     pub certificate: PathBuf,
@@ -71,7 +71,7 @@ pub struct Writing {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Outcome {
+pub struct JobOutcome {
     /// From before the folder is opened.
     pub time: Duration,
     /// Until after the folder is closed.
@@ -89,7 +89,7 @@ pub struct App {
 }
 
 impl App {
-    pub fn start(order: &Order, under: Option<&str>) -> Result<Self> {
+    pub fn start(order: &AppOrder, under: Option<&str>) -> Result<Self> {
         let file = order.folder.with_extension("order");
         std::fs::write(&file, encode(order))?;
         let outcome = file.with_extension("outcome");
@@ -111,7 +111,7 @@ impl App {
         output.read_exact(&mut [0]).context("the app failed")
     }
 
-    pub fn finish(mut self) -> Result<Outcome> {
+    pub fn finish(mut self) -> Result<JobOutcome> {
         // This closes the app's input. An app that was killed has no good status, but an outcome.
         self.child.wait()?;
         decode(&std::fs::read(&self.outcome)?).context("the app failed")
@@ -127,7 +127,7 @@ impl Drop for App {
 
 /// The child's side.
 pub fn run(order_file: &Path) -> Result<()> {
-    let order: Order = decode(&std::fs::read(order_file)?)?;
+    let order: AppOrder = decode(&std::fs::read(order_file)?)?;
     let outcome_file = order_file.with_extension("outcome");
     let mut options = store::options(&order.certificate);
     if let Job::Replay = order.job {
@@ -138,7 +138,7 @@ pub fn run(order_file: &Path) -> Result<()> {
     let schema = order.meanwhile.as_ref().map(|it| Schema::check(&it.ddl));
     let schema = schema.transpose()?;
 
-    let mut start = Start::now()?;
+    let mut start = CountingStart::now()?;
     if let Job::SyncUntilKilled(lifetime) = order.job {
         let file = outcome_file.clone();
         std::thread::spawn(move || die_after(lifetime, start, &file));
@@ -175,12 +175,12 @@ pub fn run(order_file: &Path) -> Result<()> {
 
 /// Where the counting begins.
 #[derive(Clone, Copy)]
-struct Start {
+struct CountingStart {
     at: Instant,
     used: Used,
 }
 
-impl Start {
+impl CountingStart {
     fn now() -> Result<Self> {
         Ok(Self {
             used: Used::by_this_process()?,
@@ -189,8 +189,8 @@ impl Start {
     }
 }
 
-fn do_job(job: &Job, device: &Device, start: &mut Start) -> Result<Outcome> {
-    let mut outcome = Outcome::default();
+fn do_job(job: &Job, device: &Device, start: &mut CountingStart) -> Result<JobOutcome> {
+    let mut outcome = JobOutcome::default();
     let reached = match job {
         Job::Sync | Job::Install(_) | Job::SyncUntilKilled(_) | Job::Replay => {
             device.sync(PATIENCE)?;
@@ -224,7 +224,7 @@ fn do_job(job: &Job, device: &Device, start: &mut Start) -> Result<Outcome> {
             let _watch = device.watch(query, &[], |_| {})?;
             let _following = device.follow();
             device.sync(PATIENCE)?;
-            *start = Start::now()?;
+            *start = CountingStart::now()?;
             std::io::stdout().write_all(b"\n")?;
             std::io::stdin().read_to_end(&mut Vec::new())?;
             device.sync(PATIENCE)?;
@@ -273,13 +273,13 @@ impl Writing {
 }
 
 /// Reports what the app has used, and ends it as the system would: with no chance to clean up.
-fn die_after(lifetime: Duration, start: Start, outcome_file: &Path) -> Result<()> {
+fn die_after(lifetime: Duration, start: CountingStart, outcome_file: &Path) -> Result<()> {
     std::thread::sleep(lifetime);
-    let outcome = Outcome {
+    let outcome = JobOutcome {
         time: start.at.elapsed(),
         used: Used::by_this_process()?.since(start.used),
         was_killed: true,
-        ..Outcome::default()
+        ..JobOutcome::default()
     };
     std::fs::write(outcome_file, encode(&outcome))?;
     Ok(raise(Signal::SIGKILL)?)

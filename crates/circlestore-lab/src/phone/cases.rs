@@ -14,10 +14,10 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use super::{
-    app::{App, Job, Order, Outcome, Writing},
+    app::{App, AppOrder, Job, JobOutcome, Writing},
     figures::{Row, table},
     files::{self, Cache},
-    link::{Link, Shape},
+    link::{Link, LinkShape},
     plan::{LARGE_CIRCLE, NURSE, Plan, SUPERVISOR},
     reference::Reference,
     store::{self, Agency, DAYS_BEHIND, HOURS_BEHIND, MINUTES_BEHIND, Store},
@@ -170,7 +170,7 @@ impl<'a> Cases<'a> {
         let mut runs = Vec::new();
         for _ in 0..if is_brief { repeats } else { 1 } {
             self.begin(&self.store.phone(minutes_behind), cache)?;
-            runs.push(self.time(Job::Sync, Shape::MOBILE, None)?.0);
+            runs.push(self.time(Job::Sync, LinkShape::MOBILE, None)?.0);
         }
         self.check(NURSE, &[], None)?;
         runs.sort_by(|a, b| a.seconds.total_cmp(&b.seconds));
@@ -199,7 +199,7 @@ impl<'a> Cases<'a> {
         let (mut row, mut is_current) = (Row::default(), false);
         while !is_current && row.seconds < 3.0 * unbroken.seconds {
             let (visit, outcome) =
-                self.time(Job::SyncUntilKilled(lifetime), Shape::MOBILE, None)?;
+                self.time(Job::SyncUntilKilled(lifetime), LinkShape::MOBILE, None)?;
             row.add(&visit, 1.0);
             is_current = !outcome.was_killed;
         }
@@ -207,7 +207,7 @@ impl<'a> Cases<'a> {
         if !is_current {
             // Its rows must still come right once it is left in peace.
             times_unbroken = f64::INFINITY;
-            self.time(Job::Sync, Shape::FAST, None)?;
+            self.time(Job::Sync, LinkShape::FAST, None)?;
         }
         self.check(NURSE, &[], None)?;
         row.aim("times the unbroken time", times_unbroken, 1.3);
@@ -221,7 +221,7 @@ impl<'a> Cases<'a> {
     fn writing(&mut self, name: &str, pause: Duration) -> Result<()> {
         let idle = self.idle(HOURS_BEHIND)?;
         self.begin(&self.store.phone(HOURS_BEHIND), Cache::Warm)?;
-        let (mut row, outcome) = self.time(Job::Sync, Shape::MOBILE, Some(pause))?;
+        let (mut row, outcome) = self.time(Job::Sync, LinkShape::MOBILE, Some(pause))?;
         self.check(NURSE, &[], Some(&self.reference_after(&[&outcome])?))?;
         row.aim("times the idle time", row.seconds / idle.seconds, 1.2);
         // The same bytes, but for the app's own writes coming back and TCP's retransmissions.
@@ -232,7 +232,13 @@ impl<'a> Cases<'a> {
         Ok(())
     }
 
+    /// Under a key that the app has chosen, the note needs a guard.
     fn clock_in(&mut self) -> Result<()> {
+        self.clock_in_once("11 hours, a queued clock-in", true)?;
+        self.clock_in_once("11 hours, a clock-in under the app's own key", false)
+    }
+
+    fn clock_in_once(&mut self, name: &str, device_makes_keys: bool) -> Result<()> {
         let data = &self.plan.data;
         let mut write = (self.plan.own_writes().take(MOST_WRITES))
             .filter(|occasion| occasion.class == Class::Spanning)
@@ -241,17 +247,15 @@ impl<'a> Cases<'a> {
             .context("[data.writes] needs a spanning write that claims no unique value")?;
         write.refer_to_updated_rows(&data.schema);
         self.begin(&self.store.phone(HOURS_BEHIND), Cache::Warm)?;
-        // The device makes the note's key, as for an app. Under a key that the app chose, the note
-        // would need a guard, and so would wait for the device to be current.
-        let statements = write.statements(&data.schema, self.store.circles(), true);
+        let statements = write.statements(&data.schema, self.store.circles(), device_makes_keys);
         let id = write.commit(&self.open()?, &statements)?;
         let job = Job::Save(id.context("the clock-in changed nothing")?);
-        let (mut row, _) = self.time(job, Shape::MOBILE, None)?;
+        let (mut row, _) = self.time(job, LinkShape::MOBILE, None)?;
         let mut reference = self.store.reference()?;
         reference.apply(write)?;
         self.check(NURSE, &[], Some(&reference))?;
         row.aim("seconds until saved", row.seconds, 1.0);
-        self.report("11 hours, a queued clock-in", row);
+        self.report(name, row);
         Ok(())
     }
 
@@ -268,7 +272,7 @@ impl<'a> Cases<'a> {
             reference.apply(write)?;
         }
         drop(device);
-        let (mut row, _) = self.time(Job::Sync, Shape::FAST, None)?;
+        let (mut row, _) = self.time(Job::Sync, LinkShape::FAST, None)?;
         self.check(NURSE, &[], Some(&reference))?;
         let (plain, audiences) = (self.store.plain(0), [Audience::Store]);
         row.plain_sqlite_seconds =
@@ -281,7 +285,7 @@ impl<'a> Cases<'a> {
     fn join_and_leave(&mut self, user: u32, whose: &str) -> Result<()> {
         let (circle, pause) = (self.large_circle(), Some(Duration::from_millis(20)));
         self.begin_as_new_member(user)?;
-        let (mut row, joined) = self.time(Job::Join(circle), Shape::FAST, pause)?;
+        let (mut row, joined) = self.time(Job::Join(circle), LinkShape::FAST, pause)?;
         let reference = self.reference_after(&[&joined])?;
         self.check(user, &[circle.into()], Some(&reference))?;
         drop(reference);
@@ -296,7 +300,7 @@ impl<'a> Cases<'a> {
         if let Some(writing) = &mut order.meanwhile {
             writing.writes = self.own_writes(joined.commits.len());
         }
-        let (mut row, left) = self.time_order(&order, Shape::FAST)?;
+        let (mut row, left) = self.time_order(&order, LinkShape::FAST)?;
         self.check(user, &[], Some(&self.reference_after(&[&joined, &left])?))?;
         row.aim_for_short_commits(&left);
         self.report(&format!("{whose}leave, fast"), row);
@@ -305,7 +309,7 @@ impl<'a> Cases<'a> {
 
     fn replay(&mut self) -> Result<()> {
         self.begin_as_new_member(NURSE)?;
-        let (mut row, _) = self.time(Job::Replay, Shape::FAST, None)?;
+        let (mut row, _) = self.time(Job::Replay, LinkShape::FAST, None)?;
         self.check(NURSE, &[self.large_circle().into()], None)?;
         row.plain_sqlite_seconds = Some(self.plain_seconds_to_join()?);
         // Half of the 67 s that a million entries once took.
@@ -321,7 +325,7 @@ impl<'a> Cases<'a> {
             std::fs::remove_dir_all(self.folder())?;
         }
         let job = Job::Install(self.store.unused_code().into());
-        let (mut row, _) = self.time(job, Shape::MOBILE, None)?;
+        let (mut row, _) = self.time(job, LinkShape::MOBILE, None)?;
         self.check(NURSE, &[], None)?;
         self.add_floors(&mut row, &self.store.path("empty.db"), Cache::Warm)?;
         self.report("first install", row);
@@ -330,7 +334,7 @@ impl<'a> Cases<'a> {
 
     fn satellite(&mut self) -> Result<()> {
         self.begin(&self.store.phone(MINUTES_BEHIND), Cache::Warm)?;
-        let (mut row, outcome) = self.time(Job::Connect, Shape::SATELLITE, None)?;
+        let (mut row, outcome) = self.time(Job::Connect, LinkShape::SATELLITE, None)?;
         self.check(NURSE, &[], None)?;
         self.add_floors(&mut row, &self.store.plain(MINUTES_BEHIND), Cache::Warm)?;
         row.aim("failed connections", outcome.failed_connections.into(), 0.0);
@@ -342,7 +346,7 @@ impl<'a> Cases<'a> {
     /// with a merge, so that none falls into a sample, and counts as many as those bytes would cause.
     fn day(&mut self) -> Result<()> {
         self.begin_current(NURSE)?;
-        let (merge, _) = self.time(Job::Merge, Shape::FAST, None)?;
+        let (merge, _) = self.time(Job::Merge, LinkShape::FAST, None)?;
         let (plan, sizes) = (self.plan, self.plan.settings.phone);
         let mut founder = self.store.founder(&self.dialer)?;
         let [keeper, colleague] =
@@ -369,7 +373,7 @@ impl<'a> Cases<'a> {
         for number in 0..count {
             let missed = next_writes(plan.writes_in(MINUTES_BETWEEN_SYNCS));
             agency.write(&missed, &mut reference)?;
-            let (sync, _) = self.time(Job::Sync, Shape::MOBILE, None)?;
+            let (sync, _) = self.time(Job::Sync, LinkShape::MOBILE, None)?;
             syncs.add(&sync, SYNCS_A_DAY / f64::from(count));
             if number > 0 {
                 continue;
@@ -417,7 +421,7 @@ impl<'a> Cases<'a> {
         let table = circlestore::schema::quote(&self.plan.largest_table().name);
         let job = Job::StayOnScreen(format!("SELECT * FROM {table} LIMIT 20"));
         let _following = agency.publishers.each_ref().map(Device::follow);
-        self.link.set_shape(Shape::MOBILE);
+        self.link.set_shape(LinkShape::MOBILE);
         let mut app = App::start(&self.order(job, None), self.under)?;
         app.wait_until_current()?;
         let (began, before) = (Instant::now(), self.link.traffic());
@@ -445,7 +449,7 @@ impl<'a> Cases<'a> {
             _ => self.store.phone(MINUTES_BEHIND),
         };
         self.begin(&phone, Cache::Warm)?;
-        self.link.set_shape(Shape::FAST);
+        self.link.set_shape(LinkShape::FAST);
         App::start(&self.order(Job::Sync, None), None)?
             .finish()
             .map(drop)
@@ -492,8 +496,8 @@ impl<'a> Cases<'a> {
     }
 
     /// With a pause, the user writes while the job runs.
-    fn order(&self, job: Job, pause: Option<Duration>) -> Order {
-        Order {
+    fn order(&self, job: Job, pause: Option<Duration>) -> AppOrder {
+        AppOrder {
             job,
             folder: self.folder(),
             certificate: self.store.path("tls-cert"),
@@ -506,11 +510,16 @@ impl<'a> Cases<'a> {
         }
     }
 
-    fn time(&self, job: Job, shape: Shape, pause: Option<Duration>) -> Result<(Row, Outcome)> {
+    fn time(
+        &self,
+        job: Job,
+        shape: LinkShape,
+        pause: Option<Duration>,
+    ) -> Result<(Row, JobOutcome)> {
         self.time_order(&self.order(job, pause), shape)
     }
 
-    fn time_order(&self, order: &Order, shape: Shape) -> Result<(Row, Outcome)> {
+    fn time_order(&self, order: &AppOrder, shape: LinkShape) -> Result<(Row, JobOutcome)> {
         self.link.set_shape(shape);
         let before = self.link.traffic();
         let outcome = App::start(order, self.under)?.finish()?;
@@ -518,7 +527,7 @@ impl<'a> Cases<'a> {
     }
 
     /// The reference, with the writes that the app made in these runs.
-    fn reference_after(&self, runs: &[&Outcome]) -> Result<Reference<'a>> {
+    fn reference_after(&self, runs: &[&JobOutcome]) -> Result<Reference<'a>> {
         let mut reference = self.store.reference()?;
         for (write, _) in runs.iter().flat_map(|outcome| &outcome.commits) {
             reference.apply(write.clone())?;

@@ -5,12 +5,12 @@ use std::{fmt, time::Duration};
 use anyhow::Result;
 use serde::Serialize;
 
-use super::{app::Outcome, link::Traffic, plan::Plan};
+use super::{app::JobOutcome, link::Traffic, plan::Plan};
 
 const MOST_MEMORY_MB: f64 = 128.0;
 
 #[derive(Serialize)]
-pub struct Conditions {
+pub struct PhoneConditions {
     store_rows: u64,
     writes_a_day: u64,
     congestion_control: String,
@@ -18,7 +18,7 @@ pub struct Conditions {
     load: String,
 }
 
-impl Conditions {
+impl PhoneConditions {
     pub fn now(plan: &Plan) -> Result<Self> {
         let first_word = |path| {
             let text = std::fs::read_to_string(path)?;
@@ -34,7 +34,7 @@ impl Conditions {
     }
 }
 
-impl fmt::Display for Conditions {
+impl fmt::Display for PhoneConditions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
@@ -59,11 +59,11 @@ pub struct Row {
     pub cpu_seconds: f64,
     pub peak_mb: f64,
     pub wake_ups: f64,
-    targets: Vec<Target>,
+    targets: Vec<CaseTarget>,
 }
 
 #[derive(Debug, Clone, Serialize)]
-struct Target {
+struct CaseTarget {
     what: &'static str,
     value: f64,
     most: f64,
@@ -71,7 +71,7 @@ struct Target {
 }
 
 impl Row {
-    pub fn new(outcome: &Outcome, traffic: Traffic) -> Self {
+    pub fn new(outcome: &JobOutcome, traffic: Traffic) -> Self {
         Self {
             seconds: outcome.time.as_secs_f64(),
             down_mb: traffic.down as f64 / 1e6,
@@ -109,7 +109,7 @@ impl Row {
     }
 
     pub fn aim(&mut self, what: &'static str, value: f64, most: f64) {
-        self.targets.push(Target {
+        self.targets.push(CaseTarget {
             what,
             value,
             most,
@@ -118,7 +118,7 @@ impl Row {
     }
 
     /// No commit may take over 250 ms, and only one in a hundred over 50.
-    pub fn aim_for_short_commits(&mut self, outcome: &Outcome) {
+    pub fn aim_for_short_commits(&mut self, outcome: &JobOutcome) {
         let mut times: Vec<Duration> = outcome.commits.iter().map(|(_, time)| *time).collect();
         times.sort();
         for (what, share, most) in [
@@ -166,7 +166,7 @@ pub fn table(rows: &[Row]) -> String {
         text += &line(&row.case, cells.map(|it| it.map_or("-".into(), number)));
     }
     for row in rows {
-        let target = |it: &Target| {
+        let target = |it: &CaseTarget| {
             let verdict = if it.is_met { "met" } else { "MISSED" };
             format!("{} {} ({}, {verdict})", it.what, number(it.value), it.most)
         };

@@ -34,13 +34,13 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(200);
 
 /// What the link does to packets, alike in each direction.
 #[derive(Debug, Clone, Copy)]
-pub struct Shape {
+pub struct LinkShape {
     round_trip: Duration,
     bits_a_second: f64,
     loss: f64,
 }
 
-impl Shape {
+impl LinkShape {
     pub const MOBILE: Self = Self {
         round_trip: Duration::from_millis(70),
         bits_a_second: 18e6,
@@ -83,7 +83,7 @@ pub struct Link {
 }
 
 struct State {
-    shape: Shape,
+    shape: LinkShape,
     traffic: Traffic,
     losses: Draws,
     /// When each direction, down and then up, will have sent all that it has accepted.
@@ -114,7 +114,7 @@ impl Link {
         // No connection may start from what an earlier one learned.
         std::fs::write("/proc/sys/net/ipv4/tcp_no_metrics_save", "1")?;
         let state = Arc::new(Mutex::new(State {
-            shape: Shape::FAST,
+            shape: LinkShape::FAST,
             traffic: Traffic::default(),
             losses: draws(seed, "losses", 0),
             free_at: [Instant::now(); 2],
@@ -127,7 +127,7 @@ impl Link {
         })
     }
 
-    pub fn set_shape(&self, shape: Shape) {
+    pub fn set_shape(&self, shape: LinkShape) {
         self.state.lock().shape = shape;
     }
 

@@ -73,7 +73,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let own_folder = scratch.path().join("store");
     let store = Store::open_or_build(arguments.keep.as_ref().unwrap_or(&own_folder), &plan)?;
 
-    let conditions = figures::Conditions::now(&plan)?;
+    let conditions = figures::PhoneConditions::now(&plan)?;
     let mut cases = Cases::new(&store, &link, scratch.path(), arguments.under.as_deref())?;
     let rows = cases.run(&arguments.cases)?;
     if arguments.json {

@@ -25,7 +25,7 @@ use crate::{
     model::{Model, OpenedWrite},
 };
 
-type Row = Vec<Value>;
+type Values = Vec<Value>;
 
 /// So many net changes are worked out, untimed, and then made.
 const CHANGES_AT_ONCE: usize = 20_000;
@@ -117,7 +117,7 @@ impl<'a> Reference<'a> {
 /// A transaction on a plain database, and the time that it has taken.
 struct Floor {
     plain: Plain,
-    waiting: Vec<(String, Row)>,
+    waiting: Vec<(String, Values)>,
     time: Duration,
 }
 
@@ -135,7 +135,7 @@ impl Floor {
         })
     }
 
-    fn add(&mut self, change: (String, Row)) -> Result<()> {
+    fn add(&mut self, change: (String, Values)) -> Result<()> {
         self.waiting.push(change);
         if self.waiting.len() == CHANGES_AT_ONCE {
             self.run_waiting()?;
@@ -195,7 +195,7 @@ impl<'a> Diff<'a> {
     fn each_change(
         &self,
         source: &Connection,
-        mut visit: impl FnMut((String, Row)) -> Result<()>,
+        mut visit: impl FnMut((String, Values)) -> Result<()>,
     ) -> Result<()> {
         let Self {
             old,
@@ -230,7 +230,7 @@ impl<'a> Diff<'a> {
                 ));
             }
             // An update that names an unchanged column would rewrite that column's indexes.
-            let (columns, mut values): (Vec<_>, Row) = (0..new.len())
+            let (columns, mut values): (Vec<_>, Values) = (0..new.len())
                 .filter(|id| old[*id] != new[*id])
                 .map(|id| (self.columns[id].as_str(), new[id].clone()))
                 .unzip();
@@ -251,7 +251,7 @@ fn list(table: &str, columns: &[String]) -> String {
 fn each_row(
     source: &Connection,
     sql: &str,
-    mut visit: impl FnMut(Row) -> Result<()>,
+    mut visit: impl FnMut(Values) -> Result<()>,
 ) -> Result<()> {
     let mut statement = source.prepare(sql)?;
     let width = statement.column_count();

@@ -91,7 +91,7 @@ pub struct Sample {
 }
 
 #[derive(Debug, Default, Serialize)]
-pub struct Relays {
+pub struct RelayCosts {
     urls: Vec<String>,
     cores: Option<Figure>,
     devices_per_core: Option<Figure>,
@@ -114,7 +114,7 @@ pub struct Fleet {
     late_start_ms: Percentiles,
 }
 
-impl Relays {
+impl RelayCosts {
     pub fn new(history: &History, conditions: &Conditions) -> Self {
         let (urls, samples) = (conditions.relays.clone(), &conditions.samples);
         let Some(idle) = conditions.idle.filter(|_| samples.len() > 1) else {

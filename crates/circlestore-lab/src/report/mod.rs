@@ -145,7 +145,7 @@ pub struct Report {
     #[serde(flatten)]
     totals: Totals,
     bytes: costs::Bytes,
-    relays: costs::Relays,
+    relays: costs::RelayCosts,
     fleet: costs::Fleet,
     events: Vec<(f64, String)>,
     timeline: Timeline,
@@ -202,7 +202,7 @@ impl Report {
             membership_change_ms: (&waits.membership.all).into(),
             totals: Totals::new(history, &access),
             bytes: costs::Bytes::new(history),
-            relays: costs::Relays::new(history, &conditions),
+            relays: costs::RelayCosts::new(history, &conditions),
             fleet: costs::Fleet::new(history, &conditions, &waits),
             timeline: timeline::of(history, &waits, &visible, &conditions),
             workload: conditions.workload,

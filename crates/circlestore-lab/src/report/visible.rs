@@ -167,7 +167,7 @@ impl Visible {
         });
         let author = Author::new(device);
         let never_logged: Vec<_> = never_logged
-            .filter_map(|sent| Write::new(reader.history, &author, sent))
+            .filter_map(|sent| FleetWrite::new(reader.history, &author, sent))
             .collect();
         for write in missed.chain(&never_logged) {
             *self.pairs.entry((write.class, is_full)).or_default() += 1;
@@ -200,7 +200,7 @@ impl Visible {
     }
 
     /// An arrival has its time, and the highest standing that it can have.
-    fn record(&mut self, reader: &Device, write: &Write, arrival: Option<(Micros, Standing)>) {
+    fn record(&mut self, reader: &Device, write: &FleetWrite, arrival: Option<(Micros, Standing)>) {
         let mut kind = write.kind(reader.database.is_some(), reader.link);
         kind.standing = arrival.map_or(Standing::Current, |(at, highest)| {
             standing_of_reader(reader, write.due, at)
@@ -219,7 +219,7 @@ impl Visible {
 }
 
 /// One of the fleet's writes.
-struct Write {
+struct FleetWrite {
     class: Class,
     /// The audience whose part stands for the whole.
     timed_in: Scope,
@@ -234,7 +234,7 @@ struct Write {
     saved: Micros,
 }
 
-impl Write {
+impl FleetWrite {
     fn new(history: &History, author: &Author, sent: &Sent) -> Option<Self> {
         Some(Self {
             class: sent.class?,
@@ -264,7 +264,7 @@ impl Write {
 
 /// The fleet's writes that are in the log.
 struct Writes {
-    by_position: HashMap<Position, Write>,
+    by_position: HashMap<Position, FleetWrite>,
     positions: BTreeMap<Class, Vec<Position>>,
 }
 
@@ -275,7 +275,7 @@ impl Writes {
             let author = Author::new(device);
             for sent in &device.sent {
                 if let Some(position) = log.position_of(device, sent)
-                    && let Some(write) = Write::new(history, &author, sent)
+                    && let Some(write) = FleetWrite::new(history, &author, sent)
                 {
                     positions.entry(write.class).or_default().push(position);
                     by_position.insert(position, write);
@@ -291,7 +291,7 @@ impl Writes {
         }
     }
 
-    fn at(&self, position: Position) -> Option<&Write> {
+    fn at(&self, position: Position) -> Option<&FleetWrite> {
         self.by_position.get(&position)
     }
 

@@ -45,6 +45,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Fills `bytes` from a cryptographic source that a restored backup does not rewind.
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()>;
+
+    /// How many threads may share the work on a large batch of pages. With 1, none is ever started.
+    fn cores(&self) -> usize {
+        1
+    }
 }
 
 /// An open file.

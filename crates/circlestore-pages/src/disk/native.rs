@@ -5,6 +5,8 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::LazyLock,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -17,6 +19,8 @@ const SLOW_READ: Duration = Duration::from_micros(60);
 /// A commit's records are in the order of their pages, and so are the base's. Those around one that
 /// was not in the system's cache are therefore likely to be needed soon.
 const READ_AHEAD: u64 = 256 << 10;
+/// A phone has about so many fast ones.
+const MOST_CORES: usize = 4;
 
 /// A page file at a path. Its locks and the next file are beside it, with longer names.
 pub struct NativeDisk {
@@ -144,6 +148,12 @@ impl Disk for NativeDisk {
 
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
         getrandom::fill(bytes).map_err(io::Error::other)
+    }
+
+    fn cores(&self) -> usize {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+        MOST_CORES.min(*CORES)
     }
 }
 

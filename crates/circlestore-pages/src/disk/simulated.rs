@@ -49,6 +49,8 @@ struct Contents {
     visible: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Operation>,
+    /// Reads of this byte fail until it is written again.
+    unreadable: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -160,7 +162,7 @@ impl SimulatedDisk {
         machine.files.push(Contents {
             visible: bytes.clone(),
             synced: bytes,
-            unsynced: Vec::new(),
+            ..Contents::default()
         });
         machine.names.current = Some(0);
         machine.maybe_names = vec![machine.names];
@@ -191,6 +193,12 @@ impl SimulatedDisk {
                 .skip(range.start)
                 .for_each(|it| *it ^= 0xee);
         }
+    }
+
+    /// Makes reads of one byte of the current file fail, as those of a worn block do.
+    pub fn make_unreadable(&self, offset: usize) {
+        let machine = &mut *self.0.lock();
+        machine.files[machine.names.current.expect("there is a file")].unreadable = Some(offset);
     }
 
     /// Lets so many more reads succeed, and then has one give wrong bytes. Returns whether the one
@@ -334,6 +342,10 @@ impl Disk for SimulatedDisk {
 impl File for SimulatedFile {
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut machine = self.0.running()?;
+        let wanted = offset as usize..offset as usize + bytes.len();
+        if (machine.files[self.1].unreadable).is_some_and(|it| wanted.contains(&it)) {
+            return Err(io::Error::other("the block is worn out"));
+        }
         let file = &machine.files[self.1].visible;
         let rest = file.get(offset as usize..).unwrap_or_default();
         let count = rest.len().min(bytes.len());
@@ -353,6 +365,8 @@ impl File for SimulatedFile {
             Err(_) => machine.rng.usize(..bytes.len().max(1)),
         };
         machine.bytes_written += count as u64;
+        let written = offset as usize..offset as usize + count;
+        (machine.files[self.1].unreadable).take_if(|it| written.contains(it));
         machine.files[self.1].change(Operation::Write(offset as usize, bytes[..count].to_vec()));
         result
     }

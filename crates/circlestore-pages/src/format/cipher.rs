@@ -148,12 +148,23 @@ impl Sealer {
         plain: &[u8],
         output: &mut Vec<u8>,
     ) {
-        let (nonce, data) = (nonce(&self.salt, self.offset), purpose.associated_data());
-        // The tag makes even an empty message move the offset on.
-        self.offset += (plain.len() + TAG_SIZE) as u64;
         let start = output.len();
         output.extend_from_slice(plain);
+        self.seal_from(cipher, purpose, start, output);
+    }
+
+    /// Seals the end of `output` where it is, and appends the tag.
+    pub fn seal_from(
+        &mut self,
+        cipher: &Cipher,
+        purpose: Purpose<'_>,
+        start: usize,
+        output: &mut Vec<u8>,
+    ) {
+        let (nonce, data) = (nonce(&self.salt, self.offset), purpose.associated_data());
         let bytes = &mut output[start..];
+        // The tag makes even an empty message move the offset on.
+        self.offset += (bytes.len() + TAG_SIZE) as u64;
         let tag = (cipher.aes).encrypt_inout_detached(&nonce.into(), data, bytes.into());
         let tag: Tag = tag.expect("a frame is far shorter than GCM's limit").into();
         output.extend_from_slice(&tag);

@@ -3,10 +3,14 @@
 //! Each summary names the tag of the one before it, so frames cannot be reordered, left out of the
 //! middle, or taken from another history of the same file.
 
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use super::cipher::{Cipher, Purpose, RunSalt, Sealer, TAG_SIZE, Tag};
-use crate::page_map::{Catalog, Location, MergeProgress};
+use crate::{
+    page_map::{Catalog, Location, MergeProgress},
+    parity::Parity,
+};
 
 pub const PREFIX_SIZE: usize = 24;
 /// What every prefix starts with under its mask, so that frames can be found beyond a damaged one.
@@ -43,6 +47,8 @@ pub enum Change {
     /// What the frames so far add up to, so that opening need not read them.
     /// A file that a merge is still writing also has how far that has come.
     SavedMap(Catalog, Option<MergeProgress>),
+    /// From which a damaged block among the frames before it can be rebuilt.
+    Parity(Parity),
 }
 
 /// The part of a transaction that is in one frame.
@@ -107,7 +113,7 @@ impl Change {
             Self::Pages(batch, _) => batch.commit.map(|_| batch.database),
             Self::Copy { to, .. } => Some(*to),
             Self::Remove(database) => Some(*database),
-            Self::SavedMap(..) => None,
+            Self::SavedMap(..) | Self::Parity(_) => None,
         }
     }
 
@@ -115,6 +121,7 @@ impl Change {
         match self {
             Self::Pages(batch, _) => batch.commit == Some(Durability::Durable),
             Self::Copy { .. } | Self::Remove(_) | Self::SavedMap(..) => true,
+            Self::Parity(_) => false,
         }
     }
 }
@@ -128,25 +135,26 @@ impl Frame {
         records: &[Vec<u8>],
     ) -> (Self, Vec<u8>) {
         let offset = sealer.offset();
-        let mut plain = postcard::to_stdvec(&summary).expect("a summary can be encoded");
+        // A saved map has megabytes, so it is encoded where it is to be sealed.
+        let plain_size = postcard::serialize_with_flavor(&summary, Size::default());
+        let plain_size: usize = plain_size.expect("a summary can be encoded");
         let records_size: usize = records.iter().map(|it| it.len() + TAG_SIZE).sum();
-        let others = PREFIX_SIZE + records_size + TAG_SIZE;
-        plain.resize(
-            (others + plain.len()).next_multiple_of(PADDED_TO) - others,
-            0,
-        );
+        let summary_start = PREFIX_SIZE + records_size;
+        let frame_size = (summary_start + plain_size + TAG_SIZE).next_multiple_of(PADDED_TO);
         let prefix = Prefix {
             salt: sealer.salt(),
             records_size: records_size as u32,
-            summary_size: (plain.len() + TAG_SIZE) as u32,
+            summary_size: (frame_size - summary_start) as u32,
         };
         let clear = prefix.to_bytes();
-        let mut bytes = Vec::with_capacity(others + plain.len());
+        let mut bytes = Vec::with_capacity(frame_size);
         sealer.pass(cipher, &clear, &mut bytes);
         for record in records {
             sealer.seal(cipher, Purpose::Record, record, &mut bytes);
         }
-        sealer.seal(cipher, Purpose::Summary(&clear), &plain, &mut bytes);
+        let mut bytes = postcard::to_extend(&summary, bytes).expect("a summary can be encoded");
+        bytes.resize(frame_size - TAG_SIZE, 0);
+        sealer.seal_from(cipher, Purpose::Summary(&clear), summary_start, &mut bytes);
         let frame = Self {
             offset,
             prefix,
@@ -180,7 +188,9 @@ impl Frame {
     pub fn records(&self) -> impl Iterator<Item = (u32, Location)> {
         let sizes = match &self.summary.change {
             Change::Pages(_, sizes) => &sizes[..],
-            Change::Copy { .. } | Change::Remove(_) | Change::SavedMap(..) => &[],
+            Change::Copy { .. } | Change::Remove(_) | Change::SavedMap(..) | Change::Parity(_) => {
+                &[]
+            }
         };
         let mut offset = self.offset + PREFIX_SIZE as u64;
         sizes.iter().map(move |&(page, size)| {

@@ -1,15 +1,24 @@
 //! The three blocks before the first frame: the header, the pointer to the latest saved map, and
 //! the sync mark.
 //!
-//! The last two are all that is ever overwritten in a file, so each has a block to itself.
+//! The last two are all that is ever overwritten in a file, so they do not share a block with each
+//! other or with the header. From format 2 the header has a spare copy beside the pointer, since
+//! nothing can be decrypted without its salt.
 
 use super::cipher::{Cipher, FileSalt, Key, Purpose, RunSalt, Sealer, TAG_SIZE, Tag};
-use crate::{Error, Result, disk::Disk};
+use crate::{
+    Error, Result,
+    disk::{Disk, File},
+};
 
-const MAGIC: &[u8; 16] = b"circlestore pg1E";
+/// The digit is the file's format.
+const MAGIC: &[u8; 16] = b"circlestore pg2E";
+const OLDEST_FORMAT: u8 = b'1';
+const FORMAT_AT: usize = 14;
 
 /// The magic, the file's salt and the key's fingerprint.
 pub const HEADER_SIZE: usize = 16 + 32 + 32;
+pub const HEADER_OFFSETS: [u64; 2] = [0, POINTER_OFFSET + 2048];
 pub const POINTER_OFFSET: u64 = 4096;
 pub const POINTER_SIZE: usize = size_of::<RunSalt>() + 8 + TAG_SIZE + TAG_SIZE;
 pub const MARK_OFFSET: u64 = 8192;
@@ -24,13 +33,27 @@ pub fn create(disk: &dyn Disk, key: &Key) -> Result<(Vec<u8>, Cipher)> {
     let cipher = Cipher::new(key, &salt);
     let mut bytes = [MAGIC, &salt[..], cipher.fingerprint()].concat();
     bytes.resize(FIRST_FRAME as usize, 0);
+    bytes.copy_within(..HEADER_SIZE, HEADER_OFFSETS[1] as usize);
     Ok((bytes, cipher))
 }
 
-pub fn unlock(header: &[u8; HEADER_SIZE], key: &Key) -> Result<Cipher> {
-    let (magic, rest) = header.split_first_chunk().expect("it has three parts");
+/// The file's cipher, from either copy of its header. If neither gives it, the error is the first's.
+pub fn unlock(file: &dyn File, key: &Key) -> Result<Cipher> {
+    let [first, spare] = HEADER_OFFSETS;
+    unlock_at(file, first, key).or_else(|error| unlock_at(file, spare, key).or(Err(error)))
+}
+
+fn unlock_at(file: &dyn File, offset: u64, key: &Key) -> Result<Cipher> {
+    let mut header = [0; HEADER_SIZE];
+    file.read_at(&mut header, offset)?;
+    let (magic, rest) = header.split_at(MAGIC.len());
     let (salt, fingerprint) = rest.split_first_chunk().expect("it has three parts");
-    if magic != MAGIC {
+    let format = magic[FORMAT_AT];
+    if magic[..FORMAT_AT] != MAGIC[..FORMAT_AT] || format < OLDEST_FORMAT {
+        return Err(Error::NotAPageFile);
+    } else if format > MAGIC[FORMAT_AT] {
+        return Err(Error::NewerFormat(format - b'0'));
+    } else if magic.last() != MAGIC.last() {
         return Err(Error::NotAPageFile);
     }
     let cipher = Cipher::new(key, salt);

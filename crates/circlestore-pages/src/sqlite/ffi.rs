@@ -101,7 +101,7 @@ fn code(result: Result<()>, otherwise: c_int) -> c_int {
         Error::Damaged { .. } if otherwise == ffi::SQLITE_IOERR_READ => ffi::SQLITE_IOERR_CORRUPTFS,
         // SQLite drops its cache after a failed commit only if the code is of this family.
         Error::Damaged { .. } => ffi::SQLITE_IOERR_DATA,
-        Error::NotAPageFile | Error::WrongKey => ffi::SQLITE_IOERR_AUTH,
+        Error::NotAPageFile | Error::NewerFormat(_) | Error::WrongKey => ffi::SQLITE_IOERR_AUTH,
         Error::NoDatabase(_) => ffi::SQLITE_IOERR_VNODE,
         Error::Io(_) | Error::Sqlite(_) => otherwise,
     }

@@ -251,3 +251,22 @@ fn a_key_that_has_opened_the_file_after_an_interrupted_change_still_does_after_a
         assert_eq!((opens(key()), opens(new)), (!has_changed, has_changed));
     }
 }
+
+#[test]
+fn either_copy_of_the_header_opens_a_file_and_a_later_format_is_named() {
+    let (disk, _, connection) = start(key());
+    insert(&connection, SECRET);
+    let with = |edits: &[(usize, u8)]| {
+        let mut bytes = disk.current_bytes();
+        edits.iter().for_each(|(at, mask)| bytes[*at] ^= mask);
+        read(bytes, key())
+    };
+    for at in [3, 14, 20, 60] {
+        assert!(with(&[(at, 1)]).is_ok() && with(&[(6144 + at, 1)]).is_ok());
+    }
+    assert!(matches!(with(&[(20, 1), (6164, 1)]), Err(Error::WrongKey)));
+    assert!(matches!(
+        with(&[(14, 1), (6158, 1)]),
+        Err(Error::NewerFormat(3))
+    ));
+}

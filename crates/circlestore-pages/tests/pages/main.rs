@@ -1,5 +1,6 @@
 //! Page files from outside: under faults, under attack, and shared between processes.
 
+mod decay;
 mod encryption;
 mod faults;
 mod merges;

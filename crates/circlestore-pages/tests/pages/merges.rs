@@ -122,8 +122,6 @@ fn a_first_load_makes_no_merge_due_and_changing_its_rows_does() {
     assert_eq!(need(), (false, false));
     let change = "UPDATE t SET body = hex(randomblob(250)) WHERE id % 2";
     connection.execute_batch(change).unwrap();
-    assert_eq!(need(), (true, false));
-    connection.execute_batch(change).unwrap();
     assert_eq!(need(), (true, true));
     file.merge().unwrap();
     assert_eq!(need(), (false, false));

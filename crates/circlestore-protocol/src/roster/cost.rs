@@ -49,7 +49,9 @@ impl Rosters {
     /// original's.
     pub fn user_behind(&self, entry: &Entry) -> Option<UserId> {
         let sponsor = entry.roster().and_then(|roster| roster.change.sponsor());
-        let principal = sponsor.unwrap_or(entry.author);
+        let principal = sponsor
+            .or(entry.roster().map(|_| entry.actor()))
+            .unwrap_or(entry.author);
         Some(self.store.principal(principal)?.user)
     }
 
@@ -89,16 +91,19 @@ impl Rosters {
                 | CircleChange::Remove { .. },
             )
             | Change::Key(KeyChange::Open(_))
+            | Change::Snapshot(_)
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
-                | CircleChange::Close { .. },
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
             )
             | Change::Store(
                 StoreChange::Keeper { .. }
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
-                | StoreChange::Retract(_),
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             ) => Necessity::Optional,
         }
     }
@@ -188,6 +193,10 @@ impl Rosters {
             Change::Circle(
                 CircleChange::Add { users, .. } | CircleChange::Remove { users, .. },
             ) => LOOKUPS_A_NAME * users.len(),
+            Change::Snapshot(_) if *audience == Audience::Store => {
+                LOOKUPS_A_NAME * self.store.recipient_count()
+            }
+            Change::Snapshot(_) => LOOKUPS_A_NAME * members(*audience),
             Change::Key(KeyChange::Rewrap(_, devices)) => LOOKUPS_A_NAME * devices.len(),
             Change::Store(StoreChange::Found { .. } | StoreChange::Invite { .. })
             | Change::Circle(CircleChange::Create { .. })
@@ -195,10 +204,14 @@ impl Rosters {
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
-                | CircleChange::Close { .. },
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
             )
             | Change::Store(
-                StoreChange::Keeper { .. } | StoreChange::Propose(_) | StoreChange::Retract(_),
+                StoreChange::Keeper { .. }
+                | StoreChange::Propose(_)
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             ) => 0,
         };
         members(*audience) + beyond_members
@@ -236,17 +249,20 @@ impl Rosters {
                 | CircleChange::Remove { .. },
             )
             | Change::Key(KeyChange::Open(_) | KeyChange::AskKey(_) | KeyChange::Rewrap(..))
+            | Change::Snapshot(_)
             | Change::Circle(
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
-                | CircleChange::Close { .. },
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
             )
             | Change::Store(
                 StoreChange::Keeper { .. }
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
-                | StoreChange::Retract(_),
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             ) => Vec::new(),
         }
     }

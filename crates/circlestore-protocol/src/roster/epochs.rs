@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Period, Rosters};
+use super::{CircleRoster, Period, Rosters};
 use crate::{
-    Audience, Denial, DeviceId, Epoch, Hash, KeyChange, Opening, Position, Rejection, Role,
-    RosterChange, Sealed, denial::require, limits,
+    Audience, Denial, DeviceId, Epoch, Hash, KeyChange, KeyLink, Opening, Position, Rejection,
+    Role, RosterChange, Sealed, denial::require, limits,
 };
 
 /// A key and its tag.
@@ -16,6 +16,8 @@ const SEALED_KEY_BYTES: usize = 32 + Sealed::TAG_BYTES;
 /// What the roster says of one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochRecord {
+    /// Which one it is.
+    pub epoch: Epoch,
     /// From its opening until its own roster closed it. A revocation can close a circle's epoch
     /// sooner.
     pub span: Period,
@@ -30,7 +32,7 @@ pub struct EpochRecord {
     pub asked: Option<(u32, DeviceId)>,
 }
 
-/// All the epochs of one audience.
+/// The epochs of one audience that its roster remembers: all since its horizon, and a few before.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epochs {
     pub(super) records: Vec<EpochRecord>,
@@ -47,7 +49,87 @@ impl Epochs {
 
     /// One epoch.
     pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
-        self.records.get(epoch.0 as usize)
+        Some(&self.records[self.index_of(epoch)?])
+    }
+
+    /// Every one, in order.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &EpochRecord> {
+        self.records.iter()
+    }
+
+    /// Whether there has been such an epoch, and nothing that it sealed is needed any more.
+    pub fn has_forgotten(&self, epoch: Epoch) -> bool {
+        epoch < self.next() && self.get(epoch).is_none()
+    }
+
+    /// Where the epoch opened that was the newest at a position.
+    pub fn opening_before(&self, position: Position) -> Option<Position> {
+        Some(self.newest_at(position)?.1.span.from)
+    }
+
+    fn index_of(&self, epoch: Epoch) -> Option<usize> {
+        self.records
+            .binary_search_by_key(&epoch, |it| it.epoch)
+            .ok()
+    }
+
+    fn get_mut(&mut self, epoch: Epoch) -> Option<&mut EpochRecord> {
+        let index = self.index_of(epoch)?;
+        self.records.get_mut(index)
+    }
+
+    pub(super) fn is_in_order(&self) -> bool {
+        let follows =
+            |a: &EpochRecord, b: &EpochRecord| a.epoch < b.epoch && a.span.from < b.span.from;
+        !self.records.is_empty() && self.records.is_sorted_by(follows)
+    }
+
+    /// Forgets those that had been replaced by `horizon`. One that was given up stays, so that a
+    /// device which has been away learns that its rows may be wrong.
+    pub(super) fn forget(&mut self, horizon: Position, still_needed: &BTreeSet<Epoch>) {
+        let oldest = self.newest_at(horizon).map_or(Epoch(0), |(epoch, _)| epoch);
+        self.records.retain(|it| {
+            it.epoch >= oldest || it.voided_at.is_some() || still_needed.contains(&it.epoch)
+        });
+        self.records.shrink_to_fit();
+        let kept: BTreeSet<_> = self.records.iter().map(|record| record.epoch).collect();
+        for record in &mut self.records {
+            record.back.retain(|(earlier, _)| kept.contains(earlier));
+            record.back.shrink_to_fit();
+        }
+        self.asks.retain(|(epoch, _)| kept.contains(epoch));
+    }
+
+    /// Whether each of a snapshot's links joins two epochs, and leaves none with too many.
+    pub(super) fn check_links(&self, links: &[KeyLink]) -> Result<(), Denial> {
+        let fits = |link: &KeyLink| {
+            link.earlier < link.later
+                && link.sealed.bytes.len() == SEALED_KEY_BYTES
+                && self.get(link.earlier).is_some()
+                && (self.get(link.later)).is_some_and(|it| it.back.len() < limits::BACK_LINKS)
+        };
+        require(
+            links.is_sorted_by(|a, b| a.later > b.later) && links.iter().all(fits),
+            Denial::Invalid,
+        )
+    }
+
+    /// No link replaces one that is there, since nobody has checked that it is any better.
+    pub(super) fn link(&mut self, links: &[KeyLink]) {
+        for link in links {
+            if let Some(record) = self.get_mut(link.later) {
+                record.back.reserve_exact(1);
+                record.back.push((link.earlier, link.sealed.clone()));
+            }
+        }
+    }
+
+    /// For an outsider, who has no key with which to follow them. She is sent them again if she is
+    /// added.
+    pub(super) fn forget_newest_links(&mut self) {
+        if let Some(newest) = self.records.last_mut() {
+            newest.back = Vec::new();
+        }
     }
 
     /// The newest epoch, open or closed.
@@ -57,7 +139,7 @@ impl Epochs {
 
     /// The epoch that an opening would start.
     pub fn next(&self) -> Epoch {
-        Epoch(self.records.len() as u32)
+        (self.records.last()).map_or(Epoch(0), |newest| Epoch(newest.epoch.0.saturating_add(1)))
     }
 
     /// The keys that devices have asked for, and nobody has wrapped again since.
@@ -77,7 +159,7 @@ impl Epochs {
             .records
             .partition_point(|record| record.span.from <= position)
             .checked_sub(1)?;
-        Some((Epoch(index as u32), &self.records[index]))
+        Some((self.records[index].epoch, &self.records[index]))
     }
 
     pub(super) fn close(&mut self, position: Position) {
@@ -90,9 +172,9 @@ impl Epochs {
         match change {
             KeyChange::Open(opening) => {
                 for epoch in &opening.void {
-                    self.records[epoch.0 as usize]
-                        .voided_at
-                        .get_or_insert(position);
+                    if let Some(record) = self.get_mut(*epoch) {
+                        record.voided_at.get_or_insert(position);
+                    }
                     for ask in self.asks_for(*epoch).collect::<Vec<_>>() {
                         self.asks.remove(&ask);
                     }
@@ -100,12 +182,14 @@ impl Epochs {
                 self.open(opening.commitment, opening.back.clone(), position);
             }
             KeyChange::AskKey(epoch) => {
-                self.asks.insert((*epoch, author));
-                let asked = &mut self.records[epoch.0 as usize].asked;
+                let Some(EpochRecord { asked, .. }) = self.get_mut(*epoch) else {
+                    return;
+                };
                 *asked = Some((
                     asked.map_or(1, |(times, _)| times.saturating_add(1)),
                     author,
                 ));
+                self.asks.insert((*epoch, author));
             }
             KeyChange::Rewrap(epoch, devices) => {
                 for device in devices {
@@ -122,13 +206,22 @@ impl Epochs {
         position: Position,
     ) {
         self.close(position);
-        self.records.push(EpochRecord {
+        self.push(EpochRecord {
+            epoch: self.next(),
             span: Period::starting(position),
             commitment,
             back,
             voided_at: None,
             asked: None,
         });
+    }
+
+    pub(super) fn push(&mut self, record: EpochRecord) {
+        // A circle has about ten, so doubling would waste a third of their room.
+        if self.records.len() < 64 {
+            self.records.reserve_exact(1);
+        }
+        self.records.push(record);
     }
 }
 
@@ -163,6 +256,9 @@ impl Rosters {
             circle.is_some_and(|circle| circle.members(&self.store, position).eq([user]))
                 && role == Role::Custodian
         };
+        let circle = audience.circle().and_then(|circle| self.circle(circle));
+        let lacks_history = circle.is_some_and(CircleRoster::lacks_history);
+        let is_remembered = |epoch: &Epoch| lacks_history || epochs.get(*epoch).is_some();
         match change {
             KeyChange::Open(opening) => {
                 require(
@@ -178,18 +274,20 @@ impl Rosters {
                     Denial::Invalid,
                 )?;
                 require(opening.epoch == epochs.next(), Denial::Stale)?;
+                require(opening.void.iter().all(is_remembered), Denial::Stale)?;
                 require(
                     opening.recipients == self.recipients_digest(audience, position),
                     Denial::Stale,
                 )
             }
             KeyChange::AskKey(epoch) => {
-                require(epochs.get(*epoch).is_some(), Denial::Invalid)?;
-                require(!epochs.asks.contains(&(*epoch, author)), Denial::Unchanged)
+                require(is_remembered(epoch), Denial::Invalid)?;
+                let is_open = !lacks_history && epochs.asks.contains(&(*epoch, author));
+                require(!is_open, Denial::Unchanged)
             }
             KeyChange::Rewrap(epoch, devices) => {
                 let is_owed = |device: &DeviceId| {
-                    epochs.asks.contains(&(*epoch, *device))
+                    (lacks_history || epochs.asks.contains(&(*epoch, *device)))
                         && self.access(*device, audience, position).is_some()
                 };
                 require(

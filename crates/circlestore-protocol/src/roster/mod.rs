@@ -1,7 +1,9 @@
 //! Who is in which audience, and the one function that decides a change to that.
 //!
-//! Rosters keep their history, so every question takes a position. A device can therefore read the
-//! rosters ahead of the writes, and replay a circle from its start without rewinding the store.
+//! Rosters keep their history for as long as the log has writes to check by it, so every question
+//! takes a position. A device can therefore read the rosters ahead of the writes, and replay a circle
+//! without rewinding the store. Older history goes at a [snapshot](crate::Snapshot).
+//!
 //! Nothing that the store's roster does is copied into the circles: that a revocation removes a
 //! member, closes an epoch or promotes a manager is worked out when someone asks. Revoking 2,000
 //! users touches no circle.
@@ -12,31 +14,43 @@ mod cost;
 mod epochs;
 mod last_member;
 mod packed;
+mod passes;
+mod principal;
+mod restarts;
 mod rows;
+mod snapshot;
+mod sorted;
 mod store;
 mod user;
 mod visibility;
 mod vouching;
 mod wraps;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
+use self::sorted::{SortedMap, SortedSet};
 pub use self::{
     circle::{CircleRoster, Waiting},
     consent::{Consent, Proposal},
     cost::{Cost, Necessity},
     epochs::{EpochRecord, Epochs},
+    principal::{CodeSignature, Endorsement, Origin, Principal, PrincipalKind},
+    restarts::{Restart, Restarts},
     rows::{RosterLoader, RowKey},
-    store::{Origin, Principal, PrincipalKind, StoreRoster},
+    snapshot::{Adopted, SnapshotArchive},
+    store::StoreRoster,
     user::User,
     visibility::VisibleRoster,
     wraps::RequiredWrap,
 };
 use crate::{
     Audience, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry, Epoch, Hash, Head,
-    Part, Position, PublicKeys, Rejection, Role, RosterChange, SequenceNumbers, StoreId, UserId,
+    KeyChange, Part, Position, PublicKeys, Rejection, Role, RosterChange, StoreId, UserId,
     VerifiedEntry, WriteKind, codec::digest, denial::require,
 };
 
@@ -59,6 +73,16 @@ impl Period {
         self.from <= position && self.until.is_none_or(|until| position < until)
     }
 
+    fn had_ended_by(self, position: Position) -> bool {
+        self.until.is_some_and(|until| until <= position)
+    }
+
+    /// Whether changes after the position `known` can have made it of `earlier`.
+    fn continues(self, earlier: Self, known: Position) -> bool {
+        let has_ended_since = earlier.until.is_none() && self.until > Some(known);
+        self.from == earlier.from && (self.until == earlier.until || has_ended_since)
+    }
+
     /// The positions that both cover.
     fn within(self, other: Self) -> Self {
         Self {
@@ -74,7 +98,78 @@ struct RosterCore {
     chain: Chain,
     epochs: Epochs,
     /// The number of each device's latest change, so that no relay can play one twice.
-    numbers: BTreeMap<DeviceId, u64>,
+    numbers: SortedMap<DeviceId, u64>,
+    /// The length of the chain when a snapshot last forgot those numbers. Every change must have
+    /// seen that much, and so cannot be one of the forgotten ones.
+    numbered_since: u64,
+    /// The position and the signed digest of its first entry.
+    first_entry: (Position, Hash),
+    snapshot: snapshot::SnapshotMark,
+    /// See [`Rosters::horizon`].
+    horizon: Position,
+}
+
+type CoreSummary = (
+    Chain,
+    (Position, Hash),
+    snapshot::SnapshotMark,
+    Position,
+    u64,
+);
+
+impl RosterCore {
+    /// Counts a change that has been enacted.
+    fn note(&mut self, entry: &VerifiedEntry, number: Option<(DeviceId, u64)>, position: Position) {
+        self.chain.extend(entry, position);
+        if let Some((device, number)) = number {
+            *self.numbers.get_or_default(device) = number;
+        }
+        let length = self.chain.head().length;
+        if length == 1 {
+            self.first_entry = (position, entry.digest());
+        }
+        if let Some(Change::Snapshot(_)) = entry.roster().map(|roster| &roster.change) {
+            self.snapshot = snapshot::SnapshotMark {
+                position,
+                length,
+                entry: entry.digest(),
+            };
+        }
+    }
+
+    /// All that has no rows of its own.
+    fn summary(&self) -> CoreSummary {
+        (
+            self.chain.clone(),
+            self.first_entry,
+            self.snapshot,
+            self.horizon,
+            self.numbered_since,
+        )
+    }
+
+    fn restore(&mut self, summary: CoreSummary) {
+        (
+            self.chain,
+            self.first_entry,
+            self.snapshot,
+            self.horizon,
+            self.numbered_since,
+        ) = summary;
+    }
+
+    /// Its share of what a snapshot forgets.
+    fn forget(&mut self, horizon: Position, still_needed: &BTreeSet<Epoch>) {
+        self.horizon = horizon;
+        self.epochs.forget(horizon, still_needed);
+    }
+
+    /// Comes just before a snapshot is counted.
+    fn forget_numbers(&mut self) {
+        self.numbered_since = self.chain.head().length + 1;
+        self.numbers = SortedMap::default();
+        self.chain.forget_heads();
+    }
 }
 
 /// The store's roster and those of some circles: all of them on a relay, the visible ones on a
@@ -83,9 +178,12 @@ struct RosterCore {
 pub struct Rosters {
     id: StoreId,
     store: StoreRoster,
-    circles: BTreeMap<CircleId, CircleRoster>,
-    /// The circles that each user has ever been in.
-    circles_of: BTreeMap<UserId, BTreeSet<CircleId>>,
+    /// A clone shares each one until either changes it.
+    circles: BTreeMap<CircleId, Arc<CircleRoster>>,
+    /// The circles that remember each user as a member, now or once.
+    circles_of: BTreeMap<UserId, SortedSet<CircleId>>,
+    /// On a device: how many changes it had seen of each circle whose roster it has let go of.
+    owed_changes: BTreeMap<CircleId, u64>,
 }
 
 impl Rosters {
@@ -99,6 +197,7 @@ impl Rosters {
             store: StoreRoster::default(),
             circles: BTreeMap::new(),
             circles_of: BTreeMap::new(),
+            owed_changes: BTreeMap::new(),
         }
     }
 
@@ -114,12 +213,12 @@ impl Rosters {
 
     /// A circle's roster.
     pub fn circle(&self, circle: CircleId) -> Option<&CircleRoster> {
-        self.circles.get(&circle)
+        self.circles.get(&circle).map(Arc::as_ref)
     }
 
     /// Every known circle.
     pub fn circles(&self) -> impl Iterator<Item = (CircleId, &CircleRoster)> {
-        self.circles.iter().map(|(id, roster)| (*id, roster))
+        self.circles.iter().map(|(id, roster)| (*id, &**roster))
     }
 
     /// An audience's epochs.
@@ -136,6 +235,7 @@ impl Rosters {
     pub fn signer(&self, entry: &Entry) -> Result<PublicKeys, Denial> {
         let enrolling = entry
             .roster()
+            .filter(|_| entry.actor() == entry.author)
             .and_then(|roster| roster.change.enrolling_keys());
         enrolling
             .or_else(|| Some(self.store.principal(entry.author)?.keys))
@@ -166,6 +266,12 @@ impl Rosters {
         position: Position,
     ) -> Result<(), Denial> {
         require(self.signer(entry)? == *entry.signer(), Denial::BadSignature)?;
+        let format = self.store.format_at(position);
+        require(
+            entry.write().is_none_or(|write| write.format <= format),
+            Denial::Invalid,
+        )?;
+        require(self.remembers(part.audience, position), Denial::Stale)?;
         let user = self.store.acting_user(entry.author, position)?;
         let is_for_keepers = |kind: &WriteKind| {
             matches!(
@@ -200,15 +306,29 @@ impl Rosters {
             is_open_to_all || !circle.is_some_and(|it| it.is_read_only(user, position)),
             Rejection::NotPermitted,
         )?;
-        let has_changes = entry.write().is_some_and(|write| write.has_changes());
-        require(
-            !has_changes || !self.is_closed(part.audience, position),
-            Rejection::CircleClosed,
-        )?;
+        if let Some(write) = entry.write() {
+            self.check_giver(entry.author, &write.kind, part.audience, position)?;
+        }
+        let is_shut_out = entry
+            .write()
+            .is_some_and(|write| match write.has_sequence() {
+                true => self.is_closed(part.audience, position),
+                false => {
+                    write.has_changes()
+                        && self.is_closed_to_giver(entry.author, part.audience, position)
+                }
+            });
+        require(!is_shut_out, Rejection::CircleClosed)?;
         require(
             self.open_epoch(part.audience, position) == Some(part.epoch),
             Denial::Stale,
         )
+    }
+
+    /// Whether a roster still has the history by which a write at `position` is checked.
+    pub fn remembers(&self, audience: Audience, position: Position) -> bool {
+        let circle = audience.circle().and_then(|circle| self.circle(circle));
+        position > self.horizon(audience) && !circle.is_some_and(CircleRoster::lacks_history)
     }
 
     /// Whether the device's user is read-only in an audience, after its latest change.
@@ -250,15 +370,23 @@ impl Rosters {
         let RosterChange {
             audience, change, ..
         } = roster;
+        let author = roster.actor(author);
         require(change.names_each_once(), Denial::Invalid)?;
         match (audience.circle(), change) {
             (_, Change::Key(change)) => self.decide_keys(author, *audience, change, position),
+            (_, Change::Snapshot(snapshot)) => {
+                self.decide_snapshot(author, roster, snapshot, position)
+            }
             (None, Change::Store(change)) => self.store.decide(self.id, author, change),
             (Some(circle), Change::Circle(change)) => {
                 self.decide_in_circle(author, circle, roster.seen, change, position)
             }
             (None, Change::Circle(_)) | (Some(_), Change::Store(_)) => Err(Denial::Invalid),
         }?;
+        require(
+            roster.first_keys == self.first_keys(author, *audience, change, position),
+            Denial::Stale,
+        )?;
         require(
             !self
                 .store
@@ -295,11 +423,19 @@ impl Rosters {
                 check_recipients(&self.store.first_members(user, position), recipients)
             }
             CircleChange::Add {
-                users, recipients, ..
+                users,
+                recipients,
+                passes,
+                ..
             } => {
                 roster?.decide(&self.store, author, change, position)?;
-                check_recipients(users, recipients)
+                self.check_passes(users, passes, position)?;
+                check_recipients(&self.let_in(circle, users, passes, position), recipients)
             }
+            CircleChange::Enter { proof, recipients } => check_recipients(
+                &[self.check_entering(author, circle, *proof, position)?],
+                recipients,
+            ),
             CircleChange::Confirm {
                 user, recipients, ..
             } => {
@@ -328,16 +464,21 @@ impl Rosters {
         if let Change::Circle(CircleChange::Create { .. }) = roster.change {
             require(
                 roster.audience
-                    == CircleId::created_by(self.store.first_id(entry.author), entry.stamp.id)
+                    == CircleId::created_by(self.store.first_id(entry.actor()), entry.first_id())
                         .into(),
                 Denial::Invalid,
             )?;
         }
         let first = RosterCore::default();
         let record = self.record(roster.audience).unwrap_or(&first);
-        if let Some(last) = record.numbers.get(&entry.author) {
-            SequenceNumbers::check_entry_order(*last, SequenceNumbers::of(entry))?;
+        if let Some((device, number)) = self.numbered_as(entry) {
+            let is_later = record
+                .numbers
+                .get(&device)
+                .is_none_or(|last| *last < number);
+            require(is_later, Denial::OutOfOrder)?;
         }
+        self.check_restart(entry, roster, position)?;
         require(record.chain.last() < position, Denial::OutOfOrder)?;
         self.decide(entry.author, roster, position)?;
         if let Some(sponsor) = roster.change.sponsor() {
@@ -347,6 +488,8 @@ impl Rosters {
                 Denial::BadSignature,
             )?;
         }
+        // This takes the place of the sequence numbers that the snapshot has forgotten.
+        require(roster.seen.length >= record.numbered_since, Denial::Stale)?;
         record.chain.check_seen(roster.seen)
     }
 
@@ -363,12 +506,35 @@ impl Rosters {
     ) -> Result<Vec<RowKey>, Denial> {
         self.check_change(entry, position)?;
         let roster = entry.roster().ok_or(Denial::Invalid)?;
-        let mut rows = self.rows_about_to_change(entry.author, roster);
-        let record = self.enact(entry.author, roster, position);
-        record.chain.extend(entry, position);
-        record.numbers.insert(entry.author, entry.stamp.number);
+        let mut rows = self.rows_about_to_change(entry.actor(), roster);
+        let number = self.numbered_as(entry);
+        let is_snapshot = matches!(roster.change, Change::Snapshot(_));
+        let before = is_snapshot.then(|| self.rows_of(roster.audience));
+        (self.enact(entry.actor(), roster, position)).note(entry, number, position);
+        if let Change::Store(crate::StoreChange::Restart(step)) = roster.change {
+            self.store.restarts.enact(entry, step, position);
+        }
+        self.store.keep_endorsement(entry, roster);
+        if let Some(before) = before {
+            rows.extend(self.rows_changed(roster.audience, before));
+        }
         rows.extend(self.take_touched_rows(roster.audience));
+        self.store.users.repack_if_due();
+        self.store.principals.repack_if_due();
+        if is_snapshot {
+            self.release_decoded();
+        }
         Ok(rows)
+    }
+
+    /// Lets go of the users and devices that have been decoded, if they are many. They are decoded
+    /// again when they are next asked for.
+    ///
+    /// Every snapshot does this. A device is short of memory, and does it after each change. A relay
+    /// does not, since a member could then make it decode them all again and again.
+    pub fn release_decoded(&mut self) {
+        self.store.users.release_decoded();
+        self.store.principals.release_decoded();
     }
 
     /// The rosters as they will be if a change that is about to be sent is admitted, for building
@@ -376,7 +542,7 @@ impl Rosters {
     pub fn assuming(&self, author: DeviceId, roster: &RosterChange) -> Result<Self, Denial> {
         self.decide(author, roster, Self::NOW)?;
         let mut assumed = self.clone();
-        assumed.enact(author, roster, Self::NOW);
+        assumed.enact(roster.actor(author), roster, Self::NOW);
         assumed.take_touched_rows(roster.audience);
         Ok(assumed)
     }
@@ -396,6 +562,11 @@ impl Rosters {
         position: Position,
     ) -> &mut RosterCore {
         let change = &roster.change;
+        if let Change::Snapshot(snapshot) = change {
+            self.enact_snapshot(roster.audience, snapshot, position);
+        }
+        let circle = roster.audience.circle().and_then(|it| self.circle(it));
+        let lacks_history = circle.is_some_and(CircleRoster::lacks_history);
         let record = match roster.audience {
             Audience::Store => {
                 if let Change::Store(change) = change {
@@ -404,7 +575,7 @@ impl Rosters {
                 &mut self.store.record
             }
             Audience::Circle(id) => {
-                let circle = self.circles.entry(id).or_default();
+                let circle = Arc::make_mut(self.circles.entry(id).or_default());
                 circle.confirm_heir(&self.store, author, position);
                 if let Change::Circle(change) = change {
                     for user in circle.enact(&self.store, author, change, position) {
@@ -416,6 +587,9 @@ impl Rosters {
         };
         if let Change::Key(change) = change {
             record.epochs.enact(author, change, position);
+            if lacks_history && matches!(change, KeyChange::Open(_)) {
+                record.epochs.forget_newest_links();
+            }
         }
         record
     }

@@ -4,9 +4,14 @@
 //! There is a row for each user, device, membership, epoch and ask. No row grows with the size of a
 //! roster.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
 use serde::{Deserialize, Serialize};
 
-use super::{Consent, RosterCore, Rosters, packed::Packer};
+use super::{Consent, EpochRecord, RosterCore, Rosters, packed::Packer};
 use crate::{
     Audience, Change, CircleChange, CircleId, DeviceId, Epoch, KeyChange, RosterChange,
     StoreChange, StoreId, UserId,
@@ -40,6 +45,7 @@ enum Key {
     Keeper(UserId),
     Admin(UserId),
     Consent,
+    OwedChanges(CircleId),
 }
 
 impl Key {
@@ -58,15 +64,25 @@ impl Rosters {
         let store = &self.store;
         match key {
             Key::Store => Some(encode(&(
-                &store.record.chain,
+                store.record.summary(),
+                store.devices_enrolled,
                 store.last_loss,
                 store.live,
                 store.custodian,
                 &store.creators_limited,
+                &store.formats,
+                &store.restarts,
             ))),
-            Key::Circle(circle) => self
-                .circle(circle)
-                .map(|it| encode(&(&it.record.chain, &it.name, &it.closed))),
+            Key::Circle(circle) => self.circle(circle).map(|it| {
+                encode(&(
+                    it.record.summary(),
+                    &it.name,
+                    &it.closed,
+                    it.forgotten_removal,
+                    it.lacks_history,
+                ))
+            }),
+            Key::OwedChanges(circle) => self.owed_changes.get(&circle).map(encode),
             Key::User(user) => store.user(user).map(encode),
             Key::Principal(principal) => store.principal(principal).map(encode),
             Key::UnusedCode(code) => store.unused.contains(&code).then(Vec::new),
@@ -91,39 +107,46 @@ impl Rosters {
 
     /// The key of every row.
     pub fn row_keys(&self) -> Vec<RowKey> {
+        let mut keys = self.keys_of_people();
+        let circles: BTreeSet<_> = self
+            .circles
+            .keys()
+            .chain(self.owed_changes.keys())
+            .collect();
+        let audiences = circles.into_iter().map(|circle| (*circle).into());
+        keys.extend((audiences.chain([Audience::Store])).flat_map(|it| self.keys_of(it)));
+        keys.sort_unstable();
+        keys
+    }
+
+    /// The keys of the rows about the store's users, devices and codes.
+    pub(super) fn keys_of_people(&self) -> Vec<RowKey> {
+        let store = &self.store;
+        let mut keys = Vec::from_iter(store.users().map(|(user, _)| Key::User(user)));
+        keys.extend(store.principals().map(|(id, _)| Key::Principal(id)));
+        keys.extend(store.unused.iter().copied().map(Key::UnusedCode));
+        keys.extend(store.keepers.iter().copied().map(Key::Keeper));
+        keys.extend(store.admins.iter().copied().map(Key::Admin));
+        keys.extend((store.consent != Consent::default()).then_some(Key::Consent));
+        keys.into_iter().map(RowKey).collect()
+    }
+
+    /// The keys of a roster's other rows.
+    fn keys_of(&self, audience: Audience) -> Vec<RowKey> {
         let mut keys = Vec::new();
-        keys.extend(self.store.users().map(|(user, _)| Key::User(user)));
-        keys.extend(
-            self.store
-                .principals()
-                .map(|(principal, _)| Key::Principal(principal)),
-        );
-        keys.extend(self.store.unused.iter().copied().map(Key::UnusedCode));
-        keys.extend(self.store.keepers.iter().copied().map(Key::Keeper));
-        keys.extend(self.store.admins.iter().copied().map(Key::Admin));
-        keys.extend((self.store.consent != Consent::default()).then_some(Key::Consent));
-        for (id, circle) in self.circles() {
-            keys.extend(circle.members.keys().map(|user| Key::Member(id, *user)));
+        if let Some(id) = audience.circle() {
+            let members = self.circle(id).into_iter().flat_map(|it| it.members.keys());
+            keys.extend(members.map(|user| Key::Member(id, *user)));
+            keys.extend(self.owed_changes.get(&id).map(|_| Key::OwedChanges(id)));
         }
-        let circles = self
-            .circles()
-            .map(|(id, circle)| (id.into(), &circle.record));
-        for (
-            audience,
-            RosterCore {
-                epochs,
-                numbers,
-                chain: _,
-            },
-        ) in circles.chain([(Audience::Store, &self.store.record)])
+        if let Some(RosterCore {
+            epochs, numbers, ..
+        }) = self.record(audience)
         {
             keys.push(Key::of_audience(audience));
-            keys.extend((0..epochs.next().0).map(|epoch| Key::of_epoch(audience, Epoch(epoch))));
+            keys.extend(epochs.iter().map(|it| Key::of_epoch(audience, it.epoch)));
             keys.extend(
-                epochs
-                    .asks
-                    .iter()
-                    .map(|(epoch, device)| Key::Ask(audience, *epoch, *device)),
+                (epochs.asks.iter()).map(|(epoch, device)| Key::Ask(audience, *epoch, *device)),
             );
             keys.extend(
                 numbers
@@ -131,8 +154,24 @@ impl Rosters {
                     .map(|device| Key::LastNumber(audience, *device)),
             );
         }
-        keys.sort_unstable();
         keys.into_iter().map(RowKey).collect()
+    }
+
+    /// Those rows with their values, to be given to [`Self::rows_changed`] later.
+    pub(super) fn rows_of(&self, audience: Audience) -> BTreeMap<RowKey, Option<Vec<u8>>> {
+        let keys = self.keys_of(audience).into_iter();
+        keys.map(|key| (key, self.row(key))).collect()
+    }
+
+    pub(super) fn rows_changed(
+        &self,
+        audience: Audience,
+        mut before: BTreeMap<RowKey, Option<Vec<u8>>>,
+    ) -> Vec<RowKey> {
+        let mut keys = self.keys_of(audience);
+        keys.retain(|key| before.remove(key) != Some(self.row(*key)));
+        keys.extend(before.into_keys());
+        keys
     }
 
     /// The rows of the chain, the epochs and the asks that a change is about to alter.
@@ -182,7 +221,8 @@ impl Rosters {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
-                | StoreChange::Retract(_),
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             )
             | Change::Circle(
                 CircleChange::Create { .. }
@@ -190,8 +230,10 @@ impl Rosters {
                 | CircleChange::Remove { .. }
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
+                | CircleChange::Enter { .. }
                 | CircleChange::Close { .. },
-            ) => {}
+            )
+            | Change::Snapshot(_) => {}
         }
         keys.into_iter().map(RowKey).collect()
     }
@@ -207,7 +249,7 @@ impl Rosters {
             keys.extend([Key::Principal(principal), Key::UnusedCode(principal)]);
         }
         if let Some(id) = audience.circle()
-            && let Some(circle) = self.circles.get_mut(&id)
+            && let Some(circle) = self.circles.get_mut(&id).map(Arc::make_mut)
         {
             keys.extend(
                 std::mem::take(&mut circle.touched)
@@ -244,22 +286,37 @@ impl RosterLoader {
             store,
             circles,
             circles_of,
+            owed_changes,
             id: _,
         } = &mut self.rosters;
         match decode(key)? {
             Key::Store => {
+                let summary;
                 (
-                    store.record.chain,
+                    summary,
+                    store.devices_enrolled,
                     store.last_loss,
                     store.live,
                     store.custodian,
                     store.creators_limited,
-                ) = decode(value)?
+                    store.formats,
+                    store.restarts,
+                ) = decode(value)?;
+                store.record.restore(summary);
             }
             Key::Circle(id) => {
-                let circle = circles.entry(id).or_default();
-                (circle.record.chain, circle.name, circle.closed) = decode(value)?;
+                let circle = Arc::make_mut(circles.entry(id).or_default());
+                let summary;
+                (
+                    summary,
+                    circle.name,
+                    circle.closed,
+                    circle.forgotten_removal,
+                    circle.lacks_history,
+                ) = decode(value)?;
+                circle.record.restore(summary);
             }
+            Key::OwedChanges(id) => drop(owed_changes.insert(id, decode(value)?)),
             Key::User(user) => in_place(self.users.push(user, value))?,
             Key::Principal(principal) => in_place(self.principals.push(principal, value))?,
             Key::UnusedCode(code) => in_place(store.unused.insert(code))?,
@@ -267,24 +324,23 @@ impl RosterLoader {
             Key::Admin(user) => in_place(store.admins.insert(user))?,
             Key::Consent => store.consent = decode(value)?,
             Key::Member(id, user) => {
-                let circle = circles.get_mut(&id).ok_or(Undecodable::Misplaced)?;
-                circle.members.insert(user, decode(value)?);
+                let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
+                *circle.members.get_or_default(user) = decode(value)?;
                 if !circle.periods(user).is_empty() {
                     circles_of.entry(user).or_default().insert(id);
                 }
             }
             Key::Epoch(audience, epoch) => {
                 let epochs = &mut self.record(audience)?.epochs;
-                in_place(epochs.next().0.to_be_bytes() == epoch)?;
-                epochs.records.push(decode(value)?);
+                let record: EpochRecord = decode(value)?;
+                in_place(record.epoch >= epochs.next() && record.epoch.0.to_be_bytes() == epoch)?;
+                epochs.push(record);
             }
             Key::Ask(audience, epoch, device) => {
                 in_place(self.record(audience)?.epochs.asks.insert((epoch, device)))?
             }
             Key::LastNumber(audience, device) => {
-                self.record(audience)?
-                    .numbers
-                    .insert(device, decode(value)?);
+                *self.record(audience)?.numbers.get_or_default(device) = decode(value)?;
             }
         }
         Ok(())
@@ -292,8 +348,8 @@ impl RosterLoader {
 
     /// The rosters that the rows make up.
     pub fn finish(mut self) -> Rosters {
-        self.rosters.store.users = self.users.finish();
-        self.rosters.store.principals = self.principals.finish();
+        self.rosters.store.users = self.users.finish().into();
+        self.rosters.store.principals = self.principals.finish().into();
         self.rosters
     }
 
@@ -304,6 +360,7 @@ impl RosterLoader {
                 .rosters
                 .circles
                 .get_mut(&id)
+                .map(Arc::make_mut)
                 .ok_or(Undecodable::Misplaced)?
                 .record),
         }

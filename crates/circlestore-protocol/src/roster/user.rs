@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Period;
-use crate::{DeviceId, Epoch, Position, Right, Role, Sealed};
+use crate::{DeviceId, Epoch, Fingerprint, Position, PublicKeys, Right, Role, Sealed};
 
 /// A person in the store, now or once.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct User {
     /// Her spans before that one. No device of one span was enrolled by a device of another, so a
     /// circle's trust in her does not carry over.
     earlier_spans: Vec<Period>,
+    /// For each span in order, the keys of its first device. All her other devices lead back to that.
+    first_keys: Vec<Fingerprint>,
     /// Her name, and the store's epoch that sealed it.
     pub name: (Epoch, Sealed),
     /// Her devices, and the codes that she made for further devices.
@@ -27,10 +29,11 @@ pub struct User {
 }
 
 impl User {
-    pub(super) fn new(name: (Epoch, Sealed), position: Position) -> Self {
+    pub(super) fn new(name: (Epoch, Sealed), keys: &PublicKeys, position: Position) -> Self {
         Self {
             span: Period::starting(position),
             earlier_spans: Vec::new(),
+            first_keys: vec![keys.fingerprint()],
             name,
             principals: Vec::new(),
             losses: Vec::new(),
@@ -42,6 +45,16 @@ impl User {
     /// Whether she had a right at a position.
     pub fn has(&self, right: Right, position: Position) -> bool {
         self.periods_of(right).any(|period| period.holds(position))
+    }
+
+    /// The last position, up to `through`, at which she had a right.
+    pub(super) fn last_with(&self, right: Right, through: Position) -> Option<Position> {
+        let begun = self.periods_of(right).filter(|it| it.from <= through);
+        let last_of = |it: Period| {
+            it.until
+                .map_or(through, |until| through.min(Position(until.0 - 1)))
+        };
+        begun.map(last_of).max()
     }
 
     /// Whether her devices may publish the store's checkpoints at a position.
@@ -85,11 +98,46 @@ impl User {
         self.spans().find(|span| span.holds(position))
     }
 
+    /// The keys at the start of her chain of devices, if she was in the store at a position.
+    pub fn first_keys_at(&self, position: Position) -> Option<Fingerprint> {
+        let index = self.spans().position(|span| span.holds(position))?;
+        self.first_keys.get(index).copied()
+    }
+
+    /// Whether her spans are ones that changes before `position` can have made.
+    pub(super) fn has_spans_in_order(&self, position: Position) -> bool {
+        let mut pairs = self.spans().zip(self.spans().skip(1));
+        self.first_keys.len() == self.spans().count()
+            && pairs.all(|(earlier, later)| earlier.had_ended_by(later.from))
+            && self
+                .spans()
+                .all(|span| span.until.is_none_or(|until| span.from < until))
+            && self.span.until.unwrap_or(self.span.from) < position
+    }
+
+    /// Whether changes after the position `known` can have made her of `earlier`.
+    pub(super) fn continues(&self, earlier: &Self, known: Position) -> bool {
+        let mut old = self.spans().zip(earlier.spans());
+        let mut new = self.spans().skip(earlier.first_keys.len());
+        let mut rights = self.rights.iter().zip(&earlier.rights);
+        self.first_keys.starts_with(&earlier.first_keys)
+            && self.losses.starts_with(&earlier.losses)
+            && old.all(|(now, was)| now.continues(was, known))
+            && new.all(|span| span.from > known)
+            && self.rights.len() >= earlier.rights.len()
+            && rights.all(|(now, was)| now.0 == was.0 && now.1.continues(was.1, known))
+            && self.rights[earlier.rights.len()..]
+                .iter()
+                .all(|(_, it)| it.from > known)
+    }
+
     /// The part of a period in a circle that counts: it starts no sooner than she joins the store,
     /// and ends with the keys that she was let in with.
     pub(super) fn cut_to_span(&self, period: Period) -> Option<Period> {
         self.spans()
             .find(|span| span.until.is_none_or(|until| period.from < until))
+            // Nobody is let in between two of her spans. Only a false snapshot of the store says so.
+            .filter(|span| span.from <= period.from.max(self.first_joined()))
             .map(|span| period.within(span))
     }
 
@@ -137,7 +185,8 @@ impl User {
     }
 
     /// Begins a span with new keys. If the same entry has ended the last one, she keeps her rights.
-    pub(super) fn come_back(&mut self, position: Position) {
+    pub(super) fn come_back(&mut self, keys: &PublicKeys, position: Position) {
+        self.first_keys.push(keys.fingerprint());
         self.earlier_spans.push(self.span);
         self.span = Period::starting(position);
         for (_, period) in &mut self.rights {

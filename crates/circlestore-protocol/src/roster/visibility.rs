@@ -1,7 +1,7 @@
 //! What each device is sent.
 
 use super::{Period, Rosters};
-use crate::{Audience, CircleId, DeviceId, Position, UserId};
+use crate::{Audience, CircleId, DeviceId, Position, Right, UserId};
 
 /// The range of a circle's roster that a device lacks and may have.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,7 +33,8 @@ impl Rosters {
         match audience {
             Audience::Store => Some(principal.span),
             Audience::Circle(circle) => Some(
-                self.circle(circle)?
+                self.circle(circle)
+                    .filter(|roster| !roster.is_barred(principal.user, position))?
                     .period_at(principal.user, position)
                     .filter(|period| period.from >= principal.keys_since)?
                     .within(principal.span),
@@ -94,6 +95,9 @@ impl Rosters {
         cursor: Position,
         head: Position,
     ) -> Vec<VisibleRoster> {
+        // A copy holds the circles of the ids that it had before, and one whose old id was revoked
+        // has not been told which of them its user has left.
+        let since = self.enrolment(self.store.first_id(principal));
         let Some(principal) = self.store.principal(principal) else {
             return Vec::new();
         };
@@ -107,17 +111,17 @@ impl Rosters {
             principal.keys_since <= position && self.store.is_admin_at(principal.user, position)
         };
         let is_shared = |period: &Period| period.from >= principal.keys_since;
-        if is_admin_at(head) {
-            let after = if is_admin_at(cursor) {
+        let as_admin = |circle, through| VisibleRoster {
+            circle,
+            after: if is_admin_at(cursor) {
                 cursor
             } else {
                 Position::START
-            };
-            let all = self.circles.keys().map(|&circle| VisibleRoster {
-                circle,
-                after,
-                through: head,
-            });
+            },
+            through,
+        };
+        if is_admin_at(head) {
+            let all = self.circles.keys().map(|&circle| as_admin(circle, head));
             return all.filter(has_news).collect();
         }
         let log_range = |circle: CircleId| {
@@ -131,20 +135,36 @@ impl Rosters {
                 .period_at(principal.user, cursor)
                 .filter(is_shared)
                 .map_or(Position::START, |_| cursor);
-            let is_due = through > cursor && through >= principal.span.from;
+            let is_due = through > cursor && through >= since;
             is_due.then_some(VisibleRoster {
                 circle,
                 after,
                 through,
             })
         };
-        self.ever_in(principal.user)
-            .filter_map(log_range)
-            .filter(has_news)
-            .collect()
+        // A device that was away when its user stopped being an admin must still read the changes
+        // that it had made as one, since only that ends them in its outbox.
+        let user = self.store.user(principal.user);
+        let last_as_admin = user
+            .and_then(|user| user.last_with(Right::Admin, head))
+            .filter(|last| *last > cursor && *last >= since && is_admin_at(*last));
+        let Some(last_as_admin) = last_as_admin else {
+            let own = self.ever_in(principal.user).filter_map(log_range);
+            return own.filter(has_news).collect();
+        };
+        let in_either_role = |&circle| {
+            let admins = as_admin(circle, last_as_admin);
+            log_range(circle).map_or(admins, |own| VisibleRoster {
+                circle,
+                after: own.after.min(admins.after),
+                through: own.through.max(admins.through),
+            })
+        };
+        let all = self.circles.keys().map(in_either_role);
+        all.filter(has_news).collect()
     }
 
     fn ever_in(&self, user: UserId) -> impl Iterator<Item = CircleId> {
-        self.circles_of.get(&user).into_iter().flatten().copied()
+        (self.circles_of.get(&user).into_iter()).flat_map(|circles| circles.iter())
     }
 }

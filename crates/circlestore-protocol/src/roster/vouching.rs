@@ -46,8 +46,10 @@ impl Rosters {
                 && overlaps(period)
                 && self.period_as_witness(user, period).is_some_and(overlaps)
         };
-        self.circle(circle)
-            .is_none_or(|circle| circle.all_periods().any(is_another_member))
+        // Nobody can tell who else was in it before its horizon.
+        pin < self.horizon(audience)
+            || (self.circle(circle))
+                .is_none_or(|circle| circle.all_periods().any(is_another_member))
     }
 
     /// Whether a reader who could replay may load a checkpoint that has no vouch.
@@ -89,7 +91,7 @@ impl Rosters {
             own.any(|(_, period)| period.holds(at))
         };
         // The first position from `trimmed` on that no other user's period so far covers.
-        let mut alone_at = trimmed;
+        let mut alone_at = trimmed.max(self.horizon(audience));
         for (_, period) in periods.iter().filter(|(user, _)| *user != publisher) {
             if alone_at < period.from && is_member_at(alone_at) {
                 break;

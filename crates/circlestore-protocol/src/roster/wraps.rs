@@ -36,7 +36,8 @@ impl Rosters {
                 };
                 let is_owed = |user: &UserId| {
                     roster.has_member(&self.store, *user, position)
-                        || self.store.is_invited(*user, position)
+                        || (self.store.is_invited(*user, position)
+                            && !roster.is_barred(*user, position))
                 };
                 self.key_holders(circle, roster.listed(position).filter(is_owed), position)
             }
@@ -59,7 +60,7 @@ impl Rosters {
 
     /// The wraps that a change, which [`Self::decide`] allows, must come with now.
     pub fn required_wraps(&self, author: DeviceId, roster: &RosterChange) -> Vec<RequiredWrap> {
-        let audience = roster.audience;
+        let (audience, author) = (roster.audience, roster.actor(author));
         let user_of = |principal| {
             self.store
                 .principal(principal)
@@ -122,8 +123,17 @@ impl Rosters {
                 let users = user_of(author).map(|user| self.store.first_members(user, Self::NOW));
                 one_key(Some(Epoch(0)), &holders(&users.unwrap_or_default()))
             }
-            Change::Circle(CircleChange::Add { users, .. }) => {
-                one_key(self.newest(audience), &holders(users))
+            Change::Circle(CircleChange::Add { users, passes, .. }) => {
+                let users = self.let_in(
+                    audience.circle().unwrap_or_default(),
+                    users,
+                    passes,
+                    Self::NOW,
+                );
+                one_key(self.newest(audience), &holders(&users))
+            }
+            Change::Circle(CircleChange::Enter { .. }) => {
+                one_key(self.newest(audience), &holders(user_of(author).as_slice()))
             }
             Change::Circle(CircleChange::Confirm { user, .. }) => {
                 one_key(self.newest(audience), &holders(&[*user]))
@@ -138,14 +148,16 @@ impl Rosters {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
-                | StoreChange::Retract(_),
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             )
             | Change::Circle(
                 CircleChange::Remove { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Close { .. },
             )
-            | Change::Key(KeyChange::AskKey(_)) => Vec::new(),
+            | Change::Key(KeyChange::AskKey(_))
+            | Change::Snapshot(_) => Vec::new(),
         }
     }
 
@@ -161,6 +173,15 @@ impl Rosters {
             wraps.iter().all(|wrap| wrap.bytes.len() <= Wrap::BYTES),
             Denial::Invalid,
         )?;
+        // A device that gives back its own enrolment has not been shown this log. It asks for keys later.
+        if roster.returned.is_some()
+            && roster
+                .change
+                .enrolling_keys()
+                .is_some_and(|it| it.id() == author)
+        {
+            return require(wraps.is_empty(), Denial::Invalid);
+        }
         let required = self
             .required_wraps(author, roster)
             .into_iter()
@@ -183,9 +204,8 @@ impl Rosters {
             let Some(epochs) = self.epochs(audience) else {
                 continue;
             };
-            let successors = (1..epochs.next().0)
-                .rev()
-                .filter_map(|it| Some((Epoch(it - 1), epochs.get(Epoch(it))?)));
+            let successors = (epochs.iter().rev())
+                .filter_map(|it| Some((Epoch(it.epoch.0.checked_sub(1)?), it)));
             for (epoch, next) in successors.take_while(|(_, next)| next.span.from > after) {
                 let leads_back = next.back.iter().any(|(earlier, _)| *earlier == epoch);
                 if next.span.from <= through && leads_back && next.voided_at.is_none() {
@@ -284,7 +304,7 @@ impl Rosters {
     ///
     /// Whoever made an invite knows its secret, and could open its wraps without anyone noticing. So
     /// an invite gets the key only while its maker is a member, who has it anyway. Otherwise the
-    /// invited person asks the members for it once she has joined.
+    /// invited person needs a pass.
     fn key_holders(
         &self,
         circle: CircleId,

@@ -53,6 +53,7 @@ fn a_change_that_changes_nothing_is_refused() {
             users: Vec::new(),
             role: Role::Member,
             decided_at,
+            invited: Vec::new(),
         },
     ] {
         assert_eq!(log.change(bob, empty), Err(Denial::Unchanged));

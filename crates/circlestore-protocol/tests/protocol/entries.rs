@@ -124,7 +124,7 @@ fn only_a_write_that_its_short_form_describes_whole_is_sent_in_it() {
         |write| write.slots.push(PartSlot::Hidden(Hash::default())),
         |write| {
             if let PartSlot::Shown(part) = &mut write.slots[0] {
-                part.guard = Some(Position(1));
+                part.guard = Some(Guard::against_any_write(Position(1)));
             }
         },
     ];
@@ -162,7 +162,7 @@ fn a_chain_accepts_the_heads_that_it_had_and_no_other() {
     );
 
     let guarded = |at| Part {
-        guard: Some(Position(at)),
+        guard: Some(Guard::against_any_write(Position(at))),
         ..write.write().unwrap().part(STORE).unwrap().clone()
     };
     assert_eq!(
@@ -182,7 +182,7 @@ fn a_guard_fails_after_writes_that_its_author_has_not_seen_whatever_position_she
     // So many that her head is too old to be compared.
     (1..200).for_each(|position| chain.extend_with_part(&write, part, Position(position)));
     let guarded = Part {
-        guard: Some(shown.last()),
+        guard: Some(Guard::against_any_write(shown.last())),
         seen: shown.head(),
         ..part.clone()
     };
@@ -190,4 +190,41 @@ fn a_guard_fails_after_writes_that_its_author_has_not_seen_whatever_position_she
         [shown.check_part(&guarded), chain.check_part(&guarded)],
         [Ok(()), Err(Denial::GuardFailed)]
     );
+}
+
+#[test]
+fn a_guard_with_tags_passes_only_writes_whose_summaries_clear_them() {
+    let mut log = Log::new();
+    let write = log.write(ADA, &[STORE]);
+    let write = log.rosters.verify(write).unwrap();
+    let part = |epoch, keys_since, tags: Option<&[u32]>| Part {
+        audience: Audience::Circle(CircleId::default()),
+        epoch: Epoch(epoch),
+        summary: tags.map(|tags| Summary {
+            keys_since: Position(keys_since),
+            tags: tags.iter().copied().map(Tag).collect(),
+        }),
+        ..write.write().unwrap().part(STORE).unwrap().clone()
+    };
+    let guarded = Part {
+        guard: Some(Guard {
+            tags: Some(vec![Tag(7)]),
+            ..Guard::against_any_write(Position(10))
+        }),
+        ..part(1, 0, Some(&[7]))
+    };
+    for (missed, holds) in [
+        (part(1, 0, Some(&[8, 9])), true),
+        (part(1, 0, Some(&[6, 7])), false),
+        (part(1, 0, None), false),
+        (part(0, 0, Some(&[8])), false),
+        (part(1, 5, Some(&[8])), false),
+    ] {
+        for (position, holds) in [(10, true), (11, holds)] {
+            let mut chain = Chain::default();
+            chain.extend_with_part(&write, &missed, Position(position));
+            chain.extend_with_part(&write, &part(1, 0, Some(&[1])), Position(12));
+            assert_eq!(chain.check_part(&guarded).is_ok(), holds, "{missed:?}");
+        }
+    }
 }

@@ -1,8 +1,7 @@
-//! `golden.txt` holds one of each message and change, as this version of the protocol encodes it.
+//! `golden.txt` holds one of each message and change: its type, its variant and its bytes.
 //!
-//! A difference means that deployed devices and stored logs would no longer be understood. If that
-//! is meant, raise `message::VERSION` and run the tests with `UPDATE_GOLDEN=1`. New variants go
-//! last, and get a new line.
+//! A line never changes, since deployed devices and stored logs depend on it. A new variant gets a
+//! new line at the end, which `UPDATE_GOLDEN=1` appends. `compatibility/reader` verifies them all.
 
 use circlestore_protocol::{codec::*, message::*, *};
 use data_encoding::HEXLOWER;
@@ -19,7 +18,8 @@ fn line<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value: T)
         .chars()
         .take_while(char::is_ascii_alphabetic)
         .collect();
-    format!("{name} {}\n", HEXLOWER.encode(&bytes))
+    let kind = std::any::type_name::<T>().rsplit("::").next().unwrap();
+    format!("{kind} {name} {}\n", HEXLOWER.encode(&bytes))
 }
 
 fn vectors() -> String {
@@ -50,6 +50,16 @@ fn vectors() -> String {
     )
     .unwrap();
 
+    let snapshots = [STORE, audience].map(|audience| {
+        let terms = log.terms(audience, log.head());
+        log.change(
+            if audience == STORE { ADA } else { bob },
+            Intent::Snapshot { audience, terms },
+        )
+        .unwrap();
+        log.archive.copy(audience).unwrap()
+    });
+
     let (store, position, stamp) = (log.rosters.id(), Position(300), write.stamp);
     let (mark, receipt) = (
         Mark {
@@ -73,6 +83,11 @@ fn vectors() -> String {
         terms: None,
         own_after: None,
         woke_to_send: false,
+        circles: Some(log.rosters.claims_of(log.user(bob))),
+        versions: Versions {
+            wire: 5,
+            store: StoreFormat::FIRST,
+        },
     };
     let shown = |audience| {
         vec![PositionedEntry {
@@ -114,15 +129,10 @@ fn vectors() -> String {
             probe: 70_000,
             busy_ms: 12,
         },
-        ToRelay::ReportFolding(FoldingReport {
-            author: write.author,
-            audience: Audience::Store,
-            rows: 30_000,
-        }),
     ];
     let to_device = [
         ToDevice::Challenge {
-            version: VERSION,
+            version: 5,
             nonce: [2; 16],
             unix_ms: 9,
         },
@@ -130,10 +140,21 @@ fn vectors() -> String {
             entries: vec![PositionedEntry { position, entry }],
             wraps,
         },
+        ToDevice::Snapshots(snapshots.into()),
+        ToDevice::SnapshotBytes(vec![7; 3].into()),
+        ToDevice::SnapshotsDue(vec![(
+            STORE,
+            SnapshotTerms {
+                horizon: position,
+                forgets: vec![write.author],
+            },
+        )]),
+        ToDevice::Bye(CloseReason::NameCircles),
         ToDevice::Own(vec![receipt]),
         ToDevice::Welcome {
             head: mark,
             heartbeat_ms: 750,
+            retention_s: 604_800,
         },
         ToDevice::Private(shown(audience)),
         ToDevice::Block(Block {
@@ -186,9 +207,11 @@ fn vectors() -> String {
         .into_iter()
         .chain(to_device.map(line))
         .chain(lone);
+    let seed = |party: &Party| format!("Seed Secret {}\n", HEXLOWER.encode(party.identity.seed()));
     messages
+        .chain(log.parties.iter().map(seed))
         .chain(log.entries.into_iter().map(line))
-        .chain([format!("Code {code}\n")])
+        .chain([format!("Code Link {code}\n")])
         .collect()
 }
 
@@ -298,17 +321,44 @@ fn remaining_vectors() -> String {
         + &line(CloseReason::WrongRelay)
 }
 
+/// What version 6 added.
+fn vectors_of_version_6() -> String {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let raise = Intent::Set(Setting::Format(StoreFormat::SIX));
+    let key = log.parties[bob]
+        .keyring
+        .get(circle.into(), Epoch(0))
+        .unwrap()
+        .clone();
+    log.change(ADA, raise).unwrap();
+    let name = key.seal_name(StoreFormat::SIX, "Ward", &mut log.rng);
+    let code = Code {
+        kind: CodeKind::PaperKey,
+        store: log.rosters.id(),
+        seed: [5; 32],
+        relays: vec!["wss://relay.example".into()],
+    };
+    [
+        line(Refusal::RelaysOutdated),
+        line(CloseReason::Stopping),
+        line(log.write(bob, &[circle.into()])),
+        line(name),
+        format!("Code PaperKey {code}\n"),
+    ]
+    .concat()
+}
+
 #[test]
 fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/golden.txt");
-    let now = vectors() + &checkpoint_vectors() + &remaining_vectors();
-    if std::env::var_os("UPDATE_GOLDEN").is_some() {
-        std::fs::write(path, &now).unwrap();
-    }
+    let now = vectors() + &checkpoint_vectors() + &remaining_vectors() + &vectors_of_version_6();
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()
         .zip(now.lines())
         .for_each(|(golden, now)| assert_eq!(golden, now));
+    if std::env::var_os("UPDATE_GOLDEN").is_some() && now.starts_with(&golden) {
+        return std::fs::write(path, &now).unwrap();
+    }
     assert_eq!(golden.lines().count(), now.lines().count());
 }

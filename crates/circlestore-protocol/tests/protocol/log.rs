@@ -11,6 +11,7 @@ pub const STORE: Audience = Audience::Store;
 pub const ADA: usize = 0;
 
 /// Bytes that depend on no library's choice of generator, as golden vectors must.
+#[derive(Clone)]
 pub struct Fixed(blake3::OutputReader);
 
 impl TryRng for Fixed {
@@ -32,14 +33,17 @@ impl TryRng for Fixed {
 
 impl TryCryptoRng for Fixed {}
 
+#[derive(Clone)]
 pub struct Party {
     pub identity: Identity,
     pub keyring: Keyring,
     stamp: Stamp,
 }
 
+#[derive(Clone)]
 pub struct Log {
     pub rosters: Rosters,
+    pub archive: SnapshotArchive,
     pub parties: Vec<Party>,
     pub entries: Vec<Submission>,
     pub rng: Fixed,
@@ -56,6 +60,7 @@ impl Log {
         );
         let mut log = Self {
             rosters,
+            archive: SnapshotArchive::default(),
             parties: Vec::new(),
             entries: Vec::new(),
             rng,
@@ -166,6 +171,8 @@ impl Log {
         let plain = |&audience| UnsealedPart {
             audience,
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Head::default(),
             body: b"a row".into(),
         };
@@ -204,13 +211,25 @@ impl Log {
     }
 
     pub fn admit(&mut self, submission: Submission) -> Result<(), Denial> {
-        let (entry, position) = (
-            self.rosters.verify(submission.entry.clone())?,
-            self.head().next(),
-        );
+        self.admit_as(self.rosters.verify(submission.entry.clone())?, submission)
+    }
+
+    /// What a dishonest relay does with an entry that bears another device's name.
+    pub fn admit_unsigned(&mut self, submission: Submission) -> Result<(), Denial> {
+        let keys = self.rosters.signer(&submission.entry)?;
+        self.admit_as(
+            submission.entry.clone().trust(self.rosters.id(), keys),
+            submission,
+        )
+    }
+
+    fn admit_as(&mut self, entry: VerifiedEntry, submission: Submission) -> Result<(), Denial> {
+        let position = self.head().next();
         self.rosters.check_change(&entry, position)?;
         self.rosters
             .check_wraps(entry.author, entry.roster().unwrap(), &submission.wraps)?;
+        self.archive
+            .apply(&mut self.rosters.clone(), &entry, position)?;
         let rows = self.rosters.apply_to_rows(&entry, position)?;
         self.store(rows);
         // Everyone tries every wrap, as a party could with a dishonest relay's help.
@@ -252,6 +271,50 @@ impl Log {
     pub fn change(&mut self, who: usize, intent: Intent) -> Result<(), Denial> {
         self.compose(who, intent)
             .and_then(|submission| self.admit(submission))
+    }
+
+    /// The most that can be forgotten with this horizon, in a log with no writes.
+    pub fn terms(&self, audience: Audience, horizon: Position) -> SnapshotTerms {
+        let forgets = (audience == STORE).then(|| {
+            self.archive
+                .forgettable(&self.rosters, horizon, |_| Position::START)
+        });
+        SnapshotTerms {
+            horizon,
+            forgets: forgets.unwrap_or_default(),
+        }
+    }
+
+    /// Logs a snapshot that forgets all that it can.
+    pub fn snapshot(&mut self, who: usize, audience: impl Into<Audience>) -> Result<(), Denial> {
+        let audience = audience.into();
+        let terms = self.terms(audience, self.head());
+        self.change(who, Intent::Snapshot { audience, terms })
+    }
+
+    /// Brings a device's rosters up to date as a relay would: by the latest snapshots where there are
+    /// any, and by the changes after them.
+    pub fn catch_up(&self, reader: usize, rosters: &mut Rosters) -> Result<(), Denial> {
+        let circles = self.rosters.circles().map(|(circle, _)| circle.into());
+        for audience in [STORE].into_iter().chain(circles) {
+            if let Some(copy) = self.archive.copy(audience) {
+                rosters.adopt(&copy, self.id(reader), Position::START)?;
+            }
+            for (at, Submission { entry, .. }) in (1..).map(Position).zip(&self.entries) {
+                let is_new = rosters
+                    .chain(audience)
+                    .is_none_or(|chain| chain.last() < at);
+                if is_new && entry.roster().unwrap().audience == audience {
+                    rosters.apply(&rosters.verify(entry.clone())?, at)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn newcomer(&self, reader: usize) -> Result<Rosters, Denial> {
+        let mut rosters = Rosters::new(self.rosters.id());
+        self.catch_up(reader, &mut rosters).map(|()| rosters)
     }
 
     pub fn invite(&mut self, who: usize, admin: bool) -> Result<usize, Denial> {
@@ -350,6 +413,7 @@ impl Log {
             users: vec![self.user(who)],
             role,
             decided_at: self.head(),
+            invited: Vec::new(),
         }
     }
 

@@ -187,24 +187,96 @@ fn revoking_a_user_ends_her_paper_key_and_the_replacement_codes_for_her() {
     }
 }
 
+pub fn enter(log: &Log, circle: CircleId, manager: usize, whom: usize) -> Intent {
+    let pass = Pass::new(&log.parties[manager].identity, log.user(whom));
+    Intent::Enter { circle, pass }
+}
+
 #[test]
-fn an_invite_gets_a_circles_key_only_while_its_maker_is_in_the_circle() {
-    let (mut log, [bob, ..], circle) = Log::with_circle();
+fn an_admin_who_uses_the_invite_of_a_person_in_a_circle_does_not_get_in() {
+    let (mut log, [bob, cy, _], circle) = Log::with_circle();
     let code = log.invite(ADA, false).unwrap();
     log.change(bob, log.add(circle, code, false)).unwrap();
     log.change(bob, open(circle)).unwrap();
     assert!(!log.holds(code, circle, 0) && !log.holds(code, circle, 1));
 
-    log.change(bob, log.add(circle, ADA, false)).unwrap();
+    let joined = log.join(code).unwrap();
     log.change(bob, open(circle)).unwrap();
-    assert!(log.holds(code, circle, 2));
+    assert_eq!(log.role(joined, circle), None);
+    assert!((0..3).all(|epoch| !log.holds(joined, circle, epoch)));
+    let ask = Intent::AskKey {
+        audience: circle.into(),
+        epoch: Epoch(2),
+    };
+    assert_eq!(log.change(joined, ask), rejected(AccessLost));
+    for other in [ADA, cy, joined] {
+        assert_eq!(
+            log.change(joined, enter(&log, circle, other, joined)),
+            rejected(NotPermitted)
+        );
+    }
+    // An app that adds whoever is missing from a team does not let her in either.
+    log.change(bob, log.add(circle, joined, true)).unwrap();
+    assert_eq!(log.role(joined, circle), None);
+    assert!(!log.holds(joined, circle, 2));
+}
+
+#[test]
+fn a_pass_brings_the_circles_key_with_no_member_online() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let code = log.invite(ADA, false).unwrap();
+    log.change(bob, log.add(circle, code, true)).unwrap();
+    let joined = log.join(code).unwrap();
+    log.change(joined, enter(&log, circle, bob, joined))
+        .unwrap();
+    assert_eq!(log.role(joined, circle), Some(Role::Manager));
+    assert!(log.holds(joined, circle, 0));
+
+    log.change(bob, log.remove(circle, joined)).unwrap();
+    assert_eq!(
+        log.change(joined, enter(&log, circle, bob, joined)),
+        rejected(AccessLost)
+    );
+}
+
+#[test]
+fn an_invite_alone_leads_into_a_circle_only_while_its_maker_is_in_it() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    log.change(bob, log.add(circle, ADA, false)).unwrap();
+    let [early, late] = [(); 2].map(|()| log.invite(ADA, false).unwrap());
+    for code in [early, late] {
+        log.change(bob, log.add(circle, code, false)).unwrap();
+        assert!(log.holds(code, circle, 0));
+    }
+    let joined = log.join(early).unwrap();
+    assert_eq!(log.role(joined, circle), Some(Role::Member));
 
     log.change(bob, log.remove(circle, ADA)).unwrap();
     log.change(bob, open(circle)).unwrap();
-    assert!(!log.holds(code, circle, 3));
-    assert_eq!(log.role(code, circle), None);
-    let joined = log.join(code).unwrap();
+    assert!(!log.holds(late, circle, 1));
+    let joined = log.join(late).unwrap();
+    assert_eq!(log.role(joined, circle), None);
+    log.change(joined, enter(&log, circle, bob, joined))
+        .unwrap();
     assert_eq!(log.role(joined, circle), Some(Role::Member));
+}
+
+#[test]
+fn an_invite_that_is_used_while_the_add_is_on_its_way_still_needs_the_pass() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let code = log.invite(ADA, false).unwrap();
+    let users = vec![log.user(code)];
+    let add = Intent::Add {
+        circle,
+        users: users.clone(),
+        role: Role::Member,
+        decided_at: log.head(),
+        invited: users,
+    };
+    let joined = log.join(code).unwrap();
+    log.change(bob, add).unwrap();
+    assert_eq!(log.role(joined, circle), None);
+    assert!(!log.holds(joined, circle, 0));
 }
 
 #[test]

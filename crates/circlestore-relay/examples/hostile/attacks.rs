@@ -281,6 +281,8 @@ fn write(fleet: &Fleet, her: &mut Member, audience: Audience, bytes: usize) -> T
     let part = UnsealedPart {
         audience,
         guard: None,
+        summary: None,
+        other_copies: None,
         seen: Head::default(),
         body: vec![0; bytes],
     };
@@ -304,7 +306,9 @@ fn change(
             audience,
             seen: Head::default(),
             store_seen: Default::default(),
+            first_keys: Vec::new(),
             change,
+            returned: None,
         },
     );
     let entry = Entry::sign(

@@ -44,6 +44,7 @@ impl Fleet {
                 users,
                 role: Role::Member,
                 decided_at: Position::START,
+                invited: Vec::new(),
             });
             members.extend(joined.into_iter().map(|(identity, stamp)| Member {
                 identity,
@@ -66,6 +67,8 @@ impl Fleet {
         let part = UnsealedPart {
             audience,
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Head::default(),
             body: vec![0; 100],
         };
@@ -101,6 +104,8 @@ impl Fleet {
                 terms: None,
                 own_after: None,
                 woke_to_send: false,
+                versions: Default::default(),
+                circles: None,
             }
             .into(),
         ))

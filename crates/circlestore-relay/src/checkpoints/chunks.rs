@@ -11,12 +11,12 @@ pub(crate) async fn chunk_message(
     publisher: DeviceId,
     hash: Hash,
 ) -> Result<Option<Bytes>, Unserved> {
-    let (site, key) = (&log.site, (log.id, hash));
-    if let Some(message) = site.chunks.get(key) {
+    let (context, key) = (&log.context(), (log.id(), hash));
+    if let Some(message) = context.chunks().get(key) {
         return Ok(Some(message));
     }
-    let _only_reader = site.chunks.only_reader(hash).await;
-    if let Some(message) = site.chunks.get(key) {
+    let _only_reader = context.chunks().only_reader(hash).await;
+    if let Some(message) = context.chunks().get(key) {
         return Ok(Some(message));
     }
     let Some(bytes) = read_chunk(log, publisher, hash).await? else {
@@ -28,8 +28,9 @@ pub(crate) async fn chunk_message(
     });
     message.shrink_to_fit();
     let message = Bytes::from(message);
-    site.chunks
-        .insert(key, message.clone(), site.limits.chunk_cache_bytes);
+    context
+        .chunks()
+        .insert(key, message.clone(), context.limits().chunk_cache_bytes);
     Ok(Some(message))
 }
 
@@ -40,12 +41,12 @@ pub(crate) async fn read_chunk(
     publisher: DeviceId,
     hash: Hash,
 ) -> Result<Option<Bytes>, Unserved> {
-    log.site.metrics.chunk_reads.inc();
+    log.context().metrics().chunk_reads.inc();
     let found = match log
-        .site
+        .context()
         .in_turn(
             ReadLane::Chunks,
-            log.site.engine.chunk(log.id, publisher, hash),
+            log.context().engine().chunk(log.id(), publisher, hash),
         )
         .await
     {
@@ -54,8 +55,8 @@ pub(crate) async fn read_chunk(
     };
     let sound = found.filter(|bytes| Chunk::of(bytes).hash == hash);
     if sound.is_none() {
-        log.site.metrics.bad_chunks.inc();
-        tracing::error!(store = %log.id, %publisher, "a chunk of a checkpoint is lost or damaged");
+        log.context().metrics().bad_chunks.inc();
+        tracing::error!(store = %log.id(), %publisher, "a chunk of a checkpoint is lost or damaged");
     }
     Ok(sound)
 }

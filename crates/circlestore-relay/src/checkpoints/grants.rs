@@ -49,14 +49,14 @@ pub(crate) async fn answer_grant(
     grant: &ChunkGrant,
     is_cached: bool,
 ) -> Result<ChunkAnswer, Unserved> {
-    let Some(keys) = grant.signer(path, stores.site.host.unix_ms()) else {
+    let Some(keys) = grant.signer(path, stores.context().host().unix_ms()) else {
         return Ok(ChunkAnswer::Refused);
     };
     // This waits for all that was saved before now, so a removal at another relay counts too.
     let Some(store) = stores.find(path.store).await? else {
         return Ok(ChunkAnswer::Refused);
     };
-    let (log, metrics) = (&store.log, &stores.site.metrics);
+    let (log, metrics) = (&store.log, &stores.context().metrics());
     let user = {
         let view = log.view();
         let principal = view.state.rosters().store().principal(keys.id());
@@ -68,13 +68,13 @@ pub(crate) async fn answer_grant(
     let Some((user, publisher)) = user.zip(publisher) else {
         return Ok(ChunkAnswer::Refused);
     };
-    let (site, rate) = (&stores.site, log.rates.of(Some(user)));
-    let is_over = !is_cached && rate.is_over_downloads(site.host.now());
+    let (context, rate) = (&stores.context(), log.rates().of(Some(user)));
+    let is_over = !is_cached && rate.is_over_downloads(context.host().now());
     let Some(permit) = rate.downloads.admit().filter(|_| !is_over) else {
-        rate.report(Limit::Downloads, site, log.id);
+        rate.report(Limit::Downloads, context, log.id());
         return Ok(ChunkAnswer::TooMany);
     };
-    rate.pace_message(0, site, log.id).await;
+    rate.pace_message(0, context, log.id()).await;
     if is_cached {
         metrics.cached_chunks.inc();
         return Ok(ChunkAnswer::Allowed);
@@ -90,7 +90,7 @@ pub(crate) async fn answer_grant(
         return Ok(ChunkAnswer::Lost);
     };
     metrics.sent_chunks.inc();
-    rate.charge_download(bytes.len(), &site.limits, site.host.now());
+    rate.charge_download(bytes.len(), context.limits(), context.host().now());
     // The chunk is the end of the message, which all requests share. With a copy each, slow
     // readers could hold gigabytes of the relay's memory.
     let chunk = message.slice(message.len() - bytes.len()..);

@@ -36,7 +36,7 @@ pub(crate) async fn make_offer(log: &StoreLog, mut asker: OfferRequest) -> Resul
     'choice: loop {
         let (mut offer, positions, vouch) = {
             let view = log.view();
-            let load_plan = choose(&view, &asker, &log.site.limits);
+            let load_plan = choose(&view, &asker, log.context().limits());
             let offer = bare_offer(&view, asker.audience, load_plan.last().copied());
             let is_publisher =
                 asker.audience == Audience::Store && matches!(asker.purpose, OfferPurpose::Load(_));
@@ -47,7 +47,7 @@ pub(crate) async fn make_offer(log: &StoreLog, mut asker: OfferRequest) -> Resul
             };
             let ask_again_at = load_plan
                 .is_empty()
-                .then(|| later_chance(&view, &asker, &log.site.limits))
+                .then(|| later_chance(&view, &asker, log.context().limits()))
                 .flatten();
             let vouch = load_plan
                 .last()
@@ -334,6 +334,11 @@ impl<'a, 'b> Choice<'a, 'b> {
         });
         let is_store_full_checkpoint =
             |it: &Listing| it.from.is_none() && self.asker.audience == Audience::Store;
+        // The limit falls when someone comes back to a deserted circle. That circle may then be unable
+        // to load, but it must not take the only route to the store away from everyone.
+        let is_indispensable = |it: &Listing| {
+            !self.can_replay() && (self.view.trim_points).stands_on(Audience::Store, it.position)
+        };
         let fits = |it: &&Listing| {
             it.voided_at.is_none()
                 && (!self.asker.terms.only_trim_point
@@ -344,7 +349,9 @@ impl<'a, 'b> Choice<'a, 'b> {
                 && it.position <= self.roster
                 && it.through.position <= self.latest
                 && !self.asker.terms.refused.contains(&it.position)
-                && !(is_store_full_checkpoint(it) && it.reference_history_after > *limit)
+                && !(is_store_full_checkpoint(it)
+                    && it.reference_history_after > *limit
+                    && !is_indispensable(it))
         };
         let covers = covers(
             self.audience_checkpoints

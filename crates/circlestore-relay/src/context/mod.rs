@@ -17,7 +17,7 @@ use self::{chunk_cache::ChunkCache, page_cache::PageCache};
 use crate::{
     Alarm, Host, Limits,
     engine::{Engine, EngineError},
-    limits::{ConcurrencyLimit, QueueOrder, ReadLane, ReadQueue},
+    limits::{CatchUpRate, ConcurrencyLimit, QueueOrder, ReadLane, ReadQueue},
     metrics::Metrics,
     routing::Router,
 };
@@ -36,22 +36,20 @@ const WRITERS_A_ROUND: usize = 16;
 const THREADS_A_LARGE_WRITE: usize = 4;
 
 pub(crate) struct RelayContext {
-    pub engine: Arc<dyn Engine>,
-    pub router: Arc<dyn Router>,
-    pub host: Arc<dyn Host>,
-    pub limits: Limits,
-    pub metrics: Metrics,
-    pub chunks: ChunkCache,
-    pub pages: PageCache,
-    /// How many sessions follow any store.
-    pub subscribers: Gauge,
-    /// Where the operator wants devices to fetch chunks, if not on their connections.
-    pub chunk_cache_url: OnceLock<String>,
-    pub reads: ReadQueue,
-    pub catching_up: ConcurrencyLimit,
+    engine: Arc<dyn Engine>,
+    router: Arc<dyn Router>,
+    host: Arc<dyn Host>,
+    limits: Limits,
+    metrics: Metrics,
+    chunks: ChunkCache,
+    pages: PageCache,
+    subscribers: Gauge,
+    chunk_cache_url: OnceLock<String>,
+    reads: ReadQueue,
+    catching_up: ConcurrencyLimit,
+    catch_up_rate: CatchUpRate,
     verifying: ConcurrencyLimit,
-    /// The places for sending a fragment of a large write to the store.
-    pub passing_on: Semaphore,
+    passing_on: Semaphore,
     alarms: Mutex<BTreeMap<StoreId, Alarm>>,
     draining: AtomicBool,
 }
@@ -68,6 +66,7 @@ impl RelayContext {
         let fragments_at_once = host.session_threads().div_ceil(THREADS_A_LARGE_WRITE);
         let reads = ReadQueue::new(limits.backlog_reads);
         Self {
+            catch_up_rate: CatchUpRate::new(limits.catch_up_bytes_per_second),
             engine,
             router,
             host,
@@ -84,6 +83,61 @@ impl RelayContext {
             alarms: Mutex::default(),
             draining: AtomicBool::new(false),
         }
+    }
+
+    pub fn engine(&self) -> &dyn Engine {
+        &*self.engine
+    }
+
+    pub fn router(&self) -> &Arc<dyn Router> {
+        &self.router
+    }
+
+    pub fn host(&self) -> &Arc<dyn Host> {
+        &self.host
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    pub fn chunks(&self) -> &ChunkCache {
+        &self.chunks
+    }
+
+    pub fn pages(&self) -> &PageCache {
+        &self.pages
+    }
+
+    /// How many sessions follow any store.
+    pub fn subscribers(&self) -> &Gauge {
+        &self.subscribers
+    }
+
+    /// Where the operator wants devices to fetch chunks, if not on their connections.
+    pub fn chunk_cache_url(&self) -> &OnceLock<String> {
+        &self.chunk_cache_url
+    }
+
+    pub fn reads(&self) -> &ReadQueue {
+        &self.reads
+    }
+
+    pub fn catching_up(&self) -> &ConcurrencyLimit {
+        &self.catching_up
+    }
+
+    pub fn catch_up_rate(&self) -> &CatchUpRate {
+        &self.catch_up_rate
+    }
+
+    /// The places for sending a fragment of a large write to the store.
+    pub fn passing_on(&self) -> &Semaphore {
+        &self.passing_on
     }
 
     /// Makes a read from the engine when its turn comes.

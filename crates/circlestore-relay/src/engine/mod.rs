@@ -23,12 +23,14 @@ pub use self::{
 };
 use crate::record::{FiledWrap, FullRecord, Record, Tip};
 
-/// The version of all that an engine keeps. Each engine marks its data with it, and refuses any
-/// other.
-pub const FORMAT: i64 = 5;
+/// The newest version of all that an engine keeps. Each engine marks its data with a version.
+pub const FORMAT: i64 = 6;
+
+/// The oldest that an engine reads, and converts.
+pub const OLDEST_FORMAT: i64 = 5;
 
 /// The most of a snapshot or an anchor that an engine puts in one row. They grow with the rosters,
-/// which are never trimmed, and neither SQLite nor PostgreSQL takes a value of over a gigabyte.
+/// and neither SQLite nor PostgreSQL takes a value of over a gigabyte.
 pub const PIECE_BYTES: usize = 4 << 20;
 
 /// Splits a snapshot or an anchor into numbered pieces. An empty one has an empty piece.

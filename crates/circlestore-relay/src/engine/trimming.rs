@@ -61,8 +61,8 @@ pub trait Trimming: Send + Sync + 'static {
         through: Position,
     ) -> Result<Vec<EntryReceipt>, EngineError>;
 
-    /// Deletes some writes, at most a megabyte's worth and one more, which `read` and `follow` then
-    /// pass over. None is the log's last record or has wraps. Some may be gone already.
+    /// Deletes some records with their wraps, at most a megabyte's worth and one more, which `read` and
+    /// `follow` then pass over. None is the log's last record. Some may be gone already.
     async fn trim(&self, store: StoreId, records: &[Record]) -> Result<(), EngineError>;
 
     /// Deletes these recipients' wraps from one record, a thousand at most. Some may be gone

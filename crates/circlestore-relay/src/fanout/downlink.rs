@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use super::{DelaySample, Line, window::Window};
 
 pub(crate) struct Downlink {
-    pub line: Arc<dyn Line>,
+    line: Arc<dyn Line>,
     state: Mutex<FlowState>,
     changed: Notify,
 }
@@ -40,6 +40,10 @@ impl Downlink {
         }
     }
 
+    pub fn line(&self) -> &Arc<dyn Line> {
+        &self.line
+    }
+
     /// Switches flow control on or off, as the relay starts or stops reading from the device.
     pub fn set_reading(&self, is_reading: bool) {
         let mut state = self.state.lock();
@@ -50,6 +54,14 @@ impl Downlink {
 
     pub fn set_arrived(&self, has_arrived: bool) {
         self.state.lock().has_arrived = has_arrived;
+    }
+
+    pub fn start_small(&self) {
+        self.state.lock().window.start_small();
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        self.state.lock().has_arrived
     }
 
     /// How large a piece of data may be sent now, if any.

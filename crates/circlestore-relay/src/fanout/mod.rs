@@ -37,7 +37,7 @@ use self::{
 pub(crate) use self::{
     downlink::Downlink,
     line::Line,
-    page::{Cursor, LIVE_PAGE_BYTES, Page, Reader, revocation},
+    page::{Cursor, FeedPage, LIVE_PAGE_BYTES, Reader, revocation},
     subscribers::{IdleSession, Interest, Subscription},
     window::DelaySample,
 };
@@ -57,7 +57,7 @@ const LONGEST_TIME_SLICE: Duration = Duration::from_millis(25);
 
 /// The fan-out of one store on one relay.
 pub(crate) struct FanOut {
-    pub log: Arc<StoreLog>,
+    log: Arc<StoreLog>,
     blocks: SharedBlocks,
     schedule: Mutex<Schedule>,
     /// How many groups the schedule has.
@@ -73,7 +73,7 @@ impl FanOut {
     pub fn new(log: Arc<StoreLog>) -> Self {
         Self {
             blocks: SharedBlocks::default(),
-            schedule: Schedule::new(log.site.limits.blocks_per_second).into(),
+            schedule: Schedule::new(log.context().limits().blocks_per_second).into(),
             groups: watch::Sender::default(),
             circles_scanned: log.progress().head.into(),
             log,
@@ -83,7 +83,7 @@ impl FanOut {
     /// Includes a session of this user in every round from now on.
     pub fn subscribe(&self, user: UserId) -> Subscription<'_> {
         let mut schedule = self.schedule.lock();
-        let slot = schedule.add(user, self.log.progress(), self.log.site.host.now());
+        let slot = schedule.add(user, self.log.progress(), self.log.context().host().now());
         let groups = schedule.groups();
         self.groups
             .send_if_modified(|known| std::mem::replace(known, groups) != groups);
@@ -97,15 +97,20 @@ impl FanOut {
 
     /// How far behind the log this relay's devices are, leaving aside a minority of slow ones.
     pub fn lag(&self) -> Duration {
-        self.schedule.lock().lag(self.log.site.host.now())
+        self.schedule.lock().lag(self.log.context().host().now())
     }
 
     pub fn note_delay(&self, sample: DelaySample) {
-        let site = &self.log.site;
-        site.metrics
+        let context = &self.log.context();
+        context
+            .metrics()
             .queueing_seconds
             .observe(sample.delay.as_secs_f64());
-        self.schedule.lock().note_delay(sample, site.host.now());
+        let now = context.host().now();
+        self.schedule.lock().note_delay(sample, now);
+        (context.catch_up_rate()).note_delay(sample.delay, sample.weight, now);
+        (context.metrics().catch_up_bytes_per_second)
+            .set(context.catch_up_rate().bytes_per_second() as i64);
     }
 
     pub fn note_fallen_behind(self: &Arc<Self>) -> FallenBehind {
@@ -114,9 +119,11 @@ impl FanOut {
     }
 
     fn count_behind(&self, change: isize) {
-        let site = &self.log.site;
-        site.metrics.sessions_behind.inc_by(change as i64);
-        self.schedule.lock().count_behind(change, site.host.now());
+        let context = &self.log.context();
+        context.metrics().sessions_behind.inc_by(change as i64);
+        self.schedule
+            .lock()
+            .count_behind(change, context.host().now());
     }
 
     /// Runs rounds for ever. There is one such task for each thread, and each starts once there is
@@ -124,7 +131,7 @@ impl FanOut {
     pub async fn run(self: Arc<Self>, thread: usize) {
         let mut groups = self.groups.subscribe();
         let _ = groups.wait_for(|groups| *groups > thread).await;
-        let (host, mut changes) = (&self.log.site.host, self.log.watch_progress());
+        let (host, mut changes) = (&self.log.context().host(), self.log.watch_progress());
         let mut slice_ends = Duration::ZERO;
         loop {
             let progress = *changes.borrow_and_update();
@@ -144,7 +151,7 @@ impl FanOut {
                     let served = pass.serve(&slots, Occasion::Round).await;
                     let count = served.sent + served.woken;
                     self.schedule.lock().charge(count, host.now());
-                    let waited = &self.log.site.metrics.round_seconds;
+                    let waited = &self.log.context().metrics().round_seconds;
                     waited.observe(lag.as_secs_f64());
                     served
                 }
@@ -175,7 +182,7 @@ impl FanOut {
     /// The round never takes more than half of a thread that other work wants, so reading and
     /// saving writes always have the rest.
     async fn let_requests_run(&self, lag: Duration) -> Duration {
-        let host = &self.log.site.host;
+        let host = &self.log.context().host();
         let began = host.now();
         // The sequencer's threads may be waiting for this core.
         if lag >= TIMER_STEP {
@@ -213,7 +220,7 @@ impl FanOut {
         };
         *scanned = head;
         if !readers.is_empty() {
-            let now = self.log.site.host.now();
+            let now = self.log.context().host().now();
             self.schedule.lock().put_first(readers, now);
         }
     }

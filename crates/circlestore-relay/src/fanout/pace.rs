@@ -44,12 +44,12 @@ pub(super) struct Pace {
     /// A multiple of the fastest pace.
     slowdown: f64,
     wary_until: Duration,
-    period: Period,
+    period: PaceSamples,
 }
 
 /// The samples since the pace was last judged.
 #[derive(Default)]
-struct Period {
+struct PaceSamples {
     began: Duration,
     samples: usize,
     weight: Duration,
@@ -64,7 +64,7 @@ impl Pace {
                 .map(|rate| Duration::from_nanos(1_000_000_000 / rate.max(1))),
             slowdown: AT_FIRST,
             wary_until: Duration::ZERO,
-            period: Period::default(),
+            period: PaceSamples::default(),
         }
     }
 
@@ -114,9 +114,9 @@ impl Pace {
             };
             self.slowdown = (self.slowdown * step).max(1.0);
         }
-        self.period = Period {
+        self.period = PaceSamples {
             began: now,
-            ..Period::default()
+            ..PaceSamples::default()
         };
     }
 }

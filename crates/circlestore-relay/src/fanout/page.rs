@@ -31,6 +31,8 @@ pub(crate) const LIVE_PAGE_BYTES: usize = 64 << 10;
 pub(crate) struct Reader {
     pub id: DeviceId,
     pub user: UserId,
+    /// The newest store format that it reads.
+    pub format: circlestore_protocol::StoreFormat,
 }
 
 /// Where a session stands in the writes.
@@ -43,7 +45,7 @@ pub(crate) struct Cursor {
     store_writes: u64,
 }
 
-pub(crate) struct Page {
+pub(crate) struct FeedPage {
     pub through: Mark,
     /// If not, it is certain that the page changes no roster that the reader sees.
     pub may_have_rosters: bool,
@@ -84,11 +86,11 @@ impl Cursor {
     }
 
     /// Moves past a page that has nothing for the reader, and is not sent.
-    pub fn pass_over(&mut self, page: &Page) {
+    pub fn pass_over(&mut self, page: &FeedPage) {
         self.scanned = page.through.position;
     }
 
-    pub fn note_sent(&mut self, page: &Page, now: Duration) {
+    pub fn note_sent(&mut self, page: &FeedPage, now: Duration) {
         self.pass_over(page);
         self.sent = self.scanned;
         self.sent_at = Some(now);
@@ -96,7 +98,7 @@ impl Cursor {
     }
 }
 
-impl Page {
+impl FeedPage {
     /// A page of about `bytes` at most, from the cursor towards `head`, if the tail reaches back
     /// that far.
     pub fn from_tail(
@@ -114,7 +116,7 @@ impl Page {
         let may_have_rosters = may_have_rosters(&view, reader, after);
         let revoked_at = may_have_rosters.then(|| revocation(rosters, reader));
         let end = revoked_at.flatten().map_or(head, |it| it.min(head));
-        let bytes = bytes.min(fan_out.log.site.limits.page());
+        let bytes = bytes.min(fan_out.log.context().limits().page());
         let (mut through, mut circle_writes) = tail.page_for(reader.user, after, end, bytes);
         if may_have_rosters
             && let Some(last) = last_before_removal(circle_writes.iter().copied(), rosters, reader)
@@ -281,7 +283,7 @@ fn encode_private<'a>(
 
 /// If not, it is certain that no roster that the reader sees has changed after that position.
 pub(super) fn may_have_rosters(view: &LogView, reader: Reader, after: Position) -> bool {
-    let circles = &view.tail.circle_activity;
+    let circles = &view.tail.circle_activity();
     !view.tail.reaches_back_to(after)
         || view.state.end_of(RecordStream::Roster(Audience::Store)) > after
         || circles.may_have_rosters_for(reader.user, view.state.rosters(), after)

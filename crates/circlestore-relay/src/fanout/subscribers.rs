@@ -15,7 +15,7 @@ use bytes::Bytes;
 use circlestore_protocol::UserId;
 use parking_lot::Mutex;
 
-use super::{Cursor, Downlink, FanOut, LIVE_PAGE_BYTES, Page, Reader, page::may_have_rosters};
+use super::{Cursor, Downlink, FanOut, FeedPage, LIVE_PAGE_BYTES, Reader, page::may_have_rosters};
 use crate::{log::Progress, metrics::Counted};
 
 /// Where a session and the fan-out meet.
@@ -102,7 +102,11 @@ impl<'a> Subscription<'a> {
             fan_out,
             user,
             slot,
-            _counted: [&fan_out.log.subscribers, &fan_out.log.site.subscribers].map(Counted::new),
+            _counted: [
+                fan_out.log.subscribers(),
+                fan_out.log.context().subscribers(),
+            ]
+            .map(Counted::new),
         }
     }
 
@@ -147,7 +151,7 @@ impl<'a> Pass<'a> {
         Self {
             fan_out,
             progress,
-            now: fan_out.log.site.host.now(),
+            now: fan_out.log.context().host().now(),
         }
     }
 
@@ -184,7 +188,7 @@ impl<'a> Pass<'a> {
                 }
             }
         }
-        let metrics = &self.fan_out.log.site.metrics;
+        let metrics = &self.fan_out.log.context().metrics();
         metrics.sent_bytes.inc_by(sent_bytes as u64);
         metrics.direct_blocks.inc_by(blocks as u64);
         if occasion == Occasion::CircleWrite {
@@ -198,7 +202,7 @@ impl<'a> Pass<'a> {
 
     fn wake_if_due(&self, rosters_of: Option<Reader>, cursor: Cursor) -> Outcome {
         let log = &self.fan_out.log;
-        if cursor.needs_heartbeat(self.progress, &log.site.limits)
+        if cursor.needs_heartbeat(self.progress, log.context().limits())
             || rosters_of.is_some_and(|it| may_have_rosters(&log.view(), it, cursor.scanned()))
         {
             Outcome::LeftToSession
@@ -221,7 +225,7 @@ impl<'a> Pass<'a> {
             return Outcome::LeftToSession;
         };
         let (head, most) = (self.progress.head, credit.min(LIVE_PAGE_BYTES));
-        let page = Page::from_tail(self.fan_out, *reader, *cursor, head, most).filter(|page| {
+        let page = FeedPage::from_tail(self.fan_out, *reader, *cursor, head, most).filter(|page| {
             !page.may_have_rosters && page.through.position >= head && page.bytes() <= most
         });
         let Some(page) = page else {
@@ -230,7 +234,7 @@ impl<'a> Pass<'a> {
         if occasion == Occasion::CircleWrite && !page.has_circle_parts() {
             return Outcome::NothingDue;
         }
-        let limits = &self.fan_out.log.site.limits;
+        let limits = &self.fan_out.log.context().limits();
         if !page.has_writes() && !cursor.needs_heartbeat(self.progress, limits) {
             cursor.pass_over(&page);
             return Outcome::NothingDue;
@@ -242,11 +246,11 @@ impl<'a> Pass<'a> {
         let cx = &mut Context::from_waker(waker);
         let is_done = |poll| matches!(poll, Poll::Ready(Ok(())));
         for message in page.into_messages().map(|(whole, _)| whole).chain(probe) {
-            if !unsent.is_empty() || !is_done(downlink.line.poll_feed(cx, &message)) {
+            if !unsent.is_empty() || !is_done(downlink.line().poll_feed(cx, &message)) {
                 unsent.push(message);
             }
         }
-        if unsent.is_empty() && is_done(downlink.line.poll_flush(cx)) {
+        if unsent.is_empty() && is_done(downlink.line().poll_flush(cx)) {
             Outcome::Sent { bytes }
         } else {
             Outcome::LeftToSession

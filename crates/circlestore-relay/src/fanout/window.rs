@@ -15,6 +15,9 @@ const PROBE_PERIOD: Duration = Duration::from_secs(2);
 /// What a round trip is taken to be until one has been measured.
 const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
 
+/// The bytes a second of a slow link.
+const SLOW_LINK: f64 = 28_000.0;
+
 /// How long a probe stood in queues, which tells the pace of the fan-out whether it is too fast.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct DelaySample {
@@ -72,6 +75,12 @@ impl Window {
     /// How much data may be on its way.
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    /// Starts again from a small window, for a device that wants an answer sooner than its data. The
+    /// first size would queue seconds of data on a slow link.
+    pub fn start_small(&mut self) {
+        self.size = self.size.min(self.small_size() / 2);
     }
 
     /// How large a piece of data should be, so that one is on its way while another is
@@ -157,9 +166,14 @@ impl Window {
         let round_trip = now - probe.at;
         let on_the_link = round_trip.saturating_sub(busy);
         let base = match self.base_round_trip {
-            // A small window queues next to nothing, so a longer time means a longer route.
             Some(base) if probe.in_flight > self.small_size() as u64 => base.min(on_the_link),
-            _ => on_the_link,
+            // With little in flight, a longer time means a longer route. But on a slow link even that
+            // little takes a while, which must not be counted as distance.
+            Some(base) => {
+                let queued = Duration::from_secs_f64(probe.in_flight as f64 / SLOW_LINK);
+                (base.min(on_the_link)).max(on_the_link.saturating_sub(queued))
+            }
+            None => on_the_link,
         };
         self.base_round_trip = Some(base);
         // A device that is slow to fold would only be made slower by small batches. Its own time
@@ -256,6 +270,12 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_slow_links_own_queue_is_not_taken_for_its_round_trip() {
+        let (_, queued) = saturate(25e3, 40);
+        assert!(queued < 2 * TARGET_DELAY, "{queued:?}");
     }
 
     #[test]

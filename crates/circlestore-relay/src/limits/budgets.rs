@@ -64,15 +64,20 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
             CircleChange::Create { .. } | CircleChange::Add { .. } | CircleChange::Remove { .. },
         )
         | Change::Key(KeyChange::Open(_) | KeyChange::AskKey(_) | KeyChange::Rewrap(..))
+        | Change::Snapshot(_)
         | Change::Circle(
-            CircleChange::Confirm { .. } | CircleChange::Rename { .. } | CircleChange::Close { .. },
+            CircleChange::Confirm { .. }
+            | CircleChange::Rename { .. }
+            | CircleChange::Close { .. }
+            | CircleChange::Enter { .. },
         )
         | Change::Store(
             StoreChange::Keeper { .. }
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
-            | StoreChange::Retract(_),
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_),
         ) => false,
     }
 }
@@ -220,8 +225,6 @@ impl DailyUsage {
             Budget::Wraps => (usage.wraps, limits.user_wraps_per_day),
             Budget::AskBytes => (usage.ask_bytes, limits.user_roster_bytes_per_day),
             Budget::WriteBytes => (usage.write_bytes, limits.user_write_bytes_per_day),
-            // That follows from reports, and not from the log.
-            Budget::FoldedRows => return false,
             Budget::ClosingWraps if usage.hour != now / HOUR_SECONDS => return false,
             Budget::ClosingWraps => (usage.closing_wraps, limits.user_closing_wraps_per_hour),
         };

@@ -3,9 +3,9 @@
 mod authors;
 mod backlog;
 mod budgets;
+mod catch_up_rate;
 mod concurrency;
 mod downloads;
-mod folding;
 mod read_queue;
 mod sessions;
 mod throttled;
@@ -18,9 +18,9 @@ pub(crate) use self::{
     authors::AuthorShares,
     backlog::BacklogLimit,
     budgets::{Charge, DailyUsage},
+    catch_up_rate::CatchUpRate,
     concurrency::{ConcurrencyLimit, QueueOrder},
     downloads::DownloadQuota,
-    folding::FoldingDebts,
     read_queue::{ReadLane, ReadQueue, ReadTurn},
     sessions::SessionCount,
     throttled::{Limit, ThrottledUsers},
@@ -30,6 +30,11 @@ pub(crate) use self::{
 /// An admin's budgets and sustained rate are so many times another user's. So are a keeper's for
 /// writes.
 pub(crate) const TRUSTED_SHARES: u64 = 16;
+/// A relay with no more sessions than this holds no backlog back for their sake.
+pub(crate) const FEW_SESSIONS: usize = 32;
+/// However many relays share the sending, each live device must fold every store write itself. A phone
+/// keeps up with one in this time, beside the live ones.
+const TIME_TO_FOLD: Duration = Duration::from_millis(1);
 /// Room for a few pages, without which no session could use what another has just read.
 const LEAST_PAGE_CACHE_BYTES: usize = 4 << 20;
 
@@ -74,14 +79,13 @@ pub struct Limits {
     /// Bytes a day of one user's writes and of the circles' checkpoints that she publishes
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().user_write_bytes_per_day))]
     pub user_write_bytes_per_day: u64,
-    /// Rows a second of one audience that one user's writes may reach without carrying them, as
-    /// their readers report; she may save up a minute's worth
-    #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().user_folded_rows_per_second))]
-    pub user_folded_rows_per_second: u64,
     /// Fixes the pace of fan-out at so many blocks a second for each store. It is there to compare
     /// with in benchmarks: without it the relay finds its own pace
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", hide = true))]
     pub blocks_per_second: Option<u64>,
+    /// The same for the bytes a second that go, in all, to devices that are catching up
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N", hide = true))]
+    pub catch_up_bytes_per_second: Option<u64>,
     /// How much data a new connection may be sent before its device acknowledges some. From there
     /// each connection finds its own size, so only tests change this
     #[cfg_attr(feature = "clap", arg(skip = Self::default().window_bytes))]
@@ -114,6 +118,9 @@ pub struct Limits {
     /// is trimmed
     #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration))]
     pub retention: Duration,
+    /// The fewest changes between two snapshots of a roster. Only tests change this
+    #[cfg_attr(feature = "clap", arg(skip = Self::default().roster_snapshot_changes))]
+    pub roster_snapshot_changes: u64,
     /// How much a user may have uploaded that no manifest names; a keeper gets eight times as much
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().upload_bytes))]
     pub upload_bytes: u64,
@@ -146,17 +153,18 @@ impl Default for Limits {
             user_wraps_per_day: 250_000,
             user_closing_wraps_per_hour: 60_000,
             user_write_bytes_per_day: 1 << 30,
-            user_folded_rows_per_second: 5_000,
             blocks_per_second: None,
+            catch_up_bytes_per_second: None,
             window_bytes: 64 << 10,
             backlog_reads: 8,
             queued_bytes_per_second: 500_000_000 * cores,
             heartbeat_ms: 500,
-            resting_heartbeat_ms: 240_000,
+            resting_heartbeat_ms: 120_000,
             page_bytes: 256 << 10,
             tail_bytes: 128 << 20,
             snapshot_bytes: 16 << 20,
             retention: Duration::from_secs(7 * 24 * 3600),
+            roster_snapshot_changes: 16,
             upload_bytes: 1 << 30,
             upload_grace: Duration::from_secs(6 * 3600),
             chunk_cache_bytes: 256 << 20,
@@ -167,6 +175,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The retention as devices are told it, rounded up.
+    pub(crate) fn retention_s(&self) -> u32 {
+        u32::try_from(self.retention.as_millis().div_ceil(1000)).unwrap_or(u32::MAX)
+    }
+
     pub(crate) fn handshake(&self) -> Duration {
         Duration::from_millis(self.handshake_ms)
     }
@@ -186,16 +199,21 @@ impl Limits {
     }
 
     /// How long it takes to pass on a queued write to so many sessions, at
-    /// [`Self::queued_bytes_per_second`].
+    /// [`Self::queued_bytes_per_second`], or for its readers to fold it if that is longer.
     pub(crate) fn time_to_pass_on(&self, bytes: usize, sessions: usize) -> Duration {
-        Duration::from_secs_f64(
-            bytes as f64 * sessions as f64 / self.queued_bytes_per_second.max(1) as f64,
-        )
+        let to_send = bytes as f64 * sessions as f64 / self.queued_bytes_per_second.max(1) as f64;
+        let has_readers = bytes > 0 && sessions > FEW_SESSIONS;
+        Duration::from_secs_f64(to_send).max(TIME_TO_FOLD * has_readers.into())
     }
 
     /// How much memory holds the older pages of logs that several sessions may want.
     pub(crate) fn page_cache_bytes(&self) -> usize {
         (self.tail_bytes / 4).max(LEAST_PAGE_CACHE_BYTES)
+    }
+
+    /// The least time between two snapshots of a roster: a day, by default.
+    pub(crate) fn roster_snapshot_pause(&self) -> Duration {
+        self.retention / 7
     }
 
     /// The time between rounds of trimming.

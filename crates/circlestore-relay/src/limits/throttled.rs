@@ -42,7 +42,6 @@ impl Limit {
             Self::Daily(Budget::AskBytes) => "daily_ask_bytes",
             Self::Daily(Budget::WriteBytes) => "daily_write_bytes",
             Self::Daily(Budget::ClosingWraps) => "hourly_closing_wraps",
-            Self::Daily(Budget::FoldedRows) => "folded_rows",
         }
     }
 }

@@ -31,17 +31,17 @@ pub(crate) struct LogFollower {
 
 impl LogFollower {
     /// Rebuilds a store's state from its snapshot and the records since.
-    pub async fn open(site: Arc<RelayContext>, store: StoreId) -> Result<Self, Unserved> {
+    pub async fn open(context: Arc<RelayContext>, store: StoreId) -> Result<Self, Unserved> {
         let Rebuilt {
             state,
             trim_points,
             snapshot_bytes,
             replayed_bytes,
-        } = rebuild(&site, store).await?;
+        } = rebuild(&context, store).await?;
         tracing::info!(%store, head = %state.tip().position, replayed_bytes, "store opened");
-        let (in_touch, view) = (site.host.now(), LogView::new(state, trim_points));
+        let (in_touch, view) = (context.host().now(), LogView::new(state, trim_points));
         Ok(Self {
-            log: StoreLog::new(site, view).into(),
+            log: StoreLog::new(context, view).into(),
             in_touch,
             unsnapshotted_bytes: replayed_bytes,
             snapshot_bytes,
@@ -58,15 +58,15 @@ impl LogFollower {
         while self.log.check_serving().is_ok() {
             let Err(error) = self.follow().await;
             tracing::debug!(store = %self.log.id, %error, "following the log again");
-            let silence = self.log.site.host.now() - self.in_touch;
+            let silence = self.log.context.host().now() - self.in_touch;
             if silence >= OUT_OF_TOUCH {
                 self.log.dismiss();
             }
             if !matches!(self.log.note(error), Unserved::Closed) {
                 self.log
-                    .site
-                    .host
-                    .sleep(self.log.site.limits.beat() / 5)
+                    .context
+                    .host()
+                    .sleep(self.log.context.limits().beat() / 5)
                     .await;
             }
         }
@@ -75,8 +75,10 @@ impl LogFollower {
     /// Returns [`Unserved::Closed`] if the engine's stream ends, or is silent although the log has
     /// moved.
     async fn follow(&mut self) -> Result<std::convert::Infallible, Unserved> {
-        let site = self.log.site.clone();
-        let mut batches = site.engine.follow(self.log.id, self.log.head().position);
+        let context = self.log.context.clone();
+        let mut batches = context
+            .engine()
+            .follow(self.log.id, self.log.head().position);
         let mut is_behind = false;
         loop {
             let next = tokio::select! {
@@ -102,18 +104,19 @@ impl LogFollower {
 
     /// After a quiet beat, whether the engine has records that its stream has not shown.
     async fn probe(&self, was_behind: bool) -> Result<bool, Unserved> {
-        let site = &self.log.site;
-        site.host.sleep(site.limits.beat()).await;
+        let context = &self.log.context;
+        context.host().sleep(context.limits().beat()).await;
         if was_behind {
             // Each new stream is given longer than the last, so that one that is only slow to start
             // gets its chance.
-            site.host
-                .sleep((site.host.now() - self.in_touch).min(OUT_OF_TOUCH) / 2)
+            context
+                .host()
+                .sleep((context.host().now() - self.in_touch).min(OUT_OF_TOUCH) / 2)
                 .await;
             return Err(Unserved::Closed);
         }
-        let head = site
-            .host
+        let head = context
+            .host()
             .within(OUT_OF_TOUCH, self.log.read_head())
             .await
             .ok_or(Unserved::Closed)??;
@@ -137,10 +140,10 @@ impl LogFollower {
     }
 
     async fn start_over(&mut self) -> Result<(), Unserved> {
-        let site = &self.log.site;
+        let context = &self.log.context;
         let Rebuilt {
             state, trim_points, ..
-        } = rebuild(site, self.log.id).await?;
+        } = rebuild(context, self.log.id).await?;
         *self.log.view.write() = LogView::new(state, trim_points);
         self.log.removals.wake_all();
         self.beat();
@@ -152,7 +155,7 @@ impl LogFollower {
         for full_record in batch {
             bytes += full_record.bytes();
             full_records.push(full_record);
-            if bytes >= self.log.site.limits.page() {
+            if bytes >= self.log.context.limits().page() {
                 self.publish_page(
                     std::mem::take(&mut full_records),
                     std::mem::take(&mut bytes),
@@ -193,26 +196,26 @@ impl LogFollower {
         }
         tail.extend(records, state.rosters());
         self.unsnapshotted_bytes += bytes;
-        self.log.site.metrics.ticks.inc();
+        self.log.context.metrics().ticks.inc();
         Ok(())
     }
 
     fn charge_authors(&self, full_records: &Batch) {
-        let (view, site) = (self.log.view(), &self.log.site);
-        let now = site.host.now();
+        let (view, context) = (self.log.view(), &self.log.context);
+        let now = context.host().now();
         for full_record in full_records {
             self.log.rates.note_saved(
                 &full_record.record.entry,
                 full_record.bytes(),
                 view.state.rosters(),
-                &site.limits,
+                context.limits(),
                 now,
             );
         }
     }
 
     fn beat(&mut self) {
-        self.in_touch = self.log.site.host.now();
+        self.in_touch = self.log.context.host().now();
         self.fit_tail();
         self.log.beat();
     }
@@ -220,12 +223,9 @@ impl LogFollower {
     /// A tail may use whatever memory the others leave. When there is none to spare, each open
     /// store has one share, and one more for each session that follows it.
     fn fit_tail(&mut self) {
-        let RelayContext {
-            limits,
-            metrics,
-            subscribers,
-            ..
-        } = &*self.log.site;
+        let limits = self.log.context.limits();
+        let metrics = self.log.context.metrics();
+        let subscribers = self.log.context.subscribers();
         let others = (metrics.tail_bytes.get() as usize).saturating_sub(self.tail_weight);
         let shares = 1 + self.log.subscribers.get() as usize;
         let all_shares = (metrics.open_stores.get() + subscribers.get()) as usize;
@@ -250,13 +250,24 @@ impl LogFollower {
     /// of appends.
     fn snapshot_if_due(&mut self) {
         let log = self.log.clone();
-        if self.unsnapshotted_bytes < log.site.limits.snapshot_bytes.max(2 * self.snapshot_bytes) {
+        if self.unsnapshotted_bytes
+            < log
+                .context
+                .limits()
+                .snapshot_bytes
+                .max(2 * self.snapshot_bytes)
+        {
             return;
         }
         let (at, snapshot) = (log.head().position, log.view().state.snapshot());
         (self.unsnapshotted_bytes, self.snapshot_bytes) = (0, snapshot.len());
-        self.log.site.host.spawn(Box::pin(async move {
-            if let Err(error) = log.site.engine.keep_snapshot(log.id, at, snapshot).await {
+        self.log.context.host().spawn(Box::pin(async move {
+            if let Err(error) = log
+                .context
+                .engine()
+                .keep_snapshot(log.id, at, snapshot)
+                .await
+            {
                 tracing::warn!(store = %log.id, %error, "a snapshot was not kept");
             }
         }));
@@ -266,8 +277,8 @@ impl LogFollower {
 impl Drop for LogFollower {
     fn drop(&mut self) {
         self.log
-            .site
-            .metrics
+            .context
+            .metrics()
             .tail_bytes
             .dec_by(self.tail_weight as i64);
     }

@@ -64,12 +64,11 @@ impl LogView {
 }
 
 pub(crate) struct StoreLog {
-    pub id: StoreId,
-    pub site: Arc<RelayContext>,
-    pub rates: UserRates,
-    pub removals: Removals,
-    /// How many sessions follow it on this relay.
-    pub subscribers: Gauge,
+    id: StoreId,
+    context: Arc<RelayContext>,
+    rates: UserRates,
+    removals: Removals,
+    subscribers: Gauge,
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
     trim_point_reads: SharedRead<()>,
@@ -80,16 +79,16 @@ pub(crate) struct StoreLog {
 }
 
 impl StoreLog {
-    fn new(site: Arc<RelayContext>, view: LogView) -> Self {
+    fn new(context: Arc<RelayContext>, view: LogView) -> Self {
         let progress = Progress {
             head: view.state.tip().position,
-            at: site.host.now(),
+            at: context.host().now(),
             is_serving: true,
         };
         let id = view.state.rosters().id();
         Self {
             id,
-            site,
+            context,
             rates: UserRates::default(),
             removals: Removals::default(),
             view: view.into(),
@@ -100,6 +99,27 @@ impl StoreLog {
             is_serving: watch::Sender::new(true),
             alarm: Default::default(),
         }
+    }
+
+    pub fn id(&self) -> StoreId {
+        self.id
+    }
+
+    pub fn context(&self) -> &Arc<RelayContext> {
+        &self.context
+    }
+
+    pub fn rates(&self) -> &UserRates {
+        &self.rates
+    }
+
+    pub fn removals(&self) -> &Removals {
+        &self.removals
+    }
+
+    /// How many sessions follow it on this relay.
+    pub fn subscribers(&self) -> &Gauge {
+        &self.subscribers
     }
 
     pub fn view(&self) -> RwLockReadGuard<'_, LogView> {
@@ -137,8 +157,11 @@ impl StoreLog {
     /// failed yet.
     pub async fn heed_router(self: Arc<Self>) {
         loop {
-            self.site.host.sleep(self.site.limits.beat() / 2).await;
-            if self.progress().is_serving && !self.site.router.is_in_touch(self.id) {
+            self.context
+                .host()
+                .sleep(self.context.limits().beat() / 2)
+                .await;
+            if self.progress().is_serving && !self.context.router().is_in_touch(self.id) {
                 self.dismiss();
             }
         }
@@ -147,7 +170,11 @@ impl StoreLog {
     /// Makes the reads that [`Self::true_head`] and [`Self::refresh_trim_points`] wait for.
     pub async fn serve_shared_reads(self: Arc<Self>) {
         let head = || async {
-            let head = self.site.host.within(OUT_OF_TOUCH, self.read_head()).await;
+            let head = self
+                .context
+                .host()
+                .within(OUT_OF_TOUCH, self.read_head())
+                .await;
             head.unwrap_or(Err(Unserved::Closed))
         };
         futures_util::future::join(
@@ -167,8 +194,8 @@ impl StoreLog {
         self.check_serving()?;
         let seen = self.head();
         let head = self
-            .site
-            .engine
+            .context
+            .engine()
             .head(self.id)
             .await
             .map_err(|error| self.note(error.into()))?;
@@ -207,7 +234,7 @@ impl StoreLog {
         if let Unserved::Stopped(alarm) = &error
             && self.alarm.set(alarm.clone()).is_ok()
         {
-            self.site.raise(self.id, alarm);
+            self.context.raise(self.id, alarm);
             self.dismiss();
         }
         error
@@ -223,10 +250,11 @@ impl StoreLog {
     }
 
     fn beat(&self) {
-        let (head, at) = (self.head().position, self.site.host.now());
-        let is_in_touch = self.site.router.is_in_touch(self.id);
+        let (head, at) = (self.head().position, self.context.host().now());
+        let is_in_touch = self.context.router().is_in_touch(self.id);
         self.progress.send_modify(|progress| {
-            let is_serving = is_in_touch && self.alarm.get().is_none() && !self.site.is_draining();
+            let is_serving =
+                is_in_touch && self.alarm.get().is_none() && !self.context.is_draining();
             *progress = Progress {
                 head,
                 at,

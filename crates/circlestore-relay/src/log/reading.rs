@@ -7,7 +7,7 @@ use circlestore_protocol::{Audience, DeviceId, Position, message::Mark};
 use super::StoreLog;
 use crate::{
     Alarm, Unserved,
-    context::{RelayContext, page_cache::SharedPage},
+    context::page_cache::SharedPage,
     engine::{LogRange, Page},
     limits::{ReadLane, ReadTurn},
     record::{FiledWrap, Record, RecordStream},
@@ -23,7 +23,7 @@ impl StoreLog {
         lane: ReadLane,
     ) -> Result<Page<Record>, Unserved> {
         self.check_serving()?;
-        let page_bytes = self.site.limits.page();
+        let page_bytes = self.context.limits().page();
         let (log_ranges, ends): (Vec<_>, Vec<_>) = {
             let view = self.view();
             let with_ends = log_ranges
@@ -37,7 +37,7 @@ impl StoreLog {
             return Ok(page);
         }
         check_whole(&self.trim_points(), &log_ranges)?;
-        let turn = self.site.reads.turn(lane).await;
+        let turn = self.context.reads().turn(lane).await;
         self.read_from_engine(turn, &log_ranges, &ends).await
     }
 
@@ -45,13 +45,10 @@ impl StoreLog {
     /// others are waiting for the engine too. A lone reader does better to read only what is for it.
     pub async fn shared_page(&self, after: Position) -> Result<Option<SharedPage>, Unserved> {
         self.check_serving()?;
-        let RelayContext {
-            pages,
-            reads,
-            metrics,
-            limits,
-            ..
-        } = &*self.site;
+        let pages = self.context.pages();
+        let reads = self.context.reads();
+        let metrics = self.context.metrics();
+        let limits = self.context.limits();
         let cached = || {
             let page = pages.get(self.id, after.next());
             page.inspect(|_| _ = metrics.shared_pages.inc())
@@ -63,7 +60,10 @@ impl StoreLog {
         }];
         check_whole(&self.trim_points(), &rest)?;
         let page = cached();
-        if page.is_some() || after >= rest[0].through || !reads.has_backlog(self.site.host.now()) {
+        if page.is_some()
+            || after >= rest[0].through
+            || !reads.has_backlog(self.context.host().now())
+        {
             return Ok(page);
         }
         let _only_reader = pages.lock_near(after).await;
@@ -89,12 +89,18 @@ impl StoreLog {
         let only_rosters = log_ranges
             .iter()
             .all(|log_range| matches!(log_range.stream, RecordStream::Roster(_)));
-        let site = &self.site;
-        site.metrics.engine_reads.inc();
-        let read = site.engine.read(self.id, log_ranges, site.limits.page());
-        let page = turn.read(&*site.host, read).await;
+        let context = &self.context;
+        context.metrics().engine_reads.inc();
+        let read = context
+            .engine()
+            .read(self.id, log_ranges, context.limits().page());
+        let page = turn.read(context.host().as_ref(), read).await;
         let page = page.map_err(|error| self.note(error.into()))?;
-        if !only_rosters {
+        // Roster changes are seldom gone, and a gap among them shows, so a greeting saves this read.
+        let is_checked = only_rosters
+            && self.check_page(log_ranges, ends, &page).is_ok()
+            && has_ends(log_ranges, ends);
+        if !is_checked {
             // Another relay may have trimmed them while they were being read.
             check_whole(&*self.refresh_trim_points().await?, log_ranges)?;
         }
@@ -111,17 +117,17 @@ impl StoreLog {
         through: Position,
         lane: ReadLane,
     ) -> Result<Page<FiledWrap>, Unserved> {
-        let page_bytes = self.site.limits.page();
+        let page_bytes = self.context.limits().page();
         if let Some(wraps) = self.view().tail.wraps(recipient, after, through) {
             return Ok(Page::of_wraps(wraps, page_bytes));
         }
-        self.site.metrics.engine_reads.inc();
+        self.context.metrics().engine_reads.inc();
         let page = self
-            .site
+            .context
             .in_turn(
                 lane,
-                self.site
-                    .engine
+                self.context
+                    .engine()
                     .wraps(self.id, recipient, after, through, page_bytes),
             )
             .await;
@@ -192,6 +198,14 @@ impl StoreLog {
             .filter(|(it, end)| reached[&it.stream].covers(**end) && is_due(**end));
         missing.next().map_or(Ok(()), |(_, end)| Err(*end))
     }
+}
+
+/// Whether each range reaches its stream's end, so that a missing last record shows too.
+fn has_ends(log_ranges: &[LogRange], ends: &[Position]) -> bool {
+    log_ranges
+        .iter()
+        .zip(ends)
+        .all(|(log_range, end)| log_range.covers(*end))
 }
 
 fn check_whole(trim_points: &TrimPoints, log_ranges: &[LogRange]) -> Result<(), Unserved> {

@@ -20,16 +20,17 @@ pub(super) struct Rebuilt {
     pub replayed_bytes: usize,
 }
 
-pub(super) async fn rebuild(site: &RelayContext, store: StoreId) -> Result<Rebuilt, Unserved> {
-    let mut trim_points = TrimPoints::read(&*site.engine, store, 0)
+pub(super) async fn rebuild(context: &RelayContext, store: StoreId) -> Result<Rebuilt, Unserved> {
+    let mut trim_points = TrimPoints::read(context.engine(), store, 0)
         .await?
         .unwrap_or_default();
     loop {
-        let (mut state, snapshot_bytes) = starting_point(site, store, &trim_points).await?;
-        let replayed = replay(site, &mut state).await;
+        let (mut state, snapshot_bytes) = starting_point(context, store, &trim_points).await?;
+        let replayed = replay(context, &mut state).await;
         // What looks like damage may be another relay trimming ahead of the replay.
         if let Err(Unserved::Stopped(_)) = replayed
-            && let Some(later) = TrimPoints::read(&*site.engine, store, trim_points.version).await?
+            && let Some(later) =
+                TrimPoints::read(context.engine(), store, trim_points.version).await?
         {
             trim_points = later;
             continue;
@@ -46,7 +47,7 @@ pub(super) async fn rebuild(site: &RelayContext, store: StoreId) -> Result<Rebui
 
 /// The latest snapshot, or else the anchor, or else the start of a log that is whole.
 async fn starting_point(
-    site: &RelayContext,
+    context: &RelayContext,
     store: StoreId,
     trim_points: &TrimPoints,
 ) -> Result<(LogState, usize), Unserved> {
@@ -62,16 +63,16 @@ async fn starting_point(
             bytes.len(),
         ))
     };
-    if let Some(latest) = usable(site.engine.snapshot(store).await?) {
+    if let Some(latest) = usable(context.engine().snapshot(store).await?) {
         return Ok(latest);
     }
-    Ok(usable(site.engine.anchor(store).await?).unwrap_or_else(|| (LogState::new(store), 0)))
+    Ok(usable(context.engine().anchor(store).await?).unwrap_or_else(|| (LogState::new(store), 0)))
 }
 
 /// Brings a state up to the engine's head, and returns how many bytes that took.
-async fn replay(site: &RelayContext, state: &mut LogState) -> Result<usize, Unserved> {
+async fn replay(context: &RelayContext, state: &mut LogState) -> Result<usize, Unserved> {
     let (store, seen) = (state.rosters().id(), state.tip().position);
-    let head = site.engine.head(store).await?;
+    let head = context.engine().head(store).await?;
     let mut bytes = 0;
     while state.tip().position < head.position {
         let after = state.tip().position;
@@ -80,7 +81,10 @@ async fn replay(site: &RelayContext, state: &mut LogState) -> Result<usize, Unse
             after,
             through: head.position,
         }];
-        let page = site.engine.read(store, &rest, REPLAY_PAGE_BYTES).await?;
+        let page = context
+            .engine()
+            .read(store, &rest, REPLAY_PAGE_BYTES)
+            .await?;
         if page.items.is_empty() {
             return Err(Alarm::Damaged(after.next()).into());
         }

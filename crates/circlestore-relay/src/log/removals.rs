@@ -21,7 +21,7 @@ impl Removals {
     /// Takes the next entry, which the rosters include already.
     pub(super) fn note(&self, entry: &Entry, rosters: &Rosters) {
         let Some(roster) = entry.roster() else { return };
-        let own = [entry.author];
+        let own = [entry.actor()];
         let is_replacement = || {
             let user = rosters
                 .user_behind(entry)
@@ -42,16 +42,19 @@ impl Removals {
                 | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
-                | StoreChange::Retract(_),
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
             )
             | Change::Circle(
                 CircleChange::Create { .. }
                 | CircleChange::Add { .. }
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
-                | CircleChange::Close { .. },
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
             )
-            | Change::Key(_) => return,
+            | Change::Key(_)
+            | Change::Snapshot(_) => return,
         };
         let owners = devices
             .iter()

@@ -25,7 +25,7 @@ pub(crate) struct Tail {
     kept: VecDeque<TailRecord>,
     index: HashMap<TailIndexKey, VecDeque<Position>>,
     weight: usize,
-    pub circle_activity: CircleActivity,
+    circle_activity: CircleActivity,
 }
 
 /// A record, prepared once so that each session has almost nothing left to do.
@@ -94,6 +94,10 @@ impl Tail {
             weight: 0,
             circle_activity,
         }
+    }
+
+    pub fn circle_activity(&self) -> &CircleActivity {
+        &self.circle_activity
     }
 
     /// About how much memory its records take.

@@ -24,10 +24,10 @@ impl StoreLog {
     pub(super) async fn read_trim_points(&self) -> Result<(), Unserved> {
         let known = self.trim_points().version;
         let later = self
-            .site
+            .context
             .in_turn(
                 ReadLane::Urgent,
-                TrimPoints::read(&*self.site.engine, self.id, known),
+                TrimPoints::read(self.context.engine(), self.id, known),
             )
             .await;
         if let Some(later) = later.map_err(|error| self.note(error.into()))? {
@@ -43,7 +43,7 @@ impl StoreLog {
     pub fn adopt_trim_points(&self, trim_points: Arc<TrimPoints>) {
         let mut view = self.view.write();
         if trim_points.version > view.trim_points.version {
-            self.site.pages.forget(self.id);
+            self.context.pages().forget(self.id);
         }
         if trim_points.version >= view.trim_points.version {
             view.state.prune(&trim_points);
@@ -57,7 +57,7 @@ impl StoreLog {
         log_range: LogRange,
         lane: ReadLane,
     ) -> Result<Page<Record>, Unserved> {
-        let turn = self.site.reads.turn(lane).await;
+        let turn = self.context.reads().turn(lane).await;
         self.read_remains(turn, log_range).await
     }
 
@@ -67,10 +67,12 @@ impl StoreLog {
         log_range: LogRange,
     ) -> Result<Page<Record>, Unserved> {
         self.check_serving()?;
-        let (site, log_ranges) = (&self.site, [log_range]);
-        site.metrics.engine_reads.inc();
-        let read = site.engine.read(self.id, &log_ranges, site.limits.page());
-        let page = turn.read(&*site.host, read).await;
+        let (context, log_ranges) = (&self.context, [log_range]);
+        context.metrics().engine_reads.inc();
+        let read = context
+            .engine()
+            .read(self.id, &log_ranges, context.limits().page());
+        let page = turn.read(context.host().as_ref(), read).await;
         let page = page.map_err(|error| self.note(error.into()))?;
         let is_asked_for = |it: &Record| {
             log_range.covers(it.position())
@@ -91,7 +93,7 @@ impl StoreLog {
         if let Some(record) = self.view().tail.record_at(position) {
             return Ok(Some(record.clone()));
         }
-        let turn = self.site.reads.turn(ReadLane::Backlog).await;
+        let turn = self.context.reads().turn(ReadLane::Backlog).await;
         self.read_record(turn, position).await
     }
 
@@ -102,25 +104,26 @@ impl StoreLog {
         position: Position,
         lane: ReadLane,
     ) -> Result<Option<Record>, Unserved> {
-        let site = &self.site;
+        let context = &self.context;
         let in_memory = || {
             let recent = self.view().tail.record_at(position).cloned();
             recent.or_else(|| {
-                let page = site.pages.get(self.id, position)?;
+                let page = context.pages().get(self.id, position)?;
                 page.between(Position::START, position).last().cloned()
             })
         };
         if let Some(record) = in_memory() {
             return Ok(Some(record));
         }
-        let turn = site.reads.turn(lane).await;
+        let turn = context.reads().turn(lane).await;
         if let Some(record) = in_memory() {
             return Ok(Some(record));
         }
         let found = self.read_record(turn, position).await?;
         if let Some(page) = SharedPage::new(Vec::from_iter(found.clone())) {
-            site.pages
-                .insert(self.id, page, site.limits.page_cache_bytes());
+            context
+                .pages()
+                .insert(self.id, page, context.limits().page_cache_bytes());
         }
         Ok(found)
     }
@@ -161,7 +164,10 @@ impl StoreLog {
             after,
             through,
         };
+        let is_forgotten = self.view().state.archive().is_forgotten(device);
         let (page, is_whole) = match self.read(&[log_range], lane).await {
+            // The state no longer says where its entries end, so that read has found none.
+            Ok(_) if is_forgotten => (self.remains(log_range, lane).await?, false),
             Err(Unserved::Trimmed) => {
                 log_range.through = through.min(self.trim_points().whole_after(log_range.stream));
                 (self.remains(log_range, lane).await?, false)
@@ -173,8 +179,11 @@ impl StoreLog {
         if !is_whole {
             // A receipt is filed before its record goes, so reading in this order misses none.
             receipts.extend(
-                self.site
-                    .in_turn(lane, self.site.engine.receipts(self.id, device, after, end))
+                self.context
+                    .in_turn(
+                        lane,
+                        self.context.engine().receipts(self.id, device, after, end),
+                    )
                     .await?,
             );
             receipts.sort_by_key(|receipt| receipt.position);

@@ -1,23 +1,23 @@
 //! Whether an entry comes next in the log. No socket, clock or engine is in reach.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use circlestore_protocol::{
-    Audience, Change, Denial, DeviceId, KeyChange, Position, PublicKeys, Rejection, RosterChange,
-    Rosters, SequenceNumbers, StoreChange, Submission, UserId, VerifiedEntry, Wrap, Write, limits,
-    message::{Budget, Refusal},
+    Audience, Change, Denial, DeviceId, KeyChange, OtherCopies, Part, Position, PublicKeys,
+    Rejection, RosterChange, Rosters, SequenceNumbers, Setting, StoreChange, StoreFormat,
+    Submission, UserId, VerifiedEntry, Wrap, Write, limits, message::Refusal,
 };
 
 use super::{
     Holding, RelayLoad, Request, SequencerAnswer, guard_reservations::GuardReservations,
-    opening_reservation::OpeningReservation,
+    opening_reservation::OpeningReservation, recent_tags::RecentTags,
 };
 use crate::{
     Limits,
     host::millis,
-    limits::{AuthorShares, BacklogLimit, FoldingDebts},
+    limits::{AuthorShares, BacklogLimit},
     record::{FiledWrap, FullRecord, Tip, encoded_len},
-    state::{LogState, TrimPoints, spoils_nothing},
+    state::{LogState, TrimPoints, roster_snapshots, spoils_nothing},
 };
 
 /// When to try an entry again for which the engine could not hold what it relies on.
@@ -33,26 +33,29 @@ pub(crate) struct Moment {
 /// Judges requests against a log that includes what it has admitted so far, durable or not.
 pub(crate) struct Admission {
     state: LogState,
+    /// The rosters that it has changed, and so has its own copy of.
+    unshared: BTreeSet<Audience>,
     limits: Limits,
-    /// The version of the trim points that it was last pruned by.
-    trim_points: u64,
+    /// Those that it was last pruned by.
+    trim_points: TrimPoints,
+    recent_tags: RecentTags,
     guard_reservations: GuardReservations,
     backlog_limit: BacklogLimit,
     author_shares: AuthorShares,
-    folding_debts: FoldingDebts,
     opening_reservation: OpeningReservation,
 }
 
 impl Admission {
     pub fn new(state: LogState, limits: Limits) -> Self {
         Self {
+            recent_tags: RecentTags::new(state.tip().position),
             state,
+            unshared: BTreeSet::new(),
             limits,
-            trim_points: 0,
+            trim_points: TrimPoints::default(),
             guard_reservations: GuardReservations::default(),
             backlog_limit: BacklogLimit::default(),
             author_shares: AuthorShares::default(),
-            folding_debts: FoldingDebts::default(),
             opening_reservation: OpeningReservation::default(),
         }
     }
@@ -63,10 +66,21 @@ impl Admission {
 
     /// Takes note of the trim points, if they have risen.
     pub fn prune(&mut self, trim_points: &TrimPoints) {
-        if self.trim_points != trim_points.version {
-            self.trim_points = trim_points.version;
+        if self.trim_points.version != trim_points.version {
+            self.trim_points = trim_points.clone();
             self.state.prune(trim_points);
         }
+    }
+
+    pub fn has_unshared_rosters(&self) -> bool {
+        !self.unshared.is_empty()
+    }
+
+    /// Lets go of its own copy of each roster whose changes have all reached the `durable` state.
+    /// Without this a relay that sequences would come to hold every roster twice.
+    pub fn share_rosters(&mut self, durable: &LogState) {
+        self.unshared
+            .retain(|audience| !self.state.share_roster(durable, *audience));
     }
 
     /// The answer, which holds only once the full record and all before it are durable.
@@ -77,11 +91,6 @@ impl Admission {
     ) -> (SequencerAnswer, Option<FullRecord>) {
         match request {
             Request::AskReservation(device) => (self.ask_reservation(device, moment), None),
-            Request::ReportFolding(reporter, report) => {
-                let rosters = self.state.rosters();
-                (self.folding_debts).note(reporter, report, rosters, &self.limits, moment.now);
-                (SequencerAnswer::Noted, None)
-            }
             Request::Submit {
                 signer,
                 submission,
@@ -118,11 +127,19 @@ impl Admission {
         }
         let bytes = encoded_len(&*entry);
         require(bytes <= limits::ENTRY_BYTES, Denial::Invalid)?;
-        let last = self
+        let mut last = self
             .state
             .last(entry.author)
             .map(|last| last.stamp)
             .unwrap_or_default();
+        // A device's changes that have come back after a restart can be ahead of its entries.
+        if let Some(roster) = entry
+            .roster()
+            .filter(|_| entry.stamp.number > last.number.saturating_add(1))
+        {
+            last.number =
+                (last.number).max(self.rosters().last_number(roster.audience, entry.author));
+        }
         SequenceNumbers::admit(last, self.state.last_write_sequence(entry.author), &entry)?;
         // Only the store's writes go to every device. A checkpoint is what relieves an overload.
         let is_for_everyone = entry
@@ -145,9 +162,6 @@ impl Admission {
                 .refuses(&entry, self.rosters(), &self.limits, moment.unix_ms / 1000)
         {
             return Err(Refusal::OverBudget(budget));
-        }
-        if (self.folding_debts).holds_back(&entry, self.rosters(), moment.now) {
-            return Err(Refusal::OverBudget(Budget::FoldedRows));
         }
         match (entry.write(), entry.roster()) {
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
@@ -203,9 +217,29 @@ impl Admission {
                 .catalogue()
                 .check(self.rosters(), entry.author, part.audience, &write.kind)
         })?;
+        // Another device may have given this write back, or a later one. Readers compare it with the
+        // store's numbers as well as with those of its own audiences.
+        if write.has_sequence() && self.rosters().restarts().latest().is_some() {
+            let author = self.rosters().enrolment(entry.author);
+            let mut audiences = write.parts().map(|it| it.audience).chain([Audience::Store]);
+            let is_new =
+                |it| self.state.catalogue().numbers(it, author).write < write.write_sequence;
+            require(audiences.all(is_new), Denial::Redundant)?;
+        }
         if write.manifest().is_some() && !write.in_store {
             let devices = self.rosters().store().siblings(entry.author);
             require(self.state.catalogue().has_room_for(&devices), Denial::Stale)?;
+        }
+        if let Some(others) = OtherCopies::of_entry(self.rosters(), entry, self.next()) {
+            for part in write.parts() {
+                let hash = |at: &Position| {
+                    self.state
+                        .catalogue()
+                        .numbers(part.audience, *at)
+                        .writes_hash
+                };
+                OtherCopies::check(part, others.enrolments().iter().map(hash))?;
+            }
         }
         let circles = write.parts().filter_map(|part| part.audience.circle());
         if let Some(wait) = self.guard_reservations.wait(entry.author, circles, now) {
@@ -213,23 +247,38 @@ impl Admission {
                 retry_ms: millis(wait),
             });
         }
-        let first = Default::default();
-        let chain = |audience| self.state.chain(audience).unwrap_or(&first);
-        let verdict = write
-            .parts()
-            .try_for_each(|part| chain(part.audience).check_part(part));
+        let verdict = write.parts().try_for_each(|part| self.check_guard(part));
         match verdict {
             Ok(()) => self.guard_reservations.admitted(entry.author, now),
             Err(Denial::GuardFailed) => {
-                let guarded = write
-                    .parts()
-                    .filter_map(|part| part.guard.and(part.audience.circle()));
-                self.guard_reservations
-                    .failed(entry.author, guarded.collect(), now);
+                // An author who guards the store too is behind, and would not be back within its reservation.
+                let is_prompt =
+                    |part: &&Part| part.guard.as_ref().is_some_and(|it| it.store.is_none());
+                let circles = write.parts().filter(is_prompt);
+                let circles: Vec<_> = circles.filter_map(|it| it.audience.circle()).collect();
+                if !circles.is_empty() {
+                    self.guard_reservations.failed(entry.author, circles, now);
+                }
             }
             Err(_) => {}
         }
         Ok(verdict?)
+    }
+
+    /// What every reader checks of a part's head and guard, and then what only a relay can.
+    fn check_guard(&self, part: &Part) -> Result<(), Denial> {
+        let first = Default::default();
+        let chain = |audience| self.state.chain(audience).unwrap_or(&first);
+        chain(part.audience).check_part(part)?;
+        let Some((circle, guard)) = part.audience.circle().zip(part.guard.as_ref()) else {
+            return Ok(());
+        };
+        if chain(part.audience).has_forgotten_tags(guard.after) {
+            let tags = guard.tags.as_deref().unwrap_or_default();
+            let holds = self.recent_tags.has_none_since(circle, guard.after, tags);
+            require(holds, Denial::GuardFailed)?;
+        }
+        (guard.store.iter()).try_for_each(|guard| chain(Audience::Store).check_store_guard(guard))
     }
 
     fn check_change(
@@ -250,8 +299,29 @@ impl Admission {
                 Denial::Stale,
             )?;
         }
+        if let Change::Store(StoreChange::Set(Setting::Format(format))) = roster.change {
+            require(format <= StoreFormat::NEWEST, Denial::Invalid)?;
+        }
+        // Deciding a snapshot takes a pass over its roster too, so the cheap checks come first.
+        if let Change::Snapshot(snapshot) = &roster.change {
+            let (state, audience) = (&self.state, roster.audience);
+            let user = self
+                .rosters()
+                .store()
+                .acting_user(entry.author, self.next())?;
+            let may_sign = self
+                .rosters()
+                .may_sign_snapshot(user, audience, self.next());
+            require(may_sign, Rejection::NotPermitted.into())?;
+            let is_due = roster_snapshots::is_due(state, audience, &self.limits, unix_ms / 1000);
+            require(is_due, Denial::Redundant)?;
+            roster_snapshots::check_terms(state, &self.trim_points, audience, &snapshot.terms)?;
+        }
         self.rosters().check_change(entry, self.next())?;
-        if let Change::Store(StoreChange::Join { invite, .. }) = roster.change {
+        // A join that another device gives back was made while its code was good.
+        if let Change::Store(StoreChange::Join { invite, .. }) = roster.change
+            && entry.actor() == entry.author
+        {
             let has_expired = self
                 .rosters()
                 .store()
@@ -275,6 +345,11 @@ impl Admission {
             .roster()
             .is_some_and(|it| it.change.sponsor().is_some());
         let record = self.state.append(entry, unix_ms / 1000)?;
+        self.unshared
+            .extend(record.entry.roster().map(|it| it.audience));
+        if let Some(write) = record.entry.write() {
+            self.recent_tags.add(write, record.position());
+        }
         match self.store_epoch() {
             same if same == epoch_before => {}
             Some(_) => self.opening_reservation.opened(now),
@@ -328,7 +403,7 @@ impl Admission {
     pub fn user_behind(&self, request: &Request) -> Option<UserId> {
         match request {
             Request::Submit { submission, .. } => self.rosters().user_behind(&submission.entry),
-            Request::AskReservation(device) | Request::ReportFolding(device, _) => self
+            Request::AskReservation(device) => self
                 .rosters()
                 .store()
                 .principal(*device)

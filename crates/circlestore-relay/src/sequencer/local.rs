@@ -50,8 +50,8 @@ impl Local {
     /// Starts a sequencer, which ends when this is dropped.
     pub fn start(log: Arc<StoreLog>) -> Self {
         let (queue, requests) = mpsc::channel(QUEUE_REQUESTS);
-        log.site
-            .host
+        log.context()
+            .host()
             .clone()
             .spawn(Committer { log, requests }.run().boxed());
         Self {
@@ -140,9 +140,12 @@ impl Commits {
 
     /// Begins to make the log durable up to `tip`, where the group ends.
     fn begin(&mut self, group: AppendGroup, tip: Tip) {
-        let (site, overlaps) = (&self.log.site, !self.is_empty());
-        site.metrics.overlapping_appends.inc_by(overlaps.into());
-        self.began_at = site.host.now();
+        let (context, overlaps) = (&self.log.context(), !self.is_empty());
+        context
+            .metrics()
+            .overlapping_appends
+            .inc_by(overlaps.into());
+        self.began_at = context.host().now();
         let outcome = commit(self.log.clone(), group.batch.clone(), tip);
         self.outcomes.push_back(outcome.boxed());
         self.groups.push_back((group, overlaps));
@@ -158,7 +161,7 @@ impl Commits {
         // It may only have reached the engine before the batch that it follows. Those behind it then
         // fail too, so all go again as one. One by one, they would never catch up.
         if is_conflict && overlapped {
-            self.log.site.metrics.repeated_appends.inc();
+            self.log.context().metrics().repeated_appends.inc();
             self.outcomes = FuturesOrdered::new();
             self.groups
                 .drain(..)
@@ -188,8 +191,8 @@ impl Committer {
                 Ok(admission) => kept = Some(admission),
                 // What was admitted on top of the failed batch goes with it, unanswered.
                 Err(error) => {
-                    self.log.site.metrics.failed_appends.inc();
-                    tracing::warn!(store = %self.log.id, %error, "a batch was not saved");
+                    self.log.context().metrics().failed_appends.inc();
+                    tracing::warn!(store = %self.log.id(), %error, "a batch was not saved");
                     self.log.note(error);
                 }
             }
@@ -220,25 +223,30 @@ impl Committer {
             let begin_at = commits
                 .time_for(&group)
                 .filter(|_| !group.answers.is_empty());
-            if begin_at.is_some_and(|at| at <= log.site.host.now()) {
+            if begin_at.is_some_and(|at| at <= log.context().host().now()) {
                 admission.prune(&log.trim_points());
                 commits.begin(std::mem::take(&mut group), admission.tip());
                 continue;
             }
             let gap = async {
                 match begin_at {
-                    Some(at) => log.site.host.sleep_until(at).await,
+                    Some(at) => log.context().host().sleep_until(at).await,
                     None => pending().await,
                 }
             };
             tokio::select! {
-                biased;
-                outcome = commits.finish_oldest() => outcome?,
-                Some(queued) = self.requests.recv(), if group.has_room() => {
-                    self.judge(&mut admission, &mut group, queued);
-                }
-                () = gap => {}
+                            biased;
+                            outcome = commits.finish_oldest() => {
+                                outcome?;
+                                if admission.has_unshared_rosters() {
+            admission.share_rosters(&log.view().state);
             }
+                            }
+                            Some(queued) = self.requests.recv(), if group.has_room() => {
+                                self.judge(&mut admission, &mut group, queued);
+                            }
+                            () = gap => {}
+                        }
         }
         Ok(admission)
     }
@@ -247,23 +255,23 @@ impl Committer {
         self.log.catch_up().await?;
         Ok(Admission::new(
             self.log.view().state.clone(),
-            self.log.site.limits.clone(),
+            self.log.context().limits().clone(),
         ))
     }
 
     fn judge(&self, admission: &mut Admission, group: &mut AppendGroup, queued: QueuedRequest) {
-        let site = &self.log.site;
+        let context = &self.log.context();
         let moment = Moment {
-            now: site.host.now(),
-            unix_ms: site.host.unix_ms(),
+            now: context.host().now(),
+            unix_ms: context.host().unix_ms(),
         };
         let user = admission.user_behind(&queued.request);
         let (answer, full_record) = admission.handle(queued.request, moment);
         if let SequencerAnswer::Refused { refusal, .. } = answer {
-            site.metrics.count_refusal(refusal);
+            context.metrics().count_refusal(refusal);
             if let Refusal::OverBudget(budget) = refusal {
-                site.metrics.throttled_users.report(
-                    self.log.id,
+                context.metrics().throttled_users.report(
+                    self.log.id(),
                     user,
                     Limit::Daily(budget),
                     moment.now,
@@ -283,7 +291,7 @@ async fn commit(log: Arc<StoreLog>, batch: Batch, tip: Tip) -> Result<(), Unserv
     log.check_serving()?;
     if !batch.is_empty() {
         append(&log, batch).await?;
-    } else if log.site.engine.head(log.id).await? != tip {
+    } else if log.context().engine().head(log.id()).await? != tip {
         // With nothing to append, only this shows that no other sequencer has overtaken the
         // refusals.
         return Err(EngineError::Conflict.into());
@@ -292,13 +300,14 @@ async fn commit(log: Arc<StoreLog>, batch: Batch, tip: Tip) -> Result<(), Unserv
 }
 
 async fn append(log: &StoreLog, batch: Batch) -> Result<(), EngineError> {
-    let (site, entries) = (&log.site, batch.len());
-    let started = site.host.now();
-    site.engine.append(log.id, batch).await?;
-    site.metrics
+    let (context, entries) = (&log.context(), batch.len());
+    let started = context.host().now();
+    context.engine().append(log.id(), batch).await?;
+    context
+        .metrics()
         .append_seconds
-        .observe((site.host.now() - started).as_secs_f64());
-    site.metrics.batch_entries.observe(entries as f64);
-    site.metrics.saved.inc_by(entries as u64);
+        .observe((context.host().now() - started).as_secs_f64());
+    context.metrics().batch_entries.observe(entries as f64);
+    context.metrics().saved.inc_by(entries as u64);
     Ok(())
 }

@@ -9,6 +9,7 @@ mod admission;
 mod guard_reservations;
 mod local;
 mod opening_reservation;
+mod recent_tags;
 
 pub(crate) use self::local::Local;
 pub use crate::limits::RelayLoad;

@@ -27,7 +27,7 @@ const REQUEST_BYTES: usize = 8 << 10;
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-type Request = hyper::Request<Incoming>;
+type HttpRequest = hyper::Request<Incoming>;
 type Response = hyper::Response<Full<Bytes>>;
 
 /// Answers requests. If one makes the connection a WebSocket, returns it with the name in that
@@ -43,7 +43,7 @@ pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     });
     let ended = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(hub.site.limits.handshake())
+        .header_read_timeout(hub.context().limits().handshake())
         .max_buf_size(REQUEST_BYTES)
         .half_close(true)
         .auto_date_header(false)
@@ -60,7 +60,7 @@ pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     }
 }
 
-async fn route(request: Request, hub: &Hub, upgraded: &OnceLock<RequestedName>) -> Response {
+async fn route(request: HttpRequest, hub: &Hub, upgraded: &OnceLock<RequestedName>) -> Response {
     if let Some(path) = ChunkPath::parse(request.uri().path()) {
         let mut response = Box::pin(chunk(&request, &path, hub)).await;
         // The grant is all that counts, so a page of any origin may ask.
@@ -88,7 +88,7 @@ async fn route(request: Request, hub: &Hub, upgraded: &OnceLock<RequestedName>) 
 }
 
 /// RFC 6455, section 4.2.
-fn upgrade(request: &Request, upgraded: &OnceLock<RequestedName>) -> Option<Response> {
+fn upgrade(request: &HttpRequest, upgraded: &OnceLock<RequestedName>) -> Option<Response> {
     let value = |name| request.headers().get(name).map(HeaderValue::as_bytes);
     if !value(header::UPGRADE)?.eq_ignore_ascii_case(b"websocket")
         || value(header::SEC_WEBSOCKET_VERSION)? != b"13"
@@ -109,7 +109,7 @@ fn upgrade(request: &Request, upgraded: &OnceLock<RequestedName>) -> Option<Resp
 
 /// A cache may keep a chunk, but must ask again for each reader and pass on that reader's grant. So
 /// the bytes come from the cache, and a relay still decides who gets them.
-async fn chunk(request: &Request, path: &ChunkPath, hub: &Hub) -> Response {
+async fn chunk(request: &HttpRequest, path: &ChunkPath, hub: &Hub) -> Response {
     if request.method() == Method::OPTIONS {
         let allowed = [("access-control-allow-headers", "authorization")];
         return response(StatusCode::NO_CONTENT, &allowed, "");
@@ -131,7 +131,7 @@ async fn chunk(request: &Request, path: &ChunkPath, hub: &Hub) -> Response {
         ("etag", &tag),
         ("content-type", "application/octet-stream"),
     ];
-    match answer_grant(&hub.stores, path, &grant, is_cached).await {
+    match answer_grant(hub.stores(), path, &grant, is_cached).await {
         Ok(ChunkAnswer::Sealed(bytes)) => response(StatusCode::OK, &headers, bytes),
         Ok(ChunkAnswer::Allowed) => response(StatusCode::NOT_MODIFIED, &headers, ""),
         Ok(ChunkAnswer::Refused) => error(StatusCode::FORBIDDEN),

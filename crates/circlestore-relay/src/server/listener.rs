@@ -95,8 +95,8 @@ impl Listener {
     pub async fn accept(self: Arc<Self>, port: TcpListener) {
         let places = Arc::new(Semaphore::new(
             self.hub
-                .site
-                .limits
+                .context()
+                .limits()
                 .max_connections
                 .min(Semaphore::MAX_PERMITS),
         ));
@@ -123,7 +123,7 @@ impl Listener {
     async fn secure(&self, stream: TcpStream, peer: IpAddr) -> io::Result<()> {
         tune(SockRef::from(&stream))?;
         Box::pin(timeout(
-            self.hub.site.limits.handshake(),
+            self.hub.context().limits().handshake(),
             self.await_turn(&stream),
         ))
         .await??;
@@ -131,7 +131,7 @@ impl Listener {
             return Box::pin(self.serve(stream, peer)).await;
         };
         let stream = Box::pin(timeout(
-            self.hub.site.limits.handshake(),
+            self.hub.context().limits().handshake(),
             tls.accept(stream),
         ))
         .await??;
@@ -142,7 +142,7 @@ impl Listener {
     async fn await_turn(&self, stream: &TcpStream) -> io::Result<()> {
         stream.readable().await?;
         self.arrivals
-            .pass(self.hub.site.host.let_others_run())
+            .pass(self.hub.context().host().let_others_run())
             .await;
         let has_left = stream.ready(Interest::READABLE).await?.is_read_closed();
         if has_left && self.tls.is_some() {

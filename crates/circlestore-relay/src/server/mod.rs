@@ -102,8 +102,8 @@ impl Relay {
         let host = Arc::new(host);
         let hub = Hub::new(engine, router, host.clone(), config.limits, creation);
         if let Some(url) = config.chunk_cache_url {
-            hub.site
-                .chunk_cache_url
+            hub.context()
+                .chunk_cache_url()
                 .get_or_init(|| url.as_str().trim_end_matches('/').into());
         }
         let is_tls = tls.is_some();

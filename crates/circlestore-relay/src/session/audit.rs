@@ -34,6 +34,7 @@ pub(super) async fn page(
         Trail::Roster(audience) => RecordStream::Roster(audience),
     };
     let after = after.max(log.refresh_trim_points().await?.whole_after(stream));
+    let after = after.max(unverifiable_through(log, trail));
     let page = log
         .read(
             &[LogRange {
@@ -51,6 +52,11 @@ pub(super) async fn page(
         through,
         entries: page.items.iter().map(show).collect(),
     })
+}
+
+/// A reader's rosters may have forgotten who made the entries up to here.
+fn unverifiable_through(log: &StoreLog, trail: Trail) -> Position {
+    log.view().state.rosters().horizon(trail.audience())
 }
 
 fn may_read(log: &StoreLog, reader: Reader, trail: Trail) -> bool {

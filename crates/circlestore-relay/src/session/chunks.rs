@@ -52,8 +52,8 @@ impl ChunkDesk {
             None => None,
         };
         self.log
-            .site
-            .metrics
+            .context()
+            .metrics()
             .sent_chunks
             .inc_by(message.is_some().into());
         let refusal = || ChunkReply {
@@ -68,13 +68,13 @@ impl ChunkDesk {
         self.pace(bytes.len()).await;
         let (desk, permit) = (self.clone(), self.uploading.clone().acquire_owned().await);
         let (answer, answered) = oneshot::channel();
-        self.log.site.host.spawn(Box::pin(async move {
+        self.log.context().host().spawn(Box::pin(async move {
             let chunk = Chunk::of(&bytes);
             let kept = desk.keep(chunk, bytes).await.unwrap_or_else(|error| {
-                tracing::warn!(store = %desk.log.id, %error, "a chunk was not kept");
+                tracing::warn!(store = %desk.log.id(), %error, "a chunk was not kept");
                 false
             });
-            let metrics = &desk.log.site.metrics;
+            let metrics = &desk.log.context().metrics();
             if kept {
                 &metrics.kept_chunks
             } else {
@@ -98,12 +98,12 @@ impl ChunkDesk {
         chunks.sort_by_key(|chunk| (chunk.hash, chunk.bytes));
         chunks.dedup();
         let number = number.min(i64::MAX as u64);
-        let site = &self.log.site;
-        let held = site
-            .engine
-            .hold_chunks(self.log.id, self.device, &chunks, number);
-        match site
-            .host
+        let context = &self.log.context();
+        let held = context
+            .engine()
+            .hold_chunks(self.log.id(), self.device, &chunks, number);
+        match context
+            .host()
             .within(
                 Holding::WITHIN + HOLD_EACH_CHUNK * chunks.len() as u32,
                 held,
@@ -119,49 +119,59 @@ impl ChunkDesk {
     /// Uploads take turns on the disk with the log, so they share the user's rate for saved
     /// entries. A keeper's are not slowed, since every device depends on the store's checkpoints.
     async fn pace(&self, bytes: usize) {
-        let site = &self.log.site;
+        let context = &self.log.context();
         if self.shares() == KEEPER_SHARES {
             return;
         }
         self.log
-            .rates
+            .rates()
             .pace_work(
                 &self.rate,
-                Work::of_bytes(0, &site.limits),
-                site,
-                self.log.id,
+                Work::of_bytes(0, context.limits()),
+                context,
+                self.log.id(),
             )
             .await;
         if let Some(user) = self.rate.user() {
-            let work = Work::of_bytes(bytes.max(LEAST_CHARGE as usize), &site.limits);
-            self.log.rates.note_stored(user, work, site.host.now());
+            let work = Work::of_bytes(bytes.max(LEAST_CHARGE as usize), context.limits());
+            self.log
+                .rates()
+                .note_stored(user, work, context.host().now());
         }
     }
 
     async fn keep(&self, chunk: Chunk, bytes: Bytes) -> Result<bool, Unserved> {
-        let site = &self.log.site;
-        let room = site.limits.upload_bytes.saturating_mul(self.shares());
+        let context = &self.log.context();
+        let room = context.limits().upload_bytes.saturating_mul(self.shares());
         if !self
             .rate
             .uploads
-            .charge(charge(chunk), room, site.host.now(), self.unnamed_bytes())
+            .charge(
+                charge(chunk),
+                room,
+                context.host().now(),
+                self.unnamed_bytes(),
+            )
             .await?
         {
-            site.metrics.throttled_users.report(
-                self.log.id,
+            context.metrics().throttled_users.report(
+                self.log.id(),
                 self.rate.user(),
                 Limit::Uploads,
-                site.host.now(),
+                context.host().now(),
             );
             return Ok(false);
         }
         let upload = Upload {
             publisher: self.device,
             chunk,
-            at_ms: site.host.unix_ms(),
+            at_ms: context.host().unix_ms(),
             held_for: 0,
         };
-        site.engine.put_chunk(self.log.id, upload, bytes).await?;
+        context
+            .engine()
+            .put_chunk(self.log.id(), upload, bytes)
+            .await?;
         Ok(true)
     }
 
@@ -196,9 +206,9 @@ impl ChunkDesk {
         for device in devices {
             uploads.extend(
                 self.log
-                    .site
-                    .engine
-                    .uploads(self.log.id, Some(device))
+                    .context()
+                    .engine()
+                    .uploads(self.log.id(), Some(device))
                     .await?,
             );
         }

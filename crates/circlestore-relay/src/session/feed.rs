@@ -1,7 +1,7 @@
 //! The data of a live session: blocks from the device's cursor on, pages of history, and chunks.
 //! All of it needs credit. [`Answers`] runs beside it and needs none.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use circlestore_protocol::{
     OfferTerms, Position,
@@ -17,14 +17,15 @@ use super::{
     audit,
     history::history,
     offers::{LoadAdvice, survey},
+    outlet::DataKind,
     replies::{ChunkReply, Lane, Question, Replies},
-    rosters::send_rosters,
+    rosters::{send_rosters, snapshots_due},
 };
 use crate::{
     Unserved,
     checkpoints::{OfferPurpose, OfferRequest},
     fanout::{
-        Cursor, FallenBehind, FanOut, IdleSession, Interest, LIVE_PAGE_BYTES, Page, Reader,
+        Cursor, FallenBehind, FanOut, FeedPage, IdleSession, Interest, LIVE_PAGE_BYTES, Reader,
         Subscription, revocation,
     },
     host::millis,
@@ -73,6 +74,10 @@ pub(super) struct Feed {
     data: Cursor,
     /// For a device that takes checkpoints.
     advice: Option<Box<LoadAdvice>>,
+    /// Its device has had roster changes since it was last considered for signing snapshots.
+    may_owe_snapshots: bool,
+    /// When it may be asked for snapshots again.
+    next_request_for_snapshots: Duration,
 }
 
 /// The requests for data, with the first of each kind that has been taken and not yet answered.
@@ -101,13 +106,15 @@ impl Feed {
             log: store.log.clone(),
             fan_out: store.fan_out.clone(),
             reader,
-            replaced_at: sessions.connect(&store.log.site.limits),
+            replaced_at: sessions.connect(store.log.context().limits()),
             sessions,
             stream,
             standing: Standing::Arriving,
             roster: head,
             data: Cursor::new(start),
             advice: terms.map(|terms| LoadAdvice::new(terms.clone(), head).into()),
+            may_owe_snapshots: true,
+            next_request_for_snapshots: Duration::ZERO,
         }
     }
 
@@ -115,12 +122,13 @@ impl Feed {
     /// would otherwise wait while the device downloads and folds what it has missed.
     pub fn answer_first(&mut self) {
         self.standing = Standing::AnsweringFirst;
+        (self.advice.iter_mut()).for_each(|advice| advice.weigh_all_again());
     }
 
     /// A session has no timer, and looks at the time when its store beats, so a heartbeat can be
     /// one beat late.
     pub fn longest_silence_ms(&self) -> u32 {
-        let limits = &self.log.site.limits;
+        let limits = &self.log.context().limits();
         millis(limits.quiet() + limits.beat())
     }
 
@@ -147,10 +155,10 @@ impl Feed {
             },
         }
         // A relay that drains should leave no device in doubt about its writes.
-        let site = &log.site;
-        if site.router.is_in_touch(log.id) {
-            let limit = site.limits.handshake() / 2;
-            Box::pin(site.host.within(limit, answers.finish(&awaited))).await;
+        let context = &log.context();
+        if context.router().is_in_touch(log.id()) {
+            let limit = context.limits().handshake() / 2;
+            Box::pin(context.host().within(limit, answers.finish(&awaited))).await;
         }
         CloseReason::Unavailable.into()
     }
@@ -165,8 +173,13 @@ impl Feed {
     ) -> Result<(), End> {
         outlet.downlink().set_arrived(false);
         if matches!(self.standing, Standing::AnsweringFirst) {
-            let site = &self.log.site;
-            Box::pin(site.host.within(site.limits.beat(), awaited.first_answer())).await;
+            let context = &self.log.context();
+            Box::pin(
+                context
+                    .host()
+                    .within(context.limits().beat(), awaited.first_answer()),
+            )
+            .await;
             self.standing = Standing::Arriving;
         }
         let fan_out = self.fan_out.clone();
@@ -292,7 +305,9 @@ impl Feed {
             let message = encode(&answer);
             answered += 1;
             bytes += message.len();
-            outlet.send_missed(message.into()).await?;
+            outlet
+                .send_missed(message.into(), DataKind::Backlog)
+                .await?;
             if next.is_none() && answered < QUESTIONS_AT_ONCE && bytes < LIVE_PAGE_BYTES {
                 next = requests.next_question();
             }
@@ -345,7 +360,7 @@ impl Feed {
         awaited: &Awaited,
         outlet: &mut Outlet<'_>,
     ) -> Result<bool, End> {
-        let now = self.log.site.host.now();
+        let now = self.log.context().host().now();
         if self.data.scanned() < progress.head && outlet.downlink().credit(now).is_none() {
             self.fall_behind();
         }
@@ -363,22 +378,38 @@ impl Feed {
         let page = self.next_page(progress, most.min(credit), outlet).await?;
         let (through, may_have_rosters) = (page.through.position, page.may_have_rosters);
         let has_rosters = may_have_rosters && {
-            let sending = send_rosters(&self.log, self.reader, self.roster, through, outlet);
+            let sending = send_rosters(&self.log, self.reader, &[], self.roster, through, outlet);
             Box::pin(sending).await?
         };
         self.roster = self.roster.max(through);
+        // The device may just have been sent a snapshot, after which it cannot check this page. It
+        // connects again, and is offered checkpoints.
+        if self.data.scanned() < self.log.view().state.highest_horizon() {
+            return Err(Unserved::Trimmed.into());
+        }
+        self.may_owe_snapshots |= has_rosters;
+        if self.may_owe_snapshots && self.roster >= progress.head {
+            Box::pin(self.ask_for_snapshots(outlet)).await?;
+        }
 
         let has_more = through < progress.head;
         let is_due = has_rosters
             || page.has_writes()
             || (self.is_awaited(awaited) && self.data.sent() < through)
-            || self.data.needs_heartbeat(progress, &self.log.site.limits);
+            || self
+                .data
+                .needs_heartbeat(progress, self.log.context().limits());
         if is_due {
-            self.data.note_sent(&page, self.log.site.host.now());
+            self.data.note_sent(&page, self.log.context().host().now());
             let bytes = page.bytes();
+            let kind = if is_level {
+                DataKind::Urgent
+            } else {
+                DataKind::Backlog
+            };
             for (message, large_write) in page.into_messages() {
                 match large_write {
-                    None => outlet.send_data(message).await?,
+                    None => outlet.send_data(message, kind).await?,
                     Some(write) => Box::pin(outlet.send_large_write(message, write)).await?,
                 }
             }
@@ -408,6 +439,24 @@ impl Feed {
         Ok(has_more)
     }
 
+    /// A device that does not sign is asked only now and then, since the store's terms take a pass
+    /// over all its devices.
+    async fn ask_for_snapshots(&mut self, outlet: &mut Outlet<'_>) -> Result<(), End> {
+        let (context, now) = (&self.log.context(), self.log.context().host().now());
+        self.may_owe_snapshots = false;
+        let may_ask = self.stream != Stream::Heartbeats && now >= self.next_request_for_snapshots;
+        let Some(request) = may_ask
+            .then(|| snapshots_due(&self.log, self.reader))
+            .flatten()
+        else {
+            return Ok(());
+        };
+        self.next_request_for_snapshots = now + context.limits().trim_round();
+        outlet
+            .send_data(encode(&request).into(), DataKind::Urgent)
+            .await
+    }
+
     fn fall_behind(&mut self) {
         if matches!(self.standing, Standing::Level) {
             let _counted = self.fan_out.note_fallen_behind();
@@ -420,15 +469,19 @@ impl Feed {
         Progress { head, .. }: Progress,
         bytes: usize,
         outlet: &mut Outlet<'_>,
-    ) -> Result<Page, End> {
+    ) -> Result<FeedPage, End> {
         let (log, reader, cursor) = (&*self.log, self.reader, self.data);
         match self.stream {
             Stream::RostersOnly | Stream::Heartbeats => {
-                Box::pin(outlet.await_read(Page::without_writes(log, reader, cursor, head))).await
+                Box::pin(outlet.await_read(FeedPage::without_writes(log, reader, cursor, head)))
+                    .await
             }
-            Stream::Writes => match Page::from_tail(&self.fan_out, reader, cursor, head, bytes) {
+            Stream::Writes => match FeedPage::from_tail(&self.fan_out, reader, cursor, head, bytes)
+            {
                 Some(page) => Ok(page),
-                None => Box::pin(outlet.await_read(Page::from_engine(log, reader, cursor))).await,
+                None => {
+                    Box::pin(outlet.await_read(FeedPage::from_engine(log, reader, cursor))).await
+                }
             },
         }
     }

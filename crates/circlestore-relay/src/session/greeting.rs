@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    Position, Rosters, limits,
+    Audience, Position, Rosters, UserId, limits,
     message::{CloseReason, Hello, Mark, ToDevice},
 };
 
@@ -15,7 +15,7 @@ use super::{
     replies::Replies,
     requests::Requests,
     revoked,
-    rosters::send_rosters,
+    rosters::{require_readable, send_rosters},
 };
 use crate::{Unserved, limits::ReadLane, log::StoreLog, open_stores::OpenStores, store::Store};
 
@@ -72,7 +72,7 @@ pub(super) async fn greet(
     // An old backup may not know the device at all, and that it is old is what the device must
     // hear.
     if hello.roster.position.max(hello.data.position) > log.head().position {
-        return Err(CloseReason::RolledBack.into());
+        return Err(rolled_back(log).into());
     }
     let identified = identify(log, &hello);
     // What a revoked device is sent depends on its marks having been checked.
@@ -88,15 +88,29 @@ pub(super) async fn greet(
         is_revoked,
         head,
     } = identified?;
-    let head = log.mark_at(head, outlet.lane(ReadLane::Greeting));
-    let head = outlet.await_read(head).await?;
-    outlet.charge_reads_to(log.id, log.rates.of((!is_revoked).then_some(reader.user)));
+    require_readable(log, reader, head)?;
+    let lane = outlet.lane(ReadLane::Greeting);
+    let head = outlet.await_read(mark_or_position(log, head, lane)).await?;
+    // Another relay may have trimmed the changes that a device this far behind would be sent.
+    let horizon = log.view().state.highest_horizon();
+    if hello.roster.position.min(hello.data.position) < horizon {
+        outlet.await_read(log.refresh_trim_points()).await?;
+    }
+    outlet.charge_reads_to(
+        log.id(),
+        log.rates().of((!is_revoked).then_some(reader.user)),
+    );
     if is_revoked {
         revoked::serve(log, reader, &hello, head, outlet).await?;
         return Err(CloseReason::Revoked.into());
     }
 
-    send_rosters(log, reader, hello.roster.position, head.position, outlet).await?;
+    let cursor = hello.roster.position;
+    if is_device && hello.circles.is_none() && (Position(1)..horizon).contains(&cursor) {
+        return Err(CloseReason::NameCircles.into());
+    }
+    let claims = hello.circles.as_deref().unwrap_or_default();
+    send_rosters(log, reader, claims, cursor, head.position, outlet).await?;
     send_own(
         log,
         reader,
@@ -105,8 +119,12 @@ pub(super) async fn greet(
         outlet,
     )
     .await?;
-    let offer = if is_device {
-        if !is_to_send && !log.view().tail.reaches_back_to(hello.data.position) {
+    // An offer takes up to a second on a slow link, and a write would wait for it. A device that is in
+    // reach of the tail is advised to load afterwards instead.
+    let is_in_reach = log.view().tail.reaches_back_to(hello.data.position);
+    let can_wait = is_to_send && is_in_reach && offers::can_replay(log, hello.data.position);
+    let offer = if is_device && !can_wait {
+        if !is_to_send && !is_in_reach {
             outlet.await_read(log.refresh_trim_points()).await?;
         }
         let least_saving = outlet.take_least_saving();
@@ -129,7 +147,7 @@ pub(super) async fn greet(
     } else {
         Stream::Writes
     };
-    if let Some(url) = log.site.chunk_cache_url.get().filter(|_| is_device) {
+    if let Some(url) = log.context().chunk_cache_url().get().filter(|_| is_device) {
         outlet.send(&ToDevice::ChunkCache(url.clone())).await?;
     }
     if let Some(offer) = offer {
@@ -139,6 +157,7 @@ pub(super) async fn greet(
     let mut feed = Feed::new(&store, reader, &hello, stream, head.position);
     if is_to_send {
         feed.answer_first();
+        outlet.downlink().start_small();
     }
     // Everyone who has fallen behind is waiting for a keeper to catch up and publish.
     if may_keep(log, reader) {
@@ -148,10 +167,11 @@ pub(super) async fn greet(
         .send(&ToDevice::Welcome {
             head,
             heartbeat_ms: feed.longest_silence_ms(),
+            retention_s: log.context().limits().retention_s(),
         })
         .await?;
     outlet.flush().await?;
-    tracing::debug!(store = %log.id, device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
+    tracing::debug!(store = %log.id(), device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
     let (requests, replies) = Requests::new(store, hello.keys, outlet.downlink().clone());
     Ok(is_device.then_some((feed, requests, replies)))
 }
@@ -173,18 +193,32 @@ struct Identified {
 fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
     let view = log.view();
     let (roster, id) = (view.state.rosters().store(), hello.keys.id());
+    if view.state.archive().is_forgotten(id) && roster.principal(id).is_none() {
+        let user = UserId::default();
+        return Ok(Identified {
+            reader: Reader {
+                id,
+                user,
+                format: hello.versions.store,
+            },
+            is_device: true,
+            is_revoked: true,
+            head: view.state.rosters().horizon(Audience::Store),
+        });
+    }
     let principal = roster
         .principal(id)
         .filter(|principal| principal.keys == hello.keys)
         .ok_or(CloseReason::UnknownDevice)?;
     if !principal.is_device()
-        && (principal.span.until.is_some() || principal.has_expired(log.site.host.unix_ms()))
+        && (principal.span.until.is_some() || principal.has_expired(log.context().host().unix_ms()))
     {
         return Err(CloseReason::InviteEnded);
     }
     let reader = Reader {
         id,
         user: principal.user,
+        format: hello.versions.store,
     };
     let head = principal.span.until.unwrap_or(view.state.tip().position);
     Ok(Identified {
@@ -193,6 +227,27 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
         is_revoked: principal.span.until.is_some(),
         head,
     })
+}
+
+/// What to tell a device that has followed another log.
+fn rolled_back(log: &StoreLog) -> CloseReason {
+    let restart = log.view().state.rosters().restarts().latest().copied();
+    restart.map_or(CloseReason::RolledBack, |it| CloseReason::Restarted(it.id))
+}
+
+/// A revocation may have been trimmed. A mark without a link passes as any of a trimmed record does.
+async fn mark_or_position(
+    log: &StoreLog,
+    position: Position,
+    lane: ReadLane,
+) -> Result<Mark, Unserved> {
+    match log.mark_at(position, lane).await {
+        Err(Unserved::Trimmed) => Ok(Mark {
+            position,
+            ..Mark::default()
+        }),
+        found => found,
+    }
 }
 
 /// A mark whose record has been trimmed passes unchecked.
@@ -207,7 +262,7 @@ async fn check_mark(log: &StoreLog, mark: Mark, outlet: &mut Outlet<'_>) -> Resu
     if is_on_this_log {
         Ok(())
     } else {
-        Err(CloseReason::RolledBack.into())
+        Err(rolled_back(log).into())
     }
 }
 

@@ -24,6 +24,12 @@ pub(super) async fn history(
         let access = rosters
             .access(reader.id, audience, cursor)
             .filter(|_| cursor <= view.state.tip().position);
+        // The tail may still hold writes that the circle's roster can no longer check.
+        let horizon = rosters.horizon(audience);
+        let checkpoints = view.state.catalogue().audience_checkpoints(audience);
+        if access.is_some() && checkpoints.is_some_and(|it| it.start.max(after) < horizon) {
+            return Err(Unserved::Trimmed);
+        }
         access.map(|_| after.max(before_creation(rosters, circle)))
     };
     let Some(start) = start else {

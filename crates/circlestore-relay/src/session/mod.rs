@@ -21,6 +21,7 @@ mod replies;
 mod requests;
 mod resting;
 mod revoked;
+mod roster_plan;
 mod rosters;
 
 use std::sync::{Arc, OnceLock};
@@ -29,7 +30,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     StoreId, UserId,
     codec::decode,
-    message::{CloseReason, ToDevice, ToRelay, VERSION},
+    message::{CloseReason, OLDEST_VERSION, ToDevice, ToRelay},
 };
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 
@@ -72,20 +73,27 @@ pub(crate) async fn serve(
     incoming: impl Stream<Item = Bytes> + Unpin,
     line: Arc<dyn Line>,
 ) {
-    let site = &stores.site;
-    let mut outlet = Outlet::new(line, site);
-    let end = converse(stores, caller, is_own_url, incoming, &mut outlet)
+    let context = &stores.context();
+    let mut outlet = Outlet::new(line, context);
+    let mut wire = OLDEST_VERSION;
+    let end = converse(stores, caller, is_own_url, incoming, &mut outlet, &mut wire)
         .await
         .err()
         .unwrap_or(End::Silent);
     let last_words = async {
-        if let End::Bye(close_reason) = end {
-            site.metrics.count_close_reason(close_reason);
+        if let End::Bye(mut close_reason) = end {
+            if close_reason == CloseReason::Unavailable && context.is_draining() && wire >= 6 {
+                close_reason = CloseReason::Stopping;
+            }
+            context.metrics().count_close_reason(close_reason);
             outlet.send(&ToDevice::Bye(close_reason)).await?;
         }
         outlet.flush().await
     };
-    site.host.within(site.limits.handshake(), last_words).await;
+    context
+        .host()
+        .within(context.limits().handshake(), last_words)
+        .await;
 }
 
 async fn converse(
@@ -94,20 +102,21 @@ async fn converse(
     is_own_url: impl FnOnce(&str) -> bool,
     mut incoming: impl Stream<Item = Bytes> + Unpin,
     outlet: &mut Outlet<'_>,
+    wire: &mut u32,
 ) -> Result<(), End> {
-    let site = &stores.site;
-    let nonce = site.host.nonce();
+    let context = &stores.context();
+    let (nonce, newest) = (context.host().nonce(), context.router().versions().wire);
     outlet
         .send(&ToDevice::Challenge {
-            version: VERSION,
+            version: newest,
             nonce,
-            unix_ms: site.host.unix_ms(),
+            unix_ms: context.host().unix_ms(),
         })
         .await?;
     outlet.flush().await?;
-    let first = site
-        .host
-        .within(site.limits.handshake(), incoming.next())
+    let first = context
+        .host()
+        .within(context.limits().handshake(), incoming.next())
         .await;
     let first = decode(&first.ok_or(CloseReason::Unavailable)?.ok_or(End::Silent)?);
     // The steps before a session is live are boxed, so that a live one does not keep room for them.
@@ -123,12 +132,18 @@ async fn converse(
         }
         _ => return Err(CloseReason::BadMessage.into()),
     };
+    match hello.versions.wire {
+        ..OLDEST_VERSION => return Err(CloseReason::UpdateNeeded.into()),
+        wire if wire <= newest => context.metrics().count_greeting(hello.versions),
+        _ => return Err(CloseReason::BadMessage.into()),
+    }
+    *wire = hello.versions.wire;
     // A later `Hello` must bear the same signature, which covers the URL, so one check is enough.
     if !is_own_url(&hello.relay) {
         tracing::debug!(store = %hello.store, "a greeting was signed for another relay");
         return Err(CloseReason::WrongRelay.into());
     }
-    let proof = (hello.store, hello.keys, hello.signature);
+    let proof = (hello.store, hello.keys, hello.signature, hello.versions);
     let mut opening = Opening::Checked;
     while let Some((feed, requests, replies)) =
         Box::pin(greeting::greet(stores, hello, opening, nonce, outlet)).await?
@@ -153,13 +168,13 @@ async fn converse(
                 (hello, opening)
             }
         };
-        if (hello.store, hello.keys, hello.signature) != proof {
+        if (hello.store, hello.keys, hello.signature, hello.versions) != proof {
             return Err(CloseReason::BadMessage.into());
         }
         outlet.send(&ToDevice::Again).await?;
         match opening {
             Opening::Checked => outlet.await_turn().await?,
-            Opening::ToSend(_) => site.await_turn_to_verify().await,
+            Opening::ToSend(_) => context.await_turn_to_verify().await,
         }
     }
     Ok(())

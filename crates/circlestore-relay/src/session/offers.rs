@@ -26,6 +26,11 @@ pub(super) fn reads(view: &LogView, device: DeviceId, audience: Audience) -> boo
         .is_some()
 }
 
+/// Whether the store's writes after this position are all still in the log.
+pub(super) fn can_replay(log: &StoreLog, data: Position) -> bool {
+    data >= replays_from(&log.view(), Audience::Store)
+}
+
 /// The offer that goes before `Welcome`, if the device should not or cannot replay up to `head`.
 pub(super) async fn at_hello(
     log: &StoreLog,
@@ -38,7 +43,7 @@ pub(super) async fn at_hello(
     if data >= head {
         return Ok(None);
     }
-    let is_trimmed = data < replays_from(&log.view(), audience);
+    let is_trimmed = !can_replay(log, data);
     // It has been revoked in the middle of its greeting, and loads nothing.
     if revocation(log.view().state.rosters(), reader).is_some() {
         return Ok(is_trimmed.then(|| bare_offer(&log.view(), audience, None)));
@@ -62,7 +67,7 @@ pub(super) async fn at_hello(
     )
     .await?;
     let is_offered = !offer.load_plan.is_empty() || data < offer.trimmed;
-    log.site.metrics.offers.inc_by(is_offered.into());
+    log.context().metrics().offers.inc_by(is_offered.into());
     Ok(is_offered.then_some(offer))
 }
 
@@ -87,6 +92,11 @@ impl LoadAdvice {
         }
     }
 
+    /// For a session whose greeting may have made no offer.
+    pub fn weigh_all_again(&mut self) {
+        self.weighed.0 = Position::START;
+    }
+
     /// If checkpoints are now the better way on from this cursor, the least that they save. `credit`
     /// says how fast the device's link is.
     pub fn should_load(
@@ -105,7 +115,7 @@ impl LoadAdvice {
         self.weighed = (latest.max(self.weighed.0), has_arrived);
         // On a slow link even a small saving is seconds. But some writes go out only once their
         // device has reached its `Welcome`, which it never would if it took every checkpoint.
-        let usual = log.site.limits.least_saving_bytes;
+        let usual = log.context().limits().least_saving_bytes;
         let least_saving = match has_arrived {
             true => usual.min((credit as u64).saturating_mul(PIECES_WORTH_A_LOAD)),
             false => usual,
@@ -123,7 +133,7 @@ impl LoadAdvice {
             },
             roster: view.state.tip().position,
         };
-        has_load_plan(&view, &asker, &log.site.limits).then_some(least_saving)
+        has_load_plan(&view, &asker, log.context().limits()).then_some(least_saving)
     }
 }
 

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId,
+    Change, Denial, DeviceId, Entry, PublicKeys, Rosters, Setting, StoreChange, StoreFormat,
+    StoreId, Submission, UserId, WriteId,
     codec::{decode, encode},
     limits,
     message::{CloseReason, Hello, Refusal, ToDevice, ToRelay},
@@ -70,7 +71,7 @@ impl Requests {
             .store()
             .acting_user(keys.id(), Rosters::NOW)
             .ok();
-        let rate = store.log.rates.of(user);
+        let rate = store.log.rates().of(user);
         let desk = ChunkDesk::new(store.log.clone(), keys.id(), rate.clone());
         let requests = Self {
             store,
@@ -94,7 +95,7 @@ impl Requests {
     }
 
     pub fn caller(&self) -> (StoreId, Option<UserId>) {
-        (self.store.log.id, self.rate.user())
+        (self.store.log.id(), self.rate.user())
     }
 
     /// Reads no further while the user is over a rate, or the device has too many requests
@@ -129,7 +130,7 @@ impl Requests {
             return false;
         }
         let busy = Duration::from_millis(busy_ms.into());
-        let now = self.store.log.site.host.now();
+        let now = self.store.log.context().host().now();
         if let Some(sample) = self.downlink.acknowledge(probe, busy, now) {
             self.store.fan_out.note_delay(sample);
         }
@@ -139,7 +140,7 @@ impl Requests {
     async fn handle(&self, message: Bytes) -> Result<Handled, CloseReason> {
         let log = &self.store.log;
         self.rate
-            .pace_message(message.len(), &log.site, log.id)
+            .pace_message(message.len(), log.context(), log.id())
             .await;
         self.downlink.note_received(message.len());
         let later = async |question| {
@@ -164,20 +165,23 @@ impl Requests {
                         &submission.entry,
                         message.len(),
                         log.view().state.rosters(),
-                        &log.site.limits,
+                        log.context().limits(),
                     );
                     let may_pass = self.rate.lets_revocation_pass(
                         self.device,
                         &submission,
                         log.view().state.rosters(),
-                        log.site.host.now(),
+                        log.context().host().now(),
                     );
                     if !may_pass {
-                        log.rates
-                            .pace_work(&self.rate, work, &log.site, log.id)
+                        log.rates()
+                            .pace_work(&self.rate, work, log.context(), log.id())
                             .await;
                     }
-                    if let Some(busy) = self.put_off(&submission.entry, work, message.len()) {
+                    let early = self.refuse_early_raise(&submission.entry);
+                    if let Some(busy) =
+                        early.or_else(|| self.put_off(&submission.entry, work, message.len()))
+                    {
                         let reply = reply_to(busy, attempt, submission.entry.stamp.id);
                         return Ok(Handled::Reply(async { Ok(reply.into()) }.boxed()));
                     }
@@ -189,12 +193,12 @@ impl Requests {
                     .await
                 }
                 ToRelay::AskReservation => {
-                    log.rates
+                    log.rates()
                         .pace_work(
                             &self.rate,
-                            Work::of_bytes(message.len(), &log.site.limits),
-                            &log.site,
-                            log.id,
+                            Work::of_bytes(message.len(), log.context().limits()),
+                            log.context(),
+                            log.id(),
                         )
                         .await;
                     await_answer(
@@ -205,15 +209,6 @@ impl Requests {
                         0,
                         WriteId::default(),
                     )
-                }
-                ToRelay::ReportFolding(report) => {
-                    let work = Work::of_bytes(message.len(), &log.site.limits);
-                    log.rates
-                        .pace_work(&self.rate, work, &log.site, log.id)
-                        .await;
-                    let request = Request::ReportFolding(self.device, report);
-                    drop(self.store.sequencer.ask(request).await);
-                    return Ok(Handled::Done);
                 }
                 ToRelay::Fetch { circle, after } => {
                     return later(Question::Fetch {
@@ -296,6 +291,21 @@ impl Requests {
         }
     }
 
+    /// The refusal of a raise to a format that this relay knows, while another may not.
+    fn refuse_early_raise(&self, entry: &Entry) -> Option<SequencerAnswer> {
+        let Change::Store(StoreChange::Set(Setting::Format(format))) = entry.roster()?.change
+        else {
+            return None;
+        };
+        let (log, refusal) = (&self.store.log, Refusal::RelaysOutdated);
+        if format <= log.context().router().versions().store || format > StoreFormat::NEWEST {
+            return None;
+        }
+        log.context().metrics().count_refusal(refusal);
+        let at = log.head().position;
+        Some(SequencerAnswer::Refused { refusal, at })
+    }
+
     /// The refusal of a large write to the store that comes too soon after its user's last.
     fn put_off(&self, entry: &Entry, work: Work, bytes: usize) -> Option<SequencerAnswer> {
         entry
@@ -303,14 +313,15 @@ impl Requests {
             .filter(|write| write.in_store && write.has_changes())?;
         let (log, devices) = (&self.store.log, self.store.fan_out.subscribers());
         let wait = log
-            .rates
-            .admit_store_write(&self.rate, work, bytes, devices, log.site.host.now())
+            .rates()
+            .admit_store_write(&self.rate, work, bytes, devices, log.context().host().now())
             .err()?;
         let refusal = Refusal::Busy {
             retry_ms: millis(wait),
         };
-        log.site.metrics.count_refusal(refusal);
-        self.rate.report(Limit::LargeWrites, &log.site, log.id);
+        log.context().metrics().count_refusal(refusal);
+        self.rate
+            .report(Limit::LargeWrites, log.context(), log.id());
         Some(SequencerAnswer::Refused {
             refusal,
             at: log.head().position,
@@ -318,7 +329,7 @@ impl Requests {
     }
 
     fn load(&self, paced_bytes: usize) -> RelayLoad {
-        let (limits, fan_out) = (&self.store.log.site.limits, &self.store.fan_out);
+        let (limits, fan_out) = (&self.store.log.context().limits(), &self.store.fan_out);
         RelayLoad {
             cost: limits.time_to_pass_on(paced_bytes, fan_out.subscribers()),
             lag: fan_out.lag(),
@@ -332,9 +343,9 @@ impl Requests {
         load: RelayLoad,
     ) -> AwaitedAnswer<Box<ToDevice>> {
         let (log, id) = (&self.store.log, entry.stamp.id);
-        log.site.await_turn_to_verify().await;
+        log.context().await_turn_to_verify().await;
         let verified = if entry.author == self.device {
-            entry.verify(log.id, self.keys)
+            entry.verify(log.id(), self.keys)
         } else {
             Err(Denial::BadSignature)
         };
@@ -368,7 +379,7 @@ impl Requests {
                 )
             }
             Err(denial) => {
-                log.site.metrics.count_refusal(denial.into());
+                log.context().metrics().count_refusal(denial.into());
                 let answer = SequencerAnswer::Refused {
                     refusal: denial.into(),
                     at: log.head().position,
@@ -397,6 +408,5 @@ pub(super) fn reply_to(answer: SequencerAnswer, attempt: u32, id: WriteId) -> To
         },
         SequencerAnswer::Reservation { retry_ms } => ToDevice::Reservation { retry_ms },
         // Nobody waits for this one, so a sequencer that gives it here is confused.
-        SequencerAnswer::Noted => ToDevice::Bye(CloseReason::Unavailable),
     }
 }

@@ -41,26 +41,26 @@ impl RestingDevice {
         mut incoming: impl Stream<Item = Bytes> + Unpin,
         outlet: &mut Outlet<'_>,
     ) -> Result<Box<Hello>, End> {
-        let (log, site) = (&self.store.log, &self.store.log.site);
+        let (log, context) = (&self.store.log, &self.store.log.context());
         let user = self.user().ok_or(CloseReason::UnknownDevice)?;
         let sessions = self.store.sessions_of(self.device);
-        let replaced_at = sessions.connect(&site.limits);
-        let _counted = Counted::new(&site.metrics.resting_devices);
+        let replaced_at = sessions.connect(context.limits());
+        let _counted = Counted::new(&context.metrics().resting_devices);
         // This comes before the first look at the rosters, so that no removal falls in between.
-        let mut removals = log.removals.watch(user);
-        let heartbeat = site.limits.resting_heartbeat();
-        let (mut heartbeat_at, mut is_told) = (site.host.now(), false);
+        let mut removals = log.removals().watch(user);
+        let heartbeat = context.limits().resting_heartbeat();
+        let (mut heartbeat_at, mut is_told) = (context.host().now(), false);
         let mut late = LATE_ACKNOWLEDGEMENTS;
         loop {
             if !log.progress().is_serving {
                 return Err(CloseReason::Unavailable.into());
             }
-            if site.host.now() >= heartbeat_at {
+            if context.host().now() >= heartbeat_at {
                 // A revoked device that will not come and read its revocation is kept no longer.
                 if is_told && self.is_revoked() {
                     return Err(CloseReason::Unavailable.into());
                 }
-                heartbeat_at = site.host.now() + heartbeat;
+                heartbeat_at = context.host().now() + heartbeat;
                 let heartbeat_ms = millis(heartbeat);
                 outlet.send(&ToDevice::Resting { heartbeat_ms }).await?;
             }
@@ -80,7 +80,7 @@ impl RestingDevice {
                 }
                 () = sessions.count_to(replaced_at) => return Err(CloseReason::Unavailable.into()),
                 _ = removals.changed() => {}
-                () = site.host.sleep_until(heartbeat_at) => {}
+                () = context.host().sleep_until(heartbeat_at) => {}
             }
         }
     }

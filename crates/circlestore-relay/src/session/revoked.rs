@@ -12,7 +12,9 @@ use circlestore_protocol::{
     message::{Block, Hello, Mark, ToDevice},
 };
 
-use super::{End, Outlet, Reader, greeting::send_own, rosters::send_changes_alone};
+use super::{
+    End, Outlet, Reader, greeting::send_own, outlet::DataKind, rosters::send_changes_alone,
+};
 use crate::{
     Unserved,
     engine::LogRange,
@@ -43,7 +45,8 @@ pub(super) async fn serve(
     // has checked the cursor's. But it lets any mark pass for a trimmed record, the `Welcome` below
     // gives the revocation's away, and the first ones can be worked out from the store's roster.
     let enrolled = log.view().state.rosters().enrolment(reader.id);
-    let has_read = (enrolled..last_entry).contains(&cursor)
+    let horizon = log.view().state.highest_horizon();
+    let has_read = (enrolled.max(horizon)..last_entry).contains(&cursor)
         && outlet
             .await_read(unless_trimmed(log.mark_at(cursor, ReadLane::Greeting)))
             .await?
@@ -70,14 +73,15 @@ pub(super) async fn serve(
         outlet,
     )
     .await?;
-    let heartbeat_ms = millis(log.site.limits.quiet() + log.site.limits.beat());
+    let heartbeat_ms = millis(log.context().limits().quiet() + log.context().limits().beat());
     outlet
         .send(&ToDevice::Welcome {
+            retention_s: log.context().limits().retention_s(),
             head: revocation,
             heartbeat_ms,
         })
         .await?;
-    tracing::debug!(store = %log.id, device = %reader.id, "a revoked device has been sent its revocation");
+    tracing::debug!(store = %log.id(), device = %reader.id, "a revoked device has been sent its revocation");
     if !has_read {
         return Ok(());
     }
@@ -96,7 +100,7 @@ pub(super) async fn serve(
             outlet.send(&private).await?;
         }
         outlet
-            .send_missed(encode(&ToDevice::Block(block)).into())
+            .send_missed(encode(&ToDevice::Block(block)).into(), DataKind::Backlog)
             .await?;
     }
     Ok(())

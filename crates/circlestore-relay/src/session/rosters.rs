@@ -1,19 +1,36 @@
 //! Moving a device's roster cursor, at `Hello` and while live alike.
 
 use circlestore_protocol::{
-    Audience, CircleId, Epoch, Position, Rosters,
+    Audience, CircleClaim, CircleId, Position, Rosters, SnapshotCopy,
     codec::encode,
-    message::{PositionedEntry, ToDevice},
+    message::{CloseReason, PositionedEntry, ToDevice},
 };
 
-use super::{End, Outlet, Reader};
-use crate::{engine::LogRange, limits::ReadLane, log::StoreLog, record::RecordStream};
+use super::{End, Outlet, Reader, outlet::DataKind, roster_plan::RosterPlan};
+use crate::{
+    engine::LogRange, limits::ReadLane, log::StoreLog, record::encoded_len, state::roster_snapshots,
+};
 
-/// Sends the roster changes that take a reader from `cursor` to `head`, then its wraps. Returns
-/// whether there were any.
+/// However small a page of the log is, a snapshot's roster is cut no finer than this.
+const LEAST_PIECE_BYTES: usize = 1 << 10;
+/// The most snapshots that a device is asked for at once.
+const SNAPSHOTS_AT_ONCE: usize = 64;
+
+/// Fails if by `head` the store has a format that the reader does not know. It would stop by itself
+/// at the raise, but might first fail to decode a later entry, and blame the relay.
+pub(super) fn require_readable(log: &StoreLog, reader: Reader, head: Position) -> Result<(), End> {
+    if log.view().state.rosters().store().format_at(head) > reader.format {
+        return Err(CloseReason::UpdateNeeded.into());
+    }
+    Ok(())
+}
+
+/// Sends the snapshots and roster changes that take a reader from `cursor` to `head` at least, then
+/// its wraps. Returns whether there were any.
 pub(super) async fn send_rosters(
     log: &StoreLog,
     reader: Reader,
+    claims: &[CircleClaim],
     cursor: Position,
     head: Position,
     outlet: &mut Outlet<'_>,
@@ -21,8 +38,10 @@ pub(super) async fn send_rosters(
     if head <= cursor {
         return Ok(false);
     }
-    let log_ranges = visible(log.view().state.rosters(), reader, cursor, head, head);
-    let (mut entries, first) = send_all_but_last_page(log, log_ranges, outlet).await?;
+    let plan = RosterPlan::new(&log.view(), reader, claims, cursor, head)?;
+    let head = plan.head;
+    require_readable(log, reader, head)?;
+    let (mut entries, first) = send_plan(log, plan, outlet).await?;
     // A wrap only ever comes with a change that its recipient sees.
     let mut wraps_after = first.map(|before| before.max(cursor));
     while let Some(after) = wraps_after {
@@ -36,13 +55,12 @@ pub(super) async fn send_rosters(
         let wraps = page.items.into_iter().map(|filed| filed.wrap).collect();
         let entries = std::mem::take(&mut entries);
         let message = encode(&ToDevice::Rosters { entries, wraps });
-        outlet.send_data(message.into()).await?;
+        outlet.send_data(message.into(), DataKind::Urgent).await?;
     }
     Ok(first.is_some())
 }
 
-/// Sends the store's roster changes up to `head` and the circles' up to `circles_head`, with no
-/// wraps.
+/// Sends the store's roster up to `head` and the circles' up to `circles_head`, with no wraps.
 pub(super) async fn send_changes_alone(
     log: &StoreLog,
     reader: Reader,
@@ -51,28 +69,97 @@ pub(super) async fn send_changes_alone(
     circles_head: Position,
     outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
-    let log_ranges = visible(
-        log.view().state.rosters(),
-        reader,
-        cursor,
-        head,
-        circles_head,
-    );
-    match send_all_but_last_page(log, log_ranges, outlet).await? {
-        (entries, Some(_)) => {
-            outlet
-                .send(&ToDevice::Rosters {
-                    entries,
-                    wraps: Vec::new(),
-                })
-                .await
-        }
+    let plan = RosterPlan::for_revoked(&log.view(), reader, cursor, head, circles_head);
+    match send_plan(log, plan, outlet).await? {
+        (entries, Some(_)) => outlet.send(&changes_alone(entries)).await,
         (_, None) => Ok(()),
     }
 }
 
-/// Returns the last page, which can share a message with wraps, and the position before the first
-/// change, if there is one.
+/// The request for the snapshots that are due and that a reader may sign, if there are any.
+pub(super) fn snapshots_due(log: &StoreLog, reader: Reader) -> Option<ToDevice> {
+    let (view, limits, now) = (
+        log.view(),
+        &log.context().limits(),
+        log.context().host().unix_ms() / 1000,
+    );
+    let (state, rosters) = (&view.state, view.state.rosters());
+    let user = rosters.store().acting_user(reader.id, Rosters::NOW).ok()?;
+    let circles = rosters.circles_of(user, Rosters::NOW).map(Audience::from);
+    let due = [Audience::Store]
+        .into_iter()
+        .chain(circles)
+        .filter(|audience| {
+            roster_snapshots::is_due(state, *audience, limits, now)
+            && rosters.may_sign_snapshot(user, *audience, Rosters::NOW)
+            // A refusal for her budget would hold up her outbox.
+            && state.usage().has_room(user, rosters, limits, now)
+        });
+    let with_terms = |audience| {
+        (
+            audience,
+            roster_snapshots::terms(state, &view.trim_points, audience),
+        )
+    };
+    let due: Vec<_> = due.take(SNAPSHOTS_AT_ONCE).map(with_terms).collect();
+    (!due.is_empty()).then_some(ToDevice::SnapshotsDue(due))
+}
+
+/// Returns the last page of changes, which can share a message with wraps. If anything was to be
+/// sent, it also returns a position before all of it.
+async fn send_plan(
+    log: &StoreLog,
+    plan: RosterPlan,
+    outlet: &mut Outlet<'_>,
+) -> Result<(Vec<PositionedEntry>, Option<Position>), End> {
+    let from_store_snapshot = plan.store_snapshot.is_some();
+    send_snapshots(log, Vec::from_iter(plan.store_snapshot), outlet).await?;
+    let (entries, first) = send_all_but_last_page(log, plan.changes, outlet).await?;
+    if plan.circle_snapshots.is_empty() {
+        return Ok((
+            entries,
+            from_store_snapshot.then_some(Position::START).or(first),
+        ));
+    }
+    if !entries.is_empty() {
+        outlet
+            .send_missed(encode(&changes_alone(entries)).into(), DataKind::Urgent)
+            .await?;
+    }
+    send_snapshots(log, plan.circle_snapshots, outlet).await?;
+    let (entries, _) = send_all_but_last_page(log, plan.changes_after_snapshots, outlet).await?;
+    Ok((entries, Some(Position::START)))
+}
+
+/// Sends about a page in each message.
+async fn send_snapshots(
+    log: &StoreLog,
+    copies: Vec<SnapshotCopy>,
+    outlet: &mut Outlet<'_>,
+) -> Result<(), End> {
+    let piece = log.context().limits().page().max(LEAST_PIECE_BYTES);
+    let mut copies = copies.into_iter().peekable();
+    while let Some(mut first) = copies.next() {
+        while let Some(roster) = first.roster.as_mut().filter(|it| it.len() > piece) {
+            let message = ToDevice::SnapshotBytes(roster.split_to(piece));
+            outlet
+                .send_missed(encode(&message).into(), DataKind::Urgent)
+                .await?;
+        }
+        let mut bytes = encoded_len(&first);
+        let mut page = vec![first];
+        while let Some(next) = copies.next_if(|next| bytes + encoded_len(next) <= piece) {
+            bytes += encoded_len(&next);
+            page.push(next);
+        }
+        outlet
+            .send_missed(encode(&ToDevice::Snapshots(page)).into(), DataKind::Urgent)
+            .await?;
+    }
+    Ok(())
+}
+
+/// Returns the last page, and the position before the first change, if there is one.
 async fn send_all_but_last_page(
     log: &StoreLog,
     mut log_ranges: Vec<LogRange>,
@@ -94,11 +181,10 @@ async fn send_all_but_last_page(
         if page.is_last {
             break;
         }
-        let page = ToDevice::Rosters {
-            entries: std::mem::take(&mut entries),
-            wraps: Vec::new(),
-        };
-        outlet.send_missed(encode(&page).into()).await?;
+        let page = changes_alone(std::mem::take(&mut entries));
+        outlet
+            .send_missed(encode(&page).into(), DataKind::Urgent)
+            .await?;
         log_ranges
             .iter_mut()
             .for_each(|log_range| log_range.after = log_range.after.max(last));
@@ -106,34 +192,13 @@ async fn send_all_but_last_page(
     Ok((entries, first))
 }
 
-fn visible(
-    rosters: &Rosters,
-    reader: Reader,
-    cursor: Position,
-    head: Position,
-    circles_head: Position,
-) -> Vec<LogRange> {
-    let circles = rosters
-        .visible_rosters(reader.id, cursor, circles_head)
-        .into_iter()
-        .map(|visible| LogRange {
-            stream: RecordStream::Roster(visible.circle.into()),
-            after: visible.after.max(before_creation(rosters, visible.circle)),
-            through: visible.through,
-        });
-    circles
-        .chain([LogRange {
-            stream: RecordStream::Roster(Audience::Store),
-            after: cursor,
-            through: head,
-        }])
-        .collect()
+fn changes_alone(entries: Vec<PositionedEntry>) -> ToDevice {
+    let wraps = Vec::new();
+    ToDevice::Rosters { entries, wraps }
 }
 
 /// Reading a young circle from here, and not from the log's start, keeps the read within the tail.
 pub(super) fn before_creation(rosters: &Rosters, circle: CircleId) -> Position {
-    let first = rosters
-        .epochs(circle.into())
-        .and_then(|epochs| epochs.get(Epoch(0)));
-    Position(first.map_or(0, |epoch| epoch.span.from.0.saturating_sub(1)))
+    let created = rosters.created_at(circle.into()).unwrap_or_default();
+    Position(created.0.saturating_sub(1))
 }

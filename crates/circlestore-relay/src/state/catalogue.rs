@@ -9,8 +9,8 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, AuthorSequences, Chain, Change, Denial, DeviceId, Hash, Manifest, Position, Rosters,
-    SequenceNumbers, StoreChange, UserId, Vouch, WriteKind, message::Mark,
+    Audience, AuthorSequences, Chain, Change, Denial, DeviceId, GivenBack, Hash, Manifest,
+    Position, Rosters, SequenceNumbers, StoreChange, UserId, Vouch, WriteKind, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,6 +150,14 @@ impl Catalogue {
             < USER_CIRCLES_ROOM
     }
 
+    /// What an audience has had from the device that enrolled at `author`.
+    pub fn numbers(&self, audience: Audience, author: Position) -> SequenceNumbers {
+        let checkpoints = self.audience_checkpoints(audience);
+        checkpoints
+            .map(|it| it.numbers.of(author))
+            .unwrap_or_default()
+    }
+
     /// Whether a write of this kind may come next in an audience.
     pub fn check(
         &self,
@@ -160,7 +168,13 @@ impl Catalogue {
     ) -> Result<(), Denial> {
         let audience_checkpoints = || self.audience_checkpoints(audience);
         match kind {
-            WriteKind::Changes | WriteKind::Withdrawn | WriteKind::Pin => Ok(()),
+            WriteKind::Changes | WriteKind::Withdrawn | WriteKind::Pin | WriteKind::Restated(_) => {
+                Ok(())
+            }
+            WriteKind::Returned(write) => {
+                let numbers = self.numbers(audience, rosters.enrolment(write.author));
+                numbers.take_back(GivenBack::of(write)).map(drop)
+            }
             WriteKind::Manifest(manifest) => {
                 let is_store = audience == Audience::Store;
                 let taken = self
@@ -226,6 +240,13 @@ impl Catalogue {
             );
             match &write.kind {
                 WriteKind::Changes | WriteKind::Withdrawn => {}
+                WriteKind::Returned(_) | WriteKind::Restated(_) => {
+                    for (author, given) in SequenceNumbers::authors_given_back(&write.kind) {
+                        audience_checkpoints
+                            .numbers
+                            .take_back(rosters.enrolment(author), given);
+                    }
+                }
                 WriteKind::Pin => {
                     let chain = chains
                         .get(&part.audience)
@@ -296,6 +317,14 @@ impl Catalogue {
                 let key = (listing.publisher, *audience == Audience::Store);
                 *self.weights.entry(key).or_default() += weight(listing.chunks.len());
             }
+        }
+    }
+
+    /// Forgets the manifests that no reader can check after a roster's snapshot. The sequencer's trim
+    /// points had no use for them, but this relay's may be older.
+    pub fn forget(&mut self, audience: Audience, horizon: Position) {
+        if let Some(audience_checkpoints) = self.by_audience.get_mut(&audience) {
+            (audience_checkpoints.listings).retain(|listing| listing.position > horizon);
         }
     }
 

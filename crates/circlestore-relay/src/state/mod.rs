@@ -2,14 +2,15 @@
 
 mod catalogue;
 mod load_plan;
+pub(crate) mod roster_snapshots;
 mod trim_points;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chain, Denial, DeviceId, Position, Rosters, SequenceProof, StoreId, VerifiedEntry,
-    WriteId, message::EntryReceipt,
+    Audience, Chain, Change, Denial, DeviceId, Position, Rosters, SequenceProof, SnapshotArchive,
+    StoreFormat, StoreId, VerifiedEntry, WriteId, message::EntryReceipt,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,10 @@ const SNAPSHOT: &str = "circlestore 3 relay snapshot";
 pub(crate) struct LogState {
     tip: Tip,
     rosters: Rosters,
+    archive: SnapshotArchive,
+    /// When each roster's latest snapshot, or else its first entry, was saved.
+    rosters_started_at: BTreeMap<Audience, u64>,
+    highest_horizon: Position,
     chains: BTreeMap<Audience, Chain>,
     last: BTreeMap<DeviceId, EntryReceipt>,
     last_write_sequences: BTreeMap<DeviceId, SequenceProof>,
@@ -55,6 +60,9 @@ impl LogState {
         Self {
             tip: Tip::default(),
             rosters: Rosters::new(store),
+            archive: SnapshotArchive::default(),
+            rosters_started_at: BTreeMap::new(),
+            highest_horizon: Position::START,
             chains,
             last,
             last_write_sequences,
@@ -72,6 +80,20 @@ impl LogState {
         &self.rosters
     }
 
+    pub fn archive(&self) -> &SnapshotArchive {
+        &self.archive
+    }
+
+    /// In Unix seconds.
+    pub fn roster_started_at(&self, audience: Audience) -> Option<u64> {
+        self.rosters_started_at.get(&audience).copied()
+    }
+
+    /// A reader that is not past this position may meet writes that its rosters cannot check.
+    pub fn highest_horizon(&self) -> Position {
+        self.highest_horizon
+    }
+
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
     }
@@ -85,7 +107,7 @@ impl LogState {
         self.chains.get(&audience)
     }
 
-    /// How many devices have ever joined.
+    /// How many devices have joined, less those that the roster has forgotten.
     pub fn devices(&self) -> usize {
         self.last.len()
     }
@@ -157,7 +179,10 @@ impl LogState {
         self.catalogue
             .apply(record, entry.digest(), &self.rosters, &self.chains);
         self.tip = record.tip();
-        Ok(())
+        match self.rosters.store().format() {
+            newer if newer > StoreFormat::NEWEST => Err(Alarm::NewerFormat(newer)),
+            _ => Ok(()),
+        }
     }
 
     fn apply(&mut self, entry: &VerifiedEntry, saved_at: u64) -> Result<(), Denial> {
@@ -172,7 +197,7 @@ impl LogState {
                         .extend_with_part(entry, part, position);
                 }
             }
-            None => self.rosters.apply(entry, position)?,
+            None => self.apply_change(entry, position, saved_at)?,
         }
         if let Some(charge) = charge {
             self.usage.add(charge, saved_at);
@@ -186,6 +211,38 @@ impl LogState {
             .extend(entry.sequence_proof().map(|proof| (entry.author, proof)));
         self.recent.remember(entry.author, receipt);
         Ok(())
+    }
+
+    fn apply_change(
+        &mut self,
+        entry: &VerifiedEntry,
+        position: Position,
+        saved_at: u64,
+    ) -> Result<(), Denial> {
+        let roster = entry.roster().ok_or(Denial::Invalid)?;
+        self.archive.apply(&mut self.rosters, entry, position)?;
+        let started_at = self
+            .rosters_started_at
+            .entry(roster.audience)
+            .or_insert(saved_at);
+        if let Change::Snapshot(snapshot) = &roster.change {
+            *started_at = saved_at;
+            self.highest_horizon = self.highest_horizon.max(snapshot.terms.horizon);
+            self.catalogue
+                .forget(roster.audience, snapshot.terms.horizon);
+            for device in &snapshot.terms.forgets {
+                self.last.remove(device);
+                self.last_write_sequences.remove(device);
+            }
+        }
+        Ok(())
+    }
+
+    /// Shares the memory of an audience's roster with another state of the same log, if both have had
+    /// the same changes to it. Returns whether they have.
+    pub fn share_roster(&mut self, other: &Self, audience: Audience) -> bool {
+        let other = (&other.archive, &other.rosters);
+        self.archive.share(&mut self.rosters, other, audience)
     }
 
     /// Forgets the checkpoints that these trim points have no use for.

@@ -35,6 +35,15 @@ pub(crate) struct TrimPoint {
     pub swept: Position,
 }
 
+/// How far one roster's changes may be gone. Its latest snapshot stands in for them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RosterTrimPoint {
+    /// This is never past the store's trim point.
+    pub trimmed: Position,
+    /// Up to here, all that can go has gone.
+    pub swept: Position,
+}
+
 /// Tells which positions are older than the retention, without the time of day.
 ///
 /// A store ages by the time for which some relay has watched its trim points stay the same, on a
@@ -72,6 +81,7 @@ pub(crate) struct TrimPoints {
     pub(crate) wraps_swept: Position,
     pub(crate) audiences: BTreeMap<Audience, TrimPoint>,
     pub(crate) holds: BTreeMap<Audience, Hold>,
+    pub(crate) rosters: BTreeMap<Audience, RosterTrimPoint>,
 }
 
 impl TrimPoints {
@@ -141,7 +151,9 @@ impl TrimPoints {
         match stream {
             RecordStream::Writes(audience) => self.trimmed(audience),
             RecordStream::Log | RecordStream::Author(_) => self.trimmed(Audience::Store),
-            RecordStream::Roster(_) => Position::START,
+            RecordStream::Roster(audience) => {
+                (self.rosters.get(&audience)).map_or(Position::START, |it| it.trimmed)
+            }
         }
     }
 
@@ -160,6 +172,7 @@ impl TrimPoints {
         self.audiences
             .values_mut()
             .for_each(|trim_point| trim_point.swept = Position::START);
+        (self.rosters.values_mut()).for_each(|trim_point| trim_point.swept = Position::START);
         self.wraps_swept = Position::START;
         self
     }

@@ -60,17 +60,22 @@ impl Stepped {
 
     /// A relay whose operator decides who may create stores.
     pub fn with_creation(engine: Memory, limits: Limits, seed: u64, creation: Creation) -> Self {
+        Self::with_router(engine, limits, seed, creation, Arc::new(Alone))
+    }
+
+    /// A relay with a router of the test's own.
+    pub fn with_router(
+        engine: Memory,
+        limits: Limits,
+        seed: u64,
+        creation: Creation,
+        router: Arc<dyn crate::sequencer::Router>,
+    ) -> Self {
         let host = Arc::new(SteppedHost(Mutex::new(SteppedState {
             seed,
             ..SteppedState::default()
         })));
-        let hub = Hub::new(
-            Arc::new(engine),
-            Arc::new(Alone),
-            host.clone(),
-            limits,
-            creation,
-        );
+        let hub = Hub::new(Arc::new(engine), router, host.clone(), limits, creation);
         let (tasks, woken, connections) = Default::default();
         Self {
             hub,

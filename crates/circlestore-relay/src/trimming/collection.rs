@@ -6,13 +6,13 @@ const AT_ONCE: usize = 64;
 
 /// Returns whether some chunks are left that no manifest names.
 pub(super) async fn collect(log: &StoreLog) -> Result<bool, Unserved> {
-    let site = &log.site;
-    let mut uploads = site.engine.uploads(log.id, None).await?;
+    let context = &log.context();
+    let mut uploads = context.engine().uploads(log.id(), None).await?;
     // A wrong clock can only cost a publisher its upload: a manifest that lacks a chunk is refused.
-    let abandoned_before = site
-        .host
+    let abandoned_before = context
+        .host()
         .unix_ms()
-        .saturating_sub(site.limits.upload_grace.as_millis() as u64);
+        .saturating_sub(context.limits().upload_grace.as_millis() as u64);
     let (doomed, waiting): (Vec<_>, Vec<_>) = {
         let view = log.view();
         let named = view.state.catalogue().named(None);
@@ -22,8 +22,8 @@ pub(super) async fn collect(log: &StoreLog) -> Result<bool, Unserved> {
             .partition(|it| it.at_ms < abandoned_before && !is_held(&view.state, it))
     };
     for some in doomed.chunks(AT_ONCE) {
-        site.engine.drop_chunks(log.id, some).await?;
-        site.metrics.dropped_chunks.inc_by(some.len() as u64);
+        context.engine().drop_chunks(log.id(), some).await?;
+        context.metrics().dropped_chunks.inc_by(some.len() as u64);
     }
     Ok(!waiting.is_empty())
 }

@@ -7,6 +7,7 @@
 mod collection;
 mod raising;
 pub(crate) mod resets;
+mod rosters;
 mod rounds;
 mod sweep;
 mod trim_basis;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use circlestore_protocol::{Audience, Position};
 
-use super::trim_basis::TrimBasis;
+use super::{rosters::raise_rosters, trim_basis::TrimBasis};
 use crate::{
     Unserved,
     checkpoints::read_chunk,
@@ -28,12 +28,13 @@ pub(super) async fn raise(
         next.audiences
             .values_mut()
             .for_each(|trim_point| trim_point.swept = trim_point.trimmed);
+        (next.rosters.values_mut()).for_each(|trim_point| trim_point.swept = trim_point.trimmed);
         next.wraps_swept = next.trimmed(Audience::Store);
     }
     next.release_holds(log.view().state.rosters());
     let latest = log.view().state.catalogue().latest();
     next.calendar
-        .advance(elapsed, latest, log.site.limits.retention);
+        .advance(elapsed, latest, log.context().limits().retention);
     // The store comes last, since its full checkpoint must suit the circles' trim points.
     let audiences: Vec<_> = log
         .view()
@@ -47,6 +48,7 @@ pub(super) async fn raise(
         raise_one(log, &mut next, audience).await?;
     }
     set_trimmed(&mut next, &log.view().state);
+    raise_rosters(&mut next, log.view().state.rosters());
     if next == **known {
         return Ok(known.clone());
     }
@@ -56,9 +58,9 @@ pub(super) async fn raise(
         next.anchor = view.state.tip().position;
         view.state.snapshot()
     });
-    log.site
-        .engine
-        .raise_trim_points(log.id, known.version, next.encode(), anchor)
+    log.context()
+        .engine()
+        .raise_trim_points(log.id(), known.version, next.encode(), anchor)
         .await?;
     next.version += 1;
     let next = Arc::new(next);

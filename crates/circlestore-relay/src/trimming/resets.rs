@@ -48,8 +48,8 @@ pub(crate) async fn hold_trim_point(
             since,
         },
     );
-    log.site
-        .host
+    log.context()
+        .host()
         .within(Holding::WITHIN, positioned)
         .await
         .and_then(Result::ok)
@@ -73,9 +73,9 @@ async fn place(log: &StoreLog, audience: Audience, hold: Hold) -> Result<Holding
     }
     let mut next = TrimPoints::clone(&known);
     next.holds.insert(audience, hold);
-    log.site
-        .engine
-        .raise_trim_points(log.id, known.version, next.encode(), None)
+    log.context()
+        .engine()
+        .raise_trim_points(log.id(), known.version, next.encode(), None)
         .await?;
     Ok(Holding::Held)
 }

@@ -11,7 +11,9 @@ use std::{
 
 use circlestore_protocol::StoreId;
 
-use super::{collection::collect, raising::raise, sweep::sweep, wraps::sweep_wraps};
+use super::{
+    collection::collect, raising::raise, rosters::sweep_rosters, sweep::sweep, wraps::sweep_wraps,
+};
 use crate::{
     Host, Unserved, context::RelayContext, engine::EngineError, open_stores::OpenStores,
     record::Tip,
@@ -39,12 +41,15 @@ pub(crate) async fn trim_stores(stores: Weak<OpenStores>, host: Arc<dyn Host>, r
 }
 
 async fn visit_all(stores: &OpenStores, seen: &mut BTreeMap<StoreId, Seen>) {
-    let ids = stores.site.engine.stores().await.unwrap_or_default();
-    for store in ids.into_iter().take_while(|_| !stores.site.is_draining()) {
+    let ids = stores.context().engine().stores().await.unwrap_or_default();
+    for store in ids
+        .into_iter()
+        .take_while(|_| !stores.context().is_draining())
+    {
         match visit(stores, store, seen).await {
             Ok(()) | Err(Unserved::Engine(EngineError::Conflict)) => {}
             Err(error) => {
-                stores.site.metrics.failed_trims.inc();
+                stores.context().metrics().failed_trims.inc();
                 tracing::warn!(%store, %error, "the store was not trimmed in this round");
             }
         }
@@ -56,25 +61,25 @@ async fn visit(
     id: StoreId,
     all: &mut BTreeMap<StoreId, Seen>,
 ) -> Result<(), Unserved> {
-    let (site, known) = (&stores.site, all.get(&id).map(|seen| seen.version));
-    let changed = site
-        .engine
+    let (context, known) = (&stores.context(), all.get(&id).map(|seen| seen.version));
+    let changed = context
+        .engine()
         .trim_points(id, known.unwrap_or_default())
         .await?
         .map(|(version, _)| version);
     let Some(seen) = all.get_mut(&id).filter(|_| changed.is_none()) else {
-        all.insert(id, Seen::now(site, changed.unwrap_or_default()));
+        all.insert(id, Seen::now(context, changed.unwrap_or_default()));
         return match stores.opened(id) {
             Some(store) => store.log.refresh_trim_points().await.map(drop),
             None => Ok(()),
         };
     };
-    if seen.idle_at == Some(site.engine.head(id).await?) {
+    if seen.idle_at == Some(context.engine().head(id).await?) {
         return Ok(());
     }
     if seen.version == 0
         && stores.opened(id).is_none()
-        && site.engine.uploads(id, None).await?.is_empty()
+        && context.engine().uploads(id, None).await?.is_empty()
     {
         return Ok(());
     }
@@ -82,7 +87,7 @@ async fn visit(
 }
 
 async fn trim(stores: &OpenStores, id: StoreId, seen: &mut Seen) -> Result<(), Unserved> {
-    let (site, store) = (&stores.site, stores.open(id).await?);
+    let (context, store) = (&stores.context(), stores.open(id).await?);
     let log = &store.log;
     let known = log.refresh_trim_points().await?;
     if known.version != seen.version {
@@ -90,18 +95,19 @@ async fn trim(stores: &OpenStores, id: StoreId, seen: &mut Seen) -> Result<(), U
     }
     log.catch_up().await?;
     log.adopt_trim_points(known.clone());
-    let (head, elapsed) = (log.head(), site.host.now() - seen.since);
+    let (head, elapsed) = (log.head(), context.host().now() - seen.since);
     // A machine that was suspended, or cut off, has served nobody meanwhile.
     let trim_points = raise(
         log,
         &known,
-        elapsed.min(2 * site.limits.trim_round()),
+        elapsed.min(2 * context.limits().trim_round()),
         seen.is_swept,
     )
     .await?;
-    *seen = Seen::now(site, trim_points.version);
+    *seen = Seen::now(context, trim_points.version);
     sweep(log, &trim_points).await?;
     sweep_wraps(log, &trim_points).await?;
+    sweep_rosters(log, &trim_points).await?;
     seen.is_swept = true;
     let has_orphans = collect(log).await?;
     seen.idle_at =
@@ -110,10 +116,10 @@ async fn trim(stores: &OpenStores, id: StoreId, seen: &mut Seen) -> Result<(), U
 }
 
 impl Seen {
-    fn now(site: &RelayContext, version: u64) -> Self {
+    fn now(context: &RelayContext, version: u64) -> Self {
         Self {
             version,
-            since: site.host.now(),
+            since: context.host().now(),
             is_swept: false,
             idle_at: None,
         }

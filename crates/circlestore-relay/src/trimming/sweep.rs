@@ -14,11 +14,7 @@ use crate::{
 /// A write that another of its audiences still needs is left, and is met again when that audience
 /// is swept.
 pub(super) async fn sweep(log: &StoreLog, trim_points: &TrimPoints) -> Result<(), Unserved> {
-    let mut doomed = Doomed {
-        log,
-        records: Vec::new(),
-        bytes: 0,
-    };
+    let mut doomed = Doomed::new(log);
     for (audience, trim_point) in &trim_points.audiences {
         let mut rest = LogRange {
             stream: RecordStream::Writes(*audience),
@@ -56,16 +52,24 @@ fn can_go(trim_points: &TrimPoints, record: &Record) -> bool {
 }
 
 /// Records that are deleted together. There are few, since an engine may hold up appends meanwhile.
-struct Doomed<'a> {
+pub(super) struct Doomed<'a> {
     log: &'a StoreLog,
     records: Vec<Record>,
     bytes: usize,
 }
 
-impl Doomed<'_> {
+impl<'a> Doomed<'a> {
     const BYTES: usize = 128 << 10;
 
-    async fn add(&mut self, record: Record) -> Result<(), Unserved> {
+    pub fn new(log: &'a StoreLog) -> Self {
+        Self {
+            log,
+            records: Vec::new(),
+            bytes: 0,
+        }
+    }
+
+    pub async fn add(&mut self, record: Record) -> Result<(), Unserved> {
         self.bytes += record.bytes();
         self.records.push(record);
         if self.bytes >= Self::BYTES {
@@ -75,8 +79,8 @@ impl Doomed<'_> {
         }
     }
 
-    async fn delete(&mut self) -> Result<(), Unserved> {
-        let (site, records) = (&self.log.site, std::mem::take(&mut self.records));
+    pub async fn delete(&mut self) -> Result<(), Unserved> {
+        let (context, records) = (&self.log.context(), std::mem::take(&mut self.records));
         if std::mem::take(&mut self.bytes) == 0 {
             return Ok(());
         }
@@ -84,14 +88,20 @@ impl Doomed<'_> {
             .iter()
             .map(|record| (record.entry.author, record.receipt()))
             .collect();
-        site.engine.keep_receipts(self.log.id, &receipts).await?;
-        let started = site.host.now();
-        site.engine.trim(self.log.id, &records).await?;
-        site.metrics.trimmed_entries.inc_by(records.len() as u64);
+        context
+            .engine()
+            .keep_receipts(self.log.id(), &receipts)
+            .await?;
+        let started = context.host().now();
+        context.engine().trim(self.log.id(), &records).await?;
+        context
+            .metrics()
+            .trimmed_entries
+            .inc_by(records.len() as u64);
         // Appends get at least half of the engine's time.
-        let took = site.host.now() - started;
+        let took = context.host().now() - started;
         if !took.is_zero() {
-            site.host.sleep(took).await;
+            context.host().sleep(took).await;
         }
         Ok(())
     }

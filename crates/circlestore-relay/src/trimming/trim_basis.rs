@@ -172,9 +172,8 @@ fn earliest_ask(rosters: &Rosters, audience: Audience) -> Option<Position> {
 /// cascaded into any circle.
 fn next_store_epoch(rosters: &Rosters, trim_points: &TrimPoints) -> Option<Position> {
     let epochs = rosters.epochs(Audience::Store)?;
-    let starts = (1..epochs.next().0)
-        .rev()
-        .filter_map(|epoch| Some(epochs.get(Epoch(epoch))?.span.from));
+    let later = epochs.iter().rev().filter(|it| it.epoch > Epoch(0));
+    let starts = later.map(|it| it.span.from);
     starts
         .take_while(|start| *start > trim_points.through(Audience::Store))
         .last()

@@ -60,9 +60,9 @@ async fn drop_wraps(
     recipients: &[DeviceId],
 ) -> Result<(), Unserved> {
     for recipients in recipients.chunks(AT_ONCE) {
-        log.site
-            .engine
-            .drop_wraps(log.id, position, recipients)
+        log.context()
+            .engine()
+            .drop_wraps(log.id(), position, recipients)
             .await?;
     }
     Ok(())

@@ -182,6 +182,7 @@ fn an_add_that_races_a_new_phone_is_stale() {
         users,
         role: Role::Member,
         decided_at,
+        invited: Vec::new(),
     });
     world.code(bob, |keys| Intent::Link {
         keys,

@@ -109,6 +109,8 @@ impl Device {
                 terms: self.terms.clone(),
                 own_after: None,
                 woke_to_send: false,
+                versions: Default::default(),
+                circles: None,
             }
             .into(),
         )
@@ -145,7 +147,10 @@ impl Device {
     ) -> Result<Submission, Unready> {
         let plain = |&audience: &Audience| UnsealedPart {
             audience,
-            guard: audience.circle().and(guard),
+            guard: (audience.circle().and(guard))
+                .map(circlestore_protocol::Guard::against_any_write),
+            summary: None,
+            other_copies: None,
             seen: Head::default(),
             body: vec![1; bytes],
         };
@@ -157,6 +162,8 @@ impl Device {
         let part = [UnsealedPart {
             audience,
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Head::default(),
             body: vec![1; 20],
         }];
@@ -174,7 +181,7 @@ impl Device {
         }
     }
 
-    fn build(
+    pub fn build(
         &mut self,
         build: impl FnOnce(Composer, Stamp) -> Result<Submission, Unready>,
     ) -> Result<Submission, Unready> {
@@ -215,7 +222,7 @@ impl Device {
                 assert!(std::mem::replace(&mut self.private, private).is_empty())
             }
             ToDevice::Block(block) => self.take_block(block),
-            ToDevice::Wait => {}
+            ToDevice::Wait | ToDevice::SnapshotsDue(_) => {}
             other => {
                 if let ToDevice::Welcome { head, .. } = other {
                     self.roster = head;

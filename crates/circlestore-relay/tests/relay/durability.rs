@@ -198,7 +198,7 @@ fn a_draining_relay_first_answers_what_it_has_taken() {
     assert_eq!(world.answer(ADA), None);
     commit(&mut world);
     assert!(matches!(world.answer(ADA), Some(ToDevice::Saved(_))));
-    assert_eq!(world.answer(ADA), bye(CloseReason::Unavailable));
+    assert_eq!(world.answer(ADA), bye(CloseReason::Stopping));
 }
 
 #[test]
@@ -337,4 +337,25 @@ fn the_same_steps_give_the_same_bytes() {
     };
     let first = transcript();
     assert!(first[bob].len() > 20 && (0..10).all(|_| transcript() == first));
+}
+
+#[test]
+fn only_a_device_of_version_6_is_told_that_the_relay_is_stopping() {
+    for (wire, reason) in [(5, CloseReason::Unavailable), (6, CloseReason::Stopping)] {
+        let mut world = World::new();
+        let (connection, nonce) = world.challenged();
+        let mut hello = world[ADA].hello(&nonce);
+        if let ToRelay::Hello(hello) = &mut hello {
+            hello.versions.wire = wire;
+        }
+        world
+            .relay
+            .send(connection, circlestore_protocol::codec::encode(&hello));
+        world.relay.hub().drain();
+        world.pass(1000);
+        assert_eq!(
+            std::iter::from_fn(|| world.receive(connection)).last(),
+            bye(reason)
+        );
+    }
 }

@@ -357,7 +357,14 @@ fn a_supervisor_of_2000_circles_stays_within_the_default_budgets() {
             audience,
             seen: Head::default(),
             store_seen: Default::default(),
+            first_keys: (world[bob].rosters).first_keys(
+                world[bob].id(),
+                audience,
+                &change,
+                Rosters::NOW,
+            ),
             change,
+            returned: None,
         };
         let required = world[bob]
             .rosters
@@ -408,6 +415,7 @@ fn a_supervisor_of_2000_circles_stays_within_the_default_budgets() {
                 role: Role::Member,
                 decided_at: Position::START,
                 recipients,
+                passes: Vec::new(),
             }),
         );
     }
@@ -631,56 +639,6 @@ fn only_one_revocation_a_second_passes_a_users_rates() {
     let out_of_order = world[bob].change(Intent::Revoke { users, devices });
     (0..100).for_each(|_| world.post(bob, &out_of_order));
     assert!(answers(&mut world, bob) < 25);
-}
-
-#[test]
-fn a_report_of_folding_holds_back_one_author_in_one_audience_and_only_if_its_reporter_is_believed()
-{
-    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
-    let circle = Audience::from(circle);
-    let author = world[bob].id();
-    let report = |world: &mut World, who, audience, rows| {
-        let report = FoldingReport {
-            author,
-            audience,
-            rows,
-        };
-        world.send(who, &ToRelay::ReportFolding(report));
-    };
-    let write = |world: &mut World, audience| {
-        world.read(bob);
-        let write = world[bob].write(&[audience]);
-        world.submit(bob, &write)
-    };
-    report(&mut world, cy, STORE, u32::MAX);
-    report(&mut world, ADA, circle, u32::MAX);
-    // A plain member's lie would hold up the whole outbox behind a colleague's write.
-    report(&mut world, cy, circle, u32::MAX);
-    assert!(write(&mut world, circle).is_ok());
-
-    let promotion = Intent::Add {
-        circle: circle.circle().unwrap(),
-        users: vec![world[cy].user()],
-        role: Role::Manager,
-        decided_at: world.head(),
-    };
-    world.change(bob, promotion);
-    report(&mut world, cy, circle, 290_000);
-    assert!(write(&mut world, STORE).is_ok() && write(&mut world, circle).is_ok());
-
-    report(&mut world, cy, circle, 20_000);
-    assert_eq!(write(&mut world, circle), over(Budget::FoldedRows));
-    assert!(is_named(&world, bob, "folded_rows") && write(&mut world, STORE).is_ok());
-    world.write(cy, &[circle]);
-    world.pass(2100);
-    assert!(write(&mut world, circle).is_ok());
-
-    report(&mut world, cy, circle, u32::MAX);
-    world.remove(bob, circle.circle().unwrap(), cy);
-    world.open(bob, circle);
-    assert!(write(&mut world, circle).is_ok());
-    report(&mut world, ADA, STORE, 400_000);
-    assert_eq!(write(&mut world, STORE), over(Budget::FoldedRows));
 }
 
 #[test]

@@ -123,3 +123,54 @@ fn the_remover_has_the_first_turn_to_open_the_store_and_then_one_other_device_at
         "the opening is on its way to it"
     );
 }
+
+/// A write whose part for the circle takes this key. With `after`, it spans and has a guard from behind.
+fn taking(
+    world: &mut World,
+    who: usize,
+    circle: CircleId,
+    key: u32,
+    after: Option<Position>,
+) -> Submission {
+    let tags = vec![Subject::UniqueValue(key.to_le_bytes().into())];
+    let summarised = |audience, tags| UnsealedPart {
+        summary: Some(Summary {
+            keys_since: Position::START,
+            tags,
+        }),
+        ..UnsealedPart::new(audience, vec![1; 20])
+    };
+    let mut part = summarised(circle.into(), tags.clone());
+    part.guard = after.map(|after| Guard {
+        after,
+        tags: Some(tags),
+        store: Some(StoreGuard {
+            after,
+            tables: Vec::new(),
+        }),
+    });
+    let store = after.map(|_| summarised(STORE, Vec::new()));
+    let parts: Vec<_> = store.into_iter().chain([part]).collect();
+    let built =
+        world[who].build(|composer, stamp| composer.write(stamp, stamp.number, false, &parts));
+    built.unwrap()
+}
+
+#[test]
+fn a_guard_from_behind_is_checked_beyond_what_the_chain_remembers_and_earns_no_turn() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    world.read_all();
+    let after = Some(world[cy].data.position);
+    for key in 0..300 {
+        let write = taking(&mut world, bob, circle, key, None);
+        world.submit(bob, &write).unwrap();
+    }
+    for key in [0, 299] {
+        let late = taking(&mut world, cy, circle, key, after);
+        assert_eq!(world.submit(cy, &late), denied(Denial::GuardFailed));
+    }
+    let write = taking(&mut world, bob, circle, 300, None);
+    world.submit(bob, &write).unwrap();
+    let write = taking(&mut world, cy, circle, 301, after);
+    world.submit(cy, &write).unwrap();
+}

@@ -6,7 +6,7 @@ use circlestore_relay::Limits;
 use crate::world::*;
 
 const RESTING: ToDevice = ToDevice::Resting {
-    heartbeat_ms: 240_000,
+    heartbeat_ms: 120_000,
 };
 
 /// Returns the challenge of the connection on which the device now rests.
@@ -27,7 +27,7 @@ fn it_is_sent_only_a_slow_heartbeat_until_it_says_hello_again() {
     let nonce = rest(&mut world, cy);
     let blocks = world[cy].blocks;
     let mut written = Vec::new();
-    for _ in 0..23 {
+    for _ in 0..11 {
         written.push(world.write(bob, &[STORE, circle.into()]));
         world.pass(10_000);
     }
@@ -130,7 +130,7 @@ fn a_revoked_one_is_told_and_then_sent_away() {
     rest(&mut world, bob);
     world.revoke(bob);
     assert_eq!(world.answer(bob), Some(ToDevice::AccessEnded));
-    world.pass(240_000);
+    world.pass(120_000);
     assert_eq!(world.answer(bob), bye(CloseReason::Unavailable));
 }
 

@@ -60,7 +60,7 @@ async fn writes_of_every_size_survive_a_restart_and_reach_a_device_that_was_away
     let told = async move { wire.answer(&mut ada).await };
     assert_eq!(
         tokio::join!(told, relay.shutdown()).0,
-        bye(CloseReason::Unavailable)
+        bye(CloseReason::Stopping)
     );
 
     let relay = Relay::start(config(folder.path())).await.unwrap();

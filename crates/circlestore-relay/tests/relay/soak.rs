@@ -259,7 +259,9 @@ impl Link {
                 .receive(decode(message.as_payload()).unwrap())
                 .unwrap()
             {
-                Some(ToDevice::Bye(CloseReason::Unavailable)) => return None,
+                Some(ToDevice::Bye(CloseReason::Unavailable | CloseReason::Stopping)) => {
+                    return None;
+                }
                 Some(ToDevice::Bye(close_reason)) => panic!("{close_reason:?}"),
                 Some(message) => return Some(message),
                 None => {}

@@ -46,6 +46,7 @@ fn a_circles_only_writer_needs_no_second_but_one_who_has_gone_does() {
             users,
             role: Role::ReadOnly,
             decided_at,
+            invited: Vec::new(),
         },
     );
     world.open(bob, ward);

@@ -286,6 +286,7 @@ impl World {
                 users,
                 role: Role::Member,
                 decided_at,
+                invited: Vec::new(),
             },
         )
     }

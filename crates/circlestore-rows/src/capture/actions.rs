@@ -4,13 +4,15 @@
 //! This is only so that the transaction sees them. Every reader derives them again in the fold, so
 //! the write leaves them out. The exception is a parent that is there again at the commit: readers
 //! never hear that it was deleted, and so what happened to its children is sent.
+//!
+//! The actions of a [key update](super::key_updates) run here too. No reader derives those, so they are sent.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::Audience;
 use rusqlite::params_from_iter;
 
-use super::{Sandbox, authorizer::StatementOrigin};
+use super::{Sandbox, authorizer::StatementOrigin, key_updates::KeyUpdate};
 use crate::{
     Error, Loss, Result, Value,
     key::Key,
@@ -28,10 +30,16 @@ use crate::{
 pub(super) struct DeleteActions {
     /// Counts the changes to rows, and so orders them.
     clock: u64,
-    due: VecDeque<Deletion>,
+    due: VecDeque<DueActions>,
     running: Option<RunningAction>,
     /// For each changed row of a table that has a reference, or is referenced.
     histories: BTreeMap<Key, RowHistory>,
+}
+
+/// What has happened to a row whose children have yet to be visited.
+enum DueActions {
+    OnDelete(Deletion),
+    OnUpdate(KeyUpdate),
 }
 
 /// A deleted row whose children have yet to be visited.
@@ -44,7 +52,8 @@ struct Deletion {
 }
 
 struct RunningAction {
-    child: Key,
+    /// The row that a delete action changes.
+    child: Option<Key>,
     fires_triggers: bool,
 }
 
@@ -82,13 +91,17 @@ impl DeleteActions {
     ) {
         self.note_change(key, true);
         if schema.children(table).any(|(_, it)| has_action(it)) {
-            self.due.push_back(Deletion {
+            self.due.push_back(DueActions::OnDelete(Deletion {
                 table: table.id,
                 row: row(),
                 at: self.clock,
                 fires_triggers: self.running_fires_triggers().unwrap_or(true),
-            });
+            }));
         }
+    }
+
+    pub(super) fn note_key_update(&mut self, update: KeyUpdate) {
+        self.due.push_back(DueActions::OnUpdate(update));
     }
 
     /// The statement that deleted those rows has been taken back.
@@ -97,7 +110,10 @@ impl DeleteActions {
     }
 
     fn note_change(&mut self, key: &Key, is_delete: bool) {
-        let is_the_action = self.running.as_ref().is_some_and(|it| it.child == *key);
+        let is_the_action = self
+            .running
+            .as_ref()
+            .is_some_and(|it| it.child.as_ref() == Some(key));
         let history = self.histories.entry(key.clone()).or_default();
         self.clock += 1;
         history.last_changed_at = self.clock;
@@ -117,7 +133,7 @@ impl DeleteActions {
         let history = |edit: &RowEdit| {
             let key = edit
                 .row()
-                .map(|row| Key::primary(&catalog.schema[edit.table], row));
+                .map(|row| Key::primary(&catalog.schema()[edit.table], row));
             key.map(|key| self.history(&key)).unwrap_or_default()
         };
         let standing = edits
@@ -134,7 +150,7 @@ impl DeleteActions {
         let mut gone = BTreeSet::new();
         for (history, RowEdit { table, old, new }) in ordered {
             if let Some(new) = new {
-                refuse_late_child(catalog, &catalog.schema[*table], new, &gone)?;
+                refuse_late_child(catalog, &catalog.schema()[*table], new, &gone)?;
             }
             let Some(old) = old else { continue };
             let lost_parent = |reference: &&Reference| {
@@ -142,7 +158,10 @@ impl DeleteActions {
                 history.changed_by_action
                     && values.is_some_and(|it| gone.contains(&Key::referenced(reference, &it)))
             };
-            let mut broken = catalog.schema[*table].references.iter().filter(lost_parent);
+            let mut broken = catalog.schema()[*table]
+                .references
+                .iter()
+                .filter(lost_parent);
             if let Some(new) = new {
                 let is_nulled = |it: &&Reference| {
                     it.on_delete == OnDelete::SetNull
@@ -201,21 +220,46 @@ pub(super) struct ActionRunner<'a> {
 impl ActionRunner<'_> {
     /// After an error, some have run and others have not.
     pub(super) fn run(&self) -> Result<()> {
-        while let Some(deletion) = self.with_actions(|it| it.due.pop_front())? {
+        while let Some(due) = self.with_actions(|it| it.due.pop_front())? {
             let _entered = self.sandbox.enter(StatementOrigin::Library);
-            let parent = &self.tables.catalog.schema[deletion.table];
-            for &id in &parent.referenced_by {
-                if has_action(self.tables.catalog.reference(id)) {
-                    self.visit_children(&deletion, id)?;
-                }
+            match due {
+                DueActions::OnDelete(deletion) => self.follow_delete(&deletion)?,
+                DueActions::OnUpdate(update) => self.follow_key_update(&update)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_delete(&self, deletion: &Deletion) -> Result<()> {
+        for &id in &self.tables.catalog().schema()[deletion.table].referenced_by {
+            if has_action(self.tables.catalog().reference(id)) {
+                self.visit_children(deletion, id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_key_update(&self, update: &KeyUpdate) -> Result<()> {
+        let catalog = self.tables.catalog();
+        for (id, _) in update.references(catalog) {
+            let Some((sql, values)) = update.action(catalog, id) else {
+                continue;
+            };
+            for child in update.children(self.tables, id)? {
+                let action = RunningAction {
+                    child: None,
+                    fires_triggers: true,
+                };
+                let key = primary_key(&catalog.schema()[id.child], &child);
+                self.act(action, &sql, values.iter().chain(key))?;
             }
         }
         Ok(())
     }
 
     fn visit_children(&self, deletion: &Deletion, id: ReferenceId) -> Result<()> {
-        let (tables, schema) = (self.tables, &self.tables.catalog.schema);
-        let (table, reference) = (&schema[id.child], tables.catalog.reference(id));
+        let (tables, schema) = (self.tables, &self.tables.catalog().schema());
+        let (table, reference) = (&schema[id.child], tables.catalog().reference(id));
         let columns = reference.parent_columns.iter();
         let values: Vec<Value> = columns.map(|it| deletion.row[it.column].clone()).collect();
         let Some(home) = schema[deletion.table].audience_of(&deletion.row) else {
@@ -235,27 +279,28 @@ impl ActionRunner<'_> {
                 if !is_back || changed_at < deletion.at {
                     // An outsider's delete could not fire a circle's triggers, so nobody's does.
                     let action = RunningAction {
-                        child: key,
+                        child: Some(key),
                         fires_triggers: deletion.fires_triggers && audience == home,
                     };
-                    self.act(action, id, &child)?;
+                    let sql = &tables.statements(table).references[id.index].action;
+                    self.act(action, sql, primary_key(table, &child))?;
                 }
             }
         }
         Ok(())
     }
 
-    fn act(&self, action: RunningAction, id: ReferenceId, child: &Row) -> Result<()> {
-        let Tables {
-            connection,
-            catalog,
-        } = self.tables;
-        let sql = &catalog.statements(id.child).references[id.index].action;
-        let key = primary_key(&catalog.schema[id.child], child);
+    fn act<'v>(
+        &self,
+        action: RunningAction,
+        sql: &str,
+        values: impl Iterator<Item = &'v Value>,
+    ) -> Result<()> {
+        let connection = self.tables.connection();
         let total_before = connection.total_changes();
         self.with_actions(|it| it.running = Some(action))?;
         let outcome = (connection.prepare_cached(sql))
-            .and_then(|mut statement| statement.execute(params_from_iter(key)));
+            .and_then(|mut statement| statement.execute(params_from_iter(values)));
         self.with_actions(|it| it.running = None)?;
         let changes = connection.total_changes() - total_before;
         self.sandbox.state().counters.add_to_total(changes);

@@ -22,11 +22,11 @@ pub(super) fn children(
 ) -> Result<Vec<(ReferenceId, Row)>> {
     let mut found = Vec::new();
     let applies = |id: &&ReferenceId| {
-        tables.catalog.schema[id.child].can_hold(audience)
-            && tables.catalog.reference(**id).dropped.is_none()
+        tables.catalog().schema()[id.child].can_hold(audience)
+            && tables.catalog().reference(**id).dropped.is_none()
     };
     for &id in table.referenced_by.iter().filter(applies) {
-        let columns = &tables.catalog.reference(id).parent_columns;
+        let columns = &tables.catalog().reference(id).parent_columns;
         let values: Vec<Value> = columns.iter().map(|key| row[key.column].clone()).collect();
         found.extend(
             tables
@@ -41,7 +41,7 @@ pub(super) fn children(
 /// Adds a delete for each row that a cascade within one audience would remove. `tables` are as they
 /// were before the edits.
 pub(super) fn spell_out(tables: Tables<'_>, edits: Vec<RowEdit>) -> Result<Vec<RowEdit>> {
-    let (catalog, schema) = (tables.catalog, &tables.catalog.schema);
+    let (catalog, schema) = (tables.catalog(), &tables.catalog().schema());
     let (mut by_key, mut kept_values, mut dead) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
     let mut written = BTreeMap::<Key, Vec<_>>::new();
     for edit in edits {

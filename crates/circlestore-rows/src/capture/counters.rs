@@ -9,10 +9,7 @@
 use rusqlite::{Connection, ffi, functions::FunctionFlags};
 
 use super::Sandbox;
-use crate::{
-    Result,
-    schema::{Rowid, Schema, Table},
-};
+use crate::{Result, schema::Schema};
 
 /// The app's three values.
 pub(crate) struct Counters {
@@ -33,15 +30,14 @@ struct Running {
     /// triggers too.
     sqlite_is_in_step: bool,
     /// The rowid of the last row that it inserted itself, and not through a trigger.
-    inserted: Option<Option<i64>>,
+    inserted: Option<i64>,
 }
 
 /// What one statement did.
 pub(super) struct Counted {
     pub changes: u64,
-    /// Set if it inserted a row into a table that has rowids in plain SQLite: that row's, if it has
-    /// one here.
-    pub inserted: Option<Option<i64>>,
+    /// The rowid of the last row that it inserted itself.
+    pub inserted: Option<i64>,
 }
 
 impl Counters {
@@ -65,21 +61,8 @@ impl Counters {
         self.schema_reads_changes = schema.install_sql().iter().any(mentions);
     }
 
-    /// The app's statement, or a trigger `depth` levels below it, is inserting a row into a
-    /// synced table.
-    pub(super) fn note_synced_insert(&mut self, table: &Table, rowid: i64, depth: i32) {
-        match table.rowid {
-            Rowid::Key | Rowid::Hidden | Rowid::Local => self.note_insert(Some(rowid), depth),
-            Rowid::Omitted => self.note_insert(None, depth),
-            Rowid::Without => {}
-        }
-    }
-
-    /// A row with no rowid leaves 0, so that an earlier row's key cannot be taken for its own.
-    pub(super) fn note_insert(&mut self, rowid: Option<i64>, depth: i32) {
-        // Where the library has omitted a table's rowid, SQLite would leave the value alone. It
-        // does put the earlier value back when a trigger ends.
-        self.sqlite.set_last_insert_rowid(rowid.unwrap_or(0));
+    /// The app's statement, or a trigger `depth` levels below it, is inserting a row that has a rowid.
+    pub(super) fn note_insert(&mut self, rowid: i64, depth: i32) {
         if let Some(running) = self.running.as_mut().filter(|_| depth == 0) {
             running.inserted = Some(rowid);
         }

@@ -56,7 +56,7 @@ fn defer_references(catalog: &Catalog, group: &mut [RowEdit], deferred: &mut Vec
         .flat_map(|(table, row)| catalog.referenced_values(table, row))
         .collect();
     for RowEdit { table, new, .. } in group {
-        let (table, Some(row)) = (&catalog.schema[*table], new) else {
+        let (table, Some(row)) = (&catalog.schema()[*table], new) else {
             continue;
         };
         let may_be_null = |id: &&ColumnId| {
@@ -78,7 +78,7 @@ fn defer_references(catalog: &Catalog, group: &mut [RowEdit], deferred: &mut Vec
 fn defer_largest_values(catalog: &Catalog, group: &mut [RowEdit], deferred: &mut Vec<Deferred>) {
     let mut values = Vec::new();
     for (index, edit) in group.iter().enumerate() {
-        let (table, Some(row)) = (&catalog.schema[edit.table], &edit.new) else {
+        let (table, Some(row)) = (&catalog.schema()[edit.table], &edit.new) else {
             continue;
         };
         for id in table.changeable_columns(LATEST) {
@@ -102,7 +102,7 @@ fn defer_largest_values(catalog: &Catalog, group: &mut [RowEdit], deferred: &mut
         && let Some(((_, length), index, id, empty)) = values.pop()
     {
         let RowEdit { table, new, .. } = &mut group[index];
-        let table = &catalog.schema[*table];
+        let table = &catalog.schema()[*table];
         deferred.extend(
             new.as_mut()
                 .map(|row| defer(catalog, table, row, id, empty)),

@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 
-use crate::{Result, key::Key, schema::ColumnId};
+use super::key_updates::KeyUpdate;
+use crate::{Result, key::Key};
 
 /// How a row left its key.
 pub(super) enum Departure {
-    /// An UPDATE changed this key column.
-    Rekeyed(ColumnId),
+    /// An UPDATE changed its key.
+    Rekeyed(KeyUpdate),
     /// A row that the write had touched before was deleted.
     Deleted,
 }

@@ -55,7 +55,7 @@ impl Draft {
     ) -> Result<Self> {
         edits
             .iter_mut()
-            .for_each(|edit| leave_dropped_columns(&tables.catalog.schema[edit.table], edit));
+            .for_each(|edit| leave_dropped_columns(&tables.catalog().schema()[edit.table], edit));
         edits.retain(|edit| edit.old != edit.new);
         let edits = if strict {
             cascades::spell_out(tables, edits)?
@@ -66,7 +66,7 @@ impl Draft {
         let mut born = BTreeSet::new();
         for edit in &edits {
             if let (None, Some(row)) = (&edit.old, &edit.new) {
-                born.extend(tables.catalog.referenced_values(edit.table, row));
+                born.extend(tables.catalog().referenced_values(edit.table, row));
                 draft.minted.extend(
                     row.iter()
                         .filter_map(Value::as_uuid)
@@ -87,7 +87,7 @@ impl Draft {
         born: &BTreeSet<Key>,
         strict: bool,
     ) -> Result<()> {
-        let table = &tables.catalog.schema[edit.table];
+        let table = &tables.catalog().schema()[edit.table];
         let Some(row) = edit.row() else { return Ok(()) };
         let audience = table
             .audience_of(row)
@@ -105,7 +105,7 @@ impl Draft {
             self.parts.entry(audience).or_default(),
             read(tables, audience, &edit, strict)?,
         );
-        part.terms.rewrites_seen = tables.catalog.schema.rewrites_seen();
+        part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen();
         part.terms.strict |= strict && edit.old.is_some();
         if !read.is_empty() {
             part.terms.reads.resize(part.changes.len(), Read::new());
@@ -114,6 +114,22 @@ impl Draft {
         part.changes.extend(change(table, edit));
         Ok(())
     }
+}
+
+/// One audience's edits as a part, whether or not the rows that they reference are there.
+pub(super) fn part_of(
+    tables: Tables<'_>,
+    audience: Audience,
+    edits: Vec<RowEdit>,
+) -> Result<OpenedPart> {
+    let mut part = OpenedPart::default();
+    part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen();
+    for edit in edits {
+        part.terms.reads.push(read(tables, audience, &edit, false)?);
+        part.changes
+            .extend(change(&tables.catalog().schema()[edit.table], edit));
+    }
+    Ok(part)
 }
 
 /// SQLite gives a dropped column its default in a new or replaced row, and a moved row brings its
@@ -138,7 +154,7 @@ fn existing_parents(
     audience: Audience,
     born: &BTreeSet<Key>,
 ) -> Result<Vec<Fingerprint>> {
-    let (schema, mut parents) = (&tables.catalog.schema, Vec::new());
+    let (schema, mut parents) = (&tables.catalog().schema(), Vec::new());
     let (table, Some(row)) = (&schema[edit.table], &edit.new) else {
         return Ok(parents);
     };
@@ -168,7 +184,7 @@ fn existing_parents(
             let missing = || {
                 format!(
                     "{}, which does not exist",
-                    tables.catalog.describe_reference(id)
+                    tables.catalog().describe_reference(id)
                 )
             };
             let found = tables
@@ -182,7 +198,7 @@ fn existing_parents(
 
 /// The old values and versions that the fold will need in order to judge the edit.
 fn read(tables: Tables<'_>, audience: Audience, edit: &RowEdit, strict: bool) -> Result<Read> {
-    let (table, Some(old)) = (&tables.catalog.schema[edit.table], &edit.old) else {
+    let (table, Some(old)) = (&tables.catalog().schema()[edit.table], &edit.old) else {
         return Ok(Read::new());
     };
     let (columns, value) = (table.changeable_columns(LATEST), |id: ColumnId| {
@@ -191,7 +207,7 @@ fn read(tables: Tables<'_>, audience: Audience, edit: &RowEdit, strict: bool) ->
     let version = || tables.version(audience, table, old);
     let mut read = Read::new();
     if strict {
-        let defaults = tables.catalog.defaults(table.id);
+        let defaults = tables.catalog().defaults(table.id);
         read.extend(
             columns
                 .filter(|&id| !old[id].is_null() || !defaults[id].is_null())
@@ -257,16 +273,24 @@ fn not_an_audience(table: &Table, row: &Row) -> Error {
 /// The draft's changes for a person, as JSON: `[{"audience", "table", "change", "content"}]`.
 /// Resolving a write's conflicts is listed as a delete from `circlestore_conflicts`.
 pub(crate) fn describe(catalog: &Catalog, draft: &Draft) -> String {
-    let mut listed = Vec::new();
+    let mut listed = String::with_capacity(768);
+    listed.push('[');
     for (audience, part) in &draft.parts {
+        let audience = audience.to_string();
         let mut list = |table: Option<&str>, kind: &str, content: String| {
-            let table = json!(table);
-            listed.push(format!(
-                r#"{{"audience":"{audience}","table":{table},"change":"{kind}","content":{content}}}"#
-            ));
+            let table = serde_json::to_string(&table).expect("a string always serialises");
+            let comma = if listed.len() > 1 { "," } else { "" };
+            listed.extend([
+                comma,
+                r#"{"audience":""#,
+                &audience,
+                r#"","table":"#,
+                &table,
+            ]);
+            listed.extend([r#","change":""#, kind, r#"","content":"#, &content, "}"]);
         };
         for (change, read) in part.changes_and_reads() {
-            let table = catalog.schema.table(change.table());
+            let table = catalog.schema().table(change.table());
             list(
                 table.map(|table| &*table.name),
                 change.kind(),
@@ -281,5 +305,5 @@ pub(crate) fn describe(catalog: &Catalog, draft: &Draft) -> String {
             );
         }
     }
-    format!("[{}]", listed.join(","))
+    listed + "]"
 }

@@ -1,15 +1,15 @@
-//! Which circle parts of a spanning write need a guard, and which spanning writes need not wait for
-//! their device to catch up.
+//! Which circle parts of a spanning write need a guard, what it must name, and which spanning writes
+//! need not wait for their device to catch up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, CircleId};
+use circlestore_protocol::{Audience, CircleId, Guard, Position, StoreGuard, Subject, Tag, limits};
 
 use super::Draft;
 use crate::{
     OpenedPart, RowChange, Value, WritePurpose,
     key::Key,
-    schema::{KeyColumn, LATEST, OnDelete, Table},
+    schema::{KeyColumn, LATEST, OnDelete, Table, TableId},
     state::catalog::Catalog,
     value::Row,
 };
@@ -38,13 +38,13 @@ impl<'a> GuardRules<'a> {
         };
         // Its values are not yet those that the tables would get.
         if !part.changes.is_empty()
-            && part.terms.rewrites_seen < self.catalog.schema.rewrites_seen()
+            && part.terms.rewrites_seen < self.catalog.schema().rewrites_seen()
         {
             return true;
         }
         let mut inserted = Vec::new();
         for change in &part.changes {
-            let Some(table) = self.catalog.schema.table(change.table()) else {
+            let Some(table) = self.catalog.schema().table(change.table()) else {
                 return true;
             };
             let constrained = |id: usize| {
@@ -74,36 +74,87 @@ impl<'a> GuardRules<'a> {
         !part.after.is_empty()
             || part.terms.strict
             || !part.terms.purpose.restored().is_empty()
-            || self.catalog.schema.has_write_rules() && !part.terms.purpose.resolved().is_empty()
+            || self.catalog.schema().has_write_rules() && !part.terms.purpose.resolved().is_empty()
             || inserted.iter().any(|(table, row)| {
                 claims_a_value(draft, table, row)
                     || needs_a_circle_row(table, row, audience, &own_keys)
             })
     }
 
-    /// Whether a spanning write that holds here will apply whole or lose whole, however much of the
-    /// log this device has missed. If so, its store part now has the condition that this takes.
+    /// The guard that a circle's part needs, if its device is current and has no earlier write that is
+    /// undecided. `after` is the last write to the circle that the device has folded.
+    pub fn guard(
+        &self,
+        draft: &Draft,
+        circle: CircleId,
+        after: Position,
+    ) -> Option<Guard<Subject>> {
+        self.can_lose(draft, circle).then(|| Guard {
+            after,
+            tags: self.contested_keys(draft, &draft.parts[&circle.into()]),
+            store: None,
+        })
+    }
+
+    /// The keys that another write would have to take to make this part lose. `None` if it could lose
+    /// to a write whose summary does not show that.
+    fn contested_keys(&self, draft: &Draft, part: &OpenedPart) -> Option<Vec<Subject>> {
+        let schema = &self.catalog.schema();
+        let needs_permission = |change: &RowChange| {
+            let table = schema.table(change.table());
+            matches!(change, RowChange::Update { .. })
+                && table.is_none_or(|table| table.rules().restricts_updates())
+        };
+        if part.terms.strict || !part.after.is_empty() || part.changes.iter().any(needs_permission)
+        {
+            return None;
+        }
+        schema.contested_keys(part, |value| is_minted(draft, value))
+    }
+
+    /// Makes a spanning write that holds here apply whole or lose whole, however much of the log this
+    /// device has missed. It returns the guards that this takes, and gives the store's part the
+    /// condition that it takes. `None` means that the write must wait, and is as it was.
     ///
-    /// No write to a circle can make its part lose, which leaves the store's deletes. If one has
-    /// taken a row that a circle's part references, the orphan rule would set that part's rows aside
-    /// while the store's part applies. So each such row must be one without which the store's part
-    /// loses: one that it inserts, or one that it updates and
-    /// [needs](crate::PartConditions::needs_rows).
-    pub fn adapt_to_go_early(&self, draft: &mut Draft) -> bool {
-        let Some(present) = self.rows_left_by_store_part(draft) else {
-            return false;
-        };
-        let is_safe = |(&audience, part): (&Audience, &OpenedPart)| {
-            part.terms.purpose == WritePurpose::Edit
-                && audience.circle().is_none_or(|circle| {
-                    !self.can_lose(draft, circle)
-                        && self
-                            .cascading_store_parents(audience, part)
-                            .all(|parent| present.contains(&parent))
-                })
-        };
-        if !draft.parts.iter().all(is_safe) {
-            return false;
+    /// There are two dangers. Another write to a circle could make its part lose, which a guard
+    /// prevents. And a delete in the store could have taken a row that a circle's part depends on, so
+    /// that the orphan rule would set that part's rows aside while the store's part applies. That is
+    /// harmless for a row without which the store's part loses: one that it inserts, or one that it
+    /// updates and [needs](crate::PartConditions::needs_rows). The guard names the tables of the rest.
+    ///
+    /// `seen` gives the last write to an audience that the device has folded.
+    pub fn adapt_to_go_early(
+        &self,
+        draft: &mut Draft,
+        seen: impl Fn(Audience) -> Position,
+    ) -> Option<BTreeMap<Audience, Guard<Subject>>> {
+        let present = self.rows_left_by_store_part(draft)?;
+        let mut guards = BTreeMap::new();
+        for (&audience, part) in &draft.parts {
+            if part.terms.purpose != WritePurpose::Edit {
+                return None;
+            }
+            let Some(circle) = audience.circle() else {
+                continue;
+            };
+            let can_lose = self.can_lose(draft, circle);
+            let tables = self.store_tables_needed((audience, part), can_lose, &present)?;
+            // No guard can tell whether an earlier write of its own has lost.
+            if !part.after.is_empty() || tables.len() > limits::TAGS {
+                return None;
+            }
+            if can_lose || !tables.is_empty() {
+                let store = StoreGuard {
+                    after: seen(Audience::Store),
+                    tables: tables.iter().map(|it| Tag::of_table(it.0)).collect(),
+                };
+                let guard = Guard {
+                    after: seen(audience),
+                    tags: self.contested_keys(draft, part),
+                    store: Some(store),
+                };
+                guards.insert(audience, guard);
+            }
         }
         // Outsiders read this part. So it needs all the rows that it updates, and does not say which
         // of them a circle references, or whether any is.
@@ -111,7 +162,7 @@ impl<'a> GuardRules<'a> {
             let is_update = |change: &RowChange| matches!(change, RowChange::Update { .. });
             store.terms.needs_rows = store.changes.iter().any(is_update);
         }
-        true
+        Some(guards)
     }
 
     /// The values by which rows can be referenced that are certainly there once the store's part
@@ -120,7 +171,7 @@ impl<'a> GuardRules<'a> {
         let mut present = BTreeSet::new();
         let store = draft.parts.get(&Audience::Store);
         for change in store.iter().flat_map(|part| &part.changes) {
-            let table = self.catalog.schema.table(change.table())?;
+            let table = self.catalog.schema().table(change.table())?;
             match change {
                 RowChange::Insert { values, .. } => {
                     let row = self.whole_row(table, Audience::Store, values);
@@ -139,28 +190,49 @@ impl<'a> GuardRules<'a> {
         Some(present)
     }
 
-    /// The store's rows whose deletion would take a row that a circle's part inserts. A reference
-    /// that is set to NULL ends the same whether its parent goes before the write or after it.
-    fn cascading_store_parents(
+    /// The store's tables in which a delete could take a row that a circle's part depends on, directly
+    /// or by cascade. The `present` rows are safe.
+    fn store_tables_needed(
         &self,
-        audience: Audience,
-        part: &OpenedPart,
-    ) -> impl Iterator<Item = Key> {
-        let inserted = part.changes.iter().filter_map(move |change| match change {
-            RowChange::Insert { table, values } => {
-                let table = self.catalog.schema.table(*table)?;
-                Some((table, self.whole_row(table, audience, values)))
+        (audience, part): (Audience, &OpenedPart),
+        can_lose: bool,
+        present: &BTreeSet<Key>,
+    ) -> Option<BTreeSet<TableId>> {
+        let schema = &self.catalog.schema();
+        // The tables of the store's rows that it needs, and of the circle's.
+        let (mut in_store, mut in_circle) = (BTreeSet::new(), BTreeSet::new());
+        for change in &part.changes {
+            let table = schema.table(change.table())?;
+            let RowChange::Insert { values, .. } = change else {
+                // An update that cannot lose ends the same whether its row goes before it or after.
+                in_circle.extend(can_lose.then_some(table.id));
+                continue;
+            };
+            let row = self.whole_row(table, audience, values);
+            // So does a reference that is set to NULL.
+            for reference in
+                (table.references.iter()).filter(|it| it.on_delete != OnDelete::SetNull)
+            {
+                let Some(values) = reference.values(&row) else {
+                    continue;
+                };
+                let parent = Key::referenced(reference, &values);
+                if reference.parent_audience(&row, audience) != Some(Audience::Store) {
+                    // A parent that the part inserts itself has its own turn in this loop.
+                    in_circle.extend(can_lose.then_some(reference.parent));
+                } else if !present.contains(&parent) {
+                    in_store.insert(reference.parent);
+                }
             }
-            RowChange::Update { .. } | RowChange::Delete { .. } => None,
-        });
-        inserted.flat_map(move |(table, row)| {
-            table.references.iter().filter_map(move |reference| {
-                let values = reference.values(&row)?;
-                (reference.on_delete != OnDelete::SetNull
-                    && reference.parent_audience(&row, audience) == Some(Audience::Store))
-                .then(|| Key::referenced(reference, &values))
-            })
-        })
+        }
+        let mut children: Vec<_> = in_store.iter().copied().chain(in_circle).collect();
+        let mut reached = in_store;
+        while let Some(child) = children.pop() {
+            let parents = schema[child].references.iter().map(|it| it.parent);
+            children.extend(parents.filter(|parent| reached.insert(*parent)));
+        }
+        reached.retain(|table| schema[*table].holds_store_rows());
+        Some(reached)
     }
 
     fn whole_row(&self, table: &Table, audience: Audience, values: &[Value]) -> Row {
@@ -173,14 +245,16 @@ impl<'a> GuardRules<'a> {
     }
 }
 
+fn is_minted(draft: &Draft, value: &Value) -> bool {
+    (value.as_uuid()).is_some_and(|uuid| draft.minted.contains(&uuid))
+}
+
 /// Whether some other device could insert a row that collides with this one.
 fn claims_a_value(draft: &Draft, table: &Table, row: &Row) -> bool {
     let is_own = |key: &KeyColumn| match &row[key.column] {
         _ if table.columns[key.column].generated => false,
         Value::Null => true,
-        value => value
-            .as_uuid()
-            .is_some_and(|uuid| draft.minted.contains(&uuid)),
+        value => is_minted(draft, value),
     };
     let mut keys = table
         .uniques

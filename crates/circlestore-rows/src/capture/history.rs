@@ -67,7 +67,7 @@ impl<'a> LogDescriber<'a> {
         let logged = part.changes_and_reads().filter_map(|(change, read)| {
             let table = self
                 .catalog
-                .schema
+                .schema()
                 .table(change.table())
                 .filter(|table| filter.passes(table, change))?;
             let named_at = table

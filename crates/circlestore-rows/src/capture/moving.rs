@@ -41,14 +41,14 @@ pub(crate) fn draft_move(
         why,
     };
     let table = tables
-        .catalog
-        .schema
+        .catalog()
+        .schema()
         .table_named(table)
         .ok_or_else(|| refuse("there is no such table"))?;
     if table.audience.is_none() || !table.can_hold(to) {
         return Err(refuse(NO_PLACE));
     }
-    let mut like = tables.catalog.blank_row(table, from);
+    let mut like = tables.catalog().blank_row(table, from);
     table
         .sent_key()
         .zip(key)
@@ -80,7 +80,7 @@ const NO_PLACE: &str = "the table cannot hold rows of that audience";
 
 impl<'a> RowMove<'a> {
     fn gather(&mut self, table: &'a Table, row: Row) -> Result<()> {
-        let (catalog, mut leaving) = (self.tables.catalog, vec![(table, row)]);
+        let (catalog, mut leaving) = (self.tables.catalog(), vec![(table, row)]);
         while let Some((table, row)) = leaving.pop() {
             if self
                 .moved
@@ -90,7 +90,7 @@ impl<'a> RowMove<'a> {
                 continue;
             }
             for (id, child) in children(self.tables, table, &row, self.from)? {
-                let (reference, table) = (catalog.reference(id), &catalog.schema[id.child]);
+                let (reference, table) = (catalog.reference(id), &catalog.schema()[id.child]);
                 match (reference.on_delete, reference.kind) {
                     (OnDelete::Cascade | OnDelete::Restrict, _) if table.can_hold(self.to) => {
                         leaving.push((table, child))
@@ -115,7 +115,7 @@ impl<'a> RowMove<'a> {
     }
 
     fn follow(&mut self, id: ReferenceId, child: Row) -> Result<()> {
-        let table = &self.tables.catalog.schema[id.child];
+        let table = &self.tables.catalog().schema()[id.child];
         match table.references[id.index].kind {
             ReferenceKind::ByValue(column) if table.columns[column].immutable => {
                 Err(Error::KeyIsImmutable {
@@ -132,7 +132,7 @@ impl<'a> RowMove<'a> {
     }
 
     fn edits(self) -> Vec<RowEdit> {
-        let (catalog, to) = (self.tables.catalog, Value::from(self.to.to_string()));
+        let (catalog, to) = (self.tables.catalog(), Value::from(self.to.to_string()));
         let moved = self
             .moved
             .values()
@@ -140,7 +140,7 @@ impl<'a> RowMove<'a> {
         let moved: BTreeSet<Key> = moved.collect();
         let repointed = |table: TableId, row: &Row| {
             let mut new = row.clone();
-            for reference in &catalog.schema[table].references {
+            for reference in &catalog.schema()[table].references {
                 if let (ReferenceKind::ByValue(column), Some(values)) =
                     (reference.kind, reference.values(row))
                     && reference.dropped.is_none()
@@ -165,7 +165,7 @@ impl<'a> RowMove<'a> {
         }
         for (table, row) in self.moved.into_values() {
             let mut new = repointed(table, &row);
-            catalog.schema[table]
+            catalog.schema()[table]
                 .audience
                 .iter()
                 .for_each(|audience| new[audience.column] = to.clone());

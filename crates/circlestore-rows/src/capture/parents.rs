@@ -72,15 +72,15 @@ impl<'a> RestorePlanner<'a> {
         audience: Option<Audience>,
     ) -> Result<Vec<RestoreStep>> {
         let (position, audiences) =
-            restore::find_conflicts(self.tables.connection, write, audience)?;
+            restore::find_conflicts(self.tables.connection(), write, audience)?;
         let tables = self.tables;
         // The values to leave out are chosen as if no parent were there, so that they are the same
         // on every try. An earlier one may have inserted a row and got no further.
         let mut restoration = Restoration::of_kept_parents(tables);
         restoration.bring_back_parents(position, &audiences)?;
-        let (kept, deferred) = make_fit(self.tables.catalog, restoration.finish()?);
+        let (kept, deferred) = make_fit(self.tables.catalog(), restoration.finish()?);
 
-        let present = |table, row: &Row| tables.row(&self.tables.catalog.schema[table], row);
+        let present = |table, row: &Row| tables.row(&self.tables.catalog().schema()[table], row);
         let (mut inserts, mut fills) = (Vec::new(), Vec::new());
         for edit in kept {
             if let Some(row) = &edit.new
@@ -98,7 +98,7 @@ impl<'a> RestorePlanner<'a> {
         if fills.is_empty() && fits_in_one_write(&inserts) {
             return Ok(Vec::new());
         }
-        Ok(steps_to_insert(self.tables.catalog, inserts, fills))
+        Ok(steps_to_insert(self.tables.catalog(), inserts, fills))
     }
 
     /// The write for a step. Those before them must be shown already.
@@ -119,7 +119,7 @@ impl<'a> RestorePlanner<'a> {
     fn filling(&self, deferred: Vec<Deferred>) -> Result<Vec<RowEdit>> {
         let mut edits = BTreeMap::new();
         for it in deferred {
-            let table = &self.tables.catalog.schema[it.table];
+            let table = &self.tables.catalog().schema()[it.table];
             let old = self.tables.row(table, &it.inserted)?;
             let unchanged = RowEdit {
                 table: it.table,

@@ -2,7 +2,12 @@
 
 use rusqlite::{Connection, params_from_iter, types::ToSqlOutput};
 
-use crate::{Error, Result, local::LOCAL, schema::quote, state::tables::Tables};
+use crate::{
+    Error, Result,
+    local::LOCAL,
+    schema::{ROWID, Rowid, quote},
+    state::tables::Tables,
+};
 
 /// Copies the synced tables, the local ones, these system tables and the schema's views into an
 /// empty database, inside a transaction. Keys and types are kept, and no rule, default or
@@ -13,7 +18,7 @@ pub(crate) fn copy_plainly(
     to: &Connection,
 ) -> Result<()> {
     let schema = tables
-        .catalog
+        .catalog()
         .installed_schema()
         .ok_or(Error::StoreReloading)?;
     let synced = schema
@@ -21,7 +26,7 @@ pub(crate) fn copy_plainly(
         .iter()
         .filter(|table| table.past.dropped.is_none());
     let local = schema_texts(
-        tables.connection,
+        tables.connection(),
         "name",
         &format!("type = 'table' AND lower(name) GLOB '{LOCAL}*'"),
     )?;
@@ -32,7 +37,7 @@ pub(crate) fn copy_plainly(
         .chain(system_tables.iter().copied())
         .try_for_each(|name| copy_table(tables, name, to))?;
     let views = schema_texts(
-        tables.connection,
+        tables.connection(),
         "sql",
         "type = 'view' AND name NOT GLOB 'circlestore_*'",
     )?;
@@ -49,7 +54,7 @@ fn copy_table(tables: Tables<'_>, name: &str, to: &Connection) -> Result<()> {
         .filter(|column| column.place_in_key > 0)
         .collect();
     // The copy leaves out a hidden key, and the rest of the key is not unique without it.
-    let synced = tables.catalog.schema.table_named(name);
+    let synced = tables.catalog().schema().table_named(name);
     if synced.is_some_and(|it| it.hidden_key().is_some()) {
         key.clear();
     }
@@ -72,18 +77,17 @@ fn copy_table(tables: Tables<'_>, name: &str, to: &Connection) -> Result<()> {
         [],
     )?;
 
-    let mut insert = to.prepare(&format!(
-        "INSERT INTO {table} VALUES ({})",
-        list(&|_| "?".into())
-    ))?;
-    let mut select = tables.connection.prepare(&format!(
-        "SELECT {} FROM {table}",
-        list(&|it| it.name.clone())
-    ))?;
+    // Other rows may hold the rowid of a row that has no other key.
+    let rowid = synced.filter(|it| it.rowid == Rowid::Hidden).map(|_| ROWID);
+    let names: Vec<_> = columns.iter().map(|it| &*it.name).chain(rowid).collect();
+    let (count, names) = (names.len(), names.join(", "));
+    let marks = vec!["?"; count].join(", ");
+    let mut insert = to.prepare(&format!("INSERT INTO {table} ({names}) VALUES ({marks})"))?;
+    let mut select = (tables.connection()).prepare(&format!("SELECT {names} FROM {table}"))?;
     let mut rows = select.query([])?;
     while let Some(row) = rows.next()? {
         insert.execute(params_from_iter(
-            (0..columns.len()).map(|at| ToSqlOutput::Borrowed(row.get_ref_unwrap(at))),
+            (0..count).map(|at| ToSqlOutput::Borrowed(row.get_ref_unwrap(at))),
         ))?;
     }
     Ok(())
@@ -91,10 +95,10 @@ fn copy_table(tables: Tables<'_>, name: &str, to: &Connection) -> Result<()> {
 
 fn plain_columns(tables: Tables<'_>, table: &str) -> Result<Vec<PlainColumn>> {
     // Outside a STRICT table, ANY would turn text into numbers.
-    let mut select = tables.connection.prepare_cached(
+    let mut select = tables.connection().prepare_cached(
         "SELECT name, iif(type = 'ANY', '', type), pk FROM pragma_table_xinfo(?) WHERE name NOT GLOB 'circlestore__*'",
     )?;
-    let synced = tables.catalog.schema.table_named(table);
+    let synced = tables.catalog().schema().table_named(table);
     let columns = select.query_map([table], |row| {
         let (name, kind): (String, String) = (row.get(0)?, row.get(1)?);
         let collation = synced

@@ -18,13 +18,14 @@ use super::{
     authorizer::StatementOrigin,
     counters::Counters,
     departures::{Departure, Departures},
+    key_updates::{self, KeyUpdate},
     new_keys,
 };
 use crate::{
     Error, Result, Value,
     key::Key,
     local::{LocalTables, Touches, WantedRowids, sides},
-    schema::{Column, ColumnId, Table, TableId},
+    schema::{Column, ColumnId, Rowid, Table, TableId},
     state::{self, catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -73,10 +74,10 @@ impl Recording {
         if let PreUpdateCase::Insert(new) = case
             && self.local.has_rowids(table)
         {
-            counters.note_insert(Some(new.get_new_row_id()), new.get_query_depth());
+            counters.note_insert(new.get_new_row_id(), new.get_query_depth());
         }
         let catalog = self.catalog.clone();
-        let Some(table) = catalog.schema.table_named(table) else {
+        let Some(table) = catalog.schema().table_named(table) else {
             return;
         };
         let Some((old, new)) = sides(case) else {
@@ -92,30 +93,38 @@ impl Recording {
                 new.get_new_column_value(at)
             })
         });
-        if let PreUpdateCase::Insert(new) = case {
-            counters.note_synced_insert(table, new.get_new_row_id(), new.get_query_depth());
+        if let PreUpdateCase::Insert(new) = case
+            && table.rowid != Rowid::Without
+        {
+            counters.note_insert(new.get_new_row_id(), new.get_query_depth());
         }
-        match (old, &was, &is) {
-            (_, Some((from, old)), Some((to, new))) if from != to => {
-                let column = (0..old.len())
-                    .find(|&id| old[id] != new[id])
-                    .unwrap_or_default();
+        let old_row = || {
+            old.map(|old| {
+                immutable_columns(table, old.get_old_row_id(), |at| {
+                    old.get_old_column_value(at)
+                })
+            })
+        };
+        match (&was, &is, new) {
+            (Some((from, _)), Some((to, _)), Some(new)) if from != to => {
+                let update = KeyUpdate {
+                    table: table.id,
+                    old: old_row().unwrap_or_default(),
+                    new: immutable_columns(table, new.get_new_row_id(), |at| {
+                        new.get_new_column_value(at)
+                    }),
+                };
+                self.actions.note_key_update(update.clone());
                 self.departures
-                    .push(from.clone(), Departure::Rekeyed(column));
+                    .push(from.clone(), Departure::Rekeyed(update));
             }
-            (Some(old), Some((key, _)), None) => {
+            (Some((key, _)), None, _) => {
                 if self.touched.contains_key(key) {
                     self.departures.push(key.clone(), Departure::Deleted);
                 }
-                let read = |(id, column): (ColumnId, &Column)| match table.place_of(id) {
-                    _ if !column.immutable => Value::Null,
-                    Some(place) => (old.get_old_column_value(place as i32).ok())
-                        .and_then(Value::from_sql)
-                        .unwrap_or_default(),
-                    None => Value::Integer(old.get_old_row_id()),
-                };
-                let row = || table.columns.iter().enumerate().map(read).collect();
-                self.actions.note_delete((&catalog.schema, table), key, row);
+                let row = || old_row().unwrap_or_default();
+                self.actions
+                    .note_delete((catalog.schema(), table), key, row);
             }
             _ => {}
         }
@@ -147,6 +156,22 @@ impl Recording {
         }
         Some((Key::primary(table, &row), row))
     }
+}
+
+/// A row that the hook reports, with NULL in its other columns.
+fn immutable_columns<'v>(
+    table: &Table,
+    rowid: i64,
+    read: impl Fn(i32) -> rusqlite::Result<ValueRef<'v>>,
+) -> Row {
+    let value = |(id, column): (ColumnId, &Column)| match table.place_of(id) {
+        _ if !column.immutable => Value::Null,
+        Some(place) => (read(place as i32).ok())
+            .and_then(Value::from_sql)
+            .unwrap_or_default(),
+        None => Value::Integer(rowid),
+    };
+    table.columns.iter().enumerate().map(value).collect()
 }
 
 /// Begins one write, inside a transaction. Its statements go through
@@ -185,7 +210,7 @@ pub(crate) fn captured_circles(catalog: &Catalog, sandbox: &Sandbox) -> BTreeSet
         touched.filter(|(key, _)| !recording.actions.has_changed(key))
     });
     touched
-        .filter_map(|(_, it)| catalog.schema[it.table].audience_of(&it.key)?.circle())
+        .filter_map(|(_, it)| catalog.schema()[it.table].audience_of(&it.key)?.circle())
         .collect()
 }
 
@@ -213,26 +238,30 @@ pub(super) fn take_edits(
 ) -> Result<Captured> {
     let recording = sandbox.state().recording.take();
     let recording = recording
-        .filter(|_| state::in_transaction(tables.connection))
+        .filter(|_| state::in_transaction(tables.connection()))
         .ok_or(Error::RolledBack)?;
-    let schema = &tables.catalog.schema;
+    let schema = &tables.catalog().schema();
     let read = |touched: &Touched| tables.row(&schema[touched.table], &touched.key);
     let after: Result<Vec<_>> = recording.touched.values().map(read).collect();
-    let departed = recording.departures.standing(tables.connection);
-    let local = local_tables.read(tables.connection, recording.local);
+    let departed = recording.departures.standing(tables.connection());
+    let children_left = departed.iter().flatten().try_for_each(|(_, it)| match it {
+        Departure::Rekeyed(update) => update.refuse_children_left(tables),
+        Departure::Deleted => Ok(()),
+    });
+    let local = local_tables.read(tables.connection(), recording.local);
     let mut rowids = WantedRowids::default();
     let mut touched = recording.touched.values();
     let rowids_read = touched.try_for_each(|it| rowids.read(tables, &schema[it.table], &it.key));
-    let taken_back = take_back_capture(tables.connection).and(rowids_read);
+    let taken_back = take_back_capture(tables.connection()).and(rowids_read);
     let (after, mut departed, ()) = (after?, departed?, taken_back?);
-    local?.put_back(tables.connection)?;
+    local?.put_back(tables.connection())?;
     sandbox.state().rowids.add(rowids);
     let ticks = sandbox.state().new_keys.take_unsaved();
-    new_keys::save_last_ticks(tables.connection, ticks)?;
+    new_keys::save_last_ticks(tables.connection(), ticks)?;
     if recording.unreadable_key {
         return Err(Error::InvalidText);
     }
-    let mut edits = Vec::with_capacity(after.len());
+    let (mut edits, mut strict) = (Vec::with_capacity(after.len()), recording.strict);
     for ((key, touched), new) in recording.touched.iter().zip(after) {
         let edit = RowEdit {
             table: touched.table,
@@ -240,15 +269,16 @@ pub(super) fn take_edits(
             new,
         };
         if edit.old != edit.new {
-            check_key_kept(&schema[edit.table], &edit, departed.remove(key))?;
+            strict |= key_updates::check_edit(tables.catalog(), &edit, departed.remove(key))?;
             edits.push(edit);
         }
     }
-    recording.actions.leave_out(tables.catalog, &mut edits)?;
+    children_left?;
+    recording.actions.leave_out(tables.catalog(), &mut edits)?;
     Ok(Captured {
         edits,
         minted: recording.minted,
-        strict: recording.strict,
+        strict,
     })
 }
 
@@ -267,12 +297,12 @@ pub(crate) fn abandon_capture(connection: &Connection, sandbox: &Sandbox) -> Res
 /// Runs the delete actions of the statement that has just ended and notes its departures,
 /// unless SQLite took it back.
 pub(super) fn end_statement(tables: Tables<'_>, sandbox: &Sandbox, stands: bool) -> Result<()> {
-    if stands && is_capturing(tables.connection, sandbox) {
+    if stands && is_capturing(tables.connection(), sandbox) {
         // The statement cannot be taken back by itself any more.
         if let Err(error) = (ActionRunner { tables, sandbox }).run() {
             let _entered = sandbox.enter(StatementOrigin::Library);
-            if state::in_transaction(tables.connection) {
-                state::run(tables.connection, "ROLLBACK")?;
+            if state::in_transaction(tables.connection()) {
+                state::run(tables.connection(), "ROLLBACK")?;
             }
             return Err(error);
         }
@@ -284,12 +314,12 @@ pub(super) fn end_statement(tables: Tables<'_>, sandbox: &Sandbox, stands: bool)
         .recording
         .as_mut()
         .and_then(|it| it.departures.end_statement());
-    let Some(range) = range.filter(|_| stands && state::in_transaction(tables.connection)) else {
+    let Some(range) = range.filter(|_| stands && state::in_transaction(tables.connection())) else {
         return Ok(());
     };
     let _entered = sandbox.enter(StatementOrigin::Library);
     tables
-        .connection
+        .connection()
         .prepare_cached("INSERT INTO circlestore__departures VALUES (?, ?)")?
         .execute(range)?;
     Ok(())
@@ -302,21 +332,4 @@ pub(crate) fn is_capturing(connection: &Connection, sandbox: &Sandbox) -> bool {
 fn take_back_capture(connection: &Connection) -> Result<()> {
     state::run(connection, "ROLLBACK TO circlestore_capture")?;
     state::run(connection, "RELEASE circlestore_capture")
-}
-
-/// A row that this write inserted may still change its key: no other device has seen it.
-fn check_key_kept(table: &Table, edit: &RowEdit, departure: Option<Departure>) -> Result<()> {
-    let changed = match (&edit.old, &edit.new, departure) {
-        (Some(old), Some(new), _) => {
-            (0..old.len()).find(|&id| table.columns[id].immutable && old[id] != new[id])
-        }
-        (Some(_), None, Some(Departure::Rekeyed(column))) => Some(column),
-        _ => None,
-    };
-    changed.map_or(Ok(()), |id| {
-        Err(Error::KeyIsImmutable {
-            table: table.name.clone(),
-            column: table.columns[id].name.clone(),
-        })
-    })
 }

@@ -86,7 +86,7 @@ impl<'a> ConflictResolver<'a> {
 
     /// A write that takes away the conflicts of `write`, in one audience or in all that are shown.
     pub fn draft_dismissal(&self, write: WriteId, audience: Option<Audience>) -> Result<Draft> {
-        let (position, audiences) = find_conflicts(self.tables.connection, write, audience)?;
+        let (position, audiences) = find_conflicts(self.tables.connection(), write, audience)?;
         let mut draft = Draft::default();
         for audience in audiences {
             let mut positions = self.find_repeats(write, position, audience)?;
@@ -101,7 +101,7 @@ impl<'a> ConflictResolver<'a> {
     /// were set aside, with the store rows that they need. If those may be too many, see
     /// [`RestorePlanner::plan_parents`](crate::RestorePlanner::plan_parents).
     pub fn draft_restoration(&self, write: WriteId, audience: Option<Audience>) -> Result<Draft> {
-        let (position, audiences) = find_conflicts(self.tables.connection, write, audience)?;
+        let (position, audiences) = find_conflicts(self.tables.connection(), write, audience)?;
         let (tables, mut kept) = (self.tables, Vec::new());
         for &audience in &audiences {
             kept.extend(tables.kept(audience, position, &ALL)?);
@@ -129,6 +129,7 @@ impl<'a> ConflictResolver<'a> {
             let restored = Restored {
                 position,
                 named: Vec::new(),
+                padding: Vec::new(),
                 repeats: self.find_repeats(write, position, audience)?,
             };
             draft.parts.entry(audience).or_default().terms.purpose =
@@ -150,7 +151,12 @@ impl<'a> ConflictResolver<'a> {
                     .collect();
                 parts
                     .iter()
-                    .map(|(&audience, part)| (audience, naming(tables, audience, part, &chosen)))
+                    .map(|(&audience, part)| {
+                        (
+                            audience,
+                            padded(naming(tables, audience, part, &chosen), parts.len()),
+                        )
+                    })
                     .collect()
             };
         let parts = name_all(&draft.parts, true);
@@ -177,7 +183,7 @@ impl<'a> ConflictResolver<'a> {
         first: Position,
         audience: Audience,
     ) -> Result<Vec<Position>> {
-        let mut select = self.tables.connection.prepare_cached(
+        let mut select = self.tables.connection().prepare_cached(
             "SELECT position FROM circlestore_conflicts \
              WHERE write = ?1 AND audience = ?3 AND position > ?2 \
              AND author = (SELECT author FROM circlestore_conflicts WHERE write = ?1 AND position = ?2) \
@@ -271,14 +277,23 @@ fn naming(
     }
 }
 
+/// The part, with the padding that it needs in a write of so many parts.
+fn padded(mut part: OpenedPart, part_count: usize) -> OpenedPart {
+    let bytes = Restored::padding_for(part.terms.purpose.named_rows(), part_count);
+    if let WritePurpose::Restore(Some(restored)) = &mut part.terms.purpose {
+        restored.padding = vec![0; bytes];
+    }
+    part
+}
+
 /// The change's table, and a row with its key. For an insert that is the whole row.
 pub(super) fn row_of<'a>(
     tables: Tables<'a>,
     audience: Audience,
     change: &RowChange,
 ) -> (&'a Table, Row) {
-    let table = &tables.catalog.schema[change.table()];
-    let mut row = tables.catalog.blank_row(table, audience);
+    let table = &tables.catalog().schema()[change.table()];
+    let mut row = tables.catalog().blank_row(table, audience);
     let (columns, values): (Vec<_>, _) = match change {
         RowChange::Insert { values, .. } => (table.sent_columns(LATEST).collect(), values),
         RowChange::Update { key, .. } | RowChange::Delete { key, .. } => {
@@ -311,7 +326,7 @@ impl<'a> Restoration<'a> {
 
     fn redo(&mut self, conflict: &Kept) -> Result<()> {
         let tables = self.tables;
-        let Some(Redo { change, amounts }) = conflict.redo(tables.catalog, LATEST)? else {
+        let Some(Redo { change, amounts }) = conflict.redo(tables.catalog(), LATEST)? else {
             return Ok(());
         };
         let (table, row) = row_of(tables, conflict.audience, &change);
@@ -388,7 +403,7 @@ impl<'a> Restoration<'a> {
         position: Position,
         audiences: &[Audience],
     ) -> Result<()> {
-        let mut select = self.tables.connection.prepare_cached(
+        let mut select = self.tables.connection().prepare_cached(
             "SELECT parents FROM circlestore_conflicts WHERE audience = ? AND position = ? AND parents NOT NULL",
         )?;
         for audience in audiences {
@@ -411,7 +426,7 @@ impl<'a> Restoration<'a> {
             table: &parent.table,
             columns: &parent.content,
         };
-        if let Some(Redo { change, .. }) = content.redo("insert", self.tables.catalog, LATEST)? {
+        if let Some(Redo { change, .. }) = content.redo("insert", self.tables.catalog(), LATEST)? {
             let (table, row) = row_of(self.tables, Audience::Store, &change);
             self.nameable.remove(&Key::primary(table, &row));
             self.edit_of(table, &row)?.new.get_or_insert(row);
@@ -446,10 +461,10 @@ pub(super) fn null_missing_parents(tables: Tables<'_>, edits: &mut [RowEdit]) ->
         .iter()
         .filter_map(|edit| Some((edit.table, edit.new.as_ref()?)));
     let present: BTreeSet<Key> = rows
-        .flat_map(|(table, row)| tables.catalog.referenced_values(table, row))
+        .flat_map(|(table, row)| tables.catalog().referenced_values(table, row))
         .collect();
     for RowEdit { table, new, .. } in edits {
-        for (id, reference) in tables.catalog.schema[*table].references_with_ids() {
+        for (id, reference) in tables.catalog().schema()[*table].references_with_ids() {
             if let Some(row) = new
                 .as_mut()
                 .filter(|_| reference.on_delete == OnDelete::SetNull && reference.dropped.is_none())

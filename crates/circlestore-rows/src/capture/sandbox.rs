@@ -1,6 +1,9 @@
 //! The state that SQLite's callbacks share with the library.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
 
 use circlestore_protocol::UserId;
 use rusqlite::{
@@ -18,8 +21,10 @@ use super::{
 };
 use crate::{
     Entropy, Error, Result, StatementRefusal,
-    local::{LocalRowids, Touches},
-    state::imposters::IMPOSTER,
+    local::{CommittedText, LocalRowids, Touches, WantedRowids},
+    schema::{Schema, TableId},
+    state::{imposters::IMPOSTER, step_limit::Progress},
+    value::Row,
 };
 
 /// SQLite calls back on the caller's thread, so the lock is never contended, and is never held
@@ -36,15 +41,69 @@ pub(crate) struct SandboxState {
     /// Kept only while there are live queries.
     pub(super) changed: Option<TableSet>,
     /// The rows that search indexes have yet to catch up with.
-    pub(crate) indexed: Touches,
+    pub(super) indexed: Touches,
+    pub(super) committed_text: CommittedText,
     /// The rows that a staging copy will need again. No table is listed unless there is such a copy.
-    pub(crate) edited: Touches,
-    pub(crate) counters: Counters,
-    pub(crate) new_keys: NewKeys,
-    pub(crate) rowids: LocalRowids,
+    pub(super) edited: Touches,
+    pub(super) counters: Counters,
+    pub(super) new_keys: NewKeys,
+    pub(super) rowids: LocalRowids,
+    progress: Progress,
 }
 
 impl SandboxState {
+    /// Follows a change of schema. `last_ticks` are those from which new keys go on rising.
+    pub(crate) fn use_schema(&mut self, schema: &Schema, last_ticks: Vec<(TableId, i64)>) {
+        self.counters.use_schema(schema);
+        self.new_keys.resume(last_ticks);
+        self.rowids = LocalRowids::of(schema);
+    }
+
+    /// Chooses what is noted for search indexes. Returns whether that drops text which was noted.
+    pub(crate) fn watch_for_searches(&mut self, rows: Touches, text: CommittedText) -> bool {
+        self.indexed = rows;
+        !std::mem::replace(&mut self.committed_text, text).is_empty()
+    }
+
+    /// What search indexes have yet to catch up with. It is not noted any more.
+    pub(crate) fn take_unindexed(&mut self) -> (BTreeMap<String, Vec<Row>>, CommittedText) {
+        (self.indexed.take(), self.committed_text.take())
+    }
+
+    /// The same, where it stays noted.
+    pub(crate) fn unindexed(&self) -> (BTreeMap<String, Vec<Row>>, CommittedText) {
+        (self.indexed.clone().take(), self.committed_text.clone())
+    }
+
+    /// Chooses the tables whose rows are noted for a staging copy.
+    pub(crate) fn watch_for_edits(&mut self, rows: Touches) {
+        self.edited = rows;
+    }
+
+    pub(crate) fn take_edited(&mut self) -> BTreeMap<String, Vec<Row>> {
+        self.edited.take()
+    }
+
+    pub(crate) fn take_rowids(&mut self) -> WantedRowids {
+        self.rowids.take()
+    }
+
+    /// Changes which rowids are kept, and returns the earlier choice.
+    pub(crate) fn replace_rowids(&mut self, rowids: LocalRowids) -> LocalRowids {
+        std::mem::replace(&mut self.rowids, rowids)
+    }
+
+    pub(crate) fn forget_rowids(&mut self, table: &str) {
+        self.rowids.forget(table);
+    }
+
+    /// Forgets every row that has been noted.
+    pub(crate) fn forget_touches(&mut self) {
+        self.take_unindexed();
+        self.take_edited();
+        self.take_rowids();
+    }
+
     /// Whether the statement that is running fires the app's triggers.
     pub(super) fn fires_triggers(&self) -> bool {
         self.recording.as_ref().is_some_and(|recording| {
@@ -76,10 +135,12 @@ impl Sandbox {
             recording: None,
             changed: None,
             indexed: Touches::default(),
+            committed_text: CommittedText::default(),
             edited: Touches::default(),
             counters: Counters::new(connection),
             new_keys: NewKeys::default(),
             rowids: LocalRowids::default(),
+            progress: Progress::install(connection)?,
         })));
         let shared = sandbox.clone();
         connection.authorizer(Some(move |context: AuthContext<'_>| {
@@ -95,17 +156,19 @@ impl Sandbox {
     pub(crate) fn watch(&self, connection: &mut Connection, on: bool) -> rusqlite::Result<()> {
         let shared = self.clone();
         let hook = move |_: Action, _: &str, table: &str, case: &PreUpdateCase| {
-            let table = table.strip_prefix(IMPOSTER).unwrap_or(table);
             let mut state = shared.state();
+            // An imposter's name matches no table here, so a load may renumber the rows that it writes.
+            if state.recording.is_none() {
+                state.rowids.note(table, case);
+            }
+            let table = table.strip_prefix(IMPOSTER).unwrap_or(table);
             state
                 .changed
                 .iter_mut()
                 .for_each(|changed| changed.insert(table));
             state.indexed.note(table, case);
+            state.committed_text.note(table, case);
             state.edited.note(table, case);
-            if state.recording.is_none() {
-                state.rowids.note(table, case);
-            }
             if let SandboxState {
                 caller,
                 recording: Some(recording),
@@ -121,6 +184,10 @@ impl Sandbox {
         // Whatever happened while there was no hook went unnoted.
         self.state().changed = None;
         connection.preupdate_hook(on.then_some(hook))
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        self.state().progress.clone()
     }
 
     pub(crate) fn stop_recording(&self) {

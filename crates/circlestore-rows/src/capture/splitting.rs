@@ -27,7 +27,7 @@ pub(crate) fn finish_first_capture(
     let writes = if fits_in_one_write(&edits) {
         vec![edits]
     } else {
-        split(tables.catalog, edits)
+        split(tables.catalog(), edits)
     };
     Ok(writes
         .into_iter()
@@ -92,7 +92,7 @@ pub(super) fn in_order(catalog: &Catalog, edits: Vec<RowEdit>) -> Vec<Vec<RowEdi
     let mut parents = vec![Vec::new(); edits.len()];
     for (index, table, row) in rows() {
         parents[index].extend(
-            parent_keys(&catalog.schema[table], row, LATEST)
+            parent_keys(&catalog.schema()[table], row, LATEST)
                 .filter_map(|key| owners.get(&key).copied()),
         );
     }

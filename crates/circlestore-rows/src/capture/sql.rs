@@ -16,6 +16,7 @@ use crate::{
     schema::{DROPPED_PREFIX, HIDDEN_KEY},
     state::{
         self,
+        step_limit::StepLimit,
         tables::{Tables, read_row},
     },
 };
@@ -25,10 +26,13 @@ use crate::{
 const SEMICOLONS_IN_A_CACHED_TEXT: usize = 8;
 /// How much of what follows a mistake its message quotes.
 const QUOTED_BYTES: usize = 200;
-/// A short query may run this many rounds of SQLite's instructions, which take well under a
+/// A short query may run this many rounds of 1,000 of SQLite's instructions, which take well under a
 /// millisecond together. The first round is cut short by what the statement ran on earlier calls.
 pub(crate) const SHORT_QUERY_ROUNDS: u32 = 10;
-pub(crate) const INSTRUCTIONS_IN_A_ROUND: i32 = 1000;
+
+/// A statement that may run a trigger or a view stops after so many instructions, which take about ten
+/// seconds. An admin wrote those, and they must not hold the database for ever.
+const INSTRUCTIONS_WITH_SCHEMAS_CODE: u64 = 500_000_000;
 
 /// What some SQL returned.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -98,13 +102,13 @@ pub(crate) fn query(
     params: &[Value],
 ) -> Result<ResultSet> {
     let may_be_several = sql.trim_end().trim_end_matches(';').contains(';');
-    if state::in_transaction(tables.connection) || !may_be_several {
+    if state::in_transaction(tables.connection()) || !may_be_several {
         return run_app_sql(tables, sandbox, StatementOrigin::AppQuery, sql, params);
     }
-    state::run(tables.connection, "BEGIN")?;
+    state::run(tables.connection(), "BEGIN")?;
     let result = run_app_sql(tables, sandbox, StatementOrigin::AppQuery, sql, params);
-    if state::in_transaction(tables.connection) {
-        state::run(tables.connection, "ROLLBACK")?;
+    if state::in_transaction(tables.connection()) {
+        state::run(tables.connection(), "ROLLBACK")?;
     }
     result
 }
@@ -133,10 +137,10 @@ pub(crate) fn check_query(
     sql: &str,
     params: &[Value],
 ) -> Result<()> {
-    if tables.catalog.installing {
+    if tables.catalog().installing() {
         return Ok(());
     }
-    reads::tables_read_by(tables.connection, sandbox, sql)?;
+    reads::tables_read_by(tables.connection(), sandbox, sql)?;
     each_statement(
         tables,
         sandbox,
@@ -156,7 +160,7 @@ pub(crate) fn run_app_sql(
     sql: &str,
     params: &[Value],
 ) -> Result<ResultSet> {
-    if !tables.catalog.installing {
+    if !tables.catalog().installing() {
         return run_statements(tables, sandbox, caller, sql, params);
     }
     // An app still shows its outbox, and who its user is, while the rows are on their way.
@@ -182,6 +186,7 @@ fn run_statements(
     let wrong_parameters = || Error::WrongParameters {
         given: params.len(),
     };
+    let may_read_a_view = tables.catalog().schema().may_name_a_view(sql);
     let (mut result, mut unused) = (ResultSet::default(), params);
     each_statement(tables, sandbox, caller, sql, |statement, alone| {
         let own = unused.split_off(..statement.parameter_count());
@@ -189,13 +194,24 @@ fn run_statements(
             .filter(|_| !alone || unused.is_empty())
             .ok_or_else(wrong_parameters)?;
         let writes = !statement.readonly();
-        let stepping = statement.query_and_then(params_from_iter(own), read_row)?;
+        let is_limited = may_read_a_view || writes && tables.catalog().schema().has_triggers();
+        let limit =
+            is_limited.then(|| StepLimit::of(INSTRUCTIONS_WITH_SCHEMAS_CODE, &sandbox.progress()));
+        let limited = |work: &mut dyn FnMut() -> Result<Vec<Vec<Value>>>| match &limit {
+            Some(limit) => limit.run(work),
+            None => work(),
+        };
+        let mut stepping = statement.query_and_then(params_from_iter(own), read_row)?;
         let (rows, Counted { changes, inserted }) =
-            counters::counting(tables.connection, sandbox, writes, || {
-                stepping.collect::<Result<_>>()
+            counters::counting(tables.connection(), sandbox, writes, || {
+                limited(&mut || stepping.by_ref().collect())
             })?;
+        drop(stepping);
         // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
-        recorder::end_statement(tables, sandbox, rows.is_ok() || changes > 0)?;
+        let has_changed = rows.is_ok() || changes > 0;
+        limited(&mut || {
+            recorder::end_statement(tables, sandbox, has_changed).map(|()| Vec::new())
+        })?;
         let rows = rows?;
         if statement.column_count() > 0 {
             result.columns = statement.column_names().map(str::to_owned).collect();
@@ -203,7 +219,7 @@ fn run_statements(
             result.omit_hidden_columns();
         }
         result.changes += changes;
-        result.last_insert_rowid = inserted.unwrap_or(result.last_insert_rowid);
+        result.last_insert_rowid = inserted.or(result.last_insert_rowid);
         Ok(())
     })?;
     if unused.is_empty() {
@@ -222,13 +238,13 @@ fn each_statement(
     mut visit: impl FnMut(&mut Statement<'_>, bool) -> Result<()>,
 ) -> Result<()> {
     screen(sql)?;
-    if let Some(column) = tables.catalog.schema.changed_in_natural_joins(sql) {
+    if let Some(column) = tables.catalog().schema().changed_in_natural_joins(sql) {
         return Err(StatementRefusal::ChangedJoin(column).into());
     }
-    if let Some(table) = tables.catalog.schema.rearranged_table_in(sql) {
+    if let Some(table) = tables.catalog().schema().rearranged_table_in(sql) {
         return Err(StatementRefusal::RearrangedTable(table).into());
     }
-    if let Some(name) = tables.catalog.schema.captured_name(sql) {
+    if let Some(name) = tables.catalog().captured_name(sql, tables.connection())? {
         return Err(StatementRefusal::CapturedName(name).into());
     }
     let _entered = sandbox.enter(caller);
@@ -244,7 +260,7 @@ fn each_statement(
     let cached = sql.matches(';').nth(SEMICOLONS_IN_A_CACHED_TEXT).is_none();
     let cached = cached.then(|| {
         tables
-            .connection
+            .connection()
             .prepare_cached(&[caller.comment(), sql].concat())
     });
     let result = match cached {
@@ -254,7 +270,7 @@ fn each_statement(
             // Unless the text ends in a NUL, SQLite copies all the rest of it for each
             // statement.
             let terminated = format!("{sql}\0");
-            let mut batch = Batch::new(tables.connection, &terminated).iterator();
+            let mut batch = Batch::new(tables.connection(), &terminated).iterator();
             batch.try_for_each(|statement| visit(&mut statement.map_err(quote_less)?, false))
         }
     };

@@ -1,4 +1,5 @@
-//! Undoing a delete, from what this device [noted](crate::state::deletions) when it folded it.
+//! Undoing a delete, from what this device [noted](crate::state::deletions) when it folded it
+//! or loaded a checkpoint.
 //!
 //! Other readers may lack that record, so an undo is made of ordinary inserts and updates, in as many
 //! writes as they need. It brings back only what is still missing, and only what its author may write.
@@ -86,11 +87,10 @@ impl<'a> UndoPlanner<'a> {
     ) -> Result<Undeleting> {
         let unknown = Error::NothingToUndo {
             write,
-            why: "this device has no record of rows that it deleted; sync, or use a device that read the write as it came, \
-                  in the last week, such as a keeper",
+            why: "this device has no record of rows that it deleted; sync first, and check that it is no older than the store's retention",
         };
         let (position, mut audiences) =
-            deletions::find_deletions(self.tables.connection, self.entropy, write)?
+            deletions::find_deletions(self.tables.connection(), self.entropy, write)?
                 .ok_or(unknown)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
         Ok(Undeleting {
@@ -109,8 +109,8 @@ impl<'a> UndoPlanner<'a> {
         undo: &Undeleting,
         audience: Audience,
     ) -> Result<Vec<RestoreStep>> {
-        let (catalog, mut rows) = (self.tables.catalog, self.missing(undo, audience)?.rows);
-        rows.retain(|edit| undo.may_make(&catalog.schema[edit.table], edit));
+        let (catalog, mut rows) = (self.tables.catalog(), self.missing(undo, audience)?.rows);
+        rows.retain(|edit| undo.may_make(&catalog.schema()[edit.table], edit));
         let (mut inserts, mut coming) = (Vec::new(), BTreeSet::new());
         for group in in_order(catalog, rows) {
             let rows = || {
@@ -161,7 +161,7 @@ impl<'a> UndoPlanner<'a> {
     ) -> Result<Vec<RestoreStep>> {
         let mut updates = Vec::new();
         for edit in self.missing(undo, audience)?.references {
-            if undo.may_make(&self.tables.catalog.schema[edit.table], &edit)
+            if undo.may_make(&self.tables.catalog().schema()[edit.table], &edit)
                 && self.has_parents(&edit, |_| false)?
             {
                 updates.push((bytes_of(&edit) + READ_BYTES, vec![edit]));
@@ -180,7 +180,7 @@ impl<'a> UndoPlanner<'a> {
 
     /// How many rows the delete has set aside in the audience, and how many conflicts it has left.
     fn count_conflicts(&self, undo: &Undeleting, audience: Audience) -> Result<(usize, usize)> {
-        let mut select = self.tables.connection.prepare_cached(
+        let mut select = self.tables.connection().prepare_cached(
             "SELECT count(*) FILTER (WHERE error = 'ParentDeleted'), count(*) FROM circlestore_conflicts \
              WHERE audience = ? AND position = ?",
         )?;
@@ -191,7 +191,7 @@ impl<'a> UndoPlanner<'a> {
 
     fn missing(&self, undo: &Undeleting, audience: Audience) -> Result<Missing> {
         let (tables, mut missing) = (self.tables, Missing::default());
-        for change in deletions::reversals(self.tables, self.entropy, audience, undo.position)? {
+        for change in deletions::reversals(self.tables, audience, undo.position)? {
             let Some(change) = change else {
                 missing.unconvertible += 1;
                 continue;
@@ -235,7 +235,7 @@ impl<'a> UndoPlanner<'a> {
     /// Whether each parent that the edit needs is there, or `is_coming`. An inserted row can do without
     /// one that it references with SET NULL.
     fn has_parents(&self, edit: &RowEdit, is_coming: impl Fn(&Key) -> bool) -> Result<bool> {
-        for (id, reference) in self.tables.catalog.schema[edit.table].references_with_ids() {
+        for (id, reference) in self.tables.catalog().schema()[edit.table].references_with_ids() {
             let is_needed = reference.holds_at(LATEST)
                 && edit.changes_any(&reference.columns)
                 && (edit.old.is_some() || reference.on_delete != OnDelete::SetNull);

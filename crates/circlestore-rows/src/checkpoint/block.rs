@@ -4,14 +4,19 @@
 //! A block is a [`Header`], a byte for each record that says whether it is deleted, and two streams
 //! for each column. The first has each value's tag, with its length or its number. The second has
 //! its bytes. An integer is stored as the difference from the one above it, and a UUID without the
-//! bytes that it shares with the one above it.
+//! bytes that it shares with the one above it. From format 6, so is a time's text as the difference
+//! of its digits from those of the time above it.
 
 use std::ops::Range;
 
+use circlestore_protocol::StoreFormat;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::section::{Section, SectionRecord};
+use super::{
+    section::{Section, SectionRecord},
+    times,
+};
 use crate::{Value, value::pack};
 
 /// More than any table has.
@@ -33,6 +38,7 @@ enum Tag {
     Text { length: usize },
     Blob { length: usize },
     Uuid { shared: u8 },
+    Time { layout: u8, difference: i64 },
 }
 
 /// The values that the next one in a column is stored against.
@@ -40,9 +46,11 @@ enum Tag {
 struct Above {
     integer: i64,
     uuid: [u8; 16],
+    time: i64,
 }
 
 pub(super) struct BlockWriter {
+    format: StoreFormat,
     section: Section,
     deleted: Vec<u8>,
     columns: Vec<ColumnWriter>,
@@ -56,8 +64,9 @@ struct ColumnWriter {
 }
 
 impl BlockWriter {
-    pub(super) fn new(section: Section) -> Self {
+    pub(super) fn new(section: Section, format: StoreFormat) -> Self {
         Self {
+            format,
             section,
             deleted: Vec::new(),
             columns: Vec::new(),
@@ -71,7 +80,12 @@ impl BlockWriter {
             if index == self.columns.len() {
                 self.columns.push(ColumnWriter::default());
             }
-            self.columns[index].push(value);
+            let column = &mut self.columns[index];
+            let text = value.as_text().filter(|_| self.format >= StoreFormat::SIX);
+            match text.and_then(times::digits_of) {
+                Some((layout, digits)) => column.push_time(layout, digits),
+                None => column.push(value),
+            }
         }
     }
 
@@ -113,6 +127,12 @@ impl BlockWriter {
 }
 
 impl ColumnWriter {
+    fn push_time(&mut self, layout: u8, digits: i64) {
+        let difference = digits - std::mem::replace(&mut self.above.time, digits);
+        let tag = Tag::Time { layout, difference };
+        self.tags = pack(std::mem::take(&mut self.tags), &tag);
+    }
+
     fn push(&mut self, value: &Value) {
         let (tag, bytes): (Tag, &[u8]) = match (value, value.as_uuid()) {
             (_, Some(uuid)) => {
@@ -218,6 +238,10 @@ impl ColumnReader {
             Tag::Integer { difference } => {
                 self.above.integer = self.above.integer.wrapping_add(difference);
                 self.above.integer.into()
+            }
+            Tag::Time { layout, difference } => {
+                self.above.time = self.above.time.checked_add(difference)?;
+                times::text_of(layout, self.above.time)?.into()
             }
             Tag::Real => f64::from_le_bytes(bytes(8)?.try_into().ok()?).into(),
             Tag::Text { length } => str::from_utf8(bytes(length)?).ok()?.into(),

@@ -1,6 +1,6 @@
 //! Compressing blocks into chunks.
 //!
-//! A chunk is one byte and a zstd frame. A frame that is too long for one chunk, because of one
+//! A chunk is one byte and a zstd frame, or several if it is [padded](super::padding). A frame that is too long for one chunk, because of one
 //! huge row, is cut into several, and that byte says whether the next chunk goes on with it.
 
 use crate::{Error, Result};
@@ -12,20 +12,28 @@ const LEVEL: i32 = 3;
 const LAST: u8 = 0;
 const CONTINUED: u8 = 1;
 
-pub(super) fn compress(blocks: &[u8]) -> Result<Vec<Vec<u8>>> {
+pub(super) fn frame_of(blocks: &[u8]) -> Result<Vec<u8>> {
     let frame = zstd::bulk::compress(blocks, LEVEL)
         .ok()
         .filter(|_| blocks.len() <= MAX_PLAIN_BYTES);
-    let frame = frame.ok_or(Error::BadCheckpoint("a row is too large"))?;
+    frame.ok_or(Error::BadCheckpoint("a row is too large"))
+}
+
+pub(super) fn compress(blocks: &[u8]) -> Result<Vec<Vec<u8>>> {
+    Ok(cut(&frame_of(blocks)?, MAX_CHUNK_BYTES))
+}
+
+/// Chunks that each have so many bytes of the frame, or the rest of it.
+pub(super) fn cut(frame: &[u8], bytes: usize) -> Vec<Vec<u8>> {
     let mut chunks: Vec<_> = frame
-        .chunks(MAX_CHUNK_BYTES)
+        .chunks(bytes)
         .map(|piece| [&[CONTINUED], piece].concat())
         .collect();
     chunks
         .last_mut()
         .into_iter()
         .for_each(|last| last[0] = LAST);
-    Ok(chunks)
+    chunks
 }
 
 /// A frame from a peer, put together from its chunks.
@@ -37,7 +45,8 @@ impl Frame {
     pub(super) fn push(&mut self, chunk: &[u8]) -> Result<bool> {
         let (&mark, piece) = chunk.split_first().unwrap_or((&LAST, &[]));
         if mark > CONTINUED
-            || self.0.len() + piece.len() > zstd::zstd_safe::compress_bound(MAX_PLAIN_BYTES)
+            || self.0.len() + piece.len()
+                > zstd::zstd_safe::compress_bound(MAX_PLAIN_BYTES) + MAX_CHUNK_BYTES
         {
             return Err(Error::BadCheckpoint("a chunk is not part of a frame"));
         }
@@ -54,10 +63,7 @@ impl Frame {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
-        let stated = zstd::zstd_safe::get_frame_content_size(&self.0)
-            .ok()
-            .flatten();
-        let size = stated.and_then(|size| usize::try_from(size).ok());
+        let size = stated_size(&self.0);
         let size = size.filter(|&size| size <= MAX_PLAIN_BYTES.min(room));
         let size = size.ok_or(Error::BadCheckpoint(
             "a chunk does not state a size within the limit",
@@ -65,4 +71,16 @@ impl Frame {
         zstd::bulk::decompress(&self.0, size)
             .map_err(|_| Error::BadCheckpoint("a chunk does not unpack"))
     }
+}
+
+/// What these frames say that they unpack to together. A frame of padding says 0.
+fn stated_size(mut frames: &[u8]) -> Option<usize> {
+    let mut total = 0_usize;
+    while !frames.is_empty() {
+        let stated = zstd::zstd_safe::get_frame_content_size(frames).ok()??;
+        total = total.checked_add(stated.try_into().ok()?)?;
+        let length = zstd::zstd_safe::find_frame_compressed_size(frames).ok()?;
+        frames = frames.get(length..).filter(|_| length > 0)?;
+    }
+    Some(total)
 }

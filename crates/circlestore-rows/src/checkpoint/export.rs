@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, StoreFormat};
 
-use super::{block::BlockWriter, chunk, section::Section, versions};
+use super::{
+    block::BlockWriter, compressors::Compressors, padding::PaddedRun, section::Section, versions,
+};
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
@@ -50,9 +52,13 @@ struct RunWriter {
     section: Option<Section>,
     /// The key of the section's last record.
     last: Option<Vec<Value>>,
+    compressors: Compressors,
     last_version: Option<Versioned>,
     rows: u64,
     slice_records: usize,
+    /// Set once a migration has rewritten a circle table, if the audience is a circle.
+    padded: Option<PaddedRun>,
+    format: StoreFormat,
 }
 
 /// The block being written, and the room that its slice had left when it began.
@@ -90,20 +96,39 @@ impl Export {
         self
     }
 
+    /// Compresses on this many other threads. A browser has none.
+    pub fn with_threads(mut self, threads: usize) -> Self {
+        self.run.compressors = Compressors::new(threads);
+        self
+    }
+
+    /// Writes it for a store of this format, and not of the first.
+    pub fn in_format(mut self, format: StoreFormat) -> Self {
+        self.run.format = format;
+        self
+    }
+
     /// How many of the app's rows the first run has so far, deleted ones included.
     pub fn rows(&self) -> u64 {
         self.run.rows
     }
 
     /// The next chunk of the export's first run, or `None` when that is complete. The chunk is
-    /// empty, and can be left out, after a slice that only sorted keys. Tentative writes must be
+    /// empty, and can be left out, after a slice that only sorted keys or did not fill a padded chunk.
+    /// Tentative writes must be
     /// undone.
     pub fn next_slice(&mut self, rows: &Rows) -> Result<Option<Vec<u8>>> {
         if self.chunks.is_empty() && self.run.section.is_some() {
-            self.chunks = self.run.slice(rows)?.into();
+            self.chunks = self.run.slice(rows)?;
             if self.chunks.is_empty() && self.run.section.is_some() {
                 return Ok(Some(Vec::new()));
             }
+        }
+        if self.chunks.is_empty() {
+            self.chunks = self.run.compressors.pop()?.into();
+        }
+        if self.chunks.is_empty() {
+            self.chunks = self.run.padding();
         }
         Ok(self.chunks.pop_front())
     }
@@ -120,6 +145,9 @@ impl Export {
         while patch.section.is_some() {
             chunks.extend(patch.slice(rows)?);
         }
+        chunks.extend(
+            std::iter::from_fn(|| Some(patch.padding()).filter(|it| !it.is_empty())).flatten(),
+        );
         Ok(chunks)
     }
 }
@@ -141,16 +169,40 @@ impl RunWriter {
             changed: BTreeMap::new(),
             section: Some(Section::FullCheckpoint),
             last: None,
+            compressors: Compressors::default(),
             last_version: None,
             rows: 0,
             slice_records: SLICE_RECORDS,
+            padded: None,
+            format: StoreFormat::FIRST,
         }
     }
 
-    fn slice(&mut self, rows: &Rows) -> Result<Vec<Vec<u8>>> {
+    /// The next of the chunks that follow its last slice.
+    fn padding(&mut self) -> VecDeque<Vec<u8>> {
+        self.padded
+            .as_mut()
+            .map(PaddedRun::finish)
+            .unwrap_or_default()
+    }
+
+    fn slice(&mut self, rows: &Rows) -> Result<VecDeque<Vec<u8>>> {
         self.check_not_overtaken(rows)?;
+        let is_rewritten = rows
+            .catalog()
+            .schema()
+            .rewrites_of_circles()
+            .next()
+            .is_some();
+        if is_rewritten && self.audience != Audience::Store && self.padded.is_none() {
+            self.padded = Some(PaddedRun::default());
+            // A rewrite that comes in the middle of this run is spanned by the closing one.
+            if self.section == Some(Section::FullCheckpoint) {
+                self.add_rewritten_rows(rows)?;
+            }
+        }
         if !self.collect_changes(rows)? {
-            return Ok(Vec::new());
+            return Ok(VecDeque::new());
         }
         let (mut blocks, mut records) = (Vec::new(), self.slice_records);
         while let Some(section) = self
@@ -158,7 +210,7 @@ impl RunWriter {
             .filter(|_| blocks.len() < SLICE_BYTES && records > 0)
         {
             let mut room = Room {
-                block: BlockWriter::new(section),
+                block: BlockWriter::new(section, self.format),
                 bytes: SLICE_BYTES - blocks.len(),
                 records,
             };
@@ -166,7 +218,7 @@ impl RunWriter {
             if !room.is_full() || section == Section::FullCheckpoint {
                 self.last = None;
                 let exists = |next: &Section| match next {
-                    Section::Table(id) => rows.catalog().schema.table(*id).is_some(),
+                    Section::Table(id) => rows.catalog().schema().table(*id).is_some(),
                     _ => true,
                 };
                 self.section = Some(section.next()).filter(exists);
@@ -174,11 +226,27 @@ impl RunWriter {
             records -= room.block.records();
             room.block.finish(&mut blocks);
         }
-        if blocks.is_empty() {
-            Ok(Vec::new())
-        } else {
-            chunk::compress(&blocks)
+        match &mut self.padded {
+            _ if blocks.is_empty() => Ok(VecDeque::new()),
+            Some(padded) => padded.push(&blocks),
+            None => Ok(self.compressors.push(blocks)?.into()),
         }
+    }
+
+    /// A delta checkpoint that spans a rewrite has all the table's rows, so that its size does not
+    /// tell how many of them the migration has changed.
+    fn add_rewritten_rows(&mut self, rows: &Rows) -> Result<()> {
+        let (schema, from) = (&rows.catalog().schema(), self.from.unwrap_or(LATEST));
+        let spanned = schema.rewrites_of_circles().filter(|it| it.position > from);
+        for id in spanned.map(|it| it.table).collect::<BTreeSet<_>>() {
+            let (table, keys) = (&schema[id], self.changed.entry(id).or_default());
+            rows.tables()
+                .scan_in_order(table, self.audience, None, |row| {
+                    keys.insert(SortKey::new(table.sort_columns(), row));
+                    Ok(true)
+                })?;
+        }
+        Ok(())
     }
 
     fn check_not_overtaken(&self, rows: &Rows) -> Result<()> {
@@ -224,6 +292,10 @@ impl RunWriter {
             Section::ReferenceHistory => {
                 self.write_history(rows, REFERENCE_HISTORY, self.horizon, room)
             }
+            Section::Deletions => {
+                let table = crate::state::deletions::table_for(self.audience);
+                self.write_history(rows, &DELETIONS.replace("{}", table), from, room)
+            }
             Section::Versions => match self.from {
                 None => versions::write_all(rows, self.audience, &mut self.last_version, room),
                 Some(_) => versions::write_changed(
@@ -235,7 +307,7 @@ impl RunWriter {
                 ),
             },
             Section::Table(id) => {
-                let table = &rows.catalog().schema[id];
+                let table = &rows.catalog().schema()[id];
                 match self.from {
                     _ if !table.can_hold(self.audience) => {}
                     None => self.write_all_rows(rows, table, room)?,
@@ -284,7 +356,7 @@ impl RunWriter {
             Some([Value::Integer(position), ..]) => Some(Position(position.cast_unsigned())),
             _ => self.from,
         };
-        for (position, definitions) in rows.catalog().schema.history() {
+        for (position, definitions) in rows.catalog().schema().history() {
             if Some(*position) > written && *position <= self.through && !room.is_full() {
                 let original = rows.originals().original(*position)?;
                 room.block.push(
@@ -395,13 +467,15 @@ fn push_row(block: &mut BlockWriter, table: &Table, deleted: bool, row: &Row) {
 const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content, parents, parts \
     FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, ordinal";
+const DELETIONS: &str = "SELECT position, ordinal, write, author, noted_at, table_name, change, content \
+    FROM {} WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";
 const RESOLVED: &str = "SELECT position, resolved \
     FROM circlestore__resolved WHERE audience = ?1 AND (position, resolved) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, resolved";
 const LOST: &str = "SELECT position, 0, length, device, write, loss \
     FROM circlestore__lost WHERE audience = ?1 AND position > ?2 AND position <= ?4 ORDER BY position";
 /// The sequence number is near the number, so their difference compresses well.
-const NUMBERS: &str = "SELECT author, 0, number, number - write_sequence, writes \
+const NUMBERS: &str = "SELECT author, 0, number, number - write_sequence, writes, writes_hash, made \
     FROM circlestore__numbers WHERE audience = ?1 AND author > ?2 AND position > ?4 ORDER BY author";
 const REFERENCE_HISTORY: &str = "SELECT position, ordinal, body \
     FROM circlestore__reference_history WHERE (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";

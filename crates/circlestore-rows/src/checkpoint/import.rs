@@ -188,7 +188,7 @@ impl Import {
         self.rows += 1;
         if so_far == self.defers_indexes_after {
             let catalog = rows.catalog().clone();
-            let table = &self.load.catalog_in(&catalog).schema[id];
+            let table = &self.load.catalog_in(&catalog).schema()[id];
             let has_all_rows = self.load.is_whole_store() && table.audience.is_none();
             self.load.indexes.defer(rows, table, has_all_rows)?;
         }
@@ -202,7 +202,7 @@ impl Import {
         };
         let table = rows
             .catalog()
-            .schema
+            .schema()
             .table(id)
             .filter(|table| table.can_hold(self.load.audience));
         table.map(table_key).ok_or(Error::BadCheckpoint(

@@ -4,11 +4,12 @@
 //! index. Made row by row, each such edit reads a page and writes it again, and that is most of the
 //! cost of a large load. So the rows go into the table alone, through an [imposter](crate::state::imposters),
 //! and the [edits of its indexes](crate::state::index_edits) are sorted and made afterwards. Each page of
-//! an index is then visited once.
+//! an index is then visited once. Where a table has a rowid beside its key, the index of that key is
+//! written along with the table, since the rows come in its order.
 //!
 //! That needs an index's entries to be made of a row's stored values. A table with any other kind of
 //! index, or with a search index, keeps its indexes up row by row, unless all its rows are being
-//! loaded. Then they are dropped, and created again.
+//! loaded. Then that index and the later ones are dropped, and created again. With a search index, all are.
 
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
@@ -16,13 +17,13 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
-    schema::{Collation, KeyColumn, Table, TableId, quote},
+    schema::{Collation, ColumnId, Rowid, Table, TableId, quote, without_primary_key},
     state::{
         edit::{RowEdit, refusal},
-        imposters::IMPOSTER,
+        imposters::{IMPOSTER, KeyIndex},
         index_edits::{IndexEdit, SortedEdits, UnsortedEdits},
         statements::Statements,
-        tables::Tables,
+        tables::{Tables, primary_key},
     },
     value::Row,
 };
@@ -45,6 +46,7 @@ struct BareTable {
     name: String,
     /// What follows its name in its CREATE TABLE.
     definition: String,
+    key: Option<KeyIndex>,
     /// Its indexes are the last ones, from this one on.
     first_index: usize,
     #[serde(skip)]
@@ -63,7 +65,9 @@ struct Index {
 
 #[derive(Serialize, Deserialize)]
 struct Term {
-    key: KeyColumn,
+    /// `None` for a rowid that is not the key.
+    column: Option<ColumnId>,
+    collation: Collation,
     is_descending: bool,
 }
 
@@ -91,19 +95,32 @@ impl DeferredIndexes {
         let definition = create.strip_prefix(&format!("CREATE TABLE {}", quote(&table.name)));
         // Each commit queries a searched table, and SQLite may answer from any of its indexes.
         let definition = definition.filter(|_| !rows.searches().reads(table.id));
-        match definition.zip(plain_indexes(rows.connection(), table)?) {
+        let mut plain = definition.zip(plain_indexes(rows.connection(), table)?);
+        // `CREATE INDEX` packs its pages full, so as few as possible are dropped.
+        while plain.is_none()
+            && has_all_rows
+            && let Some(create) = rows.drop_last_index(table)?
+        {
+            self.dropped.push(create);
+            plain = definition.zip(plain_indexes(rows.connection(), table)?);
+        }
+        match plain {
             Some((_, indexes)) if indexes.is_empty() => {}
             Some((definition, indexes)) => {
+                let key = key_index(rows.connection(), table)?;
                 self.table = Some(BareTable {
                     id: table.id,
                     name: table.name.clone(),
-                    definition: definition.into(),
+                    definition: match key {
+                        Some(_) => without_primary_key(definition),
+                        None => definition.into(),
+                    },
+                    key,
                     first_index: self.indexes.len(),
                     statements: None,
                 });
                 self.indexes.extend(indexes);
             }
-            None if has_all_rows => self.dropped.extend(drop_indexes(rows, table)?),
             None => {}
         }
         self.prepare(rows)
@@ -113,8 +130,26 @@ impl DeferredIndexes {
     /// connection.
     pub(crate) fn prepare(&self, rows: &mut Rows) -> Result<()> {
         self.table.as_ref().map_or(Ok(()), |table| {
-            rows.declare_imposter(&table.imposter(), &table.name, &table.definition)
+            rows.declare_imposter(
+                &table.imposter(),
+                &table.name,
+                &table.definition,
+                table.key.as_ref(),
+            )
         })
+    }
+
+    /// The stored row with the primary key of `like`, found by no index that is out of date.
+    pub(crate) fn row(
+        &mut self,
+        tables: Tables<'_>,
+        table: &Table,
+        like: &Row,
+    ) -> Result<Option<Row>> {
+        match self.table.as_mut().filter(|it| it.id == table.id) {
+            Some(bare) => tables.row_by(bare.statements(tables), table, like),
+            None => tables.row(table, like),
+        }
     }
 
     /// Makes an edit that must keep every rule by itself. If its table's indexes are left for later,
@@ -128,26 +163,32 @@ impl DeferredIndexes {
         let Some(bare) = self.table.as_mut().filter(|it| it.id == edit.table) else {
             return tables.write_one(edit);
         };
-        if bare.statements.is_none() {
-            let statements = tables.catalog.statements(bare.id);
-            bare.statements = Some(statements.writing_to(&quote(&bare.imposter())));
-        }
-        (bare.statements.iter()).try_for_each(|it| tables.write_one_by(it, edit))?;
-        for (number, index) in (0..).zip(&self.indexes).skip(bare.first_index) {
-            let columns = || index.terms.iter().map(|term| term.key.column);
-            if let (Some(old), Some(new)) = (&edit.old, &edit.new)
-                && columns().all(|id| old[id] == new[id])
-            {
-                continue;
+        let (table, first_index) = (&tables.catalog().schema()[bare.id], bare.first_index);
+        let statements = bare.statements(tables);
+        let is_edited = |(_, index): &(u32, &Index)| match (&edit.old, &edit.new) {
+            (Some(old), Some(new)) => {
+                (index.terms.iter().flat_map(|it| it.column)).any(|id| old[id] != new[id])
             }
+            _ => true,
+        };
+        let edited = (0..).zip(&self.indexes).skip(first_index).filter(is_edited);
+        let needs_rowid = table.rowid == Rowid::Local && edited.clone().next().is_some();
+        let old_rowid = match edit.old.as_ref().filter(|_| needs_rowid) {
+            Some(old) => tables.rowid(statements, primary_key(table, old))?,
+            None => None,
+        };
+        tables.write_one_by(statements, edit)?;
+        let rowid = old_rowid.unwrap_or_else(|| tables.connection().last_insert_rowid());
+        for (number, index) in edited {
             for (is_insert, row) in [(false, &edit.old), (true, &edit.new)] {
                 let Some(row) = row else { continue };
+                let value = |term: &Term| term.column.map_or(rowid.into(), |id| row[id].clone());
                 let edit = IndexEdit {
                     index: number,
                     is_insert,
-                    entry: columns().map(|id| row[id].clone()).collect(),
+                    entry: index.terms.iter().map(value).collect(),
                 };
-                noted.push(tables.connection, index.key_of(&edit), &edit)?;
+                noted.push(tables.connection(), index.key_of(&edit), &edit)?;
             }
         }
         Ok(())
@@ -173,8 +214,9 @@ impl DeferredIndexes {
     }
 
     fn edit_some(&mut self, rows: &mut Rows, limit: usize) -> Result<bool> {
-        let target = rows.load_target();
-        target.index_edits.flush(target.tables.connection)?;
+        let mut target = rows.load_target();
+        let connection = target.tables().connection();
+        target.index_edits().flush(connection)?;
         let indexes = &self.indexes;
         let key_of = |edit: &IndexEdit| {
             let index = indexes.get(edit.index as usize)?;
@@ -210,6 +252,16 @@ impl BareTable {
     fn imposter(&self) -> String {
         format!("{IMPOSTER}{}", self.name)
     }
+
+    fn statements(&mut self, tables: Tables<'_>) -> &Statements {
+        let through = || {
+            tables
+                .catalog()
+                .statements(self.id)
+                .through(&quote(&format!("{IMPOSTER}{}", self.name)))
+        };
+        self.statements.get_or_insert_with(through)
+    }
 }
 
 impl Index {
@@ -219,7 +271,7 @@ impl Index {
         let mut key = SortKey::from_bytes(Vec::with_capacity(96));
         key.push(&i64::from(edit.index).into(), Collation::Binary);
         for (place, (term, value)) in self.terms.iter().zip(&edit.entry).enumerate() {
-            key.push(value, term.key.collation);
+            key.push(value, term.collation);
             if place + 1 == self.indexed {
                 key.push(&i64::from(edit.is_insert).into(), Collation::Binary);
             }
@@ -241,7 +293,7 @@ impl Index {
         };
         let all = self.terms.len();
         let columns = list(all, ", ", |place, term| {
-            format!("c{place} COLLATE {}", term.key.collation.sql())
+            format!("c{place} COLLATE {}", term.collation.sql())
         });
         let mut declare = |role: &str, key_length: usize| {
             let key = list(key_length, ", ", |place, term| {
@@ -253,7 +305,7 @@ impl Index {
             // No table of an app's has a name that starts so.
             let name = format!("{IMPOSTER}circlestore__{role}_{}", self.name);
             let definition = format!("({columns}, PRIMARY KEY ({key})) WITHOUT ROWID");
-            rows.declare_imposter(&name, &self.name, &definition)
+            rows.declare_imposter(&name, &self.name, &definition, None)
                 .map(|()| quote(&name))
         };
         let (entries, claims) = (declare("entries", all)?, declare("claims", self.indexed)?);
@@ -269,12 +321,26 @@ impl Index {
     }
 }
 
-/// The table's indexes, unless one is partial, is on an expression or a generated column, or holds
-/// a rowid that is not the key. A primary key counts only if it is not the table's own b-tree.
+/// `None` where the table's own b-tree is in the order of its key.
+fn key_index(connection: &Connection, table: &Table) -> Result<Option<KeyIndex>> {
+    if table.rowid != Rowid::Local {
+        return Ok(None);
+    }
+    let select = "
+        SELECT list.name, group_concat(
+            format('\"%w\" COLLATE %s %s', term.name, term.coll, iif(term.desc, 'DESC', 'ASC')) ORDER BY term.seqno)
+        FROM pragma_index_list(?) AS list, pragma_index_xinfo(list.name) AS term
+        WHERE list.origin = 'pk' AND term.key";
+    let (name, terms) = connection.query_one(select, [&table.name], |row| row.try_into())?;
+    Ok(Some(KeyIndex { name, terms }))
+}
+
+/// The table's indexes other than its primary key's, unless one is partial, or is on an expression or
+/// a generated column.
 fn plain_indexes(connection: &Connection, table: &Table) -> Result<Option<Vec<Index>>> {
     let mut list = connection.prepare_cached(
         "SELECT name, \"unique\", partial OR origin <> 'c' FROM pragma_index_list(?)
-         WHERE name IN (SELECT name FROM sqlite_schema)",
+         WHERE origin <> 'pk'",
     )?;
     let mut describe = connection.prepare_cached(
         "SELECT cid, name, coll, desc, key FROM pragma_index_xinfo(?) ORDER BY seqno",
@@ -291,19 +357,24 @@ fn plain_indexes(connection: &Connection, table: &Table) -> Result<Option<Vec<In
                 bool,
                 bool,
             ) = described?;
+            let is_rowid = cid == -1;
             let column = match name {
-                None if cid == -1 => table.rowid_column(),
+                None if is_rowid => table.rowid_column(),
                 name => name.and_then(|name| table.column_named(&name)),
             };
-            let column = column.filter(|id| !is_special && table.columns[*id].is_stored());
+            let is_plain =
+                !is_special && column.map_or(is_rowid, |id| table.columns[id].is_stored());
             let collation = [Collation::Binary, Collation::NoCase, Collation::RTrim]
                 .into_iter()
                 .find(|it| it.sql().eq_ignore_ascii_case(&collation));
-            let Some((column, collation)) = column.zip(collation) else {
+            let Some(collation) = collation.filter(|_| is_plain) else {
                 return Ok(None);
             };
-            let key = KeyColumn { column, collation };
-            terms.push(Term { key, is_descending });
+            terms.push(Term {
+                column,
+                collation,
+                is_descending,
+            });
             indexed += usize::from(is_indexed);
         }
         indexes.push(Index {
@@ -314,22 +385,4 @@ fn plain_indexes(connection: &Connection, table: &Table) -> Result<Option<Vec<In
         });
     }
     Ok(Some(indexes))
-}
-
-/// Returns the statements that create them, last first. They must come back in the order that
-/// they had, since that decides which of two broken rules SQLite reports.
-fn drop_indexes(rows: &mut Rows, table: &Table) -> Result<Vec<String>> {
-    rows.note_schema_change();
-    let connection = rows.connection();
-    let mut select = connection.prepare(
-        "SELECT name, sql FROM sqlite_schema WHERE type = 'index' AND tbl_name = ? AND sql IS NOT NULL \
-         ORDER BY rowid DESC",
-    )?;
-    let indexes = select.query_map([&table.name], |row| row.try_into())?;
-    let indexes: Vec<(String, String)> = indexes.collect::<Result<_, _>>()?;
-    let drop = |(name, create): (String, String)| {
-        connection.execute(&format!("DROP INDEX {}", quote(&name)), [])?;
-        Ok(create)
-    };
-    indexes.into_iter().map(drop).collect()
 }

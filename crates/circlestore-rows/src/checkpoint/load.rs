@@ -64,7 +64,7 @@ impl SectionLoader {
     }
 
     pub(super) fn is_complete(&self, rows: &Rows) -> bool {
-        self.held_through().is_ok() && !rows.catalog().schema.history().is_empty()
+        self.held_through().is_ok() && !rows.catalog().schema().history().is_empty()
     }
 
     pub(super) fn apply(
@@ -150,7 +150,17 @@ impl SectionLoader {
             (Section::ReferenceHistory, [Blob(body)]) if is_store => {
                 self.extend_reference_history(rows, (position, ordinal), body)
             }
-            (Section::Conflicts | Section::Lost, _) if position <= self.held_through()? => Ok(()),
+            (Section::Conflicts | Section::Lost | Section::Deletions, _)
+                if position <= self.held_through()? =>
+            {
+                Ok(())
+            }
+            (Section::Deletions, _) => crate::state::deletions::load_deletion(
+                rows.tables(),
+                self.audience,
+                (position, ordinal),
+                rest,
+            ),
             (Section::Lost, _)
                 if position
                     <= Lost(rows.connection())
@@ -175,29 +185,37 @@ impl SectionLoader {
                 ],
             ) => {
                 values.insert(0, self.audience.to_string().into());
-                let target = rows.load_target();
+                let mut target = rows.load_target();
                 conflicts::insert(
-                    target.tables.connection,
+                    target.tables().connection(),
                     &values,
-                    target.digests.of(self.audience),
+                    target.digest(self.audience),
                 )
             }
-            (Section::Numbers, &[Integer(number), Integer(lag), Integer(writes)]) => {
-                rows.sequences().set_sequence_numbers(
-                    self.audience,
-                    position,
-                    [number, number.wrapping_sub(lag), writes],
-                    self.through,
-                )
-            }
+            (
+                Section::Numbers,
+                &[
+                    Integer(number),
+                    Integer(lag),
+                    Integer(writes),
+                    Integer(hash),
+                    Integer(made),
+                ],
+            ) => rows.sequences().set_sequence_numbers(
+                self.audience,
+                position,
+                [number, number.wrapping_sub(lag), writes, hash],
+                [made; 2],
+                self.through,
+            ),
             (Section::Resolved, []) => {
-                let target = rows.load_target();
-                let tables = target.tables;
+                let mut target = rows.load_target();
+                let tables = target.tables();
                 tables
                     .resolve(
                         self.audience,
                         Position(ordinal.cast_unsigned()),
-                        target.digests.of(self.audience),
+                        target.digest(self.audience),
                     )
                     .map(drop)
             }
@@ -265,13 +283,13 @@ impl SectionLoader {
     }
 
     fn apply_row(&mut self, rows: &mut Rows, id: TableId, record: SectionRecord) -> Result<()> {
-        let target = rows.load_target();
+        let mut target = rows.load_target();
         self.held_through()?;
-        let tables = Tables {
-            connection: target.tables.connection,
-            catalog: self.catalog_in(target.tables.catalog),
-        };
-        let (table, deleted) = (&tables.catalog.schema[id], record.deleted);
+        let tables = Tables::new(
+            target.tables().connection(),
+            self.catalog_in(target.tables().catalog()),
+        );
+        let (table, deleted) = (&tables.catalog().schema()[id], record.deleted);
         if deleted && self.full_checkpoint.is_some() {
             return Ok(());
         }
@@ -279,7 +297,7 @@ impl SectionLoader {
         let old = if self.full_checkpoint.is_some() {
             None
         } else {
-            tables.row(table, &row)?
+            self.indexes.row(tables, table, &row)?
         };
         // SQLite finds the row 1 by the key '1' too. That sorts elsewhere, so a row could come twice.
         let key = |row: &Row| SortKey::new(table.sort_columns(), row);
@@ -294,11 +312,8 @@ impl SectionLoader {
         if edit.old == edit.new {
             return Ok(());
         }
-        target
-            .digests
-            .of(self.audience)
-            .follow(tables.catalog, &edit);
-        match self.indexes.write(tables, target.index_edits, &edit) {
+        target.digest(self.audience).follow(tables.catalog(), &edit);
+        match self.indexes.write(tables, target.index_edits(), &edit) {
             Err(Error::Rule(LossDetail {
                 loss: Loss::UniqueTaken,
                 ..
@@ -310,7 +325,7 @@ impl SectionLoader {
     /// A record from before a column was added leaves it at its default.
     fn row_of(&self, tables: Tables<'_>, table: &Table, record: SectionRecord) -> Result<Row> {
         let (mut row, mut columns) = (
-            tables.catalog.blank_row(table, self.audience),
+            tables.catalog().blank_row(table, self.audience),
             table.sent_columns(LATEST),
         );
         for value in record.values {
@@ -356,10 +371,7 @@ impl SectionLoader {
             };
             let edit =
                 postcard::from_bytes(&edit).map_err(|_| Error::Damaged("record of an import"))?;
-            let tables = Tables {
-                connection: rows.connection(),
-                catalog: self.catalog_in(rows.catalog()),
-            };
+            let tables = Tables::new(rows.connection(), self.catalog_in(rows.catalog()));
             tables.write_one(&edit).map_err(blame)?;
         }
         Ok(false)
@@ -379,7 +391,7 @@ fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> 
         new: None,
     })?;
     let mut insert = tables
-        .connection
+        .connection()
         .prepare_cached("INSERT INTO circlestore__lifted VALUES (?)")?;
     insert.execute([pack(
         Vec::new(),
@@ -396,7 +408,7 @@ fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> 
 /// same.
 fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
     edition::require_known(definitions)?;
-    let history = rows.catalog().schema.history();
+    let history = rows.catalog().schema().history();
     let accepted = match history.last() {
         Some((latest, _)) if position <= *latest => history
             .iter()

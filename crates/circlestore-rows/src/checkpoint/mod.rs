@@ -15,7 +15,9 @@
 //! | --- | --- |
 //! | `section` | the kinds of record, and their order |
 //! | `block` | the bytes of some records, column by column |
+//! | `times` | the texts that a block stores as numbers |
 //! | `chunk` | compression, and the bounds on what a chunk may unpack to |
+//! | `padding` | hiding the size of a circle's checkpoint |
 //! | `export` | reading records from the tables |
 //! | `versions` | the records of rows' versions, written and loaded |
 //! | `merge` | reading several runs as one |
@@ -24,12 +26,15 @@
 
 mod block;
 mod chunk;
+mod compressors;
 mod export;
 mod import;
 mod indexes;
 mod load;
 mod merge;
+mod padding;
 mod section;
+mod times;
 mod versions;
 
 pub use export::Export;

@@ -31,6 +31,8 @@ pub(super) enum Section {
     Numbers,
     /// The body of a page.
     ReferenceHistory,
+    /// The other columns of `circlestore_deletions`.
+    Deletions,
     /// A table, the key of one of its rows, and that row's version.
     Versions,
     /// A row's stored columns without the audience, as many as the table had when the row was read.
@@ -52,7 +54,8 @@ impl Section {
             Self::Resolved => Self::Lost,
             Self::Lost => Self::Numbers,
             Self::Numbers => Self::ReferenceHistory,
-            Self::ReferenceHistory => Self::Versions,
+            Self::ReferenceHistory => Self::Deletions,
+            Self::Deletions => Self::Versions,
             Self::Versions => Self::Table(TableId(0)),
             Self::Table(id) => Self::Table(TableId(id.0 + 1)),
         }

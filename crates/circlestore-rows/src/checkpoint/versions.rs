@@ -40,7 +40,7 @@ pub(super) fn write_changed(
     let after = last.take();
     let tables = changed.range(after.as_ref().map_or(TableId(0), |row| row.table)..);
     for (&table, keys) in
-        tables.filter(|(id, _)| rows.catalog().schema[**id].versioned_since.is_some())
+        tables.filter(|(id, _)| rows.catalog().schema()[**id].versioned_since.is_some())
     {
         let start = after
             .as_ref()
@@ -95,8 +95,7 @@ pub(super) fn apply(rows: &mut Rows, audience: Audience, record: &SectionRecord)
     let old = versions.get(&row)?;
     versions.set(&row, new.as_ref())?;
     rows.load_target()
-        .digests
-        .of(audience)
+        .digest(audience)
         .follow_version(&Revision { row, old, new });
     Ok(())
 }

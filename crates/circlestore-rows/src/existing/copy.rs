@@ -1,7 +1,7 @@
 //! Writing an existing database's rows to a new store's tables, and checking them.
 
 use circlestore_protocol::Audience;
-use rusqlite::{OptionalExtension, params_from_iter};
+use rusqlite::{OptionalExtension, ToSql, params_from_iter};
 
 use super::{
     batch::{CopiedDigest, RowBatch, blame, shown},
@@ -10,34 +10,55 @@ use super::{
 use crate::{
     Error, Loss, Result, Rows, Value,
     fold::check_value,
-    schema::{KeyColumn, ROWID, Reference, ReferenceId, Rowid, Table, TableId, quote},
+    schema::{
+        KeyColumn, ROWID, Reference, ReferenceId, Rowid, Table, TableId, quote, without_primary_key,
+    },
     state::{
         edit::refusal,
+        imposters::IMPOSTER,
         tables::{Tables, read_row, stored_values},
     },
     value::Row,
 };
 
+/// One statement inserts this many rows, or as many as have this many values. SQLite then keeps its
+/// place at the end of the table, and does not search for it again.
+const ROWS_A_STATEMENT: usize = 128;
+const VALUES_A_STATEMENT: usize = 2048;
+/// SQLite sorts an index in runs of its cache's size, each on one thread. Short ones keep all its
+/// threads busy, and fit in the processor's cache.
+const SORTED_RUN_KIB: i64 = 2048;
+
 /// A copy that has begun. After an error, roll back and close the connection.
 pub struct RowCopy {
-    /// Each index's table and statement. Their order decides which of two broken rules SQLite
-    /// reports, so they are created again in the same one.
+    /// Each index's table, and the statement that builds it. Their order decides which of two broken
+    /// rules SQLite reports, so they are created again in the same one.
     indexes: Vec<(TableId, String)>,
 }
 
 impl RowCopy {
     /// Prepares the tables of a schema that this transaction has installed for the rows of `source`.
     pub fn begin(rows: &mut Rows, source: &ExistingDatabase) -> Result<(RowCopy, CopyPlan)> {
-        let (plan, mut indexes) = (source.plan(rows.catalog().clone())?, Vec::new());
-        let select = "SELECT tbl_name, name, sql FROM sqlite_schema WHERE type = 'index' AND sql IS NOT NULL ORDER BY rowid";
-        let listed: Vec<(String, String, String)> = (rows.connection().prepare(select)?)
+        let (catalog, mut indexes) = (rows.catalog().clone(), Vec::new());
+        let plan = source.plan(catalog.clone())?;
+        let select =
+            "SELECT tbl_name, name, sql FROM sqlite_schema WHERE type = 'index' ORDER BY rowid";
+        let listed: Vec<(String, String, Option<String>)> = (rows.connection().prepare(select)?)
             .query_map([], |row| row.try_into())?
             .collect::<Result<_, _>>()?;
         for (table, name, create) in listed {
-            if let Some(table) = rows.catalog().schema.table_named(&table) {
-                let drop = format!("DROP INDEX {}", quote(&name));
-                rows.connection().execute(&drop, [])?;
-                indexes.push((table.id, create));
+            let (table, name) = (catalog.schema().table_named(&table), quote(&name));
+            match (table, create) {
+                (Some(table), Some(create)) => {
+                    rows.connection()
+                        .execute(&format!("DROP INDEX {name}"), [])?;
+                    indexes.push((table.id, create));
+                }
+                // A primary key's index cannot be dropped, so an imposter goes round it.
+                (Some(table), None) if table.rowid == Rowid::Local => {
+                    indexes.push((table.id, format!("REINDEX {name}")))
+                }
+                (Some(_), None) | (None, _) => {}
             }
         }
         rows.set_copying(true)?;
@@ -45,22 +66,43 @@ impl RowCopy {
     }
 
     /// Inserts the rows, and leaves them in the batch as SQLite has stored them.
-    pub fn insert(&self, rows: &Rows, batch: &mut RowBatch) -> Result<()> {
-        let (tables, table) = (rows.tables(), &rows.catalog().schema[batch.table]);
-        let keeps_rowids = table.rowid == Rowid::Local && !batch.rowids.is_empty();
-        let mut insert = (rows.connection()).prepare_cached(&insert_sql(table, keeps_rowids))?;
-        for (index, row) in batch.rows.iter_mut().enumerate() {
-            let rowid = batch.rowids.get(index).copied();
-            let kept = rowid.filter(|_| keeps_rowids).map(Value::Integer);
-            let inserted = insert.execute(params_from_iter(stored_values(table, row).chain(&kept)));
-            match inserted.map_err(|error| refusal(&table.name, error)) {
-                Err(cause @ Error::Rule(_)) => return Err(blame(table, row, rowid, cause)),
-                other => other?,
-            };
+    pub fn insert(&self, rows: &mut Rows, batch: &mut RowBatch) -> Result<()> {
+        let catalog = rows.catalog().clone();
+        let table = &catalog.schema()[batch.table];
+        let target = Destination {
+            name: quote(&rows_target(rows, table)?),
+            tables: rows.tables(),
+            table,
+            keeps_rowids: table.rowid == Rowid::Local && !batch.rowids.is_empty(),
+        };
+        let together = (VALUES_A_STATEMENT / (table.columns.len() + 1)).clamp(1, ROWS_A_STATEMENT);
+        let (many, one) = (target.insert_sql(together), target.insert_sql(1));
+        for (number, group) in batch.rows.chunks_mut(together).enumerate() {
+            let rowids = batch.rowids.get(number * together..).unwrap_or_default();
             // A column that references one of another type has taken that type.
-            if is_converted(tables, table, row)? {
-                let stored = tables.row(table, row)?;
-                *row = stored.ok_or(Error::Damaged("record of its own writes"))?;
+            let mut converted = group
+                .iter()
+                .map(|row| is_converted(target.tables, table, row));
+            let is_plain = !converted.try_fold(false, |any, it| it.map(|it| any || it))?;
+            if is_plain && group.len() == together {
+                match target.insert(&many, group, rowids) {
+                    // SQLite has taken them all back. One at a time, they show which it was.
+                    Err(Error::Rule(_)) => {}
+                    outcome => {
+                        outcome?;
+                        continue;
+                    }
+                }
+            }
+            for (index, row) in group.iter_mut().enumerate() {
+                let rowid = rowids.get(index).copied();
+                match target.insert(&one, std::slice::from_ref(row), rowid.as_slice()) {
+                    Err(cause @ Error::Rule(_)) => return Err(blame(table, row, rowid, cause)),
+                    other => other?,
+                }
+                if !is_plain {
+                    *row = target.last_inserted(row)?;
+                }
             }
         }
         Ok(())
@@ -68,7 +110,11 @@ impl RowCopy {
 
     /// Builds the indexes and checks the references. The rows are then the store's confirmed state.
     pub fn finish(self, rows: &mut Rows, shares: &[CopiedDigest]) -> Result<()> {
-        let (tables, schema) = (rows.tables(), &rows.catalog().schema);
+        rows.forget_imposters();
+        let (tables, schema) = (rows.tables(), &rows.catalog().schema());
+        let cache: i64 =
+            (rows.connection()).pragma_query_value(None, "cache_size", |row| row.get(0))?;
+        (rows.connection()).pragma_update(None, "cache_size", -SORTED_RUN_KIB)?;
         for (table, create) in &self.indexes {
             let table = &schema[*table];
             let created = rows.connection().execute_batch(create);
@@ -82,31 +128,88 @@ impl RowCopy {
                 other => other?,
             }
         }
+        (rows.connection()).pragma_update(None, "cache_size", cache)?;
         for table in &schema.tables {
             for (id, reference) in table.references_with_ids() {
                 check_reference(tables, id, reference)?;
             }
         }
         for share in shares {
-            rows.load_target()
-                .digests
-                .of(Audience::Store)
-                .add(share.sum());
+            rows.load_target().digest(Audience::Store).add(share.sum());
         }
         rows.set_copying(false)
     }
 }
 
-fn insert_sql(table: &Table, with_rowid: bool) -> String {
-    let stored = table.columns.iter().filter(|it| it.is_stored());
-    let names = stored
-        .map(|it| &*it.name)
-        .chain(with_rowid.then_some(ROWID));
-    let names: Vec<_> = names.map(quote).collect();
-    let (marks, names) = (vec!["?"; names.len()].join(", "), names.join(", "));
-    // OR FAIL needs no journal for each statement, and any failure ends the whole copy.
-    let table = quote(&table.name);
-    format!("INSERT OR FAIL INTO {table} ({names}) VALUES ({marks})")
+/// Where a batch goes.
+struct Destination<'a> {
+    tables: Tables<'a>,
+    table: &'a Table,
+    /// Quoted. It is the table's own, or its imposter's.
+    name: String,
+    keeps_rowids: bool,
+}
+
+impl Destination<'_> {
+    fn insert_sql(&self, rows: usize) -> String {
+        let stored = self.table.columns.iter().filter(|it| it.is_stored());
+        let names = stored
+            .map(|it| &*it.name)
+            .chain(self.keeps_rowids.then_some(ROWID));
+        let names: Vec<_> = names.map(quote).collect();
+        let row = format!("({})", vec!["?"; names.len()].join(", "));
+        let (names, rows) = (names.join(", "), vec![row; rows].join(", "));
+        format!("INSERT OR ABORT INTO {} ({names}) VALUES {rows}", self.name)
+    }
+
+    fn insert(&self, sql: &str, rows: &[Row], rowids: &[i64]) -> Result<()> {
+        let values = rows.iter().enumerate().flat_map(|(index, row)| {
+            let rowid = rowids.get(index).filter(|_| self.keeps_rowids);
+            let stored = stored_values(self.table, row).map(|it| it as &dyn ToSql);
+            stored.chain(rowid.map(|it| it as &dyn ToSql))
+        });
+        let inserted =
+            (self.tables.connection().prepare_cached(sql)?).execute(params_from_iter(values));
+        inserted
+            .map(drop)
+            .map_err(|error| refusal(&self.table.name, error))
+    }
+
+    fn last_inserted(&self, like: &Row) -> Result<Row> {
+        let stored = match self.table.rowid {
+            Rowid::Without => self.tables.row(self.table, like)?,
+            Rowid::Key | Rowid::Hidden | Rowid::Local => {
+                let select_all = &self.tables.statements(self.table).select_all;
+                let rowid = self.tables.connection().last_insert_rowid();
+                first_row(
+                    self.tables,
+                    &format!("{select_all} WHERE {ROWID} = ?"),
+                    &[rowid.into()],
+                )?
+            }
+        };
+        stored.ok_or(Error::Damaged("record of its own writes"))
+    }
+}
+
+/// The name under which a table takes its rows. One with a rowid beside its key takes them through an
+/// imposter that has no key, since they do not come in the order of that key's index.
+fn rows_target(rows: &mut Rows, table: &Table) -> Result<String> {
+    let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?1
+                  AND (SELECT count(*) = 1 FROM pragma_index_list(?1))";
+    let create: Option<String> = match table.rowid {
+        Rowid::Local => (rows.connection().prepare_cached(select)?)
+            .query_row([&table.name], |row| row.get(0))
+            .optional()?,
+        Rowid::Key | Rowid::Hidden | Rowid::Without => None,
+    };
+    let start = format!("CREATE TABLE {}", quote(&table.name));
+    let Some(definition) = create.as_ref().and_then(|it| it.strip_prefix(&start)) else {
+        return Ok(table.name.clone());
+    };
+    let name = format!("{IMPOSTER}{}", table.name);
+    rows.declare_imposter(&name, &table.name, &without_primary_key(definition), None)?;
+    Ok(name)
 }
 
 fn is_converted(tables: Tables<'_>, table: &Table, row: &Row) -> Result<bool> {
@@ -119,16 +222,21 @@ fn is_converted(tables: Tables<'_>, table: &Table, row: &Row) -> Result<bool> {
     Ok(false)
 }
 
-/// A row that shares the values of a plain unique key with another.
+/// A row that shares its primary key, or the values of a plain unique key, with another.
 fn duplicate_in(tables: Tables<'_>, table: &Table) -> Result<Option<Row>> {
-    for unique in table.uniques.iter().filter(|it| it.plain) {
-        let terms = list(&unique.columns, ", ", |_, key| table.key_term(key));
-        let has_values = list(&unique.columns, " AND ", |_, key| {
+    let uniques = table.uniques.iter().filter(|it| it.plain);
+    for columns in [&table.primary_key]
+        .into_iter()
+        .chain(uniques.map(|it| &it.columns))
+    {
+        let terms = list(columns, ", ", |_, key| table.key_term(key));
+        let has_values = list(columns, " AND ", |_, key| {
             format!("{} IS NOT NULL", table.key_term(key))
         });
         let select_all = &tables.statements(table).select_all;
-        let select =
-            format!("{select_all} WHERE {has_values} GROUP BY {terms} HAVING count(*) > 1 LIMIT 1");
+        let select = format!(
+            "{select_all} NOT INDEXED WHERE {has_values} GROUP BY {terms} HAVING count(*) > 1 LIMIT 1"
+        );
         if let Some(row) = first_row(tables, &select, &[])? {
             return Ok(Some(row));
         }
@@ -138,7 +246,7 @@ fn duplicate_in(tables: Tables<'_>, table: &Table) -> Result<Option<Row>> {
 
 /// Each distinct value is looked up once, in the order of the index that the reference has.
 fn check_reference(tables: Tables<'_>, id: ReferenceId, reference: &Reference) -> Result<()> {
-    let schema = &tables.catalog.schema;
+    let schema = &tables.catalog().schema();
     let (child, parent) = (&schema[id.child], &schema[reference.parent]);
     let pairs = reference.columns.iter().zip(&reference.parent_columns);
     let own: Vec<_> = pairs
@@ -162,7 +270,7 @@ fn check_reference(tables: Tables<'_>, id: ReferenceId, reference: &Reference) -
     };
     let cause = Loss::ParentMissing.because(format!(
         "{} which does not exist: {}",
-        tables.catalog.describe_reference(id),
+        tables.catalog().describe_reference(id),
         values.iter().map(shown).collect::<Vec<_>>().join(", ")
     ));
     let has_them = list(&own, " AND ", |_, key| {
@@ -181,7 +289,7 @@ fn list(keys: &[KeyColumn], separator: &str, each: impl Fn(usize, KeyColumn) -> 
 }
 
 fn first_row(tables: Tables<'_>, select: &str, values: &[Value]) -> Result<Option<Row>> {
-    let mut select = tables.connection.prepare(select)?;
+    let mut select = tables.connection().prepare_cached(select)?;
     let row = select.query_row(params_from_iter(values), |row| Ok(read_row(row)));
     row.optional()?.transpose()
 }

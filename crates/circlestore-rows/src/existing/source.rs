@@ -95,8 +95,8 @@ impl ExistingDatabase {
     /// Matches the schema's tables and columns with this database's by their names.
     pub(super) fn plan(&self, catalog: Arc<Catalog>) -> Result<CopyPlan> {
         let (mut tables, mut rows) = (Vec::new(), 0);
-        for table in &catalog.schema.tables {
-            let mut searches = catalog.schema.search_plans().iter();
+        for table in &catalog.schema().tables {
+            let mut searches = catalog.schema().search_plans().iter();
             let search = searches.find(|it| it.own_rows() == Some(&table.name));
             let source = match search {
                 Some(search) if self.table(&table.name)?.is_none() => {
@@ -182,7 +182,7 @@ impl ExistingDatabase {
         mut take: impl FnMut(RowBatch) -> ControlFlow<()>,
     ) -> Result<()> {
         for query in &plan.tables {
-            let table = &plan.catalog.schema[query.table];
+            let table = &plan.catalog.schema()[query.table];
             let mut select = (self.0.prepare(&query.select)).map_err(Error::UnreadableSource)?;
             let mut found = select.query([]).map_err(Error::UnreadableSource)?;
             let mut has_more = true;

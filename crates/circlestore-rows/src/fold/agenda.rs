@@ -78,10 +78,10 @@ fn referenced_in_the_store(
     circle: CircleId,
     budget: usize,
 ) -> Result<Option<Vec<Key>>> {
-    let (schema, mut keys) = (&tables.catalog.schema, Vec::new());
+    let (schema, mut keys) = (&tables.catalog().schema(), Vec::new());
     let references = schema.tables.iter().flat_map(|table| &table.referenced_by);
     let is_stored = |id: ReferenceId| {
-        let mut columns = tables.catalog.reference(id).columns.iter();
+        let mut columns = tables.catalog().reference(id).columns.iter();
         columns.all(|&column| schema[id.child].columns[column].is_stored())
     };
     for &id in references.filter(|&&id| can_cross(schema, id) && is_stored(id)) {
@@ -89,22 +89,22 @@ fn referenced_in_the_store(
             break;
         }
         let mut select = tables
-            .connection
+            .connection()
             .prepare_cached(&select_references(tables, id))?;
         for values in select
             .query_and_then([circle.to_string()], read_row)?
             .take(budget - keys.len())
         {
-            keys.push(Key::referenced(tables.catalog.reference(id), &values?));
+            keys.push(Key::referenced(tables.catalog().reference(id), &values?));
         }
     }
     Ok((keys.len() < budget).then_some(keys))
 }
 
 fn select_references(tables: Tables<'_>, id: ReferenceId) -> String {
-    let table = &tables.catalog.schema[id.child];
+    let table = &tables.catalog().schema()[id.child];
     let columns = tables
-        .catalog
+        .catalog()
         .reference(id)
         .columns
         .iter()

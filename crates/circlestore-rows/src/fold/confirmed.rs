@@ -3,7 +3,7 @@
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    Fold, FoldInput, Folding, LaterWrites, Undo, footprint::Footprint, merge::Merged,
+    Fold, FoldInput, Folding, LaterWrites, Undo, footprint::WriteFootprint, merge::Merged,
     permission::Writer, undo::Effect, verdict,
 };
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
         deletions::Deletions,
         digest::Digests,
         edit::RowEdit,
+        former_state::FormerState,
         reference_history::{Gone, ReferenceHistory},
         tables::Tables,
     },
@@ -35,8 +36,7 @@ impl Folding<'_> {
         write: &FoldInput<'_>,
         later: Option<&dyn LaterWrites>,
     ) -> Result<Verdicts> {
-        self.examined.take();
-        let footprint = later.map(|later| Footprint::new(Some(later)));
+        let footprint = later.map(|later| WriteFootprint::new(Some(later)));
         let mut confirmed = self.confirmed_in_view(position, write);
         confirmed.fold.footprint = footprint.as_ref();
         let (mut parts, mut verdicts) = (write.by_audience(), Verdicts::default());
@@ -81,6 +81,10 @@ impl Folding<'_> {
             if part.terms.needs_rows && undo.effects.iter().any(may_miss_a_row) {
                 return Ok(None);
             }
+            // The device's earlier writes may have lost since this one was shown.
+            if confirmed.fold.has_lost_at_great_cost(audience)? {
+                return Ok(None);
+            }
             if verdict(confirmed.fold.check_all_dependencies(write, audience, part))?.is_err() {
                 return Ok(None);
             }
@@ -115,10 +119,10 @@ impl Folding<'_> {
         spanning: bool,
         behind: bool,
     ) -> Confirmed<'_> {
-        let tables = Tables {
-            connection: self.tables.connection,
-            catalog: self.tables.catalog.at(origin.position),
-        };
+        let tables = Tables::new(
+            self.tables.connection(),
+            self.tables.catalog().at(origin.position),
+        );
         let fold = Fold {
             tables,
             position: origin.position,
@@ -126,7 +130,6 @@ impl Folding<'_> {
             writer: Writer::NOBODY,
             later: behind.then_some(&*self.lives),
             footprint: None,
-            examined: Some(self.examined),
         };
         Confirmed {
             fold,
@@ -197,7 +200,7 @@ impl Confirmed<'_> {
                 let has_lost_whole =
                     write.withdrawn || store_part_lost || audience == Audience::Store;
                 let lost = Conflict::lost(
-                    &self.fold.tables.catalog.schema,
+                    self.fold.tables.catalog().schema(),
                     self.origin.position,
                     part,
                     failure.loss,
@@ -279,10 +282,8 @@ impl Confirmed<'_> {
     /// Brings the digest and the journal of changed keys level with edits that have
     /// been written.
     pub(super) fn account_for(&mut self, audience: Audience, edits: &[RowEdit]) -> Result<()> {
-        let Tables {
-            connection,
-            catalog,
-        } = self.fold.tables;
+        let connection = self.fold.tables.connection();
+        let catalog = self.fold.tables.catalog();
         let digest = self.digests.of(audience);
         edits.iter().for_each(|edit| digest.follow(catalog, edit));
         self.changes
@@ -317,10 +318,8 @@ impl Confirmed<'_> {
         if merged.edits.is_empty() && merged.conflicts.is_empty() {
             return Ok(merged);
         }
-        let Tables {
-            connection,
-            catalog,
-        } = self.fold.tables;
+        let connection = self.fold.tables.connection();
+        let catalog = self.fold.tables.catalog();
         let parents = self.deleted_parents(std::mem::take(&mut merged.wanted_parents))?;
         // The conflicts of a circle that is catching up are not news, and may be very many.
         if self.fold.later.is_none() && !merged.conflicts.is_empty() {
@@ -335,6 +334,7 @@ impl Confirmed<'_> {
             });
         }
         self.account_for(audience, &merged.edits)?;
+        FormerState::new(self.fold.tables).follow(audience, self.origin.position, &merged.edits)?;
         if !merged.is_a_move {
             let deletions = Deletions {
                 edits: &merged.edits,

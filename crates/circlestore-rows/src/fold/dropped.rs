@@ -33,7 +33,7 @@ impl RowMerge<'_> {
             RowChange::Delete { .. } => None,
         };
         let conflict =
-            |error| Conflict::of_change(&self.catalog.schema, position, change, read, error);
+            |error| Conflict::of_change(self.catalog.schema(), position, change, read, error);
         self.conflicts.extend(error.map(conflict));
         !table_is_dropped
     }
@@ -50,7 +50,7 @@ impl Fold<'_> {
     /// for every column, and a part that breaks two rules loses by the same name before the drop
     /// and in a replay after it.
     pub(super) fn check_not_null(&self, edit: &RowEdit) -> Result<()> {
-        let table = &self.tables.catalog.schema[edit.table];
+        let table = &self.tables.catalog().schema()[edit.table];
         for (id, (value, column)) in edit.new.iter().flatten().zip(&table.columns).enumerate() {
             let is_nulled =
                 value.is_null() && edit.old.as_ref().is_none_or(|old| !old[id].is_null());

@@ -25,14 +25,14 @@ pub(super) const ROWS_IN_A_SLICE: usize = 4096;
 impl Folding<'_> {
     /// Erases what the migration at `position` dropped, in one audience that has been folded up to there.
     pub(super) fn erase(&mut self, audience: Audience, position: Position) -> Result<()> {
-        let (catalog, mut deaths) = (self.tables.catalog, Vec::new());
+        let (catalog, mut deaths) = (self.tables.catalog(), Vec::new());
         let origin = Origin::of_migration(position);
         // A rebuild has left out the columns that it dropped.
         let has_values = |table: &Table| {
             let mut stored = table.columns.iter().filter(|it| it.is_stored());
             table.past.is_dropped_at(position) || stored.any(|it| it.past.dropped == Some(position))
         };
-        let tables = catalog.at(position).schema.cut_at(position);
+        let tables = catalog.at(position).schema().cut_at(position);
         for table in tables.filter(|table| table.can_hold(audience) && has_values(table)) {
             if self
                 .confirmed(origin, false, false)
@@ -41,7 +41,7 @@ impl Folding<'_> {
                 self.erased.insert(table.id);
             }
         }
-        ReferenceHistory(self.tables.connection).record(origin, &[], &deaths, std::iter::empty())
+        ReferenceHistory(self.tables.connection()).record(origin, &[], &deaths, std::iter::empty())
     }
 }
 
@@ -53,7 +53,7 @@ impl Confirmed<'_> {
         loop {
             let mut edits = Vec::new();
             last = tables.scan_in_order(table, audience, last.as_ref(), |row| {
-                edits.extend(erasure(tables.catalog, table, row, position));
+                edits.extend(erasure(tables.catalog(), table, row, position));
                 Ok(edits.len() < ROWS_IN_A_SLICE)
             })?;
             // The schema rules let nothing object to an erasure.
@@ -66,7 +66,7 @@ impl Confirmed<'_> {
                     .iter()
                     .flat_map(|edit| &edit.old)
                     .filter(|_| audience == Audience::Store);
-                rows.for_each(|row| note_deaths(tables.catalog, table, row, deaths));
+                rows.for_each(|row| note_deaths(tables.catalog(), table, row, deaths));
             }
             has_erased |= !edits.is_empty();
             if last.is_none() {
@@ -102,7 +102,7 @@ fn note_deaths(catalog: &Catalog, table: &Table, row: &Row, deaths: &mut Vec<Gon
         let crossing = key
             .references
             .iter()
-            .find(|&&id| can_cross(&catalog.schema, id));
+            .find(|&&id| can_cross(catalog.schema(), id));
 
         deaths.extend(crossing.map(|&reference| Gone { reference, values }));
     }

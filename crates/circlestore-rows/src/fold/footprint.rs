@@ -108,7 +108,7 @@ pub struct ShownRows<'a>(pub(super) Tables<'a>);
 impl ShownRows<'_> {
     /// The connection, for the caller's own tables.
     pub fn connection(&self) -> &Connection {
-        self.0.connection
+        self.0.connection()
     }
 
     /// Takes a tentative write off. The later ones that overlap it must be off already.
@@ -118,14 +118,14 @@ impl ShownRows<'_> {
 }
 
 /// The accesses of a fold that is under way.
-pub(super) struct Footprint<'a> {
+pub(super) struct WriteFootprint<'a> {
     accesses: RefCell<Vec<Access>>,
     /// No later write overlaps the first so many.
     cleared: Cell<usize>,
     later: Option<&'a dyn LaterWrites>,
 }
 
-impl<'a> Footprint<'a> {
+impl<'a> WriteFootprint<'a> {
     pub(super) fn new(later: Option<&'a dyn LaterWrites>) -> Self {
         Self {
             accesses: RefCell::default(),
@@ -197,11 +197,11 @@ impl Fold<'_> {
     /// Notes what edits do beyond their own rows, which were noted when they were looked up.
     pub(super) fn note_edits(&self, edits: &[RowEdit]) {
         for edit in edits.iter().filter(|_| self.footprint.is_some()) {
-            let table = &self.tables.catalog.schema[edit.table];
+            let table = &self.tables.catalog().schema()[edit.table];
             let rows = || edit.old.iter().chain(&edit.new);
             if edit.old.is_none() || edit.new.is_none() {
                 for value in
-                    rows().flat_map(|row| self.tables.catalog.referenced_values(table.id, row))
+                    rows().flat_map(|row| self.tables.catalog().referenced_values(table.id, row))
                 {
                     self.note(Subject::Parent(&value), Mode::Change);
                 }
@@ -223,7 +223,7 @@ impl Fold<'_> {
     /// reason that such a claim would come before.
     pub(super) fn note_refusal(&self, edits: &[RowEdit]) {
         for edit in edits.iter().filter(|_| self.footprint.is_some()) {
-            let table = &self.tables.catalog.schema[edit.table];
+            let table = &self.tables.catalog().schema()[edit.table];
             self.note_uniques(table, edit, edit.new.as_ref(), Mode::Read);
         }
     }

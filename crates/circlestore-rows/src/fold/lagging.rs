@@ -118,12 +118,14 @@ impl Folding<'_> {
     }
 
     /// Decides the circle's part of the write at `position`, as its readers did then. Other parts
-    /// are ignored.
+    /// are ignored. The replay `is_prepared` if the reference history has not changed since the
+    /// circle's last write was folded.
     pub(crate) fn fold_lagging(
         &mut self,
         circle: CircleId,
         position: Position,
         write: &FoldInput<'_>,
+        is_prepared: bool,
     ) -> Result<Verdicts> {
         let (audience, mut verdicts) = (Audience::Circle(circle), Verdicts::default());
         let Some(part) = write.by_audience().remove(&audience) else {
@@ -132,21 +134,26 @@ impl Folding<'_> {
         if position
             <= self
                 .replays
-                .lagging_position(self.tables.connection, circle)?
+                .lagging_position(self.tables.connection(), circle)?
         {
             return Err(Error::Damaged("record of a lagging circle"));
         }
-        let mut replay = self.take_replay(circle, Position(position.0 - 1))?;
+        let prepared = is_prepared.then(|| self.replays.0.remove(&circle));
+        let mut replay = match prepared.flatten() {
+            Some(replay) => replay,
+            None => self.take_replay(circle, Position(position.0 - 1))?,
+        };
+        debug_assert!(self.lives.head() == ReferenceHistory(self.tables.connection()).head()?);
         self.follow_store(circle, &mut replay, Position(position.0 - 1))?;
         let mut deaths = Vec::new();
         if self.lives.deaths_after(replay.position).first() == Some(&position) {
-            deaths = ReferenceHistory(self.tables.connection)
+            deaths = ReferenceHistory(self.tables.connection())
                 .deaths_at(position)?
                 .map(|(_, gone)| gone)
                 .unwrap_or_default();
         }
         let store_loss = match write.is_spanning() {
-            true => Lost(self.tables.connection).find(
+            true => Lost(self.tables.connection()).find(
                 Audience::Store,
                 write.device,
                 write.id,
@@ -183,7 +190,7 @@ impl Folding<'_> {
         self.replays.forget(circle);
         let mut delete = self
             .tables
-            .connection
+            .connection()
             .prepare_cached("DELETE FROM circlestore__lagging WHERE circle = ?")?;
         Ok(delete.execute([circle.to_string()]).map(drop)?)
     }
@@ -196,7 +203,7 @@ impl Folding<'_> {
             None => Replay {
                 position: self
                     .replays
-                    .saved_position(self.tables.connection, circle)?
+                    .saved_position(self.tables.connection(), circle)?
                     .unwrap_or(start),
                 agenda: None,
             },
@@ -217,8 +224,8 @@ impl Folding<'_> {
     ) -> Result<()> {
         for migration in self
             .tables
-            .catalog
-            .schema
+            .catalog()
+            .schema()
             .migrations_between(replay.position, until)
         {
             self.follow_deaths(circle, replay, Position(migration.0 - 1))?;
@@ -246,10 +253,10 @@ impl Folding<'_> {
             .first()
             .is_some_and(|&first| first <= until)
         {
-            let tables = Tables {
-                connection: self.tables.connection,
-                catalog: self.tables.catalog.at(replay.position),
-            };
+            let tables = Tables::new(
+                self.tables.connection(),
+                self.tables.catalog().at(replay.position),
+            );
             let draw_up = || Agenda::new(tables, &*self.lives, circle, replay.position);
             let agenda = agenda
                 .take()
@@ -259,7 +266,7 @@ impl Folding<'_> {
                 .next(&*self.lives, replay.position)
                 .filter(|&next| next <= until)
             {
-                let (origin, gone) = ReferenceHistory(self.tables.connection)
+                let (origin, gone) = ReferenceHistory(self.tables.connection())
                     .deaths_at(next)?
                     .ok_or(Error::Damaged("reference_history"))?;
                 self.behind(origin, false)

@@ -16,7 +16,7 @@ impl<'a> Fold<'a> {
         &self,
         part: &OpenedPart,
     ) -> impl Iterator<Item = &'a Rewrite> + use<'a> {
-        let schema = &self.tables.catalog.schema;
+        let schema = &self.tables.catalog().schema();
         let has_changes = !part.changes.is_empty() || !part.terms.purpose.restored().is_empty();
         let missed = schema.rewrites_missed(part.terms.rewrites_seen, self.position);
         missed.map(|(_, it)| it).take_while(move |_| has_changes)
@@ -39,7 +39,7 @@ impl<'a> Fold<'a> {
             let stored = self.row_updated_by(audience, change)?;
             if let Some(change) = self
                 .tables
-                .catalog
+                .catalog()
                 .translate(audience, change, since, stored)?
             {
                 translated.to_mut().changes[index] = change;
@@ -49,11 +49,11 @@ impl<'a> Fold<'a> {
     }
 
     fn row_updated_by(&self, audience: Audience, change: &RowChange) -> Result<Option<Row>> {
-        let table = &self.tables.catalog.schema[change.table()];
+        let table = &self.tables.catalog().schema()[change.table()];
         let (RowChange::Update { key, .. }, true) = (change, table.can_hold(audience)) else {
             return Ok(None);
         };
-        let mut like = self.tables.catalog.blank_row(table, audience);
+        let mut like = self.tables.catalog().blank_row(table, audience);
         (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value.clone());
         self.note_row(&Key::primary(table, &like));
         self.make_way()?;
@@ -71,7 +71,7 @@ impl<'a> Fold<'a> {
         part: &OpenedPart,
         loss: Loss,
     ) -> Option<Vec<Conflict>> {
-        let schema = &self.tables.catalog.schema;
+        let schema = &self.tables.catalog().schema();
         let is_overtaken = self
             .missed_by(part)
             .any(|it| schema[it.table].audience.is_some());

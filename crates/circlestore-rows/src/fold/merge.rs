@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore_protocol::{Audience, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Fold, permission::Source, shape::malformed};
+use super::{Fold, permission::Source, reach::Reach, shape::malformed};
 use crate::{
     Loss, PartConditions, Read, Result, RowChange, Value, WritePurpose,
     key::Key,
@@ -44,7 +44,10 @@ pub(super) struct RowMerge<'a> {
     pub(super) catalog: &'a Catalog,
     pub(super) audience: Audience,
     pub(super) strict: bool,
+    /// Whether the part restates rows after a restart, and so is under no write rule.
+    pub(super) restates: bool,
     needs_rows: bool,
+    pub(super) reach: &'a Reach,
     /// Every row looked at so far, by primary key.
     pub(super) rows: BTreeMap<Key, RowEdit>,
     pub(super) written_links: BTreeMap<ParentKey, Linked>,
@@ -86,13 +89,20 @@ pub(super) struct Merged {
 }
 
 impl<'a> RowMerge<'a> {
-    pub(super) fn new(fold: Fold<'a>, audience: Audience, terms: &PartConditions) -> Self {
+    pub(super) fn new(
+        fold: Fold<'a>,
+        audience: Audience,
+        terms: &PartConditions,
+        reach: &'a Reach,
+    ) -> Self {
         Self {
             fold,
-            catalog: fold.tables.catalog,
+            catalog: fold.tables.catalog(),
             audience,
             strict: terms.strict,
+            restates: terms.restates,
             needs_rows: terms.needs_rows,
+            reach,
             rows: BTreeMap::new(),
             written_links: BTreeMap::new(),
             broken_links: BTreeMap::new(),
@@ -166,7 +176,7 @@ impl<'a> RowMerge<'a> {
             }
             (RowChange::Update { .. }, None) => {
                 self.conflicts.push(Conflict::row_deleted(
-                    &self.catalog.schema,
+                    self.catalog.schema(),
                     self.fold.position,
                     change,
                     read,
@@ -192,7 +202,7 @@ impl<'a> RowMerge<'a> {
     /// Takes a row out of the merged rows, unless it is gone already.
     pub(super) fn remove(&mut self, key: &Key) -> Option<(&'a Table, Row)> {
         let edit = self.rows.get_mut(key)?;
-        let (table, row) = (&self.catalog.schema[edit.table], edit.new.take()?);
+        let (table, row) = (&self.catalog.schema()[edit.table], edit.new.take()?);
         self.count(table, &row, -1);
         Some((table, row))
     }
@@ -209,7 +219,7 @@ impl<'a> RowMerge<'a> {
     /// The merged rows that have this link.
     pub(super) fn children(&mut self, link: &ParentKey, values: &[Value]) -> Result<BTreeSet<Key>> {
         let (table, reference) = (
-            &self.catalog.schema[link.0.child],
+            &self.catalog.schema()[link.0.child],
             self.catalog.reference(link.0),
         );
         if !table.can_hold(self.audience) || !reference.holds_at(self.fold.position) {
@@ -222,7 +232,8 @@ impl<'a> RowMerge<'a> {
             .into_iter()
             .flat_map(|linked| linked.rows.iter().cloned())
             .collect();
-        for row in self.fold.tables.children(link.0, values, self.audience)? {
+        let stored = |most| (self.fold.tables).first_children(link.0, values, self.audience, most);
+        for row in self.reach.read(&self.fold, self.audience, stored)? {
             let key = Key::primary(table, &row);
             self.fold.note_row(&key);
             let unchanged = || RowEdit {
@@ -264,7 +275,7 @@ impl<'a> RowMerge<'a> {
             let crossing = self
                 .broken_links
                 .into_iter()
-                .filter(|((id, key), _)| died(key) && can_cross(&self.catalog.schema, *id));
+                .filter(|((id, key), _)| died(key) && can_cross(self.catalog.schema(), *id));
             merged.deaths = crossing
                 .map(|((reference, _), values)| Gone { reference, values })
                 .collect();

@@ -8,6 +8,7 @@
 //! 3. `merge` lays the changes over the stored rows, in memory, by the merge rules of `reads`.
 //!    `permission` judges each, and each of its delete actions, by its table's write rules.
 //! 4. `references` derives delete actions and checks references on the merged rows.
+//!    `reach` bounds what a write can cost there without applying.
 //! 5. The result is written, and SQLite checks CHECK and UNIQUE.
 //!
 //! `confirmed`, `tentative` and `lagging` differ only in what is recorded, and in where the store
@@ -18,13 +19,13 @@ mod agenda;
 mod confirmed;
 mod dropped;
 mod erasure;
-mod examined;
 mod folding;
 mod footprint;
 mod lagging;
 mod late;
 mod merge;
 mod permission;
+mod reach;
 mod reads;
 mod references;
 mod restored;
@@ -48,12 +49,12 @@ use crate::{
         value_lifetimes::ValueLifetimes,
     },
 };
-use footprint::Footprint;
+use footprint::WriteFootprint;
 use merge::{Merged, RowMerge};
 use permission::{Source, Writer};
+use reach::Reach;
 
-pub(crate) use examined::ExaminedRows;
-pub(crate) use folding::Folding;
+pub(crate) use folding::{FoldState, Folding};
 pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
 pub use permission::{NoRosters, RosterView};
@@ -104,6 +105,7 @@ impl<'a> FoldInput<'a> {
     fn writer(&self) -> Writer<'a> {
         Writer {
             user: self.author,
+            device: self.device,
             is_admin: self.by_admin,
             rosters: self.rosters,
         }
@@ -130,14 +132,12 @@ struct Fold<'a> {
     /// What has happened to the store since, if it is ahead.
     later: Option<&'a ValueLifetimes>,
     /// Where its accesses are noted, if undecided writes are concerned.
-    footprint: Option<&'a Footprint<'a>>,
-    /// Where the rows that it looks at are counted, if the write is in the log.
-    examined: Option<&'a ExaminedRows>,
+    footprint: Option<&'a WriteFootprint<'a>>,
 }
 
 impl<'a> Fold<'a> {
     fn lost(&self) -> Lost<'a> {
-        Lost(self.tables.connection)
+        Lost(self.tables.connection())
     }
 
     /// Fails unless none of the writes that a part names can have lost in `audience`. `seen` is how
@@ -161,7 +161,7 @@ impl<'a> Fold<'a> {
             _ => self.lost().last_forgotten(
                 audience,
                 before,
-                self.tables.catalog.schema.loss_window(),
+                self.tables.catalog().schema().loss_window(),
             )?,
         };
         // The forgotten loss could be that of a write that it names, and then it would land on the
@@ -220,6 +220,7 @@ impl<'a> Fold<'a> {
         if store_part_lost {
             return Err(Loss::AnotherPartLost.because("the write's store part lost"));
         }
+        restored::check_padding(part, write.part_count)?;
         self.check_all_dependencies(write, audience, part)?;
         for position in part.terms.purpose.resolved() {
             self.note_conflicts(audience, position);
@@ -246,20 +247,21 @@ impl<'a> Fold<'a> {
         // What it will read is known only once it has read it. Each repeat follows the removal of
         // at least one later write, so the loop ends.
         loop {
-            let merged = verdict(self.merge(audience, part, store_deaths))?;
+            let reach = Reach::of(part);
+            let merged = verdict(self.merge(audience, part, store_deaths, &reach))?;
             if let Ok(merged) = &merged {
                 self.note_edits(&merged.edits);
             }
             if self.make_way()? {
                 continue;
             }
-            let merged = merged?;
+            let merged = merged.map_err(|failure| reach.blame(self, failure))?;
             let Err(failure) = verdict(self.tables.write(&merged.edits))? else {
                 return Ok(merged);
             };
             self.note_refusal(&merged.edits);
             if !self.make_way()? {
-                return Err(failure.into());
+                return Err(reach.blame(self, failure));
             }
         }
     }
@@ -271,17 +273,16 @@ impl<'a> Fold<'a> {
         audience: Audience,
         part: &OpenedPart,
         store_deaths: &[Gone],
+        reach: &Reach,
     ) -> Result<Merged> {
-        let note_examined = |rows| self.examined.inspect(|it| it.note(audience, rows));
         let named = self.named_changes(audience, part)?;
-        note_examined(named.len());
-        let mut merge = RowMerge::new(*self, audience, &part.terms);
+        let mut merge = RowMerge::new(*self, audience, &part.terms, reach);
         let changes = part
             .changes
             .iter()
             .chain(named.iter().flatten().map(|it| &it.0));
         changes
-            .filter_map(|change| self.tables.catalog.schema.table(change.table()))
+            .filter_map(|change| self.tables.catalog().schema().table(change.table()))
             .try_for_each(|table| merge.permit_table(table))?;
         part.changes_and_reads()
             .try_for_each(|(change, read)| merge.apply(change, Source::Writer, read))?;
@@ -294,9 +295,7 @@ impl<'a> Fold<'a> {
                 )?;
             }
         }
-        let settled = merge.settle_references(store_deaths);
-        note_examined(merge.rows.len());
-        settled?;
+        merge.settle_references(store_deaths)?;
         merge.permit_resolving(&part.terms.purpose)?;
         let merged = merge.finish();
         merged
@@ -312,7 +311,7 @@ impl<'a> Fold<'a> {
         let mut circles = BTreeSet::new();
         let holds = |it: &&Gone| {
             self.tables
-                .catalog
+                .catalog()
                 .reference(it.reference)
                 .holds_at(self.position)
         };

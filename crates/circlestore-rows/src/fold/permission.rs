@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use circlestore_protocol::{Audience, CircleId, Position, Role, Rosters, UserId};
+use circlestore_protocol::{Audience, CircleId, DeviceId, Position, Role, Rosters, UserId};
 use rusqlite::Connection;
 
 use super::{Fold, merge::RowMerge};
@@ -80,6 +80,7 @@ impl RosterView for NoRosters {
 #[derive(Clone, Copy)]
 pub(super) struct Writer<'a> {
     pub(super) user: UserId,
+    pub(super) device: DeviceId,
     pub(super) is_admin: bool,
     pub(super) rosters: &'a dyn RosterView,
 }
@@ -88,6 +89,7 @@ impl Writer<'_> {
     /// For the steps that no user takes: a circle's following of the store, and migrations.
     pub(super) const NOBODY: Writer<'static> = Writer {
         user: UserId([0; 8]),
+        device: DeviceId([0; 8]),
         is_admin: false,
         rosters: &NoRosters,
     };
@@ -119,7 +121,7 @@ impl Fold<'_> {
         match audience {
             Audience::Store => Ok(self.writer.is_admin),
             Audience::Circle(circle) => {
-                rosters.manages(self.tables.connection, user, circle, self.position)
+                rosters.manages(self.tables.connection(), user, circle, self.position)
             }
         }
     }
@@ -204,19 +206,22 @@ impl RowMerge<'_> {
     pub(super) fn permit_resolving(&mut self, purpose: &WritePurpose) -> Result<()> {
         let positions = BTreeSet::from_iter(purpose.resolved());
         if positions.is_empty()
-            || !self.catalog.schema.has_write_rules_at(self.fold.position)
+            || !self.catalog.schema().has_write_rules_at(self.fold.position)
             || self.writer_manages()?
         {
             return Ok(());
         }
         for position in positions {
-            let conflicts = (self.fold.tables).kept(self.audience, position, &(0..u32::MAX))?;
-            (self.fold.examined).inspect(|it| it.note(self.audience, conflicts.len()));
+            let kept = |most: usize| {
+                let end = most.try_into().unwrap_or(u32::MAX);
+                (self.fold.tables).kept(self.audience, position, &(0..end))
+            };
+            let conflicts = self.reach.read(&self.fold, self.audience, kept)?;
             let is_left = |it: &&Kept| it.is_a_former_row() && !purpose.names(position, it.ordinal);
             for conflict in conflicts.iter().filter(is_left) {
                 if let Ok(Some(redo)) = conflict.redo(self.catalog, self.fold.position)
                     && self
-                        .rules(&self.catalog.schema[redo.change.table()])
+                        .rules(&self.catalog.schema()[redo.change.table()])
                         .restricts()
                 {
                     self.permit_discarding(&redo.change)?;
@@ -229,7 +234,7 @@ impl RowMerge<'_> {
     fn permit_discarding(&mut self, insert: &RowChange) -> Result<()> {
         // A migration may have set the row aside for a value that no write could carry.
         let Ok((table, row)) = super::verdict(self.fold.check_shape(self.audience, insert))? else {
-            let table = &self.catalog.schema[insert.table()];
+            let table = &self.catalog.schema()[insert.table()];
             return Err(refusal(table, "only a manager may dismiss this row"));
         };
         let key = Key::primary(table, &row);
@@ -263,7 +268,7 @@ impl RowMerge<'_> {
         }
         let name = |id: ColumnId| table.columns[id].name_at(position);
         let is_forged = |&(id, value): &(ColumnId, &Value)| {
-            permissions.rules.author == Some(id) && !writer.is_named_by(value)
+            self.rules(table).author == Some(id) && !writer.is_named_by(value)
         };
         if let Some((id, _)) = values.clone().find(is_forged) {
             let why = format!("`{}` must hold the writer's own id", name(id));
@@ -271,7 +276,11 @@ impl RowMerge<'_> {
         }
         let is_reference = |id| permissions.user_columns.contains(&id) && table.keeps(id, position);
         for (id, value) in values.filter(|(id, value)| is_reference(*id) && !value.is_null()) {
-            let had_joined = |user| writer.rosters.had_joined(tables.connection, user, position);
+            let had_joined = |user| {
+                writer
+                    .rosters
+                    .had_joined(tables.connection(), user, position)
+            };
             if !writer.is_named_by(value) && !user_named_by(value).map_or(Ok(false), had_joined)? {
                 return Err(Loss::ParentMissing.because(format!(
                     "{}({}) references a row of circlestore_users, which does not exist",
@@ -294,7 +303,10 @@ impl RowMerge<'_> {
     }
 
     fn rules(&self, table: &Table) -> WriteRules {
-        table.rules_at(self.fold.position)
+        match self.restates {
+            true => WriteRules::default(),
+            false => table.rules_at(self.fold.position),
+        }
     }
 }
 

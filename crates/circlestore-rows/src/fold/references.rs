@@ -31,7 +31,7 @@ impl RowMerge<'_> {
         let mut own_deaths = Vec::new();
         for edit in self.rows.values() {
             if let (Some(row), None) = (&edit.old, &edit.new) {
-                self.note_deaths(&self.catalog.schema[edit.table], row, &mut own_deaths)?;
+                self.note_deaths(&self.catalog.schema()[edit.table], row, &mut own_deaths)?;
             }
         }
         self.cascade(store_deaths.to_vec(), Removed::SetAside)?;
@@ -161,7 +161,7 @@ impl RowMerge<'_> {
     /// What the writer's own deletes null counts as her update.
     fn permit_nulling(&mut self) -> Result<()> {
         for link in std::mem::take(&mut self.links_cut_by_writer) {
-            let table = &self.catalog.schema[link.0.child];
+            let table = &self.catalog.schema()[link.0.child];
             if table.rules_at(self.fold.position).restricts_updates() {
                 let values = self.broken_links[&link].clone();
                 for child in self.children(&link, &values)? {

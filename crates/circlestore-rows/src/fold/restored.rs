@@ -1,10 +1,28 @@
 //! The changes that a restore names instead of carrying. Every reader takes them from its own
-//! conflicts, which are the same on all, so a restore stays small however much it brings back.
+//! conflicts, which are the same on all, so a restore fits in one write however much it brings back.
+//! It has padding for each of them, so it costs its author about what inserting the rows would.
 
 use circlestore_protocol::Audience;
 
 use super::{Fold, permission::Source};
 use crate::{Loss, OpenedPart, Restored, Result, RowChange, WritePurpose};
+
+/// Refuses a restore that has not paid for the rows that it names, before any of them is read.
+pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> {
+    let purpose = &part.terms.purpose;
+    match purpose {
+        WritePurpose::Restore(Some(restored))
+            if restored.padding.len() < Restored::padding_for(purpose.named_rows(), part_count) =>
+        {
+            Err(Loss::Malformed
+                .because("a restore has too little padding for the rows that it names"))
+        }
+        WritePurpose::Restore(_)
+        | WritePurpose::Edit
+        | WritePurpose::Dismiss(_)
+        | WritePurpose::Move => Ok(()),
+    }
+}
 
 impl Fold<'_> {
     /// One item for each named conflict, in order. It is `None` where a migration has dropped all
@@ -36,7 +54,7 @@ impl Fold<'_> {
             }
             for conflict in kept {
                 let redo = conflict
-                    .redo(self.tables.catalog, self.position)
+                    .redo(self.tables.catalog(), self.position)
                     .map_err(|_| malformed())?;
                 let source = match conflict.is_a_former_row() {
                     true => Source::KeptRow,

@@ -52,19 +52,19 @@ impl Folding<'_> {
 
     /// Then follows it in every circle that the device has. No circle can object.
     pub(crate) fn migrate_circles(&mut self, position: Position) -> Result<()> {
-        let (catalog, mut circles) = (self.tables.catalog, BTreeSet::new());
-        let before = &catalog.at(Position(position.0 - 1)).schema;
+        let (catalog, mut circles) = (self.tables.catalog(), BTreeSet::new());
+        let before = &catalog.at(Position(position.0 - 1)).schema();
         let rewritten = before.rewrites_at(position).map(|it| &before[it.table]);
         for table in rewritten.chain(before.cut_at(position)) {
             let mut last = String::new();
-            while let Some(audience) = next_audience(self.tables.connection, table, &last)? {
+            while let Some(audience) = next_audience(self.tables.connection(), table, &last)? {
                 circles.extend(audience.circle());
                 last = audience.to_string();
             }
         }
         // A rebuilt table is still empty, and the circles that it will hold have been found above.
         if let Some((origin, deaths)) =
-            ReferenceHistory(self.tables.connection).deaths_at(position)?
+            ReferenceHistory(self.tables.connection()).deaths_at(position)?
         {
             let reached = self
                 .confirmed(origin, false, false)
@@ -86,7 +86,7 @@ impl Folding<'_> {
         verdict(self.rewrite(circle.into(), position, &[], behind))?
             .map_err(|_| Error::Damaged("schema"))?;
         self.erase(circle.into(), position)?;
-        match ReferenceHistory(self.tables.connection).deaths_at(position)? {
+        match ReferenceHistory(self.tables.connection()).deaths_at(position)? {
             Some((origin, deaths)) => {
                 (self.confirmed(origin, false, behind)).follow(circle.into(), &deaths, Vec::new())
             }
@@ -101,16 +101,16 @@ impl Folding<'_> {
         earlier: &[EarlierRows],
         behind: bool,
     ) -> Result<()> {
-        let latest = self.tables.catalog;
+        let latest = self.tables.catalog();
         let confirmed = self.confirmed(Origin::of_migration(position), false, behind);
         let mut rewriting = Rewriting::new(confirmed, audience);
         earlier
             .iter()
             .try_for_each(|rows| rewriting.compare(rows))?;
-        let rewrites = latest.schema.rewrites().iter().enumerate();
+        let rewrites = latest.schema().rewrites().iter().enumerate();
         let mut cut = Vec::new();
         for (index, rewrite) in rewrites.filter(|(_, it)| it.position == position) {
-            let table = &latest.schema[rewrite.table];
+            let table = &latest.schema()[rewrite.table];
             if table.can_hold(audience) {
                 rewriting.doubt_new_references(table);
                 if table.audience.is_some() && (rewrite.is_rebuilt || rewrite.conversion.is_some())
@@ -196,7 +196,7 @@ impl<'a> Rewriting<'a> {
     }
 
     fn table(&self, id: TableId) -> &'a Table {
-        &self.tables.catalog.schema[id]
+        &self.tables.catalog().schema()[id]
     }
 
     fn doubt_new_references(&mut self, table: &Table) {
@@ -228,10 +228,7 @@ impl<'a> Rewriting<'a> {
     /// Converts the audience's rows in the order of their keys, so the first to claim a unique value
     /// keeps it. `before` has the tables that they are in.
     fn convert_all(&mut self, before: &Catalog, index: usize, rewrite: &Rewrite) -> Result<()> {
-        let source = Tables {
-            catalog: before,
-            ..self.tables
-        };
+        let source = Tables::new(self.tables.connection(), before);
         if !rewrite.may_change_rows && self.tables.move_whole(source, rewrite, self.audience)? {
             return Ok(());
         }
@@ -239,7 +236,7 @@ impl<'a> Rewriting<'a> {
         loop {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             last = source.scan_in_order(
-                &before.schema[rewrite.table],
+                &before.schema()[rewrite.table],
                 self.audience,
                 last.as_ref(),
                 |row| {
@@ -264,7 +261,7 @@ impl<'a> Rewriting<'a> {
         rewrite: &Rewrite,
         mut old: Row,
     ) -> Result<()> {
-        let (catalog, table) = (self.tables.catalog, self.table(rewrite.table));
+        let (catalog, table) = (self.tables.catalog(), self.table(rewrite.table));
         let edit = |old, new| RowEdit {
             table: table.id,
             old,
@@ -325,7 +322,7 @@ impl<'a> Rewriting<'a> {
                 self.doubtful.insert(id);
             }
         }
-        for key in self.tables.catalog.referenced_keys(table.id) {
+        for key in self.tables.catalog().referenced_keys(table.id) {
             let claim = |row: &Row| Some((Key::of(table.id, &key.columns, row), key.values(row)?));
             let (old, new) = (
                 edit.old.as_ref().and_then(claim),
@@ -353,7 +350,7 @@ impl<'a> Rewriting<'a> {
     fn settle_references(&mut self) -> Result<()> {
         self.follow_given_up()?;
         for id in std::mem::take(&mut self.doubtful) {
-            if self.tables.catalog.reference(id).holds_at(self.position) {
+            if self.tables.catalog().reference(id).holds_at(self.position) {
                 self.check(id)?;
             }
         }
@@ -362,14 +359,14 @@ impl<'a> Rewriting<'a> {
 
     /// Does to the children of each value that has died what their references say.
     fn follow_given_up(&mut self) -> Result<()> {
-        let catalog = self.tables.catalog;
+        let catalog = self.tables.catalog();
         while let Some((value, GivenUp { references, values })) = self.given_up.pop_first() {
             if self.taken.remove(&value) || self.is_claimed(&references, &values)? {
                 continue;
             }
             for id in references {
                 let (table, reference) = (self.table(id.child), catalog.reference(id));
-                if self.audience == Audience::Store && can_cross(&catalog.schema, id) {
+                if self.audience == Audience::Store && can_cross(catalog.schema(), id) {
                     self.deaths.push(Gone {
                         reference: id,
                         values: values.clone(),
@@ -389,7 +386,7 @@ impl<'a> Rewriting<'a> {
 
     /// Whether some row has a referenced value. One whose column a rebuild has left out has none.
     fn is_claimed(&self, references: &[ReferenceId], values: &[Value]) -> Result<bool> {
-        let reference = self.tables.catalog.reference(references[0]);
+        let reference = self.tables.catalog().reference(references[0]);
         let (parent, mut columns) = (
             self.table(reference.parent),
             reference.parent_columns.iter(),
@@ -400,10 +397,10 @@ impl<'a> Rewriting<'a> {
 
     /// Deals with a row whose parent has gone. The migration did not name the row, so it is kept.
     fn bereave(&mut self, id: ReferenceId, row: Row) -> Result<()> {
-        let (table, reference) = (self.table(id.child), self.tables.catalog.reference(id));
+        let (table, reference) = (self.table(id.child), self.tables.catalog().reference(id));
         match reference.on_delete {
             OnDelete::Restrict if table.audience.is_none() => {
-                let reference = self.tables.catalog.describe_reference(id);
+                let reference = self.tables.catalog().describe_reference(id);
                 Err(Loss::RowStillReferenced
                     .because(format!("{reference}, which the migration deletes")))
             }
@@ -446,7 +443,7 @@ impl<'a> Rewriting<'a> {
                     Ok(orphans.len() < ROWS_IN_A_SLICE)
                 })?;
             if table.audience.is_none() && !orphans.is_empty() {
-                let reference = self.tables.catalog.describe_reference(id);
+                let reference = self.tables.catalog().describe_reference(id);
                 return Err(
                     Loss::ParentMissing.because(format!("{reference}, which does not exist"))
                 );
@@ -461,7 +458,7 @@ impl<'a> Rewriting<'a> {
 
     /// It is true too of a row that references nothing.
     fn has_parent(&self, id: ReferenceId, row: &Row) -> Result<bool> {
-        let reference = self.tables.catalog.reference(id);
+        let reference = self.tables.catalog().reference(id);
         let Some(values) = reference.values(row) else {
             return Ok(true);
         };
@@ -489,7 +486,7 @@ impl<'a> Rewriting<'a> {
     }
 
     fn keep(&mut self, table: &Table, row: &Row, loss: Loss) -> Result<()> {
-        let schema = &self.tables.catalog.schema;
+        let schema = &self.tables.catalog().schema();
         self.conflicts
             .push(Conflict::set_aside(schema, table, self.position, row, loss));
         match self.conflicts.len() < CONFLICTS_IN_A_SLICE {
@@ -509,7 +506,7 @@ impl<'a> Rewriting<'a> {
     fn finish(mut self) -> Result<()> {
         self.store_conflicts()?;
         let born: Vec<_> = self.taken.into_iter().collect();
-        ReferenceHistory(self.tables.connection).record(
+        ReferenceHistory(self.tables.connection()).record(
             self.confirmed.origin,
             &born,
             &self.deaths,

@@ -24,8 +24,8 @@ impl<'a> Fold<'a> {
     ) -> Result<(&'a Table, Row)> {
         let table = self
             .tables
-            .catalog
-            .schema
+            .catalog()
+            .schema()
             .table(change.table())
             .filter(|table| table.since <= self.position);
         let table =
@@ -33,7 +33,7 @@ impl<'a> Fold<'a> {
         if !table.can_hold(audience) {
             return Err(malformed(table, "is outside its part's audience"));
         }
-        let mut row = self.tables.catalog.blank_row(table, audience);
+        let mut row = self.tables.catalog().blank_row(table, audience);
         match change {
             RowChange::Insert { values, .. } => {
                 self.fill(table, &mut row, table.sent_columns(self.position), values)?
@@ -108,7 +108,12 @@ impl<'a> Fold<'a> {
 impl Fold<'_> {
     /// Whether the column could be updated until a migration added a reference to it.
     fn has_come_to_be_referenced(&self, table: &Table, id: ColumnId) -> bool {
-        let references = self.tables.catalog.schema.children(table).map(|(_, it)| it);
+        let references = self
+            .tables
+            .catalog()
+            .schema()
+            .children(table)
+            .map(|(_, it)| it);
         let references =
             references.filter(|it| it.parent_columns.iter().any(|key| key.column == id));
         let first = references.map(|it| it.since).min();
@@ -153,7 +158,7 @@ fn reads_as_number(tables: Tables<'_>, text: &str) -> Result<bool> {
         return Ok(false);
     }
     let mut compare = tables
-        .connection
+        .connection()
         .prepare_cached("SELECT CAST(?1 AS NUMERIC) = ?1")?;
     Ok(compare.query_row([text], |row| row.get(0))?)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, WriteId};
 
 use super::{
-    Access, Fold, FoldInput, LaterWrites, ShownRows, Undo, depends_on, footprint::Footprint,
+    Access, Fold, FoldInput, LaterWrites, ShownRows, Undo, depends_on, footprint::WriteFootprint,
     undo::Effect, verdict,
 };
 use crate::{
@@ -32,9 +32,8 @@ pub(crate) fn apply_tentative(
     lost_before: &dyn Fn(WriteId) -> bool,
     later: Option<&dyn LaterWrites>,
 ) -> Result<Tentative> {
-    let footprint = Footprint::new(later);
+    let footprint = WriteFootprint::new(later);
     let fold = Fold {
-        examined: None,
         tables,
         position: LATEST,
         orphan_rule: false,

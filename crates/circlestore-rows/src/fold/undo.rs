@@ -53,10 +53,10 @@ impl Undo {
                 return Err(Error::Damaged("outbox"));
             }
             for row in effect.resolved.iter().flat_map(|(_, rows)| rows) {
-                conflicts::store(tables.connection, row)?;
+                conflicts::store(tables.connection(), row)?;
             }
             for revision in effect.revisions.iter().rev() {
-                Versions(tables.connection).set(&revision.row, revision.old.as_ref())?;
+                Versions(tables.connection()).set(&revision.row, revision.old.as_ref())?;
             }
             tables.write_back(&effect.merged.edits)?;
         }
@@ -74,6 +74,7 @@ impl Fold<'_> {
                 strict,
                 purpose,
                 needs_rows: _,
+                restates: _,
                 rewrites_seen,
             } = &part.terms;
             (&part.changes, reads, strict, purpose, rewrites_seen)
@@ -82,7 +83,12 @@ impl Fold<'_> {
         let asked: Vec<_> = parts.map(|(of, part)| (of, part.map(asked))).collect();
         // What it did under other roles says nothing of its verdict.
         let mut roles = Vec::new();
-        if self.tables.catalog.schema.has_write_rules_at(self.position) {
+        if self
+            .tables
+            .catalog()
+            .schema()
+            .has_write_rules_at(self.position)
+        {
             roles.push(write.by_admin);
             for (audience, _) in &asked {
                 roles.push(self.manages(*audience)?);
@@ -110,7 +116,7 @@ impl Effect {
             && merged.edits.iter().filter(|it| is_insert(it)).count() == inserts(part).count();
         for edit in &mut merged.edits {
             if let (true, None, Some(row)) = (omits_inserts, &edit.old, &mut edit.new) {
-                let table = &fold.tables.catalog.schema[edit.table];
+                let table = &fold.tables.catalog().schema()[edit.table];
                 (0..row.len())
                     .filter(|&id| !table.is_key(id))
                     .for_each(|id| row[id] = Value::Null);

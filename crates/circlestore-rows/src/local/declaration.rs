@@ -30,18 +30,19 @@ pub(crate) fn declare(
             let name = named(tbl_name, SEARCH)?;
             if !module_name.0.eq_ignore_ascii_case("fts5") {
                 return Err(BadLocal::Source(name).into());
-            } else if *if_not_exists && tables.connection.table_exists(None, name.as_str())? {
+            } else if *if_not_exists && tables.connection().table_exists(None, name.as_str())? {
                 return Ok(());
             }
-            let (arguments, source) = read_search(tables.catalog, &name, args.unwrap_or_default())?;
-            return search::create_search(tables.connection, &name, &arguments, &source);
+            let (arguments, source) =
+                read_search(tables.catalog(), &name, args.unwrap_or_default())?;
+            return search::create_search(tables.connection(), &name, &arguments, &source);
         }
         Stmt::DropTable {
             if_exists,
             tbl_name,
         } if named(tbl_name, SEARCH).is_ok() => {
             let name = named(tbl_name, SEARCH)?;
-            let was_there = search::drop_search(tables.connection, &name)?.is_some();
+            let was_there = search::drop_search(tables.connection(), &name)?.is_some();
             return if was_there || *if_exists {
                 Ok(())
             } else {
@@ -70,14 +71,15 @@ pub(crate) fn declare(
     if !generated_columns_are_bounded(sql) {
         return Err(Error::TooDeep);
     }
-    tables.connection.execute(sql, [])?;
-    note_declaration(tables.connection, local_edits, statement)?;
+    tables.connection().execute(sql, [])?;
+    note_declaration(tables.connection(), local_edits, statement)?;
     if let Stmt::AlterTable(name, AlterTableBody::AddColumn(_)) = statement {
         let select =
             "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
-        let whole: String = tables
-            .connection
-            .query_one(select, [unquote(name.name.0)], |row| row.get(0))?;
+        let whole: String =
+            tables
+                .connection()
+                .query_one(select, [unquote(name.name.0)], |row| row.get(0))?;
         if !generated_columns_are_bounded(&whole) {
             return Err(Error::TooDeep);
         }

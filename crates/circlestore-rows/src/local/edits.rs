@@ -32,9 +32,23 @@ pub(crate) struct LocalEdits(BTreeMap<String, LocalTable>);
 /// The database that a staging copy was made from.
 #[derive(Clone, Copy)]
 pub(crate) struct OriginalDatabase<'a> {
-    pub(crate) connection: &'a Connection,
-    pub(crate) local_tables: &'a LocalTables,
-    pub(crate) local_edits: &'a LocalEdits,
+    connection: &'a Connection,
+    local_tables: &'a LocalTables,
+    local_edits: &'a LocalEdits,
+}
+
+impl<'a> OriginalDatabase<'a> {
+    pub(crate) fn new(
+        connection: &'a Connection,
+        local_tables: &'a LocalTables,
+        local_edits: &'a LocalEdits,
+    ) -> Self {
+        Self {
+            connection,
+            local_tables,
+            local_edits,
+        }
+    }
 }
 
 impl LocalEdits {

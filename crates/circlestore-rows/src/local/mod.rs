@@ -5,6 +5,7 @@
 
 pub(crate) mod declaration;
 pub(crate) mod edits;
+mod external_content;
 mod rowids;
 pub(crate) mod search;
 mod tables;
@@ -12,6 +13,7 @@ mod touches;
 
 pub(crate) use self::{
     edits::LocalEdits,
+    external_content::{CommittedText, Occasion},
     rowids::{LocalRowids, WantedRowids},
     search::{Searches, create_planned},
     tables::LocalTables,

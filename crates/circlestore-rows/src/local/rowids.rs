@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rusqlite::{OptionalExtension, hooks::PreUpdateCase, params_from_iter};
+use rusqlite::hooks::PreUpdateCase;
 
 use super::touches::KeyShape;
 use crate::{
@@ -49,6 +49,13 @@ impl LocalRowids {
         }
     }
 
+    /// Lets the rows that have been deleted from a table come back under any rowid.
+    pub(crate) fn forget(&mut self, table: &str) {
+        if let Some((forgotten, _)) = self.tables.get(table) {
+            self.wanted.0.retain(|(id, _), _| id != forgotten);
+        }
+    }
+
     pub(crate) fn add(&mut self, seen: WantedRowids) {
         self.wanted.0.extend(seen.0);
     }
@@ -63,7 +70,7 @@ impl WantedRowids {
     pub(crate) fn read(&mut self, tables: Tables<'_>, table: &Table, like: &Row) -> Result<()> {
         if table.rowid == Rowid::Local {
             let key: Row = primary_key(table, like).cloned().collect();
-            if let Some(rowid) = rowid_of(tables, table, &key)? {
+            if let Some(rowid) = tables.rowid(tables.statements(table), key.iter())? {
                 self.0
                     .insert((table.id, pack(Vec::new(), &key)), (key, rowid));
             }
@@ -74,8 +81,11 @@ impl WantedRowids {
     /// A row that is in the way is new in this transaction, or is about to be moved itself.
     pub(crate) fn restore(self, tables: Tables<'_>) -> Result<()> {
         for ((id, _), (key, wanted)) in self.0 {
-            let table = &tables.catalog.schema[id];
-            let Some(rowid) = rowid_of(tables, table, &key)?.filter(|it| *it != wanted) else {
+            let table = &tables.catalog().schema()[id];
+            let Some(rowid) = tables
+                .rowid(tables.statements(table), key.iter())?
+                .filter(|it| *it != wanted)
+            else {
                 continue;
             };
             let name = &tables.statements(table).name;
@@ -88,13 +98,4 @@ impl WantedRowids {
         }
         Ok(())
     }
-}
-
-fn rowid_of(tables: Tables<'_>, table: &Table, key: &Row) -> Result<Option<i64>> {
-    let mut select = tables
-        .connection
-        .prepare_cached(&tables.statements(table).select_rowid)?;
-    Ok(select
-        .query_row(params_from_iter(key), |row| row.get(0))
-        .optional()?)
 }

@@ -4,14 +4,16 @@
 //! Triggers would not do. A purge or a load may empty a table without visiting its rows,
 //! and a trigger that failed on one device would decide a verdict there. So a commit compares the
 //! index with the rows whose keys were touched, or with all rows if a table was changed in some
-//! other way.
+//! other way. An index that [keeps no copy of its text](super::external_content) has its own way.
 
 use std::collections::BTreeMap;
 
 use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use serde::{Deserialize, Serialize};
 
-use super::{Touches, touches::KeyShape};
+use super::{
+    CommittedText, Occasion, Touches, external_content::ExternalContent, touches::KeyShape,
+};
 use crate::{
     Error, Result,
     schema::{
@@ -21,10 +23,18 @@ use crate::{
     state::{
         self,
         catalog::Catalog,
+        step_limit::{Progress, StepLimit},
         tables::{Tables, read_row},
     },
     value::{Row, pack},
 };
+
+/// A feed is an admin's query, and runs on every reader. In one commit an index may take so many of
+/// SQLite's steps, and so many more for each row that it looks up.
+const STEPS_A_COMMIT: u64 = 200_000_000;
+const STEPS_A_ROW: u64 = 3000;
+/// The most entries that one run of a feed gives, since they are held in memory.
+const ENTRIES_A_ROW: usize = 5_000_000;
 
 const DAMAGED: Error = Error::Damaged("list of search indexes");
 
@@ -49,21 +59,33 @@ struct SearchIndex {
     feeds: Vec<Feed>,
     /// Quoted.
     keys: String,
+    content: Option<ExternalContent>,
+    steps: StepLimit,
 }
 
 /// The primary keys of the changed rows, by table name.
 type TouchedKeys = BTreeMap<String, Vec<Row>>;
 /// A feed's number, and the primary key of one row of its table.
-type Source = (u32, Row);
+type FeedRow = (u32, Row);
 
 impl Searches {
-    pub(crate) fn load(connection: &Connection, catalog: &Catalog) -> Result<Self> {
+    pub(crate) fn load(
+        connection: &Connection,
+        catalog: &Catalog,
+        progress: &Progress,
+    ) -> Result<Self> {
         let mut all = Vec::new();
-        let mut add = |name: &str, feeds: Vec<Feed>| {
+        let mut add = |name: &str, feeds: Vec<Feed>, content: Option<ExternalContent>| {
             all.push(SearchIndex {
                 name: name.to_owned(),
-                feeds: if catalog.installed { feeds } else { Vec::new() },
+                feeds: if catalog.installed() {
+                    feeds
+                } else {
+                    Vec::new()
+                },
                 keys: keys_table(name),
+                content: content.filter(|_| catalog.installed()),
+                steps: StepLimit::of(0, progress),
             });
         };
         let mut select = connection.prepare("SELECT name, source FROM circlestore__searches")?;
@@ -72,11 +94,17 @@ impl Searches {
             let source: IndexedColumns = postcard::from_bytes(&source).or(Err(DAMAGED))?;
             let columns = connection.prepare(&format!("SELECT * FROM {}", quote(&name)))?;
             let columns = columns.column_names().map(str::to_owned).collect();
-            add(&name, Vec::from_iter(source.feed(&catalog.schema, columns)));
+            add(
+                &name,
+                Vec::from_iter(source.feed(catalog.schema(), columns)),
+                None,
+            );
         }
-        for plan in catalog.schema.search_plans() {
+        for plan in catalog.schema().search_plans() {
             if connection.table_exists(None, plan.name.as_str())? {
-                add(&plan.name, plan.feeds.clone());
+                let content = (plan.content.as_ref())
+                    .map(|it| ExternalContent::new(catalog.schema(), plan, it));
+                add(&plan.name, plan.feeds.clone(), content);
             }
         }
         Ok(Self {
@@ -86,8 +114,13 @@ impl Searches {
     }
 
     pub(crate) fn touches(&self, schema: &Schema) -> Touches {
-        let tables = self.all.iter().flat_map(SearchIndex::tables);
+        let with_copies = self.all.iter().filter(|it| it.content.is_none());
+        let tables = with_copies.flat_map(SearchIndex::tables);
         Touches::of(tables.map(|id| (schema[id].name.clone(), KeyShape::of(&schema[id]))))
+    }
+
+    pub(crate) fn committed_text(&self) -> CommittedText {
+        CommittedText::of(self.all.iter().flat_map(|it| &it.content))
     }
 
     /// The indexes of these tables, and those that have lost theirs.
@@ -116,14 +149,25 @@ impl Searches {
             .any(|search| search.name.eq_ignore_ascii_case(name))
     }
 
-    /// Without `touched`, every row is compared.
+    /// Without `touched`, every row is compared. Without `committed`, an index with no copy of its text is built again.
     pub(crate) fn level(
         &self,
         db: &Connection,
         schema: &Schema,
         touched: Option<&TouchedKeys>,
+        committed: Option<&CommittedText>,
+        occasion: Occasion,
     ) -> Result<()> {
         for search in &self.all {
+            if let Some(content) = &search.content {
+                content.level(
+                    db,
+                    committed.and_then(|it| it.rows_of(&search.name)),
+                    occasion,
+                )?;
+                continue;
+            }
+            search.steps.reset(STEPS_A_COMMIT);
             match touched.and_then(|touched| search.touched_sources(schema, touched)) {
                 Some(sources) => search.level_sources(db, sources)?,
                 None => search.level_all(db, schema)?,
@@ -139,6 +183,11 @@ impl Searches {
     /// Notes that rows have changed without being listed.
     pub(crate) fn mark_stale(&mut self) {
         self.are_stale = true;
+    }
+
+    /// Whether rows have changed without being listed.
+    pub(crate) fn are_stale(&self) -> bool {
+        self.are_stale
     }
 
     /// Whether rows have changed without being listed, since this was last asked.
@@ -168,7 +217,7 @@ impl SearchIndex {
     }
 
     /// `None` if a change may have altered the entries of any row.
-    fn touched_sources(&self, schema: &Schema, touched: &TouchedKeys) -> Option<Vec<Source>> {
+    fn touched_sources(&self, schema: &Schema, touched: &TouchedKeys) -> Option<Vec<FeedRow>> {
         let keys_in = |id: &TableId| touched.get(&schema[*id].name);
         let mut also_read = self.feeds.iter().flat_map(|feed| &feed.also_reads);
         if also_read.any(|id| keys_in(id).is_some()) {
@@ -182,7 +231,7 @@ impl SearchIndex {
         Some(sources)
     }
 
-    fn level_sources(&self, db: &Connection, sources: Vec<Source>) -> Result<()> {
+    fn level_sources(&self, db: &Connection, sources: Vec<FeedRow>) -> Result<()> {
         // All stale entries go first, since one row may have taken another's rowid.
         let mut unindexed = Vec::new();
         for source in sources {
@@ -227,7 +276,7 @@ impl SearchIndex {
     }
 
     /// Whether the source's entries are as they should be. If not, it has none afterwards.
-    fn keep_or_remove(&self, db: &Connection, source: &Source) -> Result<bool> {
+    fn keep_or_remove(&self, db: &Connection, source: &FeedRow) -> Result<bool> {
         let Some(indexed) = self.indexed_hash(db, source)? else {
             return Ok(false);
         };
@@ -250,7 +299,7 @@ impl SearchIndex {
     }
 
     /// An entry that FTS refuses is left out, as one is whose rowid is taken or is no integer.
-    fn add(&self, db: &Connection, source: &Source) -> Result<()> {
+    fn add(&self, db: &Connection, source: &FeedRow) -> Result<()> {
         let entries = self.entries(db, source)?;
         let Some(feed) = self.feed(source).filter(|_| !entries.is_empty()) else {
             return Ok(());
@@ -274,21 +323,23 @@ impl SearchIndex {
         Ok(())
     }
 
-    /// A row for which the feed fails has no entries. Another device may have written it, and it
+    /// A row for which the feed fails, or is too much work, has no entries. Another device may have written it, and it
     /// must not stop this one's commits.
-    fn entries(&self, db: &Connection, source: &Source) -> Result<Vec<Row>> {
+    fn entries(&self, db: &Connection, source: &FeedRow) -> Result<Vec<Row>> {
         let Some(feed) = self.feed(source) else {
             return Ok(Vec::new());
         };
         let select = || {
             db.prepare_cached(&feed.select)?
                 .query_and_then(params_from_iter(&source.1), read_row)?
+                .take(ENTRIES_A_ROW)
                 .collect()
         };
-        Ok(unless_refused(select())?.unwrap_or_default())
+        self.steps.add(STEPS_A_ROW);
+        Ok(unless_refused(self.steps.run(select))?.unwrap_or_default())
     }
 
-    fn indexed_hash(&self, db: &Connection, (number, key): &Source) -> Result<Option<i64>> {
+    fn indexed_hash(&self, db: &Connection, (number, key): &FeedRow) -> Result<Option<i64>> {
         let select = format!("SELECT hash FROM {} WHERE feed = ? AND key = ?", self.keys);
         Ok(db
             .prepare_cached(&select)?
@@ -296,7 +347,7 @@ impl SearchIndex {
             .optional()?)
     }
 
-    fn feed(&self, (number, _): &Source) -> Option<&Feed> {
+    fn feed(&self, (number, _): &FeedRow) -> Option<&Feed> {
         self.feeds.get(*number as usize)
     }
 }
@@ -309,7 +360,7 @@ fn hash(entries: &Vec<Row>) -> i64 {
 /// `None` if a statement failed on its own text or values. A failure of the database is passed on.
 fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(Error::InvalidText) => Ok(None),
+        Err(Error::InvalidText | Error::Rule(_)) => Ok(None),
         Err(Error::Storage(error))
             if Error::is_the_statements_fault(&error) || Error::broken_rule(&error).is_some() =>
         {
@@ -372,14 +423,14 @@ pub(super) fn drop_search(
 /// FTS keeps the words of deleted rows until it happens to merge them away, so a scrub starts
 /// from nothing.
 pub(crate) fn rebuild_search(tables: Tables<'_>, name: &str) -> Result<()> {
-    let mut plans = tables.catalog.schema.search_plans().iter();
+    let mut plans = tables.catalog().schema().search_plans().iter();
     if let Some(plan) = plans.find(|it| it.name.eq_ignore_ascii_case(name)) {
-        tables.connection.execute_batch(&drop_sql(name))?;
-        return create_planned(tables.connection, plan);
+        tables.connection().execute_batch(&drop_sql(name))?;
+        return create_planned(tables.connection(), plan);
     }
-    let Some((arguments, source)) = drop_search(tables.connection, name)? else {
+    let Some((arguments, source)) = drop_search(tables.connection(), name)? else {
         return Ok(());
     };
     let source = postcard::from_bytes(&source).or(Err(DAMAGED))?;
-    create_search(tables.connection, name, &arguments, &source)
+    create_search(tables.connection(), name, &arguments, &source)
 }

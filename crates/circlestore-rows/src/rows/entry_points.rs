@@ -1,9 +1,6 @@
 //! The ways in to the other folders. Each lends one of them the state that it needs, and no more.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use circlestore_protocol::{Audience, CircleId, Hash, Position, UserId, WriteId};
 use rusqlite::Connection;
@@ -17,7 +14,7 @@ use crate::{
         dependencies, draft, moving, plain_copy, reads,
         recorder::{self, WriteStage},
         splitting,
-        sql::{self, INSTRUCTIONS_IN_A_ROUND, SHORT_QUERY_ROUNDS},
+        sql::{self, SHORT_QUERY_ROUNDS},
     },
     fold::{Folding, tentative},
     local::{Searches, edits},
@@ -49,6 +46,44 @@ impl Rows {
     /// Each migration as its admin signed it.
     pub fn originals(&self) -> Originals<'_> {
         Originals::new(self.tables())
+    }
+
+    /// The rows that this device had before a restart.
+    pub fn former_state(&self) -> crate::FormerState<'_> {
+        crate::FormerState::new(self.tables())
+    }
+
+    /// Plans the writes that bring those rows back.
+    pub fn restater(&self) -> crate::Restater<'_> {
+        crate::Restater::new(self.tables())
+    }
+
+    /// How long deleted rows are kept for an undo, in milliseconds.
+    pub fn retention_ms(&self) -> Result<i64> {
+        deletions::retention_ms(&self.connection)
+    }
+
+    /// Says how long the store's relays keep every write.
+    pub fn set_retention(&self, seconds: u32) -> Result<()> {
+        deletions::set_retention(&self.connection, seconds)
+    }
+
+    /// The write whose conflicts an audience has at a position.
+    pub fn write_with_conflicts_at(
+        &self,
+        audience: Audience,
+        position: Position,
+    ) -> Result<Option<circlestore_protocol::WriteId>> {
+        crate::state::conflicts::write_at(&self.connection, audience, position)
+    }
+
+    /// Where an audience has the conflicts of a write.
+    pub fn position_of_conflicts(
+        &self,
+        audience: Audience,
+        write: circlestore_protocol::WriteId,
+    ) -> Result<Option<Position>> {
+        crate::state::conflicts::position_of(&self.connection, audience, write)
     }
 
     /// Tells from the schema alone whether a write's part for a circle can lose.
@@ -228,11 +263,7 @@ impl Rows {
             rounds += 1;
             rounds == SHORT_QUERY_ROUNDS
         };
-        self.connection
-            .progress_handler(INSTRUCTIONS_IN_A_ROUND, Some(is_too_long))?;
-        let result = self.query(sql, params);
-        self.connection.progress_handler(0, None::<fn() -> bool>)?;
-        result
+        (self.sandbox.progress()).watch(is_too_long, || self.query(sql, params))
     }
 
     /// Runs statements as part of the write that [`start_capture`](Self::start_capture) began.
@@ -243,7 +274,7 @@ impl Rows {
         if !recorder::is_capturing(&self.connection, &self.sandbox) {
             return Err(Error::RolledBack);
         }
-        let sql = self.catalog.schema.rewrite(sql);
+        let sql = self.catalog.schema().rewrite(sql);
         self.level_searches_for(&sql)?;
         sql::run_app_sql(
             self.tables(),
@@ -258,17 +289,13 @@ impl Rows {
 // The fold.
 impl Rows {
     pub(super) fn folding(&mut self) -> Folding<'_> {
-        Folding {
-            tables: Tables::new(&self.connection, &self.catalog),
-            entropy: &*self.entropy,
-            digests: &mut self.digests,
-            changes: &mut self.changes,
-            new_conflicts: &mut self.new_conflicts,
-            erased: &mut self.erased,
-            replays: &mut self.replays,
-            lives: &mut self.lives,
-            examined: &self.examined,
-        }
+        Folding::new(
+            Tables::new(&self.connection, &self.catalog),
+            &*self.entropy,
+            &mut self.digests,
+            &mut self.changes,
+            &mut self.fold,
+        )
     }
 
     /// Decides the write at `position`, the next in the log. Tentative writes must be undone.
@@ -307,7 +334,9 @@ impl Rows {
 
     /// How far a lagging circle has come, or [`Position::START`].
     pub fn lagging_position(&self, circle: CircleId) -> Result<Position> {
-        self.replays.lagging_position(&self.connection, circle)
+        self.fold
+            .replays()
+            .lagging_position(&self.connection, circle)
     }
 
     /// Notes that a circle is still at `position`, after a load of the store. [`fold_lagging`] and
@@ -337,7 +366,18 @@ impl Rows {
         position: Position,
         write: &FoldInput<'_>,
     ) -> Result<Verdicts> {
-        self.folding().fold_lagging(circle, position, write)
+        self.folding().fold_lagging(circle, position, write, false)
+    }
+
+    /// The same, straight after another write of this circle's, in the same transaction. It spares
+    /// looking whether the store's reference history has changed.
+    pub fn fold_next_lagging(
+        &mut self,
+        circle: CircleId,
+        position: Position,
+        write: &FoldInput<'_>,
+    ) -> Result<Verdicts> {
+        self.folding().fold_lagging(circle, position, write, true)
     }
 
     /// Takes a lagging circle, whose writes up to `position` have all been folded, through the
@@ -371,15 +411,9 @@ impl Rows {
         tentative::shown(self.tables())
     }
 
-    /// How many rows of each audience the latest [`fold`](Self::fold) looked at, whether its write
-    /// applied or lost. A cascade or a restore reaches many more than the write carries.
-    pub fn take_examined_rows(&mut self) -> BTreeMap<Audience, usize> {
-        self.examined.take()
-    }
-
     /// Frees the index of the reference history that replays have built in memory.
     pub fn release_replay_memory(&mut self) {
-        self.lives = Default::default();
+        self.fold.release_replay_memory();
     }
 }
 
@@ -447,9 +481,12 @@ impl Rows {
         name: &str,
         original: &str,
         definition: &str,
+        key: Option<&crate::state::imposters::KeyIndex>,
     ) -> Result<()> {
+        // Moving a row back to its rowid would edit indexes that are out of date.
+        self.sandbox.state().forget_rowids(original);
         self.imposters
-            .declare_imposter(&self.connection, name, original, definition)
+            .declare_imposter(&self.connection, name, original, definition, key)
     }
 
     /// No statement may be running.
@@ -465,7 +502,7 @@ impl Rows {
     /// What the open transaction's folds have added to the conflicts that the app sees, since the
     /// last call.
     pub fn take_new_conflicts(&mut self) -> Vec<NewConflicts> {
-        std::mem::take(&mut self.new_conflicts)
+        self.fold.take_new_conflicts()
     }
 }
 
@@ -507,7 +544,7 @@ impl Rows {
 
     /// Notes that a circle which is being loaded will stand at `position`, behind the store.
     pub(crate) fn start_replay(&mut self, circle: CircleId, position: Position) {
-        self.replays.start(circle, position);
+        self.fold.start_replay(circle, position);
     }
 
     /// Notes that the open transaction changes SQLite's schema.
@@ -518,7 +555,21 @@ impl Rows {
 
 /// What a load writes to. It bypasses the fold, so it keeps the digests up itself.
 pub(crate) struct LoadTarget<'a> {
-    pub(crate) tables: Tables<'a>,
-    pub(crate) digests: &'a mut Digests,
-    pub(crate) index_edits: &'a mut UnsortedEdits,
+    tables: Tables<'a>,
+    digests: &'a mut Digests,
+    index_edits: &'a mut UnsortedEdits,
+}
+
+impl<'a> LoadTarget<'a> {
+    pub(crate) fn digest(&mut self, audience: Audience) -> &mut digest::Sum {
+        self.digests.of(audience)
+    }
+
+    pub(crate) fn index_edits(&mut self) -> &mut UnsortedEdits {
+        self.index_edits
+    }
+
+    pub(crate) fn tables(&self) -> Tables<'a> {
+        self.tables
+    }
 }

@@ -1,5 +1,7 @@
 //! Installing, changing and removing the schema.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position};
 use rusqlite::config::DbConfig;
 
@@ -7,7 +9,7 @@ use crate::{
     Result, Rows,
     local::create_planned,
     schema::{Schema, edition, quote, search},
-    state::{catalog::INSTALLING, deletions, tables::Tables},
+    state::{catalog::INSTALLING, deletions, sql},
     value::pack,
 };
 
@@ -78,14 +80,35 @@ impl Rows {
         (schema.search_plans().iter()).try_for_each(|it| create_planned(&self.connection, it))?;
         let save = "REPLACE INTO circlestore__schema (rowid, body) VALUES (1, ?)";
         self.connection.execute(save, [pack(Vec::new(), schema)])?;
+        self.list_circle_migrations(schema)?;
         self.load_catalog()?;
-        deletions::erase_dropped_deletions(
-            Tables::new(&self.connection, &self.catalog),
-            &mut self.erased,
-        )
+        let mut erased = BTreeSet::new();
+        deletions::erase_dropped_deletions(self.tables(), &mut erased)?;
+        self.fold.note_erased(erased);
+        Ok(())
+    }
+
+    /// Shows the app which migrations have gone over circles' rows, since their admin may learn from that.
+    fn list_circle_migrations(&self, schema: &Schema) -> Result<()> {
+        let Some((position, statements)) = schema.history().last() else {
+            return Ok(());
+        };
+        for rewrite in schema
+            .rewrites_of_circles()
+            .filter(|it| it.position == *position)
+        {
+            let name = schema[rewrite.table].name_at(*position);
+            let row = (sql(*position), name, rewrite.destroys, statements);
+            self.connection.execute(
+                "REPLACE INTO circlestore_circle_migrations VALUES (?, ?, ?, ?)",
+                row,
+            )?;
+        }
+        Ok(())
     }
 
     fn drop_schema(&self) -> Result<()> {
+        self.run("DELETE FROM circlestore_circle_migrations")?;
         self.connection
             .execute("DELETE FROM circlestore__originals", [])?;
         let views = r"SELECT name FROM sqlite_schema WHERE type = 'view' AND name NOT LIKE 'circlestore\_%' ESCAPE '\'";
@@ -98,11 +121,11 @@ impl Rows {
             self.connection
                 .execute(&format!("DROP VIEW {}", quote(&view)), [])?;
         }
-        for plan in self.catalog.schema.search_plans() {
+        for plan in self.catalog.schema().search_plans() {
             self.connection
                 .execute_batch(&search::drop_sql(&plan.name))?;
         }
-        for table in &self.catalog.schema.tables {
+        for table in &self.catalog.schema().tables {
             self.connection
                 .execute(&format!("DROP TABLE {}", quote(&table.name)), [])?;
         }

@@ -7,7 +7,7 @@ use sqlite3_parser::{ast::Cmd, lexer::sql::Parser};
 use crate::{
     BadLocal, Result, Rows,
     local::{
-        declaration,
+        Occasion, declaration,
         edits::{self, LocalEdits, OriginalDatabase},
     },
     nesting::screen,
@@ -49,8 +49,8 @@ impl Rows {
     pub(super) fn load_local_edits(&mut self) -> Result<()> {
         let edits = LocalEdits::load(&self.connection)?;
         // The schema can change in the middle of a transaction that has already touched rows.
-        edits.save(&self.connection, || self.sandbox.state().edited.take())?;
-        self.sandbox.state().edited = edits.touches();
+        edits.save(&self.connection, || self.sandbox.state().take_edited())?;
+        self.sandbox.state().watch_for_edits(edits.touches());
         self.local_edits = edits;
         Ok(())
     }
@@ -58,14 +58,12 @@ impl Rows {
     /// Part of each commit.
     pub(super) fn save_local_edits(&self) -> Result<()> {
         self.local_edits
-            .save(&self.connection, || self.sandbox.state().edited.take())
+            .save(&self.connection, || self.sandbox.state().take_edited())
     }
 
     /// Any that are left are those of a transaction that was rolled back.
     pub(super) fn forget_touches(&mut self) {
-        self.sandbox.state().indexed.take();
-        self.sandbox.state().edited.take();
-        self.sandbox.state().rowids.take();
+        self.sandbox.state().forget_touches();
         self.searches.take_stale();
     }
 
@@ -74,23 +72,31 @@ impl Rows {
         if self.searches.is_empty() {
             return Ok(());
         }
-        let touched = self.sandbox.state().indexed.take();
+        let (touched, committed) = self.sandbox.state().take_unindexed();
         let are_stale = self.searches.take_stale() || self.schema_version.is_none();
-        let touched = Some(&touched).filter(|_| !are_stale);
-        self.searches
-            .level(&self.connection, &self.catalog.schema, touched)
+        let (touched, committed) = (!are_stale).then_some((&touched, &committed)).unzip();
+        let (db, schema) = (&self.connection, &self.catalog.schema());
+        (self.searches).level(db, schema, touched, committed, Occasion::AtTheCommit)
     }
 
     /// Lets a statement of the write in progress find what the write has changed. This is taken back
     /// with the write's statements, so the touched keys stay for the commit.
     pub(super) fn level_searches_for(&self, sql: &str) -> Result<()> {
-        let mut plans = self.catalog.schema.search_plans().iter();
+        let mut plans = self.catalog.schema().search_plans().iter();
         if !plans.any(|plan| plan.is_mentioned_in(sql)) {
             return Ok(());
         }
-        let touched = self.sandbox.state().indexed.clone().take();
-        self.searches
-            .level(&self.connection, &self.catalog.schema, Some(&touched))
+        let (touched, committed) = self.sandbox.state().unindexed();
+        let are_stale = self.searches.are_stale() || self.schema_version.is_none();
+        let committed = (!are_stale).then_some(committed);
+        let (db, schema) = (&self.connection, &self.catalog.schema());
+        (self.searches).level(
+            db,
+            schema,
+            Some(&touched),
+            committed.as_ref(),
+            Occasion::InAWrite,
+        )
     }
 
     /// Repeats here what has been noted in `original`, of which this database is a copy. Its local
@@ -111,10 +117,6 @@ impl Rows {
     }
 
     fn as_original(&self) -> OriginalDatabase<'_> {
-        OriginalDatabase {
-            connection: &self.connection,
-            local_tables: &self.local_tables,
-            local_edits: &self.local_edits,
-        }
+        OriginalDatabase::new(&self.connection, &self.local_tables, &self.local_edits)
     }
 }

@@ -7,16 +7,19 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, Position};
 use rusqlite::Connection;
 
+use super::budget::{Budget, too_costly};
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
-    schema::{Column, MigrationStep, Rewrite, Schema, SchemaErrors, Table, edition, quote},
+    schema::{
+        Column, MigrationStep, Rewrite, Schema, SchemaChecker, SchemaErrors, Table, edition, quote,
+    },
     state::{
         earlier_rows::EarlierRows,
         edit::{RowEdit, refusal},
         tables::{Tables, in_audience},
     },
-    value::Row,
+    value::{Row, pack},
 };
 
 const CREATE_UNIQUE: &str = "CREATE UNIQUE INDEX ";
@@ -26,7 +29,8 @@ impl Rows {
     /// Applies the migration at `position`, with tentative writes undone. The inner error is a
     /// verdict: every reader refuses the same migrations, and a refused one changes nothing.
     ///
-    /// [`Error::UpdateNeeded`] is no verdict: the device must not read past this position.
+    /// [`Error::UpdateNeeded`] is no verdict: the device must not read past this position. Nor is
+    /// [`Error::MigrationAbandoned`]: the transaction is gone, and the verdict comes when it is repeated.
     pub fn migrate(&mut self, position: Position, ddl: &str) -> Result<Result<(), SchemaErrors>> {
         self.migrate_with(position, ddl, false)
     }
@@ -46,8 +50,49 @@ impl Rows {
         if !destroy && let Err(errors) = schema.check_spares_circles(ddl) {
             return Ok(Err(errors));
         }
-        let outcome = self.while_unwatched(|rows| rows.migrate_or_take_back(&schema, &steps))?;
+        let attempt = (
+            ddl,
+            self.catalog.history_hash(),
+            self.digest(Audience::Store)?,
+        );
+        let attempt: [u8; 32] = blake3::hash(&pack(Vec::new(), &attempt)).into();
+        let outcome = match self.abandoned_migrations.contains(&attempt) {
+            true => Err(too_costly()),
+            false => self.while_unwatched(|rows| rows.migrate_or_take_back(&schema, &steps)),
+        };
+        let outcome = match outcome {
+            Err(Error::Rule(failure)) => Err(failure),
+            Err(Error::MigrationAbandoned) => {
+                self.abandoned_migrations.insert(attempt);
+                return Err(Error::MigrationAbandoned);
+            }
+            outcome => outcome?,
+        };
         Ok(outcome.map_err(|failure| SchemaErrors::broken_by_rows(ddl, failure)))
+    }
+
+    /// The schema that a migration would lead to at `position`, behind the `earlier` ones that are
+    /// waiting for the log. Those of them that are refused are left out. Nothing is changed.
+    pub fn preview_migration(
+        &mut self,
+        earlier: &[String],
+        ddl: &str,
+        position: Position,
+    ) -> Result<Schema, SchemaErrors> {
+        // The device's own checker has read the history already, and must not get ahead of it.
+        let mut spare = SchemaChecker::default();
+        let checker = if earlier.is_empty() {
+            &mut self.checker
+        } else {
+            &mut spare
+        };
+        let mut schema = self.catalog.schema().clone();
+        for ddl in earlier {
+            if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position) {
+                schema = migrated;
+            }
+        }
+        Ok(schema.migrate_with(checker, ddl, position)?.0)
     }
 
     /// The schema that these statements lead to, and the steps that get there. Nothing is changed.
@@ -57,7 +102,7 @@ impl Rows {
         position: Position,
     ) -> Result<(Schema, Vec<MigrationStep>), SchemaErrors> {
         self.catalog
-            .schema
+            .schema()
             .migrate_with(&mut self.checker, ddl, position)
     }
 
@@ -81,10 +126,15 @@ impl Rows {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
-        let before = (self.new_conflicts.len(), self.erased.clone());
+        let before = self.fold.savepoint();
         self.run("SAVEPOINT circlestore_migration")?;
         let failure = match self.run_migration(schema, steps) {
             Ok(()) => None,
+            Err(Error::Rule(failure))
+                if failure.loss == Loss::TooCostly && !self.in_transaction() =>
+            {
+                return Err(Error::MigrationAbandoned);
+            }
             Err(Error::Rule(failure)) => Some(failure),
             Err(Error::InvalidText) => Some(LossDetail {
                 loss: Loss::CheckFailed,
@@ -95,8 +145,7 @@ impl Rows {
         if failure.is_some() {
             self.run("ROLLBACK TO circlestore_migration")?;
             (self.digests, self.changes) = Default::default();
-            self.new_conflicts.truncate(before.0);
-            self.erased = before.1;
+            self.fold.roll_back_to(before);
             self.load_catalog()?;
         } else {
             self.folding().migrate_circles(schema.latest_position())?;
@@ -110,14 +159,24 @@ impl Rows {
         let earlier = self.copy_earlier_rows(schema, |rewrite, table| {
             rewrite.may_change_rows && (table.audience.is_none() || table.since == rewrite.position)
         })?;
+        let mut budget = Budget::new(
+            &self.connection,
+            self.sandbox.progress(),
+            self.catalog.schema(),
+            steps,
+        )?;
         for step in steps {
+            if step.changes_rows() {
+                budget.run(&mut self.connection, step)?;
+                continue;
+            }
             let outcome = self.connection.execute_batch(&step.sql);
             outcome.map_err(|error| {
                 // An index's expression can fail on a row too.
                 let is_an_index = [CREATE_UNIQUE, CREATE_PLAIN]
                     .iter()
                     .any(|it| step.sql.starts_with(it));
-                match step.changes_rows || is_an_index {
+                match is_an_index {
                     true => refusal("the migration", error),
                     false => error.into(),
                 }
@@ -155,13 +214,15 @@ impl Rows {
         self.schema_version = None;
         // The checkpoint's rows will overwrite what it drops.
         let cut = schema.cut_at(schema.latest_position());
-        self.erased
-            .extend(cut.filter(|_| self.catalog.installed).map(|table| table.id));
+        self.fold.note_erased(
+            cut.filter(|_| self.catalog.installed())
+                .map(|table| table.id),
+        );
         self.while_unwatched(|rows| {
             let earlier = rows.copy_earlier_rows(schema, |rewrite, table| {
                 rewrite.is_rebuilt && table.holds_store_rows()
             })?;
-            for table in earlier.iter().map(|it| &rows.catalog.schema[it.table]) {
+            for table in earlier.iter().map(|it| &rows.catalog.schema()[it.table]) {
                 // A replaced table with an audience column stays, for the circles that are behind.
                 let delete = format!(
                     "DELETE FROM {} WHERE {}",
@@ -173,7 +234,7 @@ impl Rows {
                         .execute(&delete, [Audience::Store.to_string()].iter())?;
                 }
             }
-            for MigrationStep { sql, .. } in steps.iter().filter(|step| !step.changes_rows) {
+            for MigrationStep { sql, .. } in steps.iter().filter(|step| !step.changes_rows()) {
                 match rows.connection.execute_batch(sql) {
                     Err(error) if Error::broken_rule(&error) == Some(Loss::UniqueTaken) => rows
                         .connection
@@ -192,11 +253,8 @@ impl Rows {
     /// or deleted since, so the checkpoint has the last word on it, and it is left out.
     fn refill(&mut self, earlier: EarlierRows) -> Result<()> {
         let catalog = self.catalog.clone();
-        let table = &catalog.schema[earlier.table];
-        let tables = Tables {
-            connection: &self.connection,
-            catalog: &catalog,
-        };
+        let table = &catalog.schema()[earlier.table];
+        let tables = Tables::new(&self.connection, &catalog);
         let edit = |old, new| RowEdit {
             table: table.id,
             old,
@@ -210,7 +268,7 @@ impl Rows {
             old.iter().zip(&table.columns).map(value).collect()
         };
         // Of two rows with one unique value, either may be the one that is to stay.
-        recreate_indexes(tables.connection, &table.name, |_, sql| {
+        recreate_indexes(tables.connection(), &table.name, |_, sql| {
             match sql.strip_prefix(CREATE_UNIQUE) {
                 Some(rest) => format!("{CREATE_PLAIN}{rest}"),
                 None => sql.to_owned(),
@@ -237,7 +295,7 @@ impl Rows {
 
     pub(crate) fn enforce_uniques(&mut self) -> Result<()> {
         let catalog = self.catalog.clone();
-        let unique = catalog.schema.unique_indexes();
+        let unique = catalog.schema().unique_indexes();
         let select = "SELECT name, tbl_name FROM sqlite_schema WHERE type = 'index' AND sql GLOB 'CREATE INDEX *'";
         let plain: Vec<(String, String)> = (self.connection.prepare(select)?)
             .query_map([], |row| row.try_into())?

@@ -10,18 +10,19 @@ use std::{collections::BTreeSet, sync::Arc};
 use rusqlite::{Connection, config::DbConfig, ffi};
 
 use crate::{
-    Entropy, NewConflicts, Result,
+    Entropy, Result,
     capture::{Sandbox, new_keys},
     dialect::{self, Purpose},
-    fold::{ExaminedRows, Replays},
-    local::{LocalEdits, LocalRowids, LocalTables, Searches},
-    schema::{SchemaChecker, TableId, clock},
+    fold::FoldState,
+    local::{LocalEdits, LocalTables, Searches},
+    schema::{SchemaChecker, clock},
     state::{
         self, catalog::Catalog, changes::Changes, digest::Digests, imposters::Imposters,
-        index_edits::UnsortedEdits, tables::Tables, value_lifetimes::ValueLifetimes,
+        index_edits::UnsortedEdits, tables::Tables,
     },
 };
 
+mod budget;
 mod entry_points;
 mod install;
 mod local;
@@ -46,21 +47,19 @@ pub struct Rows {
     /// uncommitted.
     schema_version: Option<i64>,
     checker: SchemaChecker,
+    /// The migrations that have been stopped for their cost, each as a hash of it and of the store
+    /// that it met.
+    abandoned_migrations: BTreeSet<[u8; 32]>,
     digests: Digests,
     changes: Changes,
     index_edits: UnsortedEdits,
     imposters: Imposters,
-    replays: Replays,
-    lives: ValueLifetimes,
+    fold: FoldState,
     local_edits: LocalEdits,
     /// Whether no app reads this database, so that a circle may still lag at a commit.
     is_staging_copy: bool,
     local_tables: LocalTables,
     searches: Searches,
-    new_conflicts: Vec<NewConflicts>,
-    examined: ExaminedRows,
-    /// The tables in which the open transaction has erased something that was dropped.
-    erased: BTreeSet<TableId>,
 }
 
 impl Rows {
@@ -82,19 +81,16 @@ impl Rows {
             catalog: Arc::default(),
             schema_version: None,
             checker: SchemaChecker::default(),
+            abandoned_migrations: BTreeSet::new(),
             digests: Digests::default(),
             changes: Changes::default(),
             index_edits: UnsortedEdits::default(),
             imposters: Imposters::default(),
-            replays: Replays::default(),
-            lives: ValueLifetimes::default(),
+            fold: FoldState::default(),
             local_edits: LocalEdits::default(),
             is_staging_copy: false,
             local_tables: LocalTables::default(),
             searches: Searches::default(),
-            new_conflicts: Vec::new(),
-            examined: Default::default(),
-            erased: BTreeSet::new(),
         };
         rows.refresh_schema()?;
         Ok(rows)
@@ -125,7 +121,13 @@ impl Rows {
     /// Says whether this database is a staging copy. No app reads one, so it may commit a circle
     /// that is behind the store. It cannot stop being one while it holds such a circle.
     pub fn set_staging_copy(&mut self, is_staging_copy: bool) -> Result<()> {
-        if !is_staging_copy && self.replays.earliest_replay(&self.connection)?.is_some() {
+        if !is_staging_copy
+            && self
+                .fold
+                .replays()
+                .earliest_replay(&self.connection)?
+                .is_some()
+        {
             return Err(crate::Error::Damaged("record of a lagging circle"));
         }
         self.is_staging_copy = is_staging_copy;
@@ -195,16 +197,18 @@ impl Rows {
     fn load_catalog(&mut self) -> Result<()> {
         self.ignore_changes();
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
+        let ticks = new_keys::read_last_ticks(&self.connection)?;
         self.sandbox
             .state()
-            .counters
-            .use_schema(&self.catalog.schema);
-        let ticks = new_keys::read_last_ticks(&self.connection)?;
-        self.sandbox.state().new_keys.resume(ticks);
-        self.sandbox.state().rowids = LocalRowids::of(&self.catalog.schema);
+            .use_schema(self.catalog.schema(), ticks);
         self.local_tables = LocalTables::load(&self.connection)?;
-        self.searches = Searches::load(&self.connection, &self.catalog)?;
-        self.sandbox.state().indexed = self.searches.touches(&self.catalog.schema);
+        self.searches = Searches::load(&self.connection, &self.catalog, &self.sandbox.progress())?;
+        let rows = self.searches.touches(self.catalog.schema());
+        let text = self.searches.committed_text();
+        // The schema can change in the middle of a transaction that has already touched rows.
+        if self.sandbox.state().watch_for_searches(rows, text) {
+            self.searches.mark_stale();
+        }
         self.load_local_edits()
     }
 
@@ -220,9 +224,7 @@ impl Rows {
         self.digests = Digests::default();
         self.changes = Changes::default();
         self.index_edits = UnsortedEdits::default();
-        self.replays = Replays::default();
-        self.new_conflicts.clear();
-        self.erased.clear();
+        self.fold.end_transaction();
         self.sandbox.stop_recording();
     }
 
@@ -230,7 +232,7 @@ impl Rows {
         if !self.in_transaction() {
             return Err(crate::Error::RolledBack);
         }
-        if self.replays.any_lagging() && !self.is_staging_copy {
+        if self.fold.replays().any_lagging() && !self.is_staging_copy {
             return Err(crate::Error::Damaged("record of a lagging circle"));
         }
         // The changes of an unfinished capture are in no write, so they must not become durable.
@@ -238,8 +240,8 @@ impl Rows {
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
         self.index_edits.flush(&self.connection)?;
-        std::mem::take(&mut self.replays).save(&self.connection)?;
-        let rowids = self.sandbox.state().rowids.take();
+        self.fold.save_replays(&self.connection)?;
+        let rowids = self.sandbox.state().take_rowids();
         rowids.restore(self.tables())?;
         self.level_searches()?;
         self.save_local_edits()?;

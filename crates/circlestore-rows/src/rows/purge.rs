@@ -34,7 +34,7 @@ const OTHERS: [&str; 1] = ["circlestore__tracked"];
 impl Rows {
     /// Forgets everything about a circle. Tentative writes must be undone.
     pub fn purge(&mut self, circle: CircleId) -> Result<()> {
-        self.replays.forget(circle);
+        self.fold.forget_replay(circle);
         self.delete_from("circlestore__tracked", "audience = ?", circle.into())?;
         self.clear(circle.into())
     }
@@ -43,10 +43,10 @@ impl Rows {
     /// that the app's queries find empty tables; [`install`](Self::install) replaces it. Half an
     /// installation goes whole.
     pub fn purge_all(&mut self) -> Result<()> {
-        if self.catalog.installing {
+        if self.catalog.installing() {
             return self.uninstall();
         }
-        for table in &self.catalog.clone().schema.tables {
+        for table in &self.catalog.clone().schema().tables {
             self.truncate(&quote(&table.name))?;
         }
         self.purge_own_tables()
@@ -75,7 +75,7 @@ impl Rows {
     }
 
     fn clear_circle(&self, circle: Audience) -> Result<()> {
-        let tables = self.catalog.schema.tables.iter();
+        let tables = self.catalog.schema().tables.iter();
         tables
             .filter(|table| table.audience.is_some())
             .try_for_each(|table| {
@@ -99,7 +99,7 @@ impl Rows {
         for table in self
             .catalog
             .clone()
-            .schema
+            .schema()
             .tables
             .iter()
             .filter(|table| table.holds_store_rows())
@@ -117,9 +117,13 @@ impl Rows {
 
     fn delete_from(&self, table: &str, condition: &str, audience: Audience) -> Result<()> {
         let sql = format!("DELETE FROM {table} WHERE {condition}");
-        self.tables()
-            .execute(&sql, iter::once(audience.to_string()))?;
-        Ok(())
+        // Noting each row's rowid, in case it comes back, would take memory without a bound.
+        let rowids = self.sandbox.state().replace_rowids(Default::default());
+        let deleted = self
+            .tables()
+            .execute(&sql, iter::once(audience.to_string()));
+        self.sandbox.state().replace_rowids(rowids);
+        Ok(deleted.map(drop)?)
     }
 
     /// Forgets the reference history up to `through`, and which of the store's parts lost long
@@ -127,7 +131,8 @@ impl Rows {
     /// `through`.
     pub fn prune_reference_history(&mut self, through: Position) -> Result<()> {
         let through = self
-            .replays
+            .fold
+            .replays()
             .earliest_replay(&self.connection)?
             .map_or(through, |needed| needed.min(through));
         self.losses().prune_lost(Audience::Store, through)?;

@@ -5,7 +5,7 @@
 //! So the tables that held the rows are written again, onto clean pages.
 
 use circlestore_protocol::Audience;
-use rusqlite::config::DbConfig;
+use rusqlite::{OptionalExtension, config::DbConfig};
 
 use crate::{
     Result, Rows,
@@ -44,7 +44,7 @@ impl Rows {
 
     /// The others: the synced tables, and what is derived from them.
     pub fn synced_tables_to_scrub(&self, audience: Audience) -> Vec<String> {
-        let tables = self.catalog.schema.tables.iter();
+        let tables = self.catalog.schema().tables.iter();
         let tables = tables.filter(|table| table.audience.is_some() || audience == Audience::Store);
         let deleted = (audience == Audience::Store).then(|| deletions::OF_THE_STORE.to_owned());
         self.with_their_traces(&tables.collect::<Vec<_>>())
@@ -55,7 +55,7 @@ impl Rows {
     /// How many rows a scrub would write again after the purge of a circle, or delete in that purge.
     /// It stops counting at `limit`.
     pub fn count_rows_with_audiences(&self, limit: u64) -> Result<u64> {
-        let (tables, mut count) = (self.catalog.schema.tables.iter(), 0);
+        let (tables, mut count) = (self.catalog.schema().tables.iter(), 0);
         for table in tables.filter(|table| table.audience.is_some()) {
             let name = quote(&table.name);
             let sql = format!("SELECT count(*) FROM (SELECT 1 FROM {name} LIMIT ?)");
@@ -69,10 +69,10 @@ impl Rows {
     /// The tables that may have held what the open transaction has erased since the last call,
     /// following a drop.
     pub fn take_erased_tables(&mut self) -> Vec<String> {
-        let erased = std::mem::take(&mut self.erased);
+        let erased = self.fold.take_erased();
         let tables: Vec<_> = erased
             .into_iter()
-            .filter_map(|id| self.catalog.schema.table(id))
+            .filter_map(|id| self.catalog.schema().table(id))
             .collect();
         if tables.is_empty() {
             Vec::new()
@@ -102,16 +102,22 @@ impl Rows {
             return search::rebuild_search(self.tables(), table);
         }
         let catalog = self.catalog.clone();
-        let table = catalog
-            .schema
-            .tables
-            .iter()
-            .find(|it| lasting_name(it) == table)
-            .map_or(table, |it| &it.name);
+        let mut tables = catalog.schema().tables.iter();
+        let synced = tables.find(|it| lasting_name(it) == table);
+        let table = synced.map_or(table, |it| &it.name);
         let columns = stored_columns(&self.connection, table)?;
         if columns.is_empty() {
             return Ok(());
         }
+        // Sorting an index's entries is several times faster than putting each in its place. It
+        // changes SQLite's schema, so it is left to a staging copy, where the large tables are.
+        let mut indexes = Vec::new();
+        while let Some(synced) = synced.filter(|_| self.is_staging_copy)
+            && let Some(create) = self.drop_last_index(synced)?
+        {
+            indexes.insert(0, create);
+        }
+        let create_indexes = indexes.join(";\n");
         // The plus takes away the column's affinity, so that the copy converts no value.
         let (table, values, columns) = (quote(table), columns.join(", +"), columns.join(", "));
         // With a trigger, SQLite would delete row by row, and leave the root page as it is.
@@ -121,11 +127,27 @@ impl Rows {
             "CREATE TEMP TABLE circlestore__kept AS SELECT +{values} FROM {table};
              DELETE FROM {table};
              INSERT OR ABORT INTO {table} ({columns}) SELECT * FROM temp.circlestore__kept;
-             DROP TABLE temp.circlestore__kept"
+             DROP TABLE temp.circlestore__kept;
+             {create_indexes}"
         ));
         self.connection
             .set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
         rewritten
+    }
+
+    /// Returns the statement that creates it. Indexes must come back in the order that they had, since
+    /// that decides which of two broken rules SQLite reports.
+    pub(crate) fn drop_last_index(&mut self, table: &Table) -> Result<Option<String>> {
+        self.note_schema_change();
+        let connection = &self.connection;
+        let select = "SELECT name, sql FROM sqlite_schema WHERE type = 'index' AND tbl_name = ? AND sql IS NOT NULL \
+                      ORDER BY rowid DESC LIMIT 1";
+        let last = connection.query_one(select, [&table.name], |row| row.try_into());
+        let Some((name, create)): Option<(String, String)> = last.optional()? else {
+            return Ok(None);
+        };
+        connection.execute(&format!("DROP INDEX {}", quote(&name)), [])?;
+        Ok(Some(create))
     }
 
     /// Runs statements that leave every row as it was.

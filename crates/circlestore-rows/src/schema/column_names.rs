@@ -45,7 +45,45 @@ struct Presence {
     has_lapsed: bool,
 }
 
+/// How some tables differed in one column's name under an earlier schema.
+pub(super) struct EarlierNames {
+    /// Those that have the name now, and did not.
+    pub lacking: BTreeSet<String>,
+    /// One that had it, and has lost it.
+    pub having: Option<String>,
+}
+
 impl ColumnNames {
+    /// Every name that a table or a view has gained or lost.
+    pub fn changed(&self) -> BTreeSet<String> {
+        let columns = self.0.values().flatten();
+        let changed = columns.filter(|(_, it)| !it.at_first || it.has_lapsed);
+        changed.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// One for each of these tables that has gained or lost the name.
+    pub fn earlier_names(&self, name: &str, tables: &BTreeSet<String>) -> Vec<EarlierNames> {
+        let holders = tables
+            .iter()
+            .filter_map(|table| Some((table, self.0.get(table)?.get(name)?)));
+        let earlier = |(table, presence): (&String, &Presence)| {
+            // Those that got the name with it, or after it, lacked it too.
+            let later = holders
+                .clone()
+                .filter(|(_, it)| !presence.has_lapsed && it.since >= presence.since);
+            let lacking = later.map(|it| it.0).chain([table]).filter(|_| presence.now);
+            EarlierNames {
+                lacking: lacking.cloned().collect(),
+                having: (!presence.now).then(|| table.clone()),
+            }
+        };
+        holders
+            .clone()
+            .filter(|(_, it)| !it.at_first || it.has_lapsed)
+            .map(earlier)
+            .collect()
+    }
+
     /// Takes in the columns that a table or a view has after a migration.
     pub fn note<'a>(
         &mut self,

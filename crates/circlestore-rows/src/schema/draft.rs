@@ -11,7 +11,7 @@ use sqlite3_parser::{
 };
 
 use super::{
-    ColumnId, KeyColumn, Table, migrate::rewrite::Rewrite, notes::Difference, quote,
+    ColumnId, KeyColumn, OnUpdate, Table, migrate::rewrite::Rewrite, notes::Difference, quote,
     search::declaration::DeclaredSearch,
 };
 
@@ -41,7 +41,7 @@ impl DeclaredSchema {
 
     /// The index of the table that has the named index, and that index's among the table's.
     pub fn index_named(&self, name: &str) -> Option<(usize, usize)> {
-        let has_it = |index: &Index| matches!(&index.origin, IndexOrigin::Statement(it) if it.eq_ignore_ascii_case(name));
+        let has_it = |index: &DraftIndex| matches!(&index.origin, IndexOrigin::Statement(it) if it.eq_ignore_ascii_case(name));
         let mut tables = self.tables.iter().enumerate();
         tables.find_map(|(table, draft)| Some((table, draft.indexes.iter().position(has_it)?)))
     }
@@ -85,6 +85,8 @@ pub(super) enum Alteration {
     Rows {
         sql: String,
         new_tables: Vec<String>,
+        /// See [`Work::OnePass`](super::Work::OnePass).
+        is_one_pass: bool,
     },
     /// Numbers its rowids in the order of its key. The columns are quoted, and the key is for ORDER BY.
     Sort {
@@ -123,7 +125,7 @@ pub(super) struct DraftTable {
     /// How many of `items` are columns. ALTER TABLE added the table's others.
     pub created_columns: usize,
     /// Its primary key, UNIQUE constraints and indexes.
-    pub indexes: Vec<Index>,
+    pub indexes: Vec<DraftIndex>,
     pub rules: Vec<Rule>,
     pub conflict_clauses: Vec<ConflictClause>,
     pub foreign_keys: Vec<ForeignKey>,
@@ -214,7 +216,7 @@ pub(super) struct ConflictClause {
 }
 
 #[derive(Clone)]
-pub(super) struct Index {
+pub(super) struct DraftIndex {
     pub at: usize,
     pub origin: IndexOrigin,
     pub unique: bool,
@@ -228,7 +230,7 @@ pub(super) struct Index {
     pub needs: BTreeSet<ColumnId>,
 }
 
-impl Index {
+impl DraftIndex {
     /// Whether it can make a write lose.
     pub fn is_rule(&self) -> bool {
         self.unique || self.fallible
@@ -259,6 +261,7 @@ pub(super) struct ForeignKey {
     /// `None` stands for the primary key.
     pub parent_columns: Option<Vec<String>>,
     pub on_delete: RefAct,
+    pub on_update: OnUpdate,
     /// The migration that declared it.
     pub since: Position,
     /// The migration that rebuilt its table without it, or replaced its parent.

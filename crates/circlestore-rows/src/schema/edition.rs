@@ -58,10 +58,7 @@ pub(super) fn marked(sql: &str) -> String {
 fn needed_by(source: &SchemaSource) -> u32 {
     let edition = |(_, annotation)| match annotation {
         Annotation::Merge(rule) => rule.edition(),
-        Annotation::MergeInserts
-        | Annotation::Write(_)
-        | Annotation::KeepVersions
-        | Annotation::KeepRowid => FIRST,
+        Annotation::MergeInserts | Annotation::Write(_) | Annotation::KeepVersions => FIRST,
     };
     source
         .whole()

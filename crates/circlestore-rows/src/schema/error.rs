@@ -35,6 +35,8 @@ pub enum SchemaRule {
     RowStillReferenced,
     /// A migration drops data in circles, and its author has not allowed that.
     WouldDestroy,
+    /// A migration, or a rule for each row, would be too much work for its readers.
+    TooCostly,
 }
 
 /// Where in a schema file a rule is broken.
@@ -87,6 +89,7 @@ impl SchemaError {
             SchemaRule::ParentMissing => "ParentMissing",
             SchemaRule::RowStillReferenced => "RowStillReferenced",
             SchemaRule::WouldDestroy => "WouldDestroy",
+            SchemaRule::TooCostly => "TooCostly",
         }
     }
 }

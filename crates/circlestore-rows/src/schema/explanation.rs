@@ -113,6 +113,21 @@ impl Problem {
                 "every device checks the schema for itself, in bounded time and memory",
                 "simplify it",
             ),
+            Self::TooMuchWork(what) => explanation(
+                TooCostly,
+                &format!("this could be too much work: {what}"),
+                "no device can read on until it has done that work",
+                "make no long values, search only for literals, or spread the work over several migrations",
+            ),
+            Self::BrokenByRows(LossDetail {
+                loss: Loss::TooCostly,
+                detail,
+            }) => explanation(
+                TooCostly,
+                detail,
+                "no device can read on until it has run the migration, so its work is limited by the size of its tables",
+                "give each join an index, leave very long values to a statement of their own, or use several migrations",
+            ),
             Self::NotADefinition => unsupported(
                 "this statement does not define a table, an index, a view or a trigger",
                 "every device runs the definitions, and nothing else",
@@ -144,7 +159,7 @@ impl Problem {
                 &format!("`{words}` is not a rule"),
                 RULE_IGNORED,
                 &format!(
-                    "write {}`merge: upsert`, `keep: versions`, `keep: rowid`, `write: admins`, `write: append`, `write: author(COLUMN)`, \
+                    "write {}`merge: upsert`, `keep: versions`, `write: admins`, `write: append`, `write: author(COLUMN)`, \
                      `write: anyone`, `delete: admins` or `delete: managers`, one to a comment, or reword the comment",
                     MergeRule::all()
                         .filter_map(MergeRule::name)
@@ -352,7 +367,7 @@ impl Problem {
             ),
             Self::SteersTrigger => unsupported(
                 &format!(
-                    "a trigger goes by circles' rows of `{subject}` in a write to the store, and this could change what it finds"
+                    "a trigger goes by circles' rows of `{subject}` in a write to another audience, and this could change what it finds"
                 ),
                 "the trigger could then publish rows that it kept private, or tell which rows have been set aside",
                 "add columns in place, leave the values, defaults and types of the others as they are, or drop the trigger",

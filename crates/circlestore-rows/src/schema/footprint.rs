@@ -13,11 +13,12 @@ use sqlite3_parser::lexer::sql::TokenType::*;
 
 use super::{
     Affinity, Collation, ColumnId, TableId,
+    check::crossing::tables_searched_across,
     column_names::has_natural_join,
     draft::DeclaredSchema,
     parse::{source::SchemaSource, statement::Statement},
     rewrite::Insert,
-    scratch::{Access, Compiled, Scratch, SqliteRefusal},
+    scratch::{Compiled, Scratch, SqlAccess, SqliteRefusal},
 };
 
 /// The system tables whose rows depend on which circles a device is in. SQLite's own tables do too.
@@ -70,6 +71,9 @@ pub(super) struct Footprint {
     /// Whether the statement or a trigger writes a table that has no audience column, or a trigger
     /// writes one whose rows may be the store's.
     pub writes_the_store: bool,
+    /// Set if a trigger writes a circle table, and one may [cross](super::check::crossing) between
+    /// audiences. It has the tables in which those triggers, or views, may find any row.
+    pub searched_across_circles: Option<BTreeSet<TableId>>,
     /// The tables that a view or a trigger's body names, and so may find any row of.
     pub queried: BTreeSet<TableId>,
     /// The columns in `reads`, and those from which they are generated.
@@ -134,6 +138,8 @@ pub(super) struct Resolver<'d> {
     natural_joins: BTreeSet<Object>,
     /// For each view and trigger.
     table_uses: BTreeMap<Object, TableUses>,
+    /// For each trigger that may cross between audiences.
+    crossing: BTreeMap<Object, BTreeSet<TableId>>,
 }
 
 impl<'d> Resolver<'d> {
@@ -167,7 +173,12 @@ impl<'d> Resolver<'d> {
             natural_joins.extend(has_natural_join(source.whole()).then(|| object.clone()));
             table_uses.insert(object, TableUses::of(source.whole(), draft));
         }
+        let crossing = draft.triggers.iter().filter_map(|it| {
+            let trigger = Object::Trigger(it.name.to_ascii_lowercase(), it.since);
+            Some((trigger, tables_searched_across(it, draft)?))
+        });
         Ok(Self {
+            crossing: crossing.collect(),
             natural_joins,
             table_uses,
             draft,
@@ -180,8 +191,9 @@ impl<'d> Resolver<'d> {
         let mut footprint = Footprint::default();
         let is_target = |name: &str| {
             let mut accesses = compiled.accesses.iter();
-            accesses.any(|it| matches!(it, (Access::Write { table, .. }, None) if table == name))
+            accesses.any(|it| matches!(it, (SqlAccess::Write { table, .. }, None) if table == name))
         };
+        let mut writes_circles = false;
         for (access, within) in &compiled.accesses {
             // Each trigger starts by calling `circlestore_in_app()`, so none goes unnamed here.
             if let Some(name) = within {
@@ -191,27 +203,29 @@ impl<'d> Resolver<'d> {
                 );
             }
             match access {
-                Access::Read { table, column } => {
+                SqlAccess::Read { table, column } => {
                     footprint.objects.extend(self.table_or_view(table));
                     if let Some(read) = self.private_column(table, column, within.as_deref()) {
                         *footprint.reads.entry(read).or_default() += 1;
                     }
                 }
-                Access::Write {
+                SqlAccess::Write {
                     table, is_update, ..
                 } => {
                     footprint.objects.extend(self.table_or_view(table));
                     footprint.writes |= within.is_some();
                     let written = self.draft.position_of(table);
+                    writes_circles |= within.is_some()
+                        && written.is_some_and(|it| self.draft.tables[it].is_in_circles());
                     footprint.writes_the_store |= written.is_some_and(|it| {
                         let written = &self.draft.tables[it];
-                        // A trigger that updates its own table, as for the time of a change, is not
-                        // taken to publish.
+                        // A trigger that updates its own table, as for the time of a change, is judged
+                        // like one that writes another circle's rows.
                         let is_own = within.is_none() || (*is_update && is_target(table));
                         !written.is_in_circles() || (written.table.holds_store_rows() && !is_own)
                     });
                 }
-                Access::Call { function } => {
+                SqlAccess::Call { function } => {
                     let counter = COUNTERS
                         .iter()
                         .find(|counter| counter.eq_ignore_ascii_case(function));
@@ -219,7 +233,7 @@ impl<'d> Resolver<'d> {
                         .objects
                         .extend(counter.map(|name| Object::PrivateSystem(format!("{name}()"))));
                 }
-                Access::Recursion | Access::Other => {}
+                SqlAccess::Recursion | SqlAccess::Other => {}
             }
         }
         for page in &compiled.root_pages {
@@ -248,6 +262,23 @@ impl<'d> Resolver<'d> {
             .copied()
             .filter(is_used)
             .collect();
+        let crossing = || {
+            footprint
+                .objects
+                .iter()
+                .filter_map(|it| self.crossing.get(it))
+        };
+        if writes_circles && crossing().next().is_some() {
+            let views = footprint
+                .objects
+                .iter()
+                .filter(|it| matches!(it, Object::View(..)));
+            let behind_views = views
+                .filter_map(|it| self.table_uses.get(it))
+                .flat_map(|it| &it.names);
+            let searched = crossing().flatten().chain(behind_views).copied();
+            footprint.searched_across_circles = Some(searched.filter(is_used).collect());
+        }
         for read in footprint.reads.keys() {
             let draft = &self.draft.tables[usize::from(read.table.0)];
             for id in draft.with_inputs([read.column]) {

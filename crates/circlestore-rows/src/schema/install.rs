@@ -6,8 +6,8 @@ use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Collation, KeyColumn, LATEST, Reference, Rowid, Table,
-    draft::{Alteration, ColumnStorage, DeclaredSchema, DraftTable, Index},
+    Collation, KeyColumn, LATEST, Reference, Rowid, Table, Work,
+    draft::{Alteration, ColumnStorage, DeclaredSchema, DraftIndex, DraftTable},
     quote, rewrite, search,
 };
 
@@ -24,8 +24,11 @@ pub(super) enum StepKind {
     /// Does to a table or an index what the app's statement did. A migration only appends these.
     Storage,
     /// Changes rows of tables that hold only the store's. It has its place among the storage steps.
-    /// It names those that hold no others although they have an audience column.
-    Rows(Vec<String>),
+    Rows {
+        /// Those that hold no others although they have an audience column.
+        new_tables: Vec<String>,
+        is_one_pass: bool,
+    },
     /// Gives a table's rows the same rowids on every device, ahead of a step that changes rows.
     Sorting,
     /// Creates an index that the fold needs.
@@ -40,7 +43,7 @@ pub(super) enum StepKind {
 impl StepKind {
     pub fn undo(&self) -> Option<String> {
         match self {
-            Self::Storage | Self::Rows(_) | Self::Sorting | Self::Statistics => None,
+            Self::Storage | Self::Rows { .. } | Self::Sorting | Self::Statistics => None,
             Self::Lookup(name) => Some(format!("DROP INDEX {}", quote(name))),
             Self::View(name) => Some(format!("DROP VIEW {}", quote(name))),
             Self::Search(name) => Some(search::drop_sql(name)),
@@ -54,7 +57,23 @@ impl StepKind {
     }
 
     pub fn works_on_rows(&self) -> bool {
-        matches!(self, Self::Rows(_) | Self::Sorting)
+        matches!(self, Self::Rows { .. } | Self::Sorting)
+    }
+
+    pub fn work(&self) -> Work {
+        match self {
+            Self::Rows {
+                is_one_pass: true, ..
+            } => Work::OnePass,
+            Self::Rows { .. } => Work::Query,
+            Self::Sorting => Work::Sorting,
+            Self::Storage
+            | Self::Lookup(_)
+            | Self::View(_)
+            | Self::Trigger(_)
+            | Self::Search(_)
+            | Self::Statistics => Work::Definition,
+        }
     }
 
     /// Whether every migration drops it and creates it again. That costs nothing where there are no
@@ -78,7 +97,7 @@ pub(super) fn steps(draft: &DeclaredSchema) -> Vec<InstallStep> {
         let declared = rewrite.map_or(table, |it| &draft.tables[usize::from(it.table.0)]);
         let at = rewrite.map_or(LATEST, |it| Position(it.position.0 - 1));
         let references = declared.table.references.iter().filter(|it| it.since <= at);
-        steps.extend(Target::new(table, &table.table.name).lookups(references));
+        steps.extend(NamedTable::new(table, &table.table.name).lookups(references));
     }
     let views = draft
         .views
@@ -114,7 +133,7 @@ pub(super) fn storage_steps(
 ) -> impl Iterator<Item = InstallStep> {
     let all = draft.tables.iter().chain(&draft.gone);
     let by_serial: BTreeMap<_, _> = all.map(|table| (table.serial, table)).collect();
-    let steps = move |it: &ColumnStorage| Target::new(by_serial[&it.table], &it.name).alter(it);
+    let steps = move |it: &ColumnStorage| NamedTable::new(by_serial[&it.table], &it.name).alter(it);
     storage.iter().flat_map(steps)
 }
 
@@ -145,13 +164,13 @@ fn statistics(draft: &DeclaredSchema) -> impl Iterator<Item = String> {
 }
 
 /// A table, under the name that it has at one step.
-struct Target<'a> {
+struct NamedTable<'a> {
     draft: &'a DraftTable,
     /// Quoted.
     name: String,
 }
 
-impl<'a> Target<'a> {
+impl<'a> NamedTable<'a> {
     fn new(draft: &'a DraftTable, name: &str) -> Self {
         Self {
             draft,
@@ -209,7 +228,14 @@ impl<'a> Target<'a> {
             }
         };
         let kind = match alteration {
-            Alteration::Rows { new_tables, .. } => StepKind::Rows(new_tables.clone()),
+            Alteration::Rows {
+                new_tables,
+                is_one_pass,
+                ..
+            } => StepKind::Rows {
+                new_tables: new_tables.clone(),
+                is_one_pass: *is_one_pass,
+            },
             Alteration::Sort { .. } => StepKind::Sorting,
             _ => StepKind::Storage,
         };
@@ -230,8 +256,7 @@ impl<'a> Target<'a> {
             unique_constraints,
             ..
         } = self.draft;
-        let has_no_rowid = matches!(table.rowid, Rowid::Omitted | Rowid::Without);
-        let options = match (has_no_rowid, table.strict) {
+        let options = match (table.rowid == Rowid::Without, table.strict) {
             (true, true) => "WITHOUT ROWID, STRICT",
             (true, false) => "WITHOUT ROWID",
             (false, true) => "STRICT",
@@ -287,7 +312,7 @@ impl<'a> Target<'a> {
 fn unserved_lookups<'r>(
     table: &Table,
     references: impl Iterator<Item = &'r Reference>,
-    indexes: &[Index],
+    indexes: &[DraftIndex],
 ) -> BTreeSet<Vec<KeyColumn>> {
     let by_audience = table.audience.map(|it| {
         vec![KeyColumn {
@@ -313,7 +338,7 @@ fn unserved_lookups<'r>(
         .collect()
 }
 
-fn serves(index: &Index, lookup: &[KeyColumn]) -> bool {
+fn serves(index: &DraftIndex, lookup: &[KeyColumn]) -> bool {
     let leading = index.terms.get(..lookup.len()).unwrap_or_default();
     !index.partial && lookup.iter().all(|&key| leading.contains(&Some(key)))
 }

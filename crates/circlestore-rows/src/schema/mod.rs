@@ -23,6 +23,7 @@
 //! `references` and `actions` check the rules, `install` writes what devices run, `rehearsal` tries
 //! it, and `confinement` judges what SQLite reported meanwhile.
 
+mod aliases;
 mod check;
 mod column_names;
 mod draft;
@@ -33,6 +34,7 @@ mod explanation;
 mod flatten;
 mod footprint;
 mod install;
+mod key_history;
 mod loose_references;
 mod loss_window;
 mod migrate;
@@ -56,6 +58,8 @@ use std::{borrow::Cow, collections::BTreeSet};
 pub(crate) use self::check::checker::SchemaChecker;
 pub(crate) use self::migrate::{
     clock,
+    lengths::{MEASURE, QueryLengths},
+    price::Work,
     rewrite::{Conversion, Converted, Converter, Rewrite},
 };
 pub(crate) use self::parse::statement::unquote;
@@ -63,12 +67,14 @@ pub use crate::merge_rule::MergeRule;
 use circlestore_protocol::Position;
 pub use error::*;
 use install::StepKind;
+pub use key_history::TrueSummary;
 pub use model::*;
 pub use notes::{Difference, SchemaNote};
 pub(crate) use past::LATEST;
 pub use past::{DROPPED_PREFIX, Past};
 use search::SearchPlan;
 use serde::{Deserialize, Serialize};
+pub(crate) use unique_constraints::without_primary_key;
 pub(crate) use write_rules::USER_FUNCTION;
 pub use write_rules::WriteRules;
 
@@ -95,13 +101,13 @@ pub struct Schema {
     /// of them.
     history: Vec<(Position, String)>,
     loss_window: u64,
+    key_history: key_history::KeyHistory,
 }
 
 /// One of the statements that take a device through a migration.
 pub(crate) struct MigrationStep {
     pub sql: String,
-    /// Whether it is an INSERT, an UPDATE or a DELETE.
-    pub changes_rows: bool,
+    pub work: Work,
 }
 
 impl Schema {
@@ -155,6 +161,48 @@ impl Schema {
         }
     }
 
+    pub(crate) fn has_triggers(&self) -> bool {
+        self.views_and_triggers()
+            .any(|it| matches!(it, StepKind::Trigger(_)))
+    }
+
+    /// Whether an app's text may name one of the views.
+    pub(crate) fn may_name_a_view(&self, sql: &str) -> bool {
+        self.views_and_triggers()
+            .any(|it| matches!(it, StepKind::View(name) if may_name(sql, name)))
+    }
+
+    /// A view or a trigger that may have come with a circle table, in a migration at one of these positions.
+    /// Unlike those of later migrations, it can do anything with that table's rows.
+    pub fn view_or_trigger_of_a_circle_table(
+        &self,
+        is_asked: impl Fn(Position) -> bool,
+    ) -> Option<&str> {
+        let creates_one =
+            |position| (self.tables.iter()).any(|it| it.since == position && it.audience.is_some());
+        let mut migrations = self
+            .migrations()
+            .filter(|it| is_asked(it.0) && creates_one(it.0));
+        migrations.find_map(|(_, sql)| {
+            self.views_and_triggers().find_map(|it| {
+                let (keyword, name) = match it {
+                    StepKind::View(name) => ("view", name),
+                    StepKind::Trigger(name) => ("trigger", name),
+                    _ => return None,
+                };
+                (may_name(sql, keyword) && may_name(sql, name)).then_some(&**name)
+            })
+        })
+    }
+
+    /// The last steps, among which those are.
+    fn views_and_triggers(&self) -> impl Iterator<Item = &StepKind> {
+        self.installs
+            .iter()
+            .rev()
+            .take_while(|it| it.is_always_rebuilt())
+    }
+
     /// The search indexes that its FTS tables become.
     pub(crate) fn search_plans(&self) -> &[SearchPlan] {
         &self.search_plans
@@ -197,10 +245,10 @@ impl Schema {
             .rev()
             .filter_map(|(_, kind)| kind.undo());
         let added = next.steps_not_in(self).into_iter();
-        let added = added.map(|(sql, kind)| (sql.clone(), kind.works_on_rows()));
-        let steps = drops.map(|sql| (sql, false)).chain(added);
+        let added = added.map(|(sql, kind)| (sql.clone(), kind.work()));
+        let steps = drops.map(|sql| (sql, Work::Definition)).chain(added);
         let steps = steps
-            .map(|(sql, changes_rows)| MigrationStep { sql, changes_rows })
+            .map(|(sql, work)| MigrationStep { sql, work })
             .collect();
         Ok((next, steps))
     }
@@ -248,10 +296,30 @@ impl Schema {
         statements.find_map(|it| self.confinement.changed_in_joins(it))
     }
 
-    /// An unqualified name in an app's statements that migrations have moved to or from a table with
-    /// circles' rows.
-    pub(crate) fn captured_name(&self, sql: &str) -> Option<String> {
-        self.confinement.captured_in(sql)
+    /// Whether [`captured_name`](Self::captured_name) can find one in any statement.
+    pub(crate) fn may_capture_names(&self) -> bool {
+        self.confinement.has_changed_names()
+    }
+
+    /// An unqualified name in an app's statements about circles' rows that migrations have moved to or
+    /// from a table. `device` is the connection on which they are to run.
+    pub(crate) fn captured_name(
+        &self,
+        sql: &str,
+        device: &rusqlite::Connection,
+    ) -> crate::Result<Option<String>> {
+        match self.confinement.captured_in(sql) {
+            Some(name) => Ok(Some(name)),
+            None => self.confinement.captured_alias_in(sql, device),
+        }
+    }
+
+    /// Each migration's rewrite of an older circle table. It takes the rows that circles have through
+    /// an admin's expressions and constraints.
+    pub(crate) fn rewrites_of_circles(&self) -> impl Iterator<Item = &Rewrite> {
+        let rewrites = self.rewrites.iter();
+        rewrites
+            .filter(|it| self[it.table].audience.is_some() && self[it.table].since < it.position)
     }
 
     /// The statements that create this schema in an empty database.
@@ -267,6 +335,11 @@ impl Schema {
     /// The definitions of the schema file and of each migration, with their positions.
     pub(crate) fn history(&self) -> &[(Position, String)] {
         &self.history
+    }
+
+    /// The position and the definitions of each migration.
+    pub fn migrations(&self) -> impl Iterator<Item = (Position, &str)> {
+        self.history.iter().skip(1).map(|it| (it.0, &*it.1))
     }
 
     /// The position of its last migration.
@@ -311,6 +384,11 @@ impl std::ops::Index<TableId> for Schema {
     fn index(&self, id: TableId) -> &Table {
         &self.tables[usize::from(id.0)]
     }
+}
+
+/// A quote in a name is written twice, so such a name is not found in a text as it is.
+fn may_name(sql: &str, name: &str) -> bool {
+    name.is_empty() || name.contains(['"', '`', '\'']) || rewrite::mentions(sql, name)
 }
 
 /// The definitions of the text at `position`, as a schema's history would hold them.

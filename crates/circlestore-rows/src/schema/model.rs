@@ -70,8 +70,6 @@ pub enum Rowid {
     Hidden,
     /// A number beside its key, which each device chooses for itself and no write carries.
     Local,
-    /// It has none, though it would in plain SQLite.
-    Omitted,
     /// The app declared it `WITHOUT ROWID`.
     Without,
 }
@@ -102,7 +100,7 @@ impl Table {
     pub fn rowid_column(&self) -> Option<ColumnId> {
         match self.rowid {
             Rowid::Key | Rowid::Hidden => Some(self.primary_key[0].column),
-            Rowid::Local | Rowid::Omitted | Rowid::Without => None,
+            Rowid::Local | Rowid::Without => None,
         }
     }
 
@@ -400,6 +398,8 @@ pub struct Reference {
     /// Whether it is `ON DELETE SET DEFAULT`. Defaults run only on the writer, which sends the
     /// children's changes. To the fold it is [`OnDelete::Restrict`].
     pub sets_default: bool,
+    /// What a change of the parent's primary key does to its children. It runs only on the writer.
+    pub on_update: OnUpdate,
     /// Where the parent of a row is.
     pub kind: ReferenceKind,
     /// The migration that declared it.
@@ -440,6 +440,19 @@ pub enum OnDelete {
     Cascade,
     /// All the reference's columns are nulled. None of them is immutable.
     SetNull,
+}
+
+/// What a change of a parent's primary key does to its children.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnUpdate {
+    /// RESTRICT or NO ACTION: the write fails if a child still has the old key at its commit.
+    Restrict,
+    /// The children take the new key.
+    Cascade,
+    /// All the reference's columns are nulled.
+    SetNull,
+    /// They take their defaults.
+    SetDefault,
 }
 
 /// The audience in which a row's parent is.

@@ -11,7 +11,7 @@ use sqlite3_parser::ast::RefAct;
 
 use super::{
     ColumnId, Rowid, Schema,
-    draft::{DeclaredSchema, DraftTable, Trigger},
+    draft::{DeclaredSchema, DraftTable, ForeignKey, Trigger},
     dump,
     parse::{reader::StatementReader, source::SchemaSource},
     report::printable,
@@ -26,13 +26,12 @@ pub enum Difference {
     HiddenKey,
     HiddenKeyColumn,
     LocalRowid,
-    NoRowid,
-    KeysNeverChange,
+    KeyUpdateIsStrict,
     KeyIsNotNull,
     KeyIsNotNulled,
     ReferencesCheckedAtCommit,
     ActionsAfterStatement,
-    NoUpdateAction,
+    ReferencedValueIsFixed,
     RetypedReference,
     UncheckedReference,
     DefaultSetByWriter,
@@ -66,13 +65,11 @@ impl Difference {
                 "The table has a key that is not its rowid, so each device numbers its rowids by itself, and may \
                  do so again when it loads a checkpoint. Do not store a rowid, or sort by it."
             }
-            Self::NoRowid => {
-                "The table has an audience column or a uuid7() key, and the schema never mentions rowid, so it is \
-                 WITHOUT ROWID. An insert leaves 0 in last_insert_rowid(); use RETURNING."
-            }
-            Self::KeysNeverChange => {
-                "A write that updates a primary key or a referenced column of an existing row fails with \
-                 KeyIsImmutable. Insert the row under its new key, and delete the old one."
+            Self::KeyUpdateIsStrict => {
+                "A write that updates the primary key of an existing row is strict, and other devices see a delete \
+                 and an insert. It loses if another device has changed those rows meanwhile, or added a child, \
+                 except that such a child is nulled under ON DELETE SET NULL. ON UPDATE actions run when the \
+                 statement ends."
             }
             Self::KeyIsNotNull => "The column is part of a primary key, so it refuses NULL.",
             Self::KeyIsNotNulled => {
@@ -87,8 +84,9 @@ impl Difference {
                  ends the transaction. It fires no trigger for a child in another audience, or for one that the \
                  deleting device does not have."
             }
-            Self::NoUpdateAction => {
-                "The ON UPDATE action never runs, since a referenced column never changes."
+            Self::ReferencedValueIsFixed => {
+                "The column references something other than a primary key, or references the store from a circle. \
+                 A write that updates the referenced value fails with KeyIsImmutable, whatever ON UPDATE says."
             }
             Self::RetypedReference => {
                 "The column has another type than the one that it references, and takes that one's type: it \
@@ -111,7 +109,7 @@ impl Difference {
                  count that it keeps needs /* merge: sum */ to add up across devices."
             }
             Self::FedSearch => {
-                "The FTS table is a search index on each device, with its own copy of the text. It follows the \
+                "The FTS table is a search index on each device. It follows the \
                  content table or the trigger that is named here, whoever writes the rows. Statements that write \
                  to it do nothing, and views and triggers cannot read it."
             }
@@ -196,7 +194,15 @@ fn differences(draft: &DeclaredSchema) -> Vec<(Difference, String)> {
             column.map_or(name.clone(), |id| format!("{name}.{}", columns[id].name))
         };
         if table.table.past.dropped.is_none() {
-            let own = of_table(table).into_iter();
+            let keys = table.foreign_keys.iter();
+            let fixed = keys.filter(|key| fixes_its_parent(draft, table, key));
+            let fixed = fixed.map(|key| {
+                (
+                    Difference::ReferencedValueIsFixed,
+                    key.columns.last().copied(),
+                )
+            });
+            let own = of_table(table).into_iter().chain(fixed);
             found.extend(own.map(|(difference, column)| (difference, subject(column))));
         }
     }
@@ -229,17 +235,35 @@ fn differences(draft: &DeclaredSchema) -> Vec<(Difference, String)> {
     found
 }
 
+/// Whether no write may update the value that this reference names.
+fn fixes_its_parent(draft: &DeclaredSchema, child: &DraftTable, key: &ForeignKey) -> bool {
+    let Some(parent) = draft.position_of(&key.parent).map(|it| &draft.tables[it]) else {
+        return false;
+    };
+    let mut own_audience = child.audience_keys.iter().flat_map(|it| &it.columns);
+    let is_within_an_audience = match parent.is_in_circles() {
+        true => own_audience.any(|id| key.columns.contains(id)),
+        false => !child.is_in_circles(),
+    };
+    let is_key = |name: &String| {
+        parent
+            .table
+            .column_named(name)
+            .is_some_and(|id| parent.table.is_key(id))
+    };
+    !is_within_an_audience || !key.parent_columns.iter().flatten().all(is_key)
+}
+
 fn of_table(draft: &DraftTable) -> Vec<(Difference, Option<ColumnId>)> {
     let (table, mut found) = (&draft.table, draft.notes.clone());
     found.extend(match table.rowid {
         Rowid::Key => (table.is_numbered()).then(|| (Difference::RisingKeys, table.rowid_column())),
         Rowid::Hidden => Some((Difference::HiddenKey, None)),
         Rowid::Local => Some((Difference::LocalRowid, None)),
-        Rowid::Omitted => Some((Difference::NoRowid, None)),
         Rowid::Without => None,
     });
     match (table.hidden_key(), table.rowid) {
-        (None, _) => found.push((Difference::KeysNeverChange, None)),
+        (None, _) => found.push((Difference::KeyUpdateIsStrict, None)),
         (Some(_), Rowid::Hidden) => {}
         (Some(_), _) => found.push((Difference::HiddenKeyColumn, None)),
     }

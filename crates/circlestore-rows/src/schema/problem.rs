@@ -35,6 +35,8 @@ pub(super) enum Problem {
     InvalidSql(String),
     /// The limit that was passed.
     TooLarge(String),
+    /// What would be too much work.
+    TooMuchWork(&'static str),
     NotADefinition,
     NotShared,
     Reserved(String),

@@ -28,6 +28,15 @@ impl Replacements {
         self.replace(at..at, text);
     }
 
+    /// The same for a piece of the text, which has all the replacements in it.
+    pub fn apply_within(mut self, sql: &str, span: Range<usize>) -> String {
+        self.0.retain(|(range, _)| range.start >= span.start);
+        for (range, _) in &mut self.0 {
+            *range = range.start - span.start..range.end - span.start;
+        }
+        self.apply(&sql[span]).into_owned()
+    }
+
     /// Insertions at one place keep their order. A piece inside another goes with that one.
     pub fn apply(mut self, sql: &str) -> Cow<'_, str> {
         if self.0.is_empty() {
@@ -58,12 +67,88 @@ pub(super) fn with_new_keys<'s, 't>(
     let text = source.whole();
     for into in (0..text.tokens.len()).filter(|&index| text.is(index, TK_INTO)) {
         let insert = Insert::after(text, into);
-        let mut tables = tables.clone();
-        if let Some(table) = tables.find(|it| it.name.eq_ignore_ascii_case(&insert.table)) {
+        if let Some(table) = tables
+            .clone()
+            .find(|it| it.name.eq_ignore_ascii_case(&insert.table))
+        {
             supply_key(&insert, table, &mut replacements);
         }
+        let start = (0..into)
+            .rfind(|&index| text.is(index, TK_SEMI))
+            .unwrap_or(0);
+        let end = (into..text.tokens.len()).find(|&index| text.is(index, TK_SEMI));
+        let statement = text.slice(start..end.unwrap_or(text.tokens.len()));
+        let keyed = tables
+            .clone()
+            .filter(|it| has_visible_hidden_key(it) && !is_a_common_table(statement, &it.name));
+        hide_keys_from_stars(insert.rows, keyed, &mut replacements);
     }
     replacements.apply(sql)
+}
+
+/// Whether SQLite counts its hidden key among `*`. A rearranged table is left as it is, to be refused.
+fn has_visible_hidden_key(table: &Table) -> bool {
+    table.hidden_key().is_some() && table.rowid_column().is_none() && !table.is_rearranged
+}
+
+/// Whether the text may define a common table expression of this name, which then hides the table.
+fn is_a_common_table(text: Statement, name: &str) -> bool {
+    let mut places = (1..text.tokens.len())
+        .filter(|&at| matches!(text.kind(at - 1), TK_WITH | TK_RECURSIVE | TK_COMMA));
+    places.any(|at| {
+        let is_defined = text.is(at + 1, TK_LP)
+            || text.is(at + 1, TK_AS)
+                && matches!(text.kind(at + 2), TK_LP | TK_NOT | TK_MATERIALIZED);
+        is_defined && text.name(at).eq_ignore_ascii_case(name)
+    })
+}
+
+/// Has the query of an INSERT read each of these tables through a subquery that has only the app's
+/// columns, so that `*` gives as many as the app expects.
+fn hide_keys_from_stars<'t>(
+    query: Statement<'_>,
+    tables: impl Iterator<Item = &'t Table> + Clone,
+    replacements: &mut Replacements,
+) {
+    if !query.selects_all() {
+        return;
+    }
+    let reads_a_rowid = (0..query.tokens.len()).any(|at| Rowid::is_name(&query.name(at)));
+    // For each open parenthesis, whether a FROM clause is being read in it.
+    let mut in_from = vec![false];
+    for at in 0..query.tokens.len() {
+        let (level, before) = (in_from.len() - 1, query.kind(at.wrapping_sub(1)));
+        let is_a_source = in_from[level] && matches!(before, TK_FROM | TK_JOIN | TK_COMMA | TK_LP);
+        match query.kind(at) {
+            TK_LP => in_from.push(is_a_source),
+            TK_RP if level > 0 => drop(in_from.pop()),
+            TK_FROM => in_from[level] = before != TK_DISTINCT,
+            TK_SELECT | TK_VALUES | TK_WITH | TK_WHERE | TK_GROUP | TK_ORDER | TK_LIMIT => {
+                in_from[level] = false
+            }
+            _ if is_a_source && !reads_a_rowid => {
+                let name = query.skip_schema(at);
+                let Some(table) = tables
+                    .clone()
+                    .find(|it| it.name.eq_ignore_ascii_case(&query.name(name)))
+                else {
+                    continue;
+                };
+                let columns: Vec<_> = table
+                    .shown_columns()
+                    .map(|id| quote(&table.columns[id].name))
+                    .collect();
+                let (columns, quoted) = (columns.join(", "), quote(&table.name));
+                let has_alias = matches!(query.kind(name + 1), TK_AS | TK_ID | TK_STRING);
+                let alias = if has_alias { "" } else { &quoted };
+                replacements.replace(
+                    query.slice(at..name + 1).span(),
+                    format!(" (SELECT {columns} FROM {quoted}) {alias} "),
+                );
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Whether the letters occur in the text, in any case. It saves reading a text that cannot matter.

@@ -34,9 +34,9 @@ pub(super) struct Scratch(pub Connection, AccessLog);
 struct AccessLog(Arc<Mutex<Option<Accesses>>>);
 
 /// Each with the innermost trigger, view or common table expression in which it happens.
-type Accesses = Vec<(Access, Option<String>)>;
+type Accesses = Vec<(SqlAccess, Option<String>)>;
 
-pub(super) enum Access {
+pub(super) enum SqlAccess {
     Read {
         table: String,
         column: String,
@@ -75,12 +75,12 @@ impl AccessLog {
                 AuthAction::Read {
                     table_name,
                     column_name,
-                } => Access::Read {
+                } => SqlAccess::Read {
                     table: table_name.into(),
                     column: column_name.into(),
                 },
                 AuthAction::Insert { table_name } | AuthAction::Delete { table_name } => {
-                    Access::Write {
+                    SqlAccess::Write {
                         table: table_name.into(),
                         sets_rowid: false,
                         is_update: false,
@@ -89,16 +89,16 @@ impl AccessLog {
                 AuthAction::Update {
                     table_name,
                     column_name,
-                } => Access::Write {
+                } => SqlAccess::Write {
                     table: table_name.into(),
                     sets_rowid: column_name == "ROWID",
                     is_update: true,
                 },
-                AuthAction::Function { function_name } => Access::Call {
+                AuthAction::Function { function_name } => SqlAccess::Call {
                     function: function_name.into(),
                 },
-                AuthAction::Recursive => Access::Recursion,
-                _ => Access::Other,
+                AuthAction::Recursive => SqlAccess::Recursion,
+                _ => SqlAccess::Other,
             };
             accesses.push((access, context.accessor.map(str::to_owned)));
         }
@@ -216,6 +216,11 @@ impl Scratch {
             .0
             .prepare("SELECT 1 FROM sqlite_schema WHERE name = ? COLLATE NOCASE")?
             .exists([name])?)
+    }
+
+    pub fn has_views_or_triggers(&self) -> Result<bool, SqliteRefusal> {
+        let select = "SELECT 1 FROM sqlite_schema WHERE type IN ('view', 'trigger')";
+        Ok(self.0.prepare(select)?.exists([])?)
     }
 
     pub fn run(&self, sql: &str) -> Result<(), SqliteRefusal> {

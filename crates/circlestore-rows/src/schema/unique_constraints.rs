@@ -5,7 +5,11 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::{parse::statement::Statement, quote};
+use super::{
+    parse::{source::SchemaSource, statement::Statement},
+    quote,
+    rewrite::Replacements,
+};
 
 /// One item of a CREATE TABLE without its UNIQUE constraints, and the parenthesised columns of
 /// each. Nothing may be left of the item. A constraint that resolves its own conflicts stays, as an
@@ -36,4 +40,24 @@ pub(super) fn take_from(item: Statement) -> (String, Vec<String>) {
         .map(Statement::unqualified_text)
         .filter(|text| !text.is_empty());
     (kept.collect::<Vec<_>>().join(" "), uniques)
+}
+
+/// What follows a table's name in its CREATE TABLE, with a CHECK that always holds in place of its
+/// PRIMARY KEY. That fits wherever the key stood, and under its name.
+pub(crate) fn without_primary_key(definition: &str) -> String {
+    let (source, mut replacements) = (SchemaSource::new(definition), Replacements::default());
+    let text = source.whole();
+    if let Some(keyword) = (0..text.tokens.len()).find(|&at| text.is(at, TK_PRIMARY)) {
+        let mut end = keyword + 2;
+        if text.is(end, TK_LP) {
+            end += text.after(end - 1).parenthesised().tokens.len() + 2;
+        } else if text.is(end, TK_ASC) || text.is(end, TK_DESC) {
+            end += 1;
+        }
+        if text.is(end, TK_ON) && text.is(end + 1, TK_CONFLICT) {
+            end += 3;
+        }
+        replacements.replace(text.slice(keyword..end).span(), "CHECK (1)".to_owned());
+    }
+    replacements.apply(definition).into_owned()
 }

@@ -1,6 +1,9 @@
 //! The installed schema, and what the fold derives from it once.
 
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::{
+    collections::BTreeSet,
+    sync::{Mutex, OnceLock, PoisonError},
+};
 
 use circlestore_protocol::{Audience, Position};
 use rusqlite::{Connection, OptionalExtension};
@@ -23,20 +26,24 @@ pub(crate) const INSTALLING: &str = "circlestore__installing";
 /// How many converters stay open. Each is a small database.
 const CONVERTERS: usize = 8;
 
+/// How many of the app's texts are remembered to have no captured name.
+const CLEARED_TEXTS: usize = 4096;
+
 /// A schema, ready for use. Before one is installed it has no tables.
 #[derive(Default)]
 pub(crate) struct Catalog {
-    pub(crate) schema: Schema,
-    pub(crate) installed: bool,
-    /// Whether an import is still filling the store's tables.
-    pub(crate) installing: bool,
-    pub(crate) history_hash: [u8; 32],
+    schema: Schema,
+    installed: bool,
+    installing: bool,
+    history_hash: [u8; 32],
     tables: Vec<Derived>,
     /// For each migration that rebuilt a table with an audience column, oldest first, the catalog in
     /// which circles are replayed up to it. Most are never needed.
     earlier: Vec<(Position, OnceLock<Catalog>)>,
     /// The converters that were last used, each with the index of its rewrite.
     converters: Mutex<Vec<(usize, Converter)>>,
+    /// The hashes of texts in which no name is captured.
+    cleared: Mutex<BTreeSet<[u8; 32]>>,
 }
 
 struct Derived {
@@ -88,7 +95,25 @@ impl Catalog {
             earlier,
             schema,
             converters: Mutex::default(),
+            cleared: Mutex::default(),
         })
+    }
+
+    pub(crate) fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    pub(crate) fn installed(&self) -> bool {
+        self.installed
+    }
+
+    /// Whether an import is still filling the store's tables.
+    pub(crate) fn installing(&self) -> bool {
+        self.installing
+    }
+
+    pub(crate) fn history_hash(&self) -> [u8; 32] {
+        self.history_hash
     }
 
     /// The catalog whose tables hold a circle that stands at `position`.
@@ -126,6 +151,28 @@ impl Catalog {
         converters.truncate(CONVERTERS - 1);
         converters.insert(0, (rewrite, converter));
         converted
+    }
+
+    /// As [`Schema::captured_name`], but it looks at a text that has none only once.
+    pub(crate) fn captured_name(
+        &self,
+        sql: &str,
+        connection: &Connection,
+    ) -> Result<Option<String>> {
+        if !self.schema.may_capture_names() {
+            return Ok(None);
+        }
+        let hash: [u8; 32] = blake3::hash(sql.as_bytes()).into();
+        let mut cleared = self.cleared.lock().unwrap_or_else(PoisonError::into_inner);
+        if cleared.contains(&hash) {
+            return Ok(None);
+        }
+        let captured = self.schema.captured_name(sql, connection)?;
+        if cleared.len() == CLEARED_TEXTS {
+            cleared.clear();
+        }
+        cleared.extend(captured.is_none().then_some(hash));
+        Ok(captured)
     }
 
     pub(crate) fn statements(&self, table: TableId) -> &Statements {

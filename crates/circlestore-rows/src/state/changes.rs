@@ -45,7 +45,7 @@ impl Changes {
         batch.position = position;
         for edit in edits {
             let Some(row) = edit.row() else { continue };
-            let key = SortKey::new(catalog.schema[edit.table].sort_columns(), row);
+            let key = SortKey::new(catalog.schema()[edit.table].sort_columns(), row);
             batch.keys = pack(std::mem::take(&mut batch.keys), &(edit.table, key));
             if batch.keys.len() >= BATCH_BYTES {
                 batch.save(connection, audience)?;
@@ -108,7 +108,7 @@ impl Changes {
         audience: Audience,
         through: Position,
     ) -> Result<()> {
-        self.flush(tables.connection)?;
+        self.flush(tables.connection())?;
         if audience != Audience::Store {
             Losses::new(tables).prune_lost(audience, through)?;
         }
@@ -118,7 +118,7 @@ impl Changes {
             "DELETE FROM circlestore__changes WHERE audience = ?1 AND position <= ?2",
         ] {
             tables
-                .connection
+                .connection()
                 .prepare_cached(statement)?
                 .execute((audience.to_string(), sql(through)))?;
         }

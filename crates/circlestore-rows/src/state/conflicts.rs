@@ -157,7 +157,11 @@ pub(crate) fn row_content(table: &Table, position: Position, row: &Row) -> Strin
     let columns = table
         .sent_columns(position)
         .filter(|&id| table.keeps(id, position));
-    json_text(columns.map(|id| (table.columns[id].name_at(position), json(&row[id]))))
+    let mut object = JsonObject::new();
+    for id in columns {
+        object.add(&table.columns[id].name_at(position), &row[id]);
+    }
+    object.finish()
 }
 
 /// A change as a JSON object of columns. Values that fit no column are named by their place: `#0`,
@@ -189,32 +193,25 @@ pub(crate) fn content(
         .enumerate()
         .map(|(index, value)| (columns.get(index).copied(), value));
     let listed = listed.filter(|(id, value)| !(value.is_null() && id.is_some_and(is_dropped)));
-    let listed = listed.map(|(id, value)| (id, json(value)));
+    let listed = listed.map(|(id, value)| (id, value, None));
     let updated = updated.iter().map(|(id, value)| {
         let sums = column(*id).filter(|column| column.merge.is_kept_as_amount());
-        let amount = sums.and_then(|_| amount(*id, read, value));
         (
             Some(*id),
-            amount.map_or_else(
-                || json(value),
-                |amount| format!(r#"{{"add":{}}}"#, json(&amount)),
-            ),
+            value,
+            sums.and_then(|_| amount(*id, read, value)),
         )
     });
-    json_text(
-        listed
-            .chain(updated)
-            .enumerate()
-            .map(|(index, (id, value))| {
-                (
-                    id.and_then(column).map_or_else(
-                        || format!("#{index}"),
-                        |column| column.name_at(position).into(),
-                    ),
-                    value,
-                )
-            }),
-    )
+    let mut object = JsonObject::new();
+    for (index, (id, value, amount)) in listed.chain(updated).enumerate() {
+        let name = id.and_then(column).map(|column| column.name_at(position));
+        let name = name.unwrap_or_else(|| format!("#{index}").into());
+        match amount {
+            Some(amount) => object.add_amount(&name, &amount),
+            None => object.add(&name, value),
+        }
+    }
+    object.finish()
 }
 
 /// What an update adds to a `sum` column.
@@ -223,23 +220,56 @@ fn amount(id: ColumnId, read: &Read, written: &Value) -> Option<Value> {
         .stored_as(Affinity::Numeric)
 }
 
-/// Spells reals itself: the text is hashed, so it must not change with the version of a JSON
-/// library.
-fn json(value: &Value) -> String {
-    match value {
-        Value::Real(real) if real.is_finite() => format!("{real:?}"),
-        _ => compact_json(&value.to_json()),
+/// The text of a JSON object of columns. Every local commit writes one, so it is built in place.
+struct JsonObject(Vec<u8>);
+
+impl JsonObject {
+    fn new() -> Self {
+        let mut text = Vec::with_capacity(512);
+        text.push(b'{');
+        Self(text)
     }
-}
 
-/// The same text as `to_string` gives, without its formatter and its many small allocations.
-fn compact_json(value: &(impl Serialize + ?Sized)) -> String {
-    serde_json::to_string(value).expect("strings and JSON values always serialise")
-}
+    fn add(&mut self, name: &str, value: &Value) {
+        self.put_name(name);
+        self.put_value(value);
+    }
 
-fn json_text(fields: impl Iterator<Item = (impl AsRef<str>, String)>) -> String {
-    let fields = fields.map(|(name, value)| [&compact_json(name.as_ref()), ":", &value].concat());
-    ["{", &fields.collect::<Vec<_>>().join(","), "}"].concat()
+    fn add_amount(&mut self, name: &str, amount: &Value) {
+        self.put_name(name);
+        self.0.extend(br#"{"add":"#);
+        self.put_value(amount);
+        self.0.push(b'}');
+    }
+
+    fn finish(mut self) -> String {
+        self.0.push(b'}');
+        String::from_utf8(self.0).expect("JSON is UTF-8")
+    }
+
+    fn put_name(&mut self, name: &str) {
+        if self.0.len() > 1 {
+            self.0.push(b',');
+        }
+        self.put(name);
+        self.0.push(b':');
+    }
+
+    /// Spells reals itself: the text is hashed, so it must not change with the version of a JSON
+    /// library.
+    fn put_value(&mut self, value: &Value) {
+        match value {
+            Value::Real(real) if real.is_finite() => self.0.extend(format!("{real:?}").bytes()),
+            Value::Text(text) => self.put(&**text),
+            Value::Null | Value::Integer(_) | Value::Real(_) | Value::Blob(_) => {
+                self.put(&value.to_json())
+            }
+        }
+    }
+
+    fn put(&mut self, value: &(impl Serialize + ?Sized)) {
+        serde_json::to_writer(&mut self.0, value).expect("strings and JSON values always serialise")
+    }
 }
 
 /// Stores conflicts that one entry causes in one audience, in an order that no reader's
@@ -306,4 +336,32 @@ pub(crate) fn scan(
     select
         .query_and_then([audience.to_string()], read_row)?
         .try_for_each(|row| row.map(&mut visit))
+}
+
+pub(crate) fn write_at(
+    connection: &Connection,
+    audience: Audience,
+    position: Position,
+) -> Result<Option<WriteId>> {
+    let select =
+        "SELECT write FROM circlestore_conflicts WHERE audience = ? AND position = ? LIMIT 1";
+    let mut select = connection.prepare_cached(select)?;
+    let mut found = select.query_map((audience.to_string(), super::sql(position)), |row| {
+        row.get::<_, String>(0)
+    })?;
+    Ok(found.next().transpose()?.and_then(|it| it.parse().ok()))
+}
+
+pub(crate) fn position_of(
+    connection: &Connection,
+    audience: Audience,
+    write: WriteId,
+) -> Result<Option<Position>> {
+    let select =
+        "SELECT position FROM circlestore_conflicts WHERE audience = ? AND write = ? LIMIT 1";
+    let mut select = connection.prepare_cached(select)?;
+    let mut found = select.query_map((audience.to_string(), write.to_string()), |row| {
+        super::position_at(row, 0)
+    })?;
+    Ok(found.next().transpose()?)
 }

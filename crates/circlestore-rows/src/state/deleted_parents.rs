@@ -33,19 +33,19 @@ pub(crate) struct DeletedParents {
 impl DeletedParents {
     pub(crate) fn at(tables: Tables<'_>, position: Position) -> Result<Self> {
         let mut remains = Self::default();
-        ReferenceHistory(tables.connection).scan_at(position, |page| {
+        ReferenceHistory(tables.connection()).scan_at(position, |page| {
             let HistoryPage::Remains(table, mut row) = page else {
                 return;
             };
             row.extend(
                 tables
-                    .catalog
+                    .catalog()
                     .defaults(table)
                     .iter()
                     .skip(row.len())
                     .cloned(),
             );
-            let keys = tables.catalog.referenced_values(table, &row);
+            let keys = tables.catalog().referenced_values(table, &row);
             remains
                 .by_key
                 .extend(keys.map(|key| (key, remains.rows.len())));
@@ -65,12 +65,16 @@ impl DeletedParents {
         while let Some(key) = wanted.pop() {
             if let Some(&index) = self.by_key.get(&key).filter(|&&index| found.insert(index)) {
                 let (table, row) = &self.rows[index];
-                wanted.extend(parent_keys(&tables.catalog.schema[*table], row, position));
+                wanted.extend(parent_keys(
+                    &tables.catalog().schema()[*table],
+                    row,
+                    position,
+                ));
             }
         }
         let mut lists = Vec::<String>::new();
         for (table, row) in found.into_iter().map(|index| &self.rows[index]) {
-            let table = &tables.catalog.schema[*table];
+            let table = &tables.catalog().schema()[*table];
             let (name, content) = (
                 Json::from(table.name_at(position)),
                 row_content(table, position, row),

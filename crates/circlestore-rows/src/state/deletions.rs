@@ -1,7 +1,7 @@
-//! What writes have deleted, kept for a week so that a mistake can be undone.
+//! What writes have deleted, kept for the store's retention so that a mistake can be undone.
 //!
-//! Each device notes this as it folds. It is not state: it is in no digest and no checkpoint, and no
-//! verdict depends on it. So a device has it only for the writes that it has folded itself.
+//! Each device notes this as it folds, and checkpoints carry it to those that load. It is not state:
+//! it is in no digest, and no verdict depends on it.
 //!
 //! Rows that were set aside are not here. Conflicts keep those, until somebody dismisses them.
 
@@ -25,8 +25,10 @@ use crate::{
     value::Row,
 };
 
-/// As long as relays keep a write by default.
-const KEPT_FOR_MS: i64 = 7 * 24 * 60 * 60 * 1000;
+/// Until a relay has said how long it keeps a write.
+const DEFAULT_RETENTION_S: i64 = 7 * 24 * 60 * 60;
+/// How far ahead of this device's clock that of a checkpoint's publisher may be.
+const CLOCK_ERROR_MS: i64 = 24 * 60 * 60 * 1000;
 /// How many records one transaction forgets at most, so that it stays short.
 const FORGOTTEN_AT_ONCE: i64 = 10_000;
 
@@ -36,7 +38,7 @@ pub(crate) const OF_CIRCLES: &str = "circlestore__circle_deletions";
 
 const DAMAGED: Error = Error::Damaged("record of deleted rows");
 
-fn table_for(audience: Audience) -> &'static str {
+pub(crate) fn table_for(audience: Audience) -> &'static str {
     match audience {
         Audience::Store => OF_THE_STORE,
         Audience::Circle(_) => OF_CIRCLES,
@@ -66,7 +68,7 @@ impl Tables<'_> {
         // null references themselves before a delete. Those are undone with the rest.
         let notes_nulls = deletions.has_nulled || deletions.edits.iter().any(|it| it.new.is_none());
         for edit in deletions.edits {
-            let table = &self.catalog.schema[edit.table];
+            let table = &self.catalog().schema()[edit.table];
             let is_set_aside = |row| {
                 !deletions.set_aside.is_empty()
                     && deletions.set_aside.contains(&Key::primary(table, row))
@@ -81,13 +83,22 @@ impl Tables<'_> {
                 },
                 _ => continue,
             };
-            let (insert, now) = match &mut prepared {
+            let (insert, now, ordinal) = match &mut prepared {
                 Some(prepared) => prepared,
                 None => {
                     let name = table_for(audience);
-                    let insert = format!("INSERT INTO {name} VALUES (?, ?, ?, ?, ?, ?, ?, ?)");
-                    let insert = self.connection.prepare_cached(&insert)?;
-                    prepared.insert((insert, unix_ms().cast_signed()))
+                    let insert = format!("INSERT INTO {name} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)");
+                    // A circle follows the store's deletes in a second step, at the same position.
+                    let next = format!(
+                        "SELECT coalesce(max(ordinal) + 1, 0) FROM {name} WHERE audience = ? AND position = ?"
+                    );
+                    let place = (audience.to_string(), sql(position));
+                    let next: i64 = self
+                        .connection()
+                        .prepare_cached(&next)?
+                        .query_one(place, |row| row.get(0))?;
+                    let insert = self.connection().prepare_cached(&insert)?;
+                    prepared.insert((insert, unix_ms().cast_signed(), next))
                 }
             };
             let mut content = conflicts::content(Some(table), position, &change, &Read::new());
@@ -110,10 +121,71 @@ impl Tables<'_> {
                 table.name_at(position),
                 kind,
                 content,
+                *ordinal,
             ))?;
+            *ordinal += 1;
         }
         Ok(())
     }
+}
+
+/// Notes a record from a checkpoint: its position and ordinal, and then the table's other columns.
+///
+/// No vouch covers it. Any member can publish a circle's, and could have another insert rows under her own
+/// name by making them up. So a circle's records count only for tables in which anyone may write anything.
+pub(crate) fn load_deletion(
+    tables: Tables<'_>,
+    audience: Audience,
+    (position, ordinal): (Position, i64),
+    rest: &[Value],
+) -> Result<()> {
+    use Value::{Integer, Text};
+    let [
+        write @ Text(_),
+        author @ Text(_),
+        noted_at @ Integer(_),
+        Text(name),
+        kind @ Text(_),
+        Text(content),
+    ] = rest
+    else {
+        return Err(Error::BadCheckpoint(
+            "a record of a deleted row is misshapen",
+        ));
+    };
+    let table = tables.catalog().schema().table_named_at(name, position);
+    let is_believed = |it: &&Table| {
+        audience == Audience::Store || !(it.rules().admins_write || it.rules().author.is_some())
+    };
+    let table = table
+        .filter(|it| it.past.dropped.is_none() && it.can_hold(audience))
+        .filter(is_believed);
+    let Some(Ok(content)) = table.map(|it| without_dropped_columns(it, position, content)) else {
+        return Ok(());
+    };
+    // A write's records must expire together, though their publishers' clocks may disagree.
+    let insert = format!(
+        "INSERT OR IGNORE INTO {} VALUES (?1, ?2, ?3, ?4, coalesce(
+             (SELECT noted_at FROM {OF_THE_STORE} WHERE audience = '{}' AND position = ?2 LIMIT 1), ?5), ?6, ?7, ?8, ?9)",
+        table_for(audience),
+        Audience::Store
+    );
+    let values = (
+        audience.to_string(),
+        sql(position),
+        write,
+        author,
+        noted_at,
+        name.as_str(),
+        kind,
+        content,
+        ordinal,
+    );
+    tables
+        .connection()
+        .prepare_cached(&insert)?
+        .execute(values)?;
+    Ok(())
 }
 
 fn reinsertion(table: &Table, old: &Row, position: Position) -> RowChange {
@@ -150,23 +222,33 @@ fn without_dropped_columns(table: &Table, position: Position, content: &str) -> 
     Ok(Json::from(columns).to_string())
 }
 
-/// Where the first write with this id deleted something in the last week, and in which audiences.
+/// Where the first write with this id deleted something within the retention, and in which audiences.
 /// Those in which it set rows aside are among them.
+///
+/// Conflicts outlast the retention. While they keep the write in reach, so are its expired records that
+/// are still listed, or an undo would pass those over and say that nothing is left.
 pub(crate) fn find_deletions(
     connection: &Connection,
     entropy: &dyn Entropy,
     write: WriteId,
 ) -> Result<Option<(Position, BTreeSet<Audience>)>> {
     let mut select = connection.prepare_cached(
-            "SELECT position, audience FROM circlestore_deletions WHERE write = ?1 AND noted_at >= ?2
-             UNION SELECT position, audience FROM circlestore_conflicts WHERE write = ?1 AND error = 'ParentDeleted'
+            "WITH live AS (
+                 SELECT position, audience FROM circlestore_deletions WHERE write = ?1 AND noted_at >= ?2
+                 UNION SELECT position, audience FROM circlestore_conflicts WHERE write = ?1 AND error = 'ParentDeleted')
+             SELECT position, audience FROM live
+             UNION SELECT position, audience FROM circlestore_deletions
+                 WHERE write = ?1 AND position IN (SELECT position FROM live)
              ORDER BY position",
         )?;
     let read = |row: &rusqlite::Row<'_>| {
         let audience = row.get::<_, String>(1)?.parse().map_err(|_| DAMAGED)?;
         Ok((position_at(row, 0)?, audience))
     };
-    let found = select.query_and_then((write.to_string(), oldest_deletion(entropy)), read)?;
+    let found = select.query_and_then(
+        (write.to_string(), oldest_deletion(connection, entropy)?),
+        read,
+    )?;
     let found: Vec<(Position, Audience)> = found.collect::<Result<_>>()?;
     Ok(found.first().map(|&(first, _)| {
         let at_first = found.iter().filter(|(position, _)| *position == first);
@@ -178,19 +260,14 @@ pub(crate) fn find_deletions(
 /// today's schema. `None` stands for one that a migration since then cannot convert.
 pub(crate) fn reversals(
     tables: Tables<'_>,
-    entropy: &dyn Entropy,
     audience: Audience,
     position: Position,
 ) -> Result<Vec<Option<RowChange>>> {
-    let mut select = tables.connection.prepare_cached(&format!(
-        "SELECT table_name, change, content FROM {} WHERE position = ? AND audience = ? AND noted_at >= ?",
+    let mut select = tables.connection().prepare_cached(&format!(
+        "SELECT table_name, change, content FROM {} WHERE position = ? AND audience = ?",
         table_for(audience)
     ))?;
-    let mut records = select.query((
-        sql(position),
-        audience.to_string(),
-        oldest_deletion(entropy),
-    ))?;
+    let mut records = select.query((sql(position), audience.to_string()))?;
     let mut reversals = Vec::new();
     while let Some(record) = records.next()? {
         let (table, kind, columns): (String, String, String) = record.try_into()?;
@@ -201,7 +278,7 @@ pub(crate) fn reversals(
             columns: &serde_json::from_str(&columns).map_err(|_| DAMAGED)?,
         };
         let kind = if kind == "delete" { "insert" } else { "update" };
-        match content.redo(kind, tables.catalog, LATEST) {
+        match content.redo(kind, tables.catalog(), LATEST) {
             Ok(redo) => reversals.extend(redo.map(|it| Some(it.change))),
             Err(_) => reversals.push(None),
         }
@@ -209,7 +286,7 @@ pub(crate) fn reversals(
     Ok(reversals)
 }
 
-/// Forgets some of the deleted rows that are more than a week old, by this device's clock.
+/// Forgets some of the deleted rows that are older than the retention, by this device's clock.
 pub(crate) fn forget_old_deletions(connection: &Connection, entropy: &dyn Entropy) -> Result<()> {
     for table in [OF_THE_STORE, OF_CIRCLES] {
         let first = format!("SELECT rowid, noted_at FROM {table} ORDER BY rowid LIMIT 1");
@@ -222,10 +299,9 @@ pub(crate) fn forget_old_deletions(connection: &Connection, entropy: &dyn Entrop
             continue;
         };
         // A record from a day on which the clock was far ahead must not hold up the others.
-        let (oldest, newest) = (
-            oldest_deletion(entropy),
-            oldest_deletion(entropy) + 2 * KEPT_FOR_MS,
-        );
+        let oldest = oldest_deletion(connection, entropy)?;
+        let newest =
+            entropy.unix_ms().cast_signed() + retention_ms(connection)?.max(CLOCK_ERROR_MS);
         if !(oldest..=newest).contains(&noted_at) {
             connection.execute(
                 &format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?"),
@@ -241,7 +317,7 @@ pub(crate) fn erase_dropped_deletions(
     tables: Tables<'_>,
     erased: &mut BTreeSet<TableId>,
 ) -> Result<()> {
-    let (schema, connection) = (&tables.catalog.schema, tables.connection);
+    let (schema, connection) = (&tables.catalog().schema(), tables.connection());
     let cut: BTreeSet<_> = (schema.cut_at(schema.latest_position()))
         .map(|table| table.id)
         .collect();
@@ -277,6 +353,23 @@ pub(crate) fn erase_dropped_deletions(
     Ok(())
 }
 
-fn oldest_deletion(entropy: &dyn Entropy) -> i64 {
-    entropy.unix_ms().cast_signed() - KEPT_FOR_MS
+fn oldest_deletion(connection: &Connection, entropy: &dyn Entropy) -> Result<i64> {
+    Ok(entropy.unix_ms().cast_signed() - retention_ms(connection)?)
+}
+
+pub(crate) fn retention_ms(connection: &Connection) -> Result<i64> {
+    let select = "SELECT coalesce(max(seconds), ?) * 1000 FROM circlestore__retention";
+    Ok(connection
+        .prepare_cached(select)?
+        .query_one([DEFAULT_RETENTION_S], |row| row.get(0))?)
+}
+
+pub(crate) fn set_retention(connection: &Connection, seconds: u32) -> Result<()> {
+    if retention_ms(connection)? != i64::from(seconds) * 1000 {
+        connection.execute(
+            "REPLACE INTO circlestore__retention VALUES (0, ?)",
+            [seconds],
+        )?;
+    }
+    Ok(())
 }

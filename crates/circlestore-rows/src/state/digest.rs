@@ -194,11 +194,11 @@ impl Digests {
 
     /// The digest of an audience's confirmed state. For a loading circle, of its state so far.
     pub(crate) fn digest(&self, tables: Tables<'_>, audience: Audience) -> Result<Hash> {
-        let lost = Lost(tables.connection).ends(audience)?.head;
+        let lost = Lost(tables.connection()).ends(audience)?.head;
         conclude(
             tables,
             audience,
-            self.total(tables.connection, audience)?,
+            self.total(tables.connection(), audience)?,
             lost,
         )
     }
@@ -237,17 +237,17 @@ pub(crate) fn settle_all(connection: &Connection) -> Result<()> {
 pub(crate) fn recompute_digest(tables: Tables<'_>, audience: Audience) -> Result<Hash> {
     let mut sum = Sum::default();
     for table in tables
-        .catalog
-        .schema
+        .catalog()
+        .schema()
         .tables
         .iter()
         .filter(|table| table.can_hold(audience))
     {
         tables.scan(table, audience, |row| {
-            sum.add_row(tables.catalog, table.id, &row)
+            sum.add_row(tables.catalog(), table.id, &row)
         })?;
     }
-    Versions(tables.connection).scan(audience, None, |row, version| {
+    Versions(tables.connection()).scan(audience, None, |row, version| {
         sum.follow_version(&Revision {
             row,
             old: None,
@@ -255,12 +255,12 @@ pub(crate) fn recompute_digest(tables: Tables<'_>, audience: Audience) -> Result
         });
         true
     })?;
-    conflicts::scan(tables.connection, audience, |row| sum.add_conflict(&row))?;
+    conflicts::scan(tables.connection(), audience, |row| sum.add_conflict(&row))?;
     conclude(
         tables,
         audience,
         sum,
-        Lost(tables.connection).link_at(audience, LATEST)?,
+        Lost(tables.connection()).link_at(audience, LATEST)?,
     )
 }
 
@@ -271,8 +271,8 @@ fn conclude(tables: Tables<'_>, audience: Audience, mut sum: Sum, lost: LossLink
         state = pack(
             state,
             &(
-                tables.catalog.history_hash,
-                ReferenceHistory(tables.connection).head()?,
+                tables.catalog().history_hash(),
+                ReferenceHistory(tables.connection()).head()?,
             ),
         );
     }

@@ -21,7 +21,7 @@ impl EarlierRows {
     /// `tables` are those from before the migration. A table that it creates gets an empty copy.
     pub fn copy(tables: Tables<'_>, after: &Table) -> Result<Self> {
         let name = format!("circlestore__earlier_{}", after.id.0);
-        let before = tables.catalog.schema.table(after.id);
+        let before = tables.catalog().schema().table(after.id);
         let table = before.unwrap_or(after);
         let columns: Vec<_> = (0..table.columns.len())
             .map(|id| format!("c{id}"))
@@ -32,12 +32,12 @@ impl EarlierRows {
             .collect();
         let (columns, key) = (columns.join(", "), key.join(", "));
         let create = format!("CREATE TABLE {name} ({columns}, PRIMARY KEY ({key})) WITHOUT ROWID");
-        tables.connection.execute(&create, [])?;
+        tables.connection().execute(&create, [])?;
         if let Some(table) = before {
             let select = &tables.statements(table).select_all;
             let fill = format!("INSERT INTO {name} {select} WHERE {}", in_audience(table));
             tables
-                .connection
+                .connection()
                 .execute(&fill, [Audience::Store.to_string()])?;
         }
         Ok(Self {
@@ -48,9 +48,9 @@ impl EarlierRows {
 
     /// Visits each, in the order of their keys, with the columns that have been added since.
     pub fn scan(&self, tables: Tables<'_>, mut visit: impl FnMut(Row) -> Result<()>) -> Result<()> {
-        let defaults = tables.catalog.defaults(self.table);
+        let defaults = tables.catalog().defaults(self.table);
         let mut select = tables
-            .connection
+            .connection()
             .prepare(&format!("SELECT * FROM {}", self.name))?;
         for row in select.query_and_then([], read_row)? {
             let mut row = row?;
@@ -66,7 +66,7 @@ impl EarlierRows {
         tables: Tables<'_>,
         mut visit: impl FnMut(Row) -> Result<()>,
     ) -> Result<()> {
-        let (table, name) = (&tables.catalog.schema[self.table], &self.name);
+        let (table, name) = (&tables.catalog().schema()[self.table], &self.name);
         // The plus takes away the column's affinity, which would keep SQLite from using the key.
         let same = table.primary_key.iter().map(|key| {
             let (ours, theirs) = (quote(&table.name), quote(&table.columns[key.column].name));
@@ -76,7 +76,7 @@ impl EarlierRows {
                 key.collation.sql()
             )
         });
-        let mut select = tables.connection.prepare(&format!(
+        let mut select = tables.connection().prepare(&format!(
             "{} WHERE NOT EXISTS (SELECT 1 FROM {name} WHERE {})",
             tables.statements(table).select_all,
             same.collect::<Vec<_>>().join(" AND ")

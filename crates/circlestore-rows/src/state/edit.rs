@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Error, Loss, LossDetail, Result, Value,
-    schema::{ColumnId, Rewrite, Table, TableId, quote},
+    schema::{ColumnId, Rewrite, Rowid, Table, TableId, quote},
     value::Row,
 };
 
@@ -93,8 +93,8 @@ impl Tables<'_> {
         audience: Audience,
     ) -> Result<bool> {
         let (old, new) = (
-            &before.catalog.schema[rewrite.table],
-            &self.catalog.schema[rewrite.table],
+            &before.catalog().schema()[rewrite.table],
+            &self.catalog().schema()[rewrite.table],
         );
         let (mut names, mut values, mut parameters) = (Vec::new(), Vec::new(), Vec::new());
         for (id, column) in new
@@ -108,7 +108,7 @@ impl Tables<'_> {
                 values.push(quote(&old.columns[id].name));
             } else {
                 values.push("?".into());
-                parameters.push(self.catalog.defaults(new.id)[id].clone());
+                parameters.push(self.catalog().defaults(new.id)[id].clone());
             }
         }
         let (audience, rows) = (
@@ -129,20 +129,27 @@ impl Tables<'_> {
         Ok(true)
     }
 
-    /// The same through an imposter, by its statements. An update is made as a delete and an insert:
-    /// SQLite does not know that an imposter's key holds no NULL, and would leave the old row there.
+    /// The same through an imposter, by its statements. Without a rowid, an update is made as a delete
+    /// and an insert: SQLite does not know that an imposter's key holds no NULL, and would leave the
+    /// old row there.
     pub(crate) fn write_one_by(&self, statements: &Statements, edit: &RowEdit) -> Result<()> {
         let step = edit.step();
+        if self.catalog().schema()[edit.table].rowid != Rowid::Without {
+            return self.take_by(statements, step);
+        }
         self.take_by(statements, AppliedStatement { to: None, ..step })?;
         self.take_by(statements, AppliedStatement { from: None, ..step })
     }
 
     /// Whether an edit that was stored is of a table of this schema, with all its columns.
     pub(crate) fn fits(&self, edit: &RowEdit) -> bool {
-        self.catalog.schema.table(edit.table).is_some_and(|table| {
-            let mut rows = edit.old.iter().chain(&edit.new);
-            rows.all(|row| row.len() == table.columns.len())
-        })
+        self.catalog()
+            .schema()
+            .table(edit.table)
+            .is_some_and(|table| {
+                let mut rows = edit.old.iter().chain(&edit.new);
+                rows.all(|row| row.len() == table.columns.len())
+            })
     }
 
     /// Deletes, then updates, then inserts. SQLite checks UNIQUE row by row, and a write is judged
@@ -188,11 +195,11 @@ impl Tables<'_> {
     }
 
     fn take(&self, step: AppliedStatement<'_>) -> Result<()> {
-        self.take_by(self.catalog.statements(step.table), step)
+        self.take_by(self.catalog().statements(step.table), step)
     }
 
     fn take_by(&self, statements: &Statements, step: AppliedStatement<'_>) -> Result<()> {
-        let table = &self.catalog.schema[step.table];
+        let table = &self.catalog().schema()[step.table];
         match (step.from, step.to) {
             (None, None) => Ok(()),
             (Some(row), None) => self.run(table, &statements.delete, primary_key(table, row)),

@@ -10,12 +10,22 @@
 use std::ffi::c_int;
 
 use rusqlite::{Connection, ffi};
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, schema::quote};
 
 /// An imposter's name is this, followed by the name of the table that it stands for, or else by one
 /// that no table has.
 pub(crate) const IMPOSTER: &str = "circlestore__imposter_";
+
+/// The index by which SQLite finds a row from its primary key, in a table that has a rowid beside
+/// that key. An imposter of the table keeps it up.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeyIndex {
+    pub(crate) name: String,
+    /// What stands between the parentheses of a CREATE INDEX that describes it.
+    pub(crate) terms: String,
+}
 
 /// What one connection knows of imposter tables.
 #[derive(Default)]
@@ -32,19 +42,36 @@ impl Imposters {
         name: &str,
         original: &str,
         definition: &str,
+        key: Option<&KeyIndex>,
     ) -> Result<()> {
         // This also makes SQLite read its schema, which it must have done by now.
         if connection.table_exists(Some("main"), name)? {
             return Ok(());
         }
         let select = "SELECT rootpage FROM sqlite_schema WHERE name = ? AND type <> 'trigger'";
-        let root = connection.query_one(select, [original], |row| row.get(0))?;
+        let root_of = |original: &str| connection.query_one(select, [original], |row| row.get(0));
+        let table = quote(name);
+        let mut b_trees = vec![(
+            root_of(original)?,
+            format!("CREATE TABLE {table} {definition}"),
+        )];
+        if let Some(KeyIndex {
+            name: original,
+            terms,
+        }) = key
+        {
+            let index = quote(&format!("{IMPOSTER}{original}"));
+            let create = format!("CREATE UNIQUE INDEX {index} ON {table} ({terms})");
+            b_trees.push((root_of(original)?, create));
+        }
         self.may_have_any = true;
-        control(connection, true, root);
-        let declared =
-            connection.execute_batch(&format!("CREATE TABLE {} {definition}", quote(name)));
-        control(connection, false, 0);
-        declared?;
+        for (root, create) in b_trees {
+            control(connection, true, root);
+            let declared = connection.execute_batch(&create);
+            control(connection, false, 0);
+            // A table that was left without its index would damage that index.
+            declared.inspect_err(|_| self.forget_imposters(connection))?;
+        }
         // A build of SQLite without imposters would have made a real table, and rows would be lost in it.
         match connection.prepare(select)?.exists([name])? {
             true => Err(Error::Damaged(

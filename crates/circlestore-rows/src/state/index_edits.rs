@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result, order::SortKey, value::Row, value::pack};
 
 /// The memory that the edits of one run may take, and what each takes beside its bytes.
-const RUN_BYTES: usize = 8 << 20;
+const RUN_BYTES: usize = 4 << 20;
 const BYTES_BESIDE_AN_EDIT: usize = 80;
 /// Reading holds one block of each run.
 const BLOCK_BYTES: usize = 12 << 10;

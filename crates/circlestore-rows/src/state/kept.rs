@@ -77,7 +77,7 @@ impl Tables<'_> {
                 is_by_a_migration: row.get::<_, String>(8)?.parse().ok() == Some(UserId::default()),
             })
         };
-        self.connection
+        self.connection()
             .prepare_cached(&select)?
             .query_and_then(parameters, read)?
             .collect()
@@ -140,7 +140,7 @@ impl Content<'_> {
         now: Position,
     ) -> Result<Option<Redo>, Unreadable> {
         let table = catalog
-            .schema
+            .schema()
             .table_named_at(self.table, self.position)
             .ok_or(Unreadable)?;
         if table.past.is_dropped_at(now) {
@@ -189,7 +189,7 @@ impl Content<'_> {
             _ => return Err(Unreadable),
         };
         // A migration since then may have converted the table's values.
-        let rewrites = catalog.schema.rewrites();
+        let rewrites = catalog.schema().rewrites();
         let seen = rewrites.partition_point(|it| it.position <= self.position) as u32;
         let translated = catalog.translate(self.audience, &change, (seen, now), None);
         let change = translated.map_err(|_| Unreadable)?.unwrap_or(change);

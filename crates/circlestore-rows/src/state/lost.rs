@@ -120,6 +120,23 @@ impl Lost<'_> {
             .transpose()
     }
 
+    /// Where the device's `n`th last `TooCostly` is, counting back from `through`.
+    pub(crate) fn nth_last_costly(
+        &self,
+        audience: Audience,
+        device: DeviceId,
+        through: Position,
+        n: usize,
+    ) -> Result<Option<Position>> {
+        let mut select = self.0.prepare_cached(
+            "SELECT position FROM circlestore__lost INDEXED BY circlestore__lost_at_great_cost \
+             WHERE loss = 'TooCostly' AND audience = ? AND device = ? AND position <= ? ORDER BY position DESC",
+        )?;
+        let params = (audience.to_string(), device.0, sql(through));
+        let mut positions = select.query_map(params, |row| position_at(row, 0))?;
+        Ok(positions.nth(n - 1).transpose()?)
+    }
+
     /// The latest loss that was forgotten once the audience had come to `reached`. Every device
     /// gives the same answer, from its [`Losses::losses_suffice_from`] on.
     pub(crate) fn last_forgotten(
@@ -251,12 +268,12 @@ impl<'a> Losses<'a> {
         write: WriteId,
         within: RangeInclusive<Position>,
     ) -> Result<Option<Loss>> {
-        Lost(self.tables.connection).find(audience, device, write, within)
+        Lost(self.tables.connection()).find(audience, device, write, within)
     }
 
     /// The verdicts on the audience's writes are known after this position.
     pub fn verdicts_start(&self, audience: Audience) -> Result<Position> {
-        Ok(Lost(self.tables.connection)
+        Ok(Lost(self.tables.connection())
             .ends(audience)?
             .start
             .last
@@ -266,7 +283,7 @@ impl<'a> Losses<'a> {
     /// How many writes the audience had had when it last had one that lost, or 0. If a write that
     /// is undecided here loses, its record comes after this.
     pub fn losses_seen(&self, audience: Audience) -> Result<u64> {
-        Ok(Lost(self.tables.connection)
+        Ok(Lost(self.tables.connection())
             .ends(audience)?
             .head
             .last
@@ -276,7 +293,7 @@ impl<'a> Losses<'a> {
     /// Whether this device has the record of every loss after an earlier answer of
     /// [`losses_seen`](Self::losses_seen).
     pub fn has_losses_since(&self, audience: Audience, seen: u64) -> Result<bool> {
-        Ok(Lost(self.tables.connection)
+        Ok(Lost(self.tables.connection())
             .ends(audience)?
             .start
             .last
@@ -286,11 +303,11 @@ impl<'a> Losses<'a> {
 
     /// From this position on, every record that this device has pruned is a forgotten one.
     pub(crate) fn losses_suffice_from(&self, audience: Audience) -> Result<Position> {
-        let start = Lost(self.tables.connection).ends(audience)?.start;
+        let start = Lost(self.tables.connection()).ends(audience)?.start;
         if start == LossLink::default() {
             return Ok(Position::START);
         }
-        let mut select = self.tables.connection.prepare_cached(
+        let mut select = self.tables.connection().prepare_cached(
             "SELECT position FROM circlestore__lost INDEXED BY circlestore__lost_by_length \
              WHERE audience = ? AND length >= ? ORDER BY length, position LIMIT 1",
         )?;
@@ -298,7 +315,7 @@ impl<'a> Losses<'a> {
             start
                 .last
                 .length
-                .saturating_add(self.tables.catalog.schema.loss_window()),
+                .saturating_add(self.tables.catalog().schema().loss_window()),
         );
         let first = select.query_row((audience.to_string(), length), |row| position_at(row, 0));
         Ok(first.optional()?.unwrap_or(LATEST))
@@ -306,9 +323,12 @@ impl<'a> Losses<'a> {
 
     /// Deletes the audience's records that were forgotten by `position`.
     pub(crate) fn prune_lost(&self, audience: Audience, position: Position) -> Result<()> {
-        let lost = Lost(self.tables.connection);
-        let forgotten =
-            lost.last_forgotten(audience, position, self.tables.catalog.schema.loss_window())?;
+        let lost = Lost(self.tables.connection());
+        let forgotten = lost.last_forgotten(
+            audience,
+            position,
+            self.tables.catalog().schema().loss_window(),
+        )?;
         let ends = lost.ends(audience)?;
         if forgotten != ends.start.last {
             lost.set_ends(
@@ -320,7 +340,7 @@ impl<'a> Losses<'a> {
             )?;
             let delete = "DELETE FROM circlestore__lost WHERE audience = ? AND position <= ?";
             self.tables
-                .connection
+                .connection()
                 .execute(delete, (audience.to_string(), sql(forgotten.position)))?;
         }
         Ok(())

@@ -3,13 +3,16 @@
 //! itself.
 
 use circlestore_protocol::{
-    Migration, Position,
+    Hash, Migration, Position,
     codec::{decode, encode},
 };
 use rusqlite::OptionalExtension;
 
 use super::{sql, tables::Tables};
-use crate::{Result, Value, schema::recorded};
+use crate::{
+    Result, Value,
+    schema::{TableId, recorded},
+};
 
 /// Each migration as its admin signed it.
 pub struct Originals<'a> {
@@ -25,8 +28,8 @@ impl<'a> Originals<'a> {
     pub fn keep_original(&self, migration: &Migration) -> Result<()> {
         let latest = self
             .tables
-            .catalog
-            .schema
+            .catalog()
+            .schema()
             .history()
             .last()
             .map(|(position, _)| *position);
@@ -36,7 +39,7 @@ impl<'a> Originals<'a> {
     /// Whether each migration of the schema has an original that says the same, and that
     /// `is_trusted`.
     pub fn has_originals(&self, is_trusted: impl Fn(&Migration) -> bool) -> Result<bool> {
-        for (position, definitions) in self.tables.catalog.schema.history().iter().skip(1) {
+        for (position, definitions) in self.tables.catalog().schema().history().iter().skip(1) {
             let Value::Blob(bytes) = self.original(*position)? else {
                 return Ok(false);
             };
@@ -46,8 +49,8 @@ impl<'a> Originals<'a> {
                 it.destroy
                     || self
                         .tables
-                        .catalog
-                        .schema
+                        .catalog()
+                        .schema()
                         .dropped_in_circles(*position)
                         .is_empty()
             };
@@ -60,11 +63,49 @@ impl<'a> Originals<'a> {
         Ok(true)
     }
 
+    /// The migrations of the schema, in order.
+    pub fn migrations(&self) -> Result<Vec<Migration>> {
+        let read = |(position, _): &(Position, _)| match self.original(*position)? {
+            Value::Blob(bytes) => {
+                decode(&bytes).or(Err(crate::Error::Damaged("list of migrations")))
+            }
+            _ => Err(crate::Error::Damaged("list of migrations")),
+        };
+        self.tables
+            .catalog()
+            .schema()
+            .history()
+            .iter()
+            .skip(1)
+            .map(read)
+            .collect()
+    }
+
+    /// Each table that can hold circles' rows, with a hash of the migration or the first schema that created it.
+    pub fn of_circle_tables(&self) -> Vec<(TableId, Hash)> {
+        let schema = &self.tables.catalog().schema();
+        let mut origins = Vec::new();
+        for (position, text) in schema.history() {
+            let created = schema.tables.iter().filter(|it| it.since == *position);
+            let mut hash = None;
+            for table in created.filter(|it| it.audience.is_some()) {
+                let hash = hash.get_or_insert_with(|| Hash(blake3::hash(text.as_bytes()).into()));
+                origins.push((table.id, *hash));
+            }
+        }
+        origins
+    }
+
+    /// How many times they have rewritten a table.
+    pub fn rewrites(&self) -> u32 {
+        self.tables.catalog().schema().rewrites_seen()
+    }
+
     /// NULL for the first schema, which is in the store's roster.
     pub(crate) fn original(&self, position: Position) -> Result<Value> {
         let mut select = self
             .tables
-            .connection
+            .connection()
             .prepare_cached("SELECT body FROM circlestore__originals WHERE position = ?")?;
         let body: Option<Option<Vec<u8>>> = select
             .query_row([sql(position)], |row| row.get(0))
@@ -73,7 +114,7 @@ impl<'a> Originals<'a> {
     }
 
     pub(crate) fn load_original(&self, position: Position, body: &Value) -> Result<()> {
-        self.tables.connection.execute(
+        self.tables.connection().execute(
             "REPLACE INTO circlestore__originals VALUES (?, ?)",
             (sql(position), body),
         )?;

@@ -55,16 +55,16 @@ impl HistoryPage {
                            values,
                        }: &Gone| {
             let reference = catalog
-                .schema
+                .schema()
                 .table(id.child)
                 .and_then(|table| table.references.get(id.index));
             reference.is_some_and(|it| it.columns.len() == values.len())
-                && can_cross(&catalog.schema, *id)
+                && can_cross(catalog.schema(), *id)
         };
         postcard::from_bytes(body).ok().filter(|page| match page {
             Self::Born(keys) => keys.len() <= EVENTS_IN_A_PAGE,
             Self::Died { gone, .. } => gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses),
-            Self::Remains(table, _) => catalog.schema.table(*table).is_some(),
+            Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
         })
     }
 
@@ -270,7 +270,7 @@ impl ReferenceHistory<'_> {
 
 /// A circle can be replayed from this position or any later one.
 pub(crate) fn reference_history_start(tables: Tables<'_>) -> Result<Position> {
-    Ok(ReferenceHistory(tables.connection)
+    Ok(ReferenceHistory(tables.connection())
         .start()?
         .position
         .max(Losses::new(tables).losses_suffice_from(Audience::Store)?))

@@ -16,7 +16,7 @@ impl Tables<'_> {
     pub(crate) fn has_conflicts_at(&self, audience: Audience, position: Position) -> Result<bool> {
         let select = "SELECT 1 FROM circlestore_conflicts WHERE audience = ? AND position = ?";
         Ok(self
-            .connection
+            .connection()
             .prepare_cached(select)?
             .exists((audience.to_string(), sql(position)))?)
     }
@@ -29,7 +29,7 @@ impl Tables<'_> {
     ) -> Result<Vec<Row>> {
         let delete =
             "DELETE FROM circlestore_conflicts WHERE audience = ? AND position = ? RETURNING *";
-        let mut delete = self.connection.prepare_cached(delete)?;
+        let mut delete = self.connection().prepare_cached(delete)?;
         delete
             .query_and_then((audience.to_string(), sql(position)), read_row)?
             .collect()
@@ -56,7 +56,7 @@ impl Tables<'_> {
         position: Position,
     ) -> Result<()> {
         let insert = "INSERT INTO circlestore__resolved SELECT audience, ?2, ?3 FROM circlestore__tracked WHERE audience = ?1";
-        self.connection.prepare_cached(insert)?.execute((
+        self.connection().prepare_cached(insert)?.execute((
             audience.to_string(),
             sql(by),
             sql(position),

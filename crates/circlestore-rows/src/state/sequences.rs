@@ -2,13 +2,33 @@
 //! which has loaded one still knows a write that a relay repeats.
 //!
 //! They are no part of the digest, which would cost every write two more hashes. A relay states
-//! theirs instead.
+//! theirs instead. It cannot state the times that are kept beside them, which it is not shown.
 
-use circlestore_protocol::{Audience, AuthorSequences, Position, SequenceNumbers};
+use circlestore_protocol::{
+    Audience, AuthorSequences, GivenBack, Position, SequenceNumbers, WritesHash,
+};
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::{position_at, sql};
 use crate::Result;
+
+/// When a write was made, in the ticks of its device's clock. The default is for an entry that
+/// cannot apply.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct MadeAt {
+    /// The time in its id.
+    pub time: u64,
+    /// Whether this device knows that it has no write with that id in its outbox.
+    pub is_not_queued: bool,
+}
+
+impl MadeAt {
+    /// The time, and the same again unless the write is known not to be in the outbox.
+    fn times(self) -> [i64; 2] {
+        let time = i64::try_from(self.time).unwrap_or(i64::MAX);
+        [time, if self.is_not_queued { 0 } else { time }]
+    }
+}
 
 /// Each author's latest sequence numbers and count of writes, in each audience.
 pub struct Sequences<'a> {
@@ -28,14 +48,54 @@ impl<'a> Sequences<'a> {
         audience: Audience,
         author: Position,
         write: SequenceNumbers,
+        made: MadeAt,
         position: Position,
     ) -> Result<bool> {
         let Ok(next) = self.sequence_numbers(audience, author)?.advance(write) else {
             return Ok(false);
         };
-        let numbers = [next.entry, next.write, next.write_count].map(u64::cast_signed);
-        self.set_sequence_numbers(audience, author, numbers, position)
+        let hash = u64::from_le_bytes(next.writes_hash.0);
+        let numbers = [next.entry, next.write, next.write_count, hash].map(u64::cast_signed);
+        self.set_sequence_numbers(audience, author, numbers, made.times(), position)
             .map(|()| true)
+    }
+
+    /// Notes that the write at `position` brings writes of an author back. False, and nothing changes,
+    /// if the audience has had that write.
+    pub fn take_back(
+        &self,
+        audience: Audience,
+        author: Position,
+        given: GivenBack,
+        made: MadeAt,
+        position: Position,
+    ) -> Result<bool> {
+        let Ok(next) = self.sequence_numbers(audience, author)?.take_back(given) else {
+            return Ok(false);
+        };
+        let hash = u64::from_le_bytes(next.writes_hash.0);
+        let numbers = [next.entry, next.write, next.write_count, hash].map(u64::cast_signed);
+        self.set_sequence_numbers(audience, author, numbers, made.times(), position)
+            .map(|()| true)
+    }
+
+    /// Whether the audience may have had, from the author, a write that is in this device's outbox.
+    ///
+    /// It has not if each of the author's writes has a lower sequence number, or was either made
+    /// earlier or compared with the outbox. Those in a checkpoint were not compared.
+    pub fn may_have(
+        &self,
+        audience: Audience,
+        author: Position,
+        write_sequence: u64,
+        time: u64,
+    ) -> Result<bool> {
+        let mut select = self.connection.prepare_cached(
+            "SELECT 1 FROM circlestore__numbers \
+             WHERE audience = ? AND author = ? AND write_sequence >= ? AND made_unchecked >= ?",
+        )?;
+        let (sequence, time) = (write_sequence.cast_signed(), time.cast_signed());
+        Ok(select.exists((audience.to_string(), sql(author), sequence, time))?)
     }
 
     /// What the audience has had from the author.
@@ -44,7 +104,7 @@ impl<'a> Sequences<'a> {
         audience: Audience,
         author: Position,
     ) -> Result<SequenceNumbers> {
-        let select = "SELECT number, write_sequence, writes FROM circlestore__numbers WHERE audience = ? AND author = ?";
+        let select = "SELECT number, write_sequence, writes, writes_hash FROM circlestore__numbers WHERE audience = ? AND author = ?";
         let mut select = self.connection.prepare_cached(select)?;
         Ok(select
             .query_row((audience.to_string(), sql(author)), read_numbers)
@@ -54,25 +114,27 @@ impl<'a> Sequences<'a> {
 
     /// Those of all the audience's authors.
     pub fn author_sequences(&self, audience: Audience) -> Result<AuthorSequences> {
-        let select = "SELECT number, write_sequence, writes, author FROM circlestore__numbers WHERE audience = ?";
+        let select = "SELECT number, write_sequence, writes, writes_hash, author FROM circlestore__numbers WHERE audience = ?";
         let mut select = self.connection.prepare_cached(select)?;
-        let read = |row: &Row<'_>| Ok((position_at(row, 3)?, read_numbers(row)?));
+        let read = |row: &Row<'_>| Ok((position_at(row, 4)?, read_numbers(row)?));
         Ok(select
             .query_map([audience.to_string()], read)?
             .collect::<Result<_, _>>()?)
     }
 
-    /// Stores an author's numbers as they are at `through`, with no check.
+    /// Stores an author's numbers as they are at `through`, with no check. The times only rise.
     pub(crate) fn set_sequence_numbers(
         &self,
         audience: Audience,
         author: Position,
-        [entry, write, write_count]: [i64; 3],
+        [entry, write, write_count, writes_hash]: [i64; 4],
+        [made, made_unchecked]: [i64; 2],
         through: Position,
     ) -> Result<()> {
         let mut upsert = self.connection.prepare_cached(
-            "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5, ?6) \
-             ON CONFLICT DO UPDATE SET number = ?3, write_sequence = ?4, writes = ?5, position = ?6",
+            "INSERT INTO circlestore__numbers VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) \
+             ON CONFLICT DO UPDATE SET number = ?3, write_sequence = ?4, writes = ?5, writes_hash = ?6, \
+             made = max(made, ?7), made_unchecked = max(made_unchecked, ?8), position = ?9",
         )?;
         upsert.execute((
             audience.to_string(),
@@ -80,6 +142,9 @@ impl<'a> Sequences<'a> {
             entry,
             write,
             write_count,
+            writes_hash,
+            made,
+            made_unchecked,
             sql(through),
         ))?;
         Ok(())
@@ -92,5 +157,6 @@ fn read_numbers(row: &Row<'_>) -> rusqlite::Result<SequenceNumbers> {
         entry: unsigned(0)?,
         write: unsigned(1)?,
         write_count: unsigned(2)?,
+        writes_hash: WritesHash(unsigned(3)?.to_le_bytes()),
     })
 }

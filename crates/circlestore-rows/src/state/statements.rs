@@ -67,11 +67,16 @@ impl Statements {
         }
     }
 
-    /// The same, except that inserts and deletes go to the table with this quoted name.
-    pub(crate) fn writing_to(&self, name: &str) -> Self {
+    /// The same, except that one row is read and written in the table with this quoted name.
+    pub(crate) fn through(&self, name: &str) -> Self {
+        let by_key = &self.by_key;
+        let selected = &self.select_all[..self.select_all.len() - self.name.len()];
         Self {
+            select: format!("{selected}{name} WHERE {by_key}"),
+            select_rowid: format!("SELECT _rowid_ FROM {name} WHERE {by_key}"),
             insert: self.insert.replacen(&self.name, name, 1),
             delete: self.delete.replacen(&self.name, name, 1),
+            name: name.to_owned(),
             ..self.clone()
         }
     }
@@ -82,13 +87,19 @@ impl Statements {
             .iter()
             .map(|&id| self.assignments[id].as_str())
             .collect();
+        self.update_with(&assignments.join(", "))
+    }
+
+    /// Takes any values of the assignments, then the primary key.
+    pub(crate) fn update_with(&self, assignments: &str) -> String {
+        let (name, by_key) = (&*self.name, &*self.by_key);
         [
             "UPDATE OR ABORT ",
-            &self.name,
+            name,
             " SET ",
-            &assignments.join(", "),
+            assignments,
             " WHERE ",
-            &self.by_key,
+            by_key,
         ]
         .concat()
     }

@@ -20,7 +20,7 @@ CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
--- What writes have lately deleted or nulled, as far as this device has folded them. See deletions.rs.
+-- What writes have lately deleted or nulled. See deletions.rs.
 CREATE TABLE IF NOT EXISTS circlestore__store_deletions (
   audience   TEXT NOT NULL,
   position   INTEGER NOT NULL,
@@ -29,11 +29,42 @@ CREATE TABLE IF NOT EXISTS circlestore__store_deletions (
   noted_at   INTEGER NOT NULL,
   table_name TEXT NOT NULL,
   change     TEXT NOT NULL,
-  content    TEXT NOT NULL
+  content    TEXT NOT NULL,
+  ordinal    INTEGER NOT NULL
 );
 CREATE TABLE IF NOT EXISTS circlestore__circle_deletions AS SELECT * FROM circlestore__store_deletions WHERE FALSE;
 CREATE VIEW IF NOT EXISTS circlestore_deletions AS
-  SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions;
+  SELECT audience, position, write, author, noted_at, table_name, change, content FROM circlestore__store_deletions
+  UNION ALL
+  SELECT audience, position, write, author, noted_at, table_name, change, content FROM circlestore__circle_deletions;
+CREATE UNIQUE INDEX IF NOT EXISTS circlestore__store_deletions_in_order
+  ON circlestore__store_deletions (audience, position, ordinal);
+CREATE UNIQUE INDEX IF NOT EXISTS circlestore__circle_deletions_in_order
+  ON circlestore__circle_deletions (audience, position, ordinal);
+-- How long the store's relays keep every write. At most one row.
+CREATE TABLE IF NOT EXISTS circlestore__retention (id INTEGER PRIMARY KEY, seconds INTEGER NOT NULL);
+
+-- The rows from before a restart, how far each device had written in them, and the writes that they are about to follow.
+-- See former_state.rs.
+CREATE TABLE IF NOT EXISTS circlestore__former_rows (
+  audience TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  row      BLOB NOT NULL,
+  PRIMARY KEY (audience, table_id, key)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS circlestore__former_authors (
+  audience       TEXT NOT NULL,
+  device         BLOB NOT NULL,
+  write_sequence INTEGER NOT NULL,
+  writes         INTEGER NOT NULL,
+  PRIMARY KEY (audience, device)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS circlestore__former_news (
+  position INTEGER NOT NULL,
+  audience TEXT NOT NULL,
+  PRIMARY KEY (position, audience)
+) WITHOUT ROWID;
 
 -- How far each circle has come that is behind the store. Only a staging copy has any between transactions.
 CREATE TABLE IF NOT EXISTS circlestore__lagging (
@@ -53,6 +84,7 @@ CREATE TABLE IF NOT EXISTS circlestore__lost (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS circlestore__lost_by_write ON circlestore__lost (audience, device, write);
 CREATE INDEX IF NOT EXISTS circlestore__lost_by_length ON circlestore__lost (audience, length);
+CREATE INDEX IF NOT EXISTS circlestore__lost_at_great_cost ON circlestore__lost (audience, device, position) WHERE loss = 'TooCostly';
 
 -- The hash chain of an audience's lost parts: its last link that was pruned, and its last of all.
 CREATE TABLE IF NOT EXISTS circlestore__lost_ends (
@@ -72,6 +104,10 @@ CREATE TABLE IF NOT EXISTS circlestore__numbers (
   number   INTEGER NOT NULL,
   write_sequence   INTEGER NOT NULL,
   writes   INTEGER NOT NULL,
+  writes_hash      INTEGER NOT NULL,
+  -- The latest time at which any of those writes was made. The second is in no checkpoint: see `Sequences::may_have`.
+  made     INTEGER NOT NULL,
+  made_unchecked   INTEGER NOT NULL,
   position INTEGER NOT NULL,
   PRIMARY KEY (audience, author)
 ) WITHOUT ROWID;
@@ -141,5 +177,17 @@ CREATE TABLE IF NOT EXISTS circlestore__searches (
   source    BLOB NOT NULL
 ) WITHOUT ROWID;
 
+-- What a write has had a search index hold so far, for rows that it has changed. Empty between writes. See external_content.rs.
+CREATE TABLE IF NOT EXISTS circlestore__indexed_early (name TEXT, id INTEGER, entry BLOB NOT NULL, PRIMARY KEY (name, id)) WITHOUT ROWID;
+
 -- The tick of the last key that this device made for each table. See new_keys.rs.
 CREATE TABLE IF NOT EXISTS circlestore__last_ticks (table_id INTEGER PRIMARY KEY, tick INTEGER NOT NULL);
+
+-- The migrations that have taken circles' stored rows through new expressions or constraints.
+CREATE TABLE IF NOT EXISTS circlestore_circle_migrations (
+  position   INTEGER NOT NULL,
+  table_name TEXT NOT NULL,
+  destroys   INTEGER NOT NULL,
+  statements TEXT NOT NULL,
+  PRIMARY KEY (position, table_name)
+);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId};
-use rusqlite::{Connection, ToSql, config::DbConfig, params_from_iter};
+use rusqlite::{Connection, OptionalExtension, ToSql, config::DbConfig, params_from_iter};
 
 use super::{
     catalog::Catalog,
@@ -18,8 +18,8 @@ use crate::{
 /// The app's tables.
 #[derive(Clone, Copy)]
 pub(crate) struct Tables<'a> {
-    pub(crate) connection: &'a Connection,
-    pub(crate) catalog: &'a Catalog,
+    connection: &'a Connection,
+    catalog: &'a Catalog,
 }
 
 impl<'a> Tables<'a> {
@@ -30,13 +30,43 @@ impl<'a> Tables<'a> {
         }
     }
 
+    pub(crate) fn connection(&self) -> &'a Connection {
+        self.connection
+    }
+
+    pub(crate) fn catalog(&self) -> &'a Catalog {
+        self.catalog
+    }
+
     pub(crate) fn statements(&self, table: &Table) -> &'a Statements {
         self.catalog.statements(table.id)
     }
 
     /// The stored row that has the same primary key as `like`.
     pub(crate) fn row(&self, table: &Table, like: &Row) -> Result<Option<Row>> {
-        self.first_row(&self.statements(table).select, primary_key(table, like))
+        self.row_by(self.statements(table), table, like)
+    }
+
+    /// The same through an imposter, by its statements.
+    pub(crate) fn row_by(
+        &self,
+        statements: &Statements,
+        table: &Table,
+        like: &Row,
+    ) -> Result<Option<Row>> {
+        self.first_row(&statements.select, primary_key(table, like))
+    }
+
+    /// The rowid of the row that has this primary key.
+    pub(crate) fn rowid<'v>(
+        &self,
+        statements: &Statements,
+        key: impl Iterator<Item = &'v Value>,
+    ) -> Result<Option<i64>> {
+        let mut select = self.connection.prepare_cached(&statements.select_rowid)?;
+        Ok(select
+            .query_row(params_from_iter(key), |row| row.get(0))
+            .optional()?)
     }
 
     /// The row that these values reference, with only its primary key filled in.
@@ -66,6 +96,17 @@ impl<'a> Tables<'a> {
         values: &[Value],
         audience: Audience,
     ) -> Result<Vec<Row>> {
+        self.first_children(id, values, audience, usize::MAX)
+    }
+
+    /// The same, but no more than so many, whichever those are.
+    pub(crate) fn first_children(
+        &self,
+        id: ReferenceId,
+        values: &[Value],
+        audience: Audience,
+        most: usize,
+    ) -> Result<Vec<Row>> {
         let mut statement = self
             .connection
             .prepare_cached(&self.reference(id).children)?;
@@ -73,6 +114,7 @@ impl<'a> Tables<'a> {
             (statement.parameter_count() > values.len()).then(|| audience.to_string().into());
         statement
             .query_and_then(params_from_iter(values.iter().chain(&audience)), read_row)?
+            .take(most)
             .collect()
     }
 

@@ -34,7 +34,7 @@ impl Catalog {
         (seen, position): (u32, Position),
         stored: Option<Row>,
     ) -> Result<Option<RowChange>> {
-        let rewrites = self.schema.rewrites_missed(seen, position);
+        let rewrites = self.schema().rewrites_missed(seen, position);
         let missed = rewrites.filter(|(_, it)| it.table == change.table());
         let missed: Vec<_> = missed
             .filter_map(|(index, it)| {
@@ -45,7 +45,7 @@ impl Catalog {
                 })
             })
             .collect();
-        let table = self.schema.table(change.table());
+        let table = self.schema().table(change.table());
         let Some(table) = table.filter(|it| !missed.is_empty() && !it.past.is_dropped_at(position))
         else {
             return Ok(None);

@@ -46,7 +46,7 @@ struct Segment {
 impl ValueLifetimes {
     /// Makes the index hold every event after `after`.
     pub(crate) fn load_plan(&mut self, tables: Tables<'_>, after: Position) -> Result<()> {
-        let reference_history = ReferenceHistory(tables.connection);
+        let reference_history = ReferenceHistory(tables.connection());
         let head = reference_history.head()?;
         // A rollback, or another process, may have replaced the pages that were indexed.
         if head != self.head && reference_history.link_at(self.head.position)? != self.head {
@@ -98,9 +98,9 @@ impl ValueLifetimes {
             .filter(|&at| at > after)
         {
             let mut found = None;
-            ReferenceHistory(tables.connection).scan_at(position, |page| {
+            ReferenceHistory(tables.connection()).scan_at(position, |page| {
                 let died = page.is_deaths();
-                if page.into_keys(tables.catalog).contains(key) {
+                if page.into_keys(tables.catalog()).contains(key) {
                     found = Some(ValueEvent { position, died });
                 }
             })?;
@@ -122,9 +122,9 @@ impl ValueLifetimes {
 
     fn read(&mut self, tables: Tables<'_>, after: Position, through: Position) -> Result<()> {
         let unchanged = self.segments.len().saturating_sub(1);
-        ReferenceHistory(tables.connection).scan(after, through, |position, page| {
+        ReferenceHistory(tables.connection()).scan(after, through, |position, page| {
             let died = page.is_deaths();
-            for key in page.into_keys(tables.catalog) {
+            for key in page.into_keys(tables.catalog()) {
                 self.push(short_hash(&key), position);
                 self.deaths.extend(died.then_some(position));
             }

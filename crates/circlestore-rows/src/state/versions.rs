@@ -177,7 +177,7 @@ impl Tables<'_> {
         if table.versioned_since.is_none() {
             return Ok(Version::default());
         }
-        Ok(Versions(self.connection)
+        Ok(Versions(self.connection())
             .get(&Versioned::new(audience, table, row))?
             .unwrap_or_default())
     }
@@ -189,9 +189,9 @@ impl Tables<'_> {
         (position, write): (Position, WriteId),
         edits: impl IntoIterator<Item = &'e RowEdit>,
     ) -> Result<Vec<Revision>> {
-        let (versions, mut revisions) = (Versions(self.connection), Vec::new());
+        let (versions, mut revisions) = (Versions(self.connection()), Vec::new());
         for edit in edits {
-            let table = &self.catalog.schema[edit.table];
+            let table = &self.catalog().schema()[edit.table];
             let is_versioned = table.versioned_since.is_some_and(|since| since <= position);
             let Some(row) = edit.row().filter(|_| is_versioned) else {
                 continue;

@@ -224,12 +224,18 @@ fn a_delta_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
                 entry: last.entry + made + rng.u64(..20),
                 write: last.write + made,
                 write_count: rng.u64(1..=made),
+                writes_hash: circlestore_protocol::WritesHash(rng.u64(..).to_le_bytes()),
+            };
+            // Some time in one day, at four ticks to the millisecond.
+            let made_at = circlestore_rows::MadeAt {
+                time: (7 << 40) + rng.u64(..345_600_000),
+                is_not_queued: true,
             };
             let count = |write| {
                 keeper
                     .rows
                     .sequences()
-                    .count_write(STORE, author, write, keeper.position)
+                    .count_write(STORE, author, write, made_at, keeper.position)
                     .unwrap()
             };
             assert!(count(next));
@@ -244,7 +250,8 @@ fn a_delta_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
         }
         let load_plan = keeper.publish(STORE, from);
         let bytes: usize = load_plan.runs.iter().flatten().map(Vec::len).sum();
-        assert!(bytes < 7 * authors + 1000);
+        // Seven bytes for the numbers, eight for the hash, and six for the time.
+        assert!(bytes < (7 + 8 + 6) * authors + 1000, "{bytes}");
         load_plan
     };
     let full_checkpoint = publish(&mut keeper, 30_000, None);

@@ -198,13 +198,26 @@ fn a_drug_is_filed_under_the_patient_who_was_given_a_new_key() {
 }
 
 #[test]
-fn a_row_with_no_rowid_is_not_taken_for_the_row_before_it() {
+fn an_insert_into_a_table_without_rowid_leaves_the_last_rowid_as_plain_sqlite_does() {
     let schema = "CREATE TABLE a (id INTEGER PRIMARY KEY);
-                  CREATE TABLE b (id TEXT PRIMARY KEY DEFAULT (uuid7()))";
+                  CREATE TABLE b (id TEXT PRIMARY KEY) WITHOUT ROWID";
     let sql = "INSERT INTO a VALUES (7); INSERT INTO b VALUES ('x'); SELECT last_insert_rowid()";
     let result = execute(&mut Device::new(schema, &[]), sql);
     assert_eq!(
         (result.rows, result.last_insert_rowid),
-        (vec![vec![Value::Integer(0)]], None)
+        (vec![vec![Value::Integer(7)]], Some(7))
+    );
+}
+
+#[test]
+fn a_row_with_a_uuid_key_has_a_rowid_of_its_own() {
+    let schema = "CREATE TABLE a (id INTEGER PRIMARY KEY);
+                  CREATE TABLE b (id TEXT PRIMARY KEY DEFAULT (uuid7()))";
+    let sql = "INSERT INTO a VALUES (7); INSERT INTO b VALUES ('x');
+               SELECT id FROM b WHERE rowid = last_insert_rowid()";
+    let result = execute(&mut Device::new(schema, &[]), sql);
+    assert_eq!(
+        (result.rows, result.last_insert_rowid),
+        (vec![vec!["x".into()]], Some(1))
     );
 }

@@ -2,9 +2,11 @@
 
 use circlestore_protocol::Audience;
 use circlestore_rows::Value;
-use rusqlite::Connection;
 
-use crate::device::{A, B, Device, larkspur};
+use crate::{
+    device::{A, B, Device, larkspur},
+    plain_sqlite::assert_transactions_agree,
+};
 
 const SCHEMA: &str = "
     CREATE TABLE list (id INTEGER PRIMARY KEY, n INTEGER, head INTEGER REFERENCES item ON DELETE SET NULL);
@@ -41,33 +43,7 @@ fn statement(rng: &mut fastrand::Rng) -> String {
 
 #[test]
 fn a_transaction_and_every_reader_see_what_sqlite_with_foreign_keys_shows() {
-    for seed in 0..40 {
-        let (mut rng, plain) = (
-            fastrand::Rng::with_seed(seed),
-            Connection::open_in_memory().unwrap(),
-        );
-        plain
-            .execute_batch(&format!("PRAGMA foreign_keys = ON; {SCHEMA}"))
-            .unwrap();
-        let expected = || -> Vec<String> {
-            let mut select = plain.prepare(EVERYTHING).unwrap();
-            let rows = select.query_map([], |row| row.get(0)).unwrap();
-            rows.map(Result::unwrap).collect()
-        };
-        let (mut writer, mut reader) = (Device::new(SCHEMA, &[]), Device::new(SCHEMA, &[]));
-        for _ in 0..12 {
-            writer.rows.start_capture().unwrap();
-            for _ in 0..rng.u8(1..10) {
-                let sql = statement(&mut rng);
-                plain.execute_batch(&sql).unwrap();
-                writer.rows.execute(&sql, &[]).unwrap();
-                assert_eq!(writer.read(EVERYTHING), expected(), "seed {seed}: {sql}");
-            }
-            let entry = crate::device::Entry::new(writer.rows.finish_capture().unwrap().parts);
-            assert_eq!([writer.loss(&entry), reader.loss(&entry)], [None, None]);
-            assert_eq!(reader.read(EVERYTHING), expected(), "seed {seed}");
-        }
-    }
+    assert_transactions_agree(SCHEMA, EVERYTHING, (12, 10), statement);
 }
 
 #[test]

@@ -86,6 +86,75 @@ fn a_transaction_finds_its_own_rows_and_a_needless_write_keeps_its_parameters() 
     assert_eq!(found(&mut device, "fox"), ["1"]);
 }
 
+/// FTS5 compares every entry with the text in its table.
+fn assert_level(device: &mut Device) {
+    device.commit();
+    let check = "INSERT INTO fts (fts, rank) VALUES ('integrity-check', 1)";
+    device.rows.connection().execute(check, []).unwrap();
+}
+
+#[test]
+fn an_index_with_external_content_keeps_no_copy_and_stays_level_through_savepoints() {
+    let index = "CREATE VIRTUAL TABLE fts USING fts5(body, content=note);";
+    let statements = [
+        "REPLACE INTO note (rowid, id, body) VALUES (#, #, 'word# fox')",
+        "INSERT OR IGNORE INTO note VALUES (#, 'word#')",
+        "UPDATE note SET body = iif(# = 3, NULL, body || ' more#') WHERE id = #",
+        "DELETE FROM note WHERE id = #",
+        "SAVEPOINT s",
+        "ROLLBACK TO s",
+    ];
+    for table in [NOTE, KEYLESS, TEXT_KEY] {
+        let schema = format!("{table}{index}{FTS5_TRIGGERS}");
+        let (mut ada, mut ben) = (Device::new(&schema, &[]), Device::new(&schema, &[]));
+        assert!(
+            ada.read("SELECT * FROM pragma_table_list('fts_content')")
+                .is_empty()
+        );
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            ada.rows.start_capture().unwrap();
+            ada.rows.execute("SAVEPOINT s", &[]).unwrap();
+            for _ in 0..6 {
+                let sql = rng
+                    .choice(statements)
+                    .unwrap()
+                    .replace('#', &rng.u8(1..6).to_string());
+                ada.rows.execute(&sql, &[]).unwrap();
+                if rng.bool() {
+                    let mut read = |sql| ada.rows.execute(sql, &[]).unwrap().rows;
+                    let found = read("SELECT rowid, body FROM fts('more*') ORDER BY 1");
+                    assert_eq!(
+                        found,
+                        read("SELECT rowid, body FROM note WHERE body LIKE '%more%' ORDER BY 1")
+                    );
+                }
+            }
+            let entry = Entry::new(ada.rows.finish_capture().unwrap().parts);
+            for device in [&mut ada, &mut ben] {
+                device.fold(&entry);
+                assert_level(device);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_index_with_external_content_stays_level_when_more_text_changes_than_can_be_kept() {
+    let schema =
+        format!("{NOTE} CREATE VIRTUAL TABLE fts USING fts5(body, content=note, content_rowid=id)");
+    let mut device = Device::new(&schema, &[]);
+    for id in 0..20 {
+        device.write(&format!(
+            "INSERT INTO note VALUES ({id}, 'fox' || printf('%1000000s', ''))"
+        ));
+    }
+    assert_level(&mut device);
+    device.write("DELETE FROM note WHERE id > 0");
+    assert_level(&mut device);
+    assert_eq!(found(&mut device, "fox"), ["0"]);
+}
+
 #[test]
 fn an_entry_follows_its_triggers_condition_and_the_other_tables_that_it_reads() {
     let mut device = Device::new(

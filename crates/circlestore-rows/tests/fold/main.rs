@@ -2,6 +2,7 @@
 
 mod capture;
 mod checkpoints;
+mod costs;
 mod counters;
 mod delete_actions;
 mod device;
@@ -11,6 +12,7 @@ mod false_checkpoints;
 mod full_text;
 mod golden;
 mod histories;
+mod key_updates;
 mod large_circles;
 mod late_circles;
 mod load_plan;
@@ -22,6 +24,7 @@ mod model;
 mod moves;
 mod nesting;
 mod new_keys;
+mod padding;
 mod plain_sqlite;
 mod random_rebuilds;
 mod rebuilds;

@@ -269,3 +269,27 @@ fn seed_rows_are_numbered_from_one_and_fire_only_the_triggers_above_them() {
     assert_eq!(device.read("SELECT * FROM role"), ["1|admin", "2|guest"]);
     assert_eq!(device.read("SELECT * FROM log"), ["2"]);
 }
+
+#[test]
+fn an_insert_can_select_all_columns_of_a_circle_table_that_has_no_key() {
+    let mut device = Device::new(
+        "CREATE TABLE log (circle TEXT REFERENCES circlestore_circles, line TEXT);
+         CREATE TABLE archive (circle TEXT REFERENCES circlestore_circles, line TEXT);
+         CREATE TABLE numbered (id INTEGER PRIMARY KEY, circle TEXT, line TEXT)",
+        &[crate::device::A],
+    );
+    device.write("INSERT INTO log VALUES ($A, 'one')");
+    device.write(
+        "INSERT INTO archive SELECT * FROM log;
+         INSERT INTO archive (circle, line) SELECT l.* FROM (SELECT 1), main.log AS l WHERE l.line = 'one';
+         INSERT INTO archive SELECT * FROM (SELECT * FROM log) UNION ALL SELECT * FROM log JOIN log b USING (circle, line);
+         INSERT INTO numbered (circle, line) SELECT * FROM log;
+         WITH log AS (SELECT $A, 'one') INSERT INTO archive SELECT * FROM log;
+         INSERT INTO log SELECT * FROM log",
+    );
+    assert_eq!(
+        device.read("SELECT line, count(*) FROM archive GROUP BY line"),
+        ["one|5"]
+    );
+    assert_eq!(device.read("SELECT count(*) FROM log, numbered"), ["2"]);
+}

@@ -76,3 +76,41 @@ fn random_statements_succeed_fail_and_cascade_as_in_sqlite() {
     }
     assert!((2_000..8_000).contains(&succeeded));
 }
+
+/// Runs random transactions, each of fewer than `statements` statements, here and in plain SQLite.
+/// The query `everything` must show the same after each statement, and on a device that folds the writes.
+pub fn assert_transactions_agree(
+    schema: &str,
+    everything: &str,
+    (transactions, statements): (usize, u8),
+    statement: fn(&mut Rng) -> String,
+) {
+    for seed in 0..40 {
+        let (mut rng, plain) = (Rng::with_seed(seed), Connection::open_in_memory().unwrap());
+        plain
+            .execute_batch(&format!("PRAGMA foreign_keys = ON; {schema}"))
+            .unwrap();
+        let expected = || -> Vec<String> {
+            let mut select = plain.prepare(everything).unwrap();
+            let rows = select.query_map([], |row| row.get(0)).unwrap();
+            rows.map(Result::unwrap).collect()
+        };
+        let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
+        for _ in 0..transactions {
+            writer.rows.start_capture().unwrap();
+            for _ in 0..rng.u8(1..statements) {
+                let sql = statement(&mut rng);
+                plain.execute_batch(&sql).unwrap();
+                writer.rows.execute(&sql, &[]).unwrap();
+                assert_eq!(writer.read(everything), expected(), "seed {seed}: {sql}");
+            }
+            let entry = Entry::new(writer.rows.finish_capture().unwrap().parts);
+            assert_eq!(
+                [writer.loss(&entry), reader.loss(&entry)],
+                [None, None],
+                "seed {seed}"
+            );
+            assert_eq!(reader.read(everything), expected(), "seed {seed}");
+        }
+    }
+}

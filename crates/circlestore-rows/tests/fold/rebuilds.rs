@@ -291,7 +291,9 @@ fn a_late_write_is_converted_as_if_it_had_come_before_the_migration() {
     assert_eq!(losses, [None, None, Some(Loss::SchemaChanged), None]);
     let clients = witness.device.read("SELECT * FROM client ORDER BY id");
     assert_eq!(clients, ["c1|ADA|7|2", "c2|BO|400|4", "c3|CY|300|6"]);
-    let notes = witness.device.read("SELECT title, score FROM note");
+    let notes = witness
+        .device
+        .read("SELECT title, score FROM note ORDER BY circle, id");
     assert_eq!(notes, ["Fine|2.5", "Poor|-0.5", "?|1.0", "?|4.5"]);
     assert_eq!(witness.device.conflicts().len(), 2);
     witness.assert_every_route_agrees();

@@ -356,6 +356,7 @@ fn a_restore_that_names_what_is_not_there_is_malformed() {
             repeats: Vec::new(),
             position,
             named: named.into(),
+            padding: vec![0; Restored::padding_for(usize::MAX, 1)],
         }));
         assert_eq!(
             device.loss(&Entry::new([(A.into(), part)])),

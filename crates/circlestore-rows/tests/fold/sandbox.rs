@@ -353,3 +353,82 @@ fn an_unqualified_name_is_refused_once_a_migration_has_moved_it_to_or_from_a_cir
         assert_eq!(outcome.err(), error, "{ddl}: {sql}");
     }
 }
+
+#[test]
+fn a_name_that_meant_an_alias_is_refused_once_a_migration_has_given_it_to_a_column() {
+    let schema = "CREATE TABLE van (id TEXT PRIMARY KEY, plate TEXT, label TEXT);
+        CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id))";
+    let gains =
+        "ALTER TABLE note ADD tag; ALTER TABLE note ADD value; ALTER TABLE note ADD column1;
+        ALTER TABLE note ADD plate; UPDATE note SET tag = body";
+    let loses = "ALTER TABLE van DROP COLUMN label";
+    let refused = [
+        (
+            gains,
+            "INSERT INTO van (id) SELECT (SELECT tag FROM note) FROM (SELECT 'public' AS tag)",
+        ),
+        (
+            gains,
+            "SELECT (SELECT \"tag\" FROM (SELECT * FROM note)) FROM (SELECT 'public' tag)",
+        ),
+        (gains, "SELECT id, 1 AS tag FROM note WHERE tag = ?"),
+        (
+            gains,
+            "SELECT count(*) AS tag FROM note GROUP BY id HAVING tag > 1",
+        ),
+        (
+            gains,
+            "WITH given (tag) AS (VALUES (1)) SELECT (SELECT tag FROM note) FROM given",
+        ),
+        (
+            gains,
+            "WITH inner_query AS (SELECT plate AS p FROM note) SELECT (SELECT p FROM inner_query) FROM van",
+        ),
+        (
+            gains,
+            "SELECT (SELECT value FROM note) FROM json_each('[1]')",
+        ),
+        (gains, "SELECT (SELECT column1 FROM note) FROM (VALUES (1))"),
+        (
+            gains,
+            "INSERT INTO van (id) SELECT (SELECT tag FROM note) FROM (SELECT 1 AS tag) WHERE 1 ON CONFLICT (id) DO NOTHING",
+        ),
+        (
+            loses,
+            "SELECT (SELECT label FROM van) FROM (SELECT body AS label FROM note)",
+        ),
+    ];
+    let allowed = [
+        (
+            gains,
+            "SELECT coalesce(tag, '') AS tag FROM note WHERE tag > ''",
+        ),
+        (gains, "SELECT \"tag\" AS tag FROM note"),
+        (
+            gains,
+            "SELECT count(*) AS tag FROM note GROUP BY id ORDER BY tag",
+        ),
+        (
+            gains,
+            "SELECT (SELECT given.tag FROM note) FROM (SELECT 1 AS tag) AS given",
+        ),
+        (
+            gains,
+            "WITH tagged AS (SELECT tag FROM note) SELECT tag FROM tagged",
+        ),
+        (
+            gains,
+            "INSERT INTO note (circle, id, tag) SELECT $A, 'n', tag FROM (SELECT 1 AS tag) WHERE 1 ON CONFLICT (circle, id) DO NOTHING",
+        ),
+        (
+            loses,
+            "SELECT note.body AS label FROM note, van ORDER BY label",
+        ),
+    ];
+    let cases = refused.map(|it| (it, Some("SqlNotAllowed"))).into_iter();
+    for ((ddl, sql), error) in cases.chain(allowed.map(|it| (it, None))) {
+        let mut device = Device::new(schema, &[A]);
+        device.migrate(ddl);
+        assert_eq!(device.draft(sql).err().map(|it| it.name()), error, "{sql}");
+    }
+}

@@ -1,7 +1,7 @@
 //! Writes and deletes that cross from the store into circles.
 
-use circlestore_protocol::{Audience, WriteId};
-use circlestore_rows::{Loss, Undo};
+use circlestore_protocol::{Audience, Position, Subject, Tag, WriteId};
+use circlestore_rows::{Draft, Loss, Undo, schema::TrueSummary};
 
 use crate::device::{A, B, Device, Entry, LARKSPUR, larkspur};
 
@@ -141,8 +141,14 @@ fn only_parts_that_another_circle_write_could_beat_can_lose() {
 const CLOCK_IN: &str = "UPDATE visit SET status = 'done' WHERE id = 'v';";
 const NEW_NOTE: &str = "INSERT INTO note (circle, visit, body) VALUES ($A, 'v', 'x');";
 
+fn goes_early_with_no_guard(device: &Device, draft: &mut Draft) -> bool {
+    let rules = device.rows.guard_rules();
+    let guards = rules.adapt_to_go_early(draft, |_| Position::START);
+    guards.is_some_and(|guards| guards.is_empty())
+}
+
 #[test]
-fn a_write_goes_early_only_if_its_store_part_loses_with_each_parent_of_its_circle_rows() {
+fn a_write_goes_early_unguarded_only_if_its_store_part_loses_with_each_parent_of_its_circle_rows() {
     let (mut device, _) = larkspur(&[A]);
     device.write(&format!(
         "{ADD_NOTE}; INSERT INTO visit (id, patient, starts_at) VALUES ('w', 'p', '10:00');
@@ -177,13 +183,96 @@ fn a_write_goes_early_only_if_its_store_part_loses_with_each_parent_of_its_circl
     ] {
         let mut draft = device.draft(&statements.concat()).unwrap();
         let original = draft.clone();
-        assert_eq!(
-            device.rows.guard_rules().adapt_to_go_early(&mut draft),
-            goes_early,
-            "{statements:?}"
-        );
-        assert!(goes_early || draft == original);
+        let rules = device.rows.guard_rules();
+        let guards = rules.adapt_to_go_early(&mut draft, |_| Position::START);
+        assert!(guards.is_some() || draft == original);
+        let is_unguarded = guards.is_some_and(|guards| guards.is_empty());
+        assert_eq!(is_unguarded, goes_early, "{statements:?}");
     }
+}
+
+const PRESCRIBE: &str =
+    "INSERT INTO medication (circle, id, patient, drug) VALUES ($A, 'm', 'p', 'aspirin');";
+const GIVE_DOSE: &str = "INSERT INTO dose (circle, medication, due_at) VALUES ($A, 'm', '8:00');";
+
+#[test]
+fn a_guard_from_behind_names_the_keys_that_others_could_take_and_the_tables_above_its_rows() {
+    let (mut device, _) = larkspur(&[A]);
+    device.write(&format!(
+        "{PRESCRIBE} {ADD_NOTE}; INSERT INTO visit (id, patient, starts_at) VALUES ('w', 'p', '10:00')"
+    ));
+    for (sql, keys, tables) in [
+        (GIVE_DOSE, Some(1), &["patient"][..]),
+        (&ADD_NOTE.replace("'n'", "'chosen'"), Some(1), &[]),
+        (
+            &NEW_NOTE.replace("'v'", "'w'"),
+            Some(0),
+            &["patient", "visit"],
+        ),
+        ("DELETE FROM note", None, &["patient", "visit"]),
+        ("UPDATE medication SET drug = 'other'", None, &["patient"]),
+    ] {
+        let mut draft = device.draft(&[CLOCK_IN, sql].concat()).unwrap();
+        let (rules, schema) = (device.rows.guard_rules(), device.rows.schema().unwrap());
+        let guards = rules.adapt_to_go_early(&mut draft, |_| Position::START);
+        let guard = &guards.unwrap()[&A.into()];
+        let tag = |name: &&str| Tag::of_table(schema.table_named(name).unwrap().id.0);
+        assert_eq!(guard.tags.as_ref().map(Vec::len), keys, "{sql}");
+        let tables: Vec<_> = tables.iter().map(tag).collect();
+        assert_eq!(guard.store.as_ref().unwrap().tables, tables, "{sql}");
+    }
+}
+
+#[test]
+fn inserts_that_would_collide_have_a_subject_in_common() {
+    let mut device = Device::new(
+        "CREATE TABLE t (
+           circle TEXT REFERENCES circlestore_circles, id TEXT DEFAULT (uuid7()),
+           name TEXT COLLATE NOCASE, n, code TEXT, is_open INT, note TEXT,
+           PRIMARY KEY (circle, id), UNIQUE (circle, name), UNIQUE (circle, n));
+         CREATE UNIQUE INDEX open_codes ON t (circle, code) WHERE is_open;",
+        &[A],
+    );
+    let mut subjects = |columns: &str, values: &str| -> Vec<Subject> {
+        let sql = format!("INSERT INTO t (circle, {columns}) VALUES ($A, {values})");
+        let draft = device.draft(&sql).unwrap();
+        let schema = device.rows.schema().unwrap();
+        let summary = schema.summarise(A.into(), &draft.parts[&A.into()]);
+        summary.unwrap().tags
+    };
+    for (columns, one, other, collide) in [
+        ("id", "'k'", "'k'", true),
+        ("name", "'Ada'", "'ADA'", true),
+        ("n", "1", "1.0", true),
+        ("code, is_open", "'c', 1", "'c', 2", true),
+        ("name", "'Ada'", "'Ben'", false),
+        ("name", "NULL", "NULL", false),
+        ("note", "'x'", "'x'", false),
+    ] {
+        let (one, other) = (subjects(columns, one), subjects(columns, other));
+        assert_eq!(
+            one.iter().any(|it| other.contains(it)),
+            collide,
+            "{columns}"
+        );
+    }
+}
+
+#[test]
+fn a_summary_is_judged_by_the_keys_that_it_names_whatever_migrations_have_followed() {
+    let (mut device, _) = larkspur(&[A]);
+    let part = device.draft(NEW_NOTE).unwrap().parts[&A.into()].clone();
+    let first = device.rows.schema().unwrap();
+    let summary = first.summarise(A.into(), &part).unwrap();
+    let ddl = "CREATE UNIQUE INDEX one_note ON note (circle, visit)";
+    let (later, _) = first.migrate(ddl, Position(50)).unwrap();
+    for schema in [first, &later] {
+        let at =
+            |position, named| schema.true_summary((A.into(), Position(position)), &part, named);
+        assert_eq!(at(10, Position::START), TrueSummary::Is(summary.clone()));
+        assert_eq!(at(10, Position(50)), TrueSummary::Unknown);
+    }
+    assert_ne!(later.summarise(A.into(), &part), Some(summary));
 }
 
 #[test]
@@ -198,7 +287,7 @@ fn an_outsider_cannot_tell_which_rows_an_early_writes_circle_part_references() {
     let store_parts = circle_parts.map(|sql| {
         let sql = format!("UPDATE visit SET status = 'done'; {sql}");
         let mut draft = device.draft(&sql).unwrap();
-        assert!(device.rows.guard_rules().adapt_to_go_early(&mut draft));
+        assert!(goes_early_with_no_guard(&device, &mut draft));
         draft.parts[&Audience::Store].encode()
     });
     assert!(store_parts.iter().all(|it| *it == store_parts[0]));
@@ -210,7 +299,7 @@ fn an_early_write_whose_visit_is_gone_loses_for_insiders_and_outsiders_alike() {
     let mut outsider = Device::new(LARKSPUR, &[]);
     outsider.fold(&first);
     let mut draft = insider.draft(&[CLOCK_IN, NEW_NOTE].concat()).unwrap();
-    assert!(insider.rows.guard_rules().adapt_to_go_early(&mut draft));
+    assert!(goes_early_with_no_guard(&insider, &mut draft));
     let early = Entry::new(draft.parts);
     insider.fold(&outsider.write("DELETE FROM visit"));
     assert_eq!(outsider.loss(&early), Some(Loss::ParentMissing));

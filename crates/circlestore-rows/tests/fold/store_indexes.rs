@@ -20,9 +20,11 @@ const OTHER_KINDS: &str = "
     CREATE INDEX by_length ON item (length(name));
     CREATE UNIQUE INDEX by_code ON item (code DESC) WHERE weight > 1;";
 
-fn schemas() -> [String; 3] {
+fn schemas() -> [String; 4] {
     let with_a_rowid = PLAIN.replace(" WITHOUT ROWID", "");
-    [PLAIN.into(), format!("{PLAIN}{OTHER_KINDS}"), with_a_rowid]
+    let of_every_kind = [PLAIN, &with_a_rowid].map(|it| format!("{it}{OTHER_KINDS}"));
+    let [without_rowid, with_both] = of_every_kind;
+    [PLAIN.into(), without_rowid, with_a_rowid, with_both]
 }
 
 fn keeper(schema: &str) -> Device {
@@ -73,10 +75,14 @@ fn comes_back_whole(schema: &str) {
 
 #[test]
 fn a_few_inserts_all_over_an_index_split_no_page() {
+    schemas().iter().for_each(|it| splits_no_page(it));
+}
+
+fn splits_no_page(schema: &str) {
     let mut device = Device::blank(&[]);
     device
         .load(
-            &keeper(PLAIN).publish(Audience::Store, None),
+            &keeper(schema).publish(Audience::Store, None),
             ImportMode::Install,
         )
         .unwrap();
@@ -86,7 +92,7 @@ fn a_few_inserts_all_over_an_index_split_no_page() {
         "{} INSERT INTO item SELECT 'new' || i, 0, char(65 + i % 26), i % 9 / 2.0, 0, NULL FROM series",
         series(200)
     ));
-    assert_eq!(read::<i64>(&device, pages), before);
+    assert_eq!(read::<i64>(&device, pages), before, "{schema}");
 }
 
 #[test]
@@ -201,6 +207,22 @@ fn load_in_steps(keeper: &mut Device, device: &mut Device, write: &str) {
     device.assert_agrees(keeper, Audience::Store);
 }
 
+#[test]
+fn a_row_that_was_deleted_just_before_a_load_brings_it_back_leaves_its_indexes_whole() {
+    let schema =
+        "CREATE TABLE item (id TEXT PRIMARY KEY, name TEXT); CREATE INDEX by_name ON item (name)";
+    let (mut keeper, mut device) = (Device::new(schema, &[]), Device::new(schema, &[]));
+    // Undoing an undecided insert does this, and asks for the row to get its rowid again.
+    let undone = "INSERT INTO item (rowid, id) VALUES (7, '1000'); DELETE FROM item";
+    device.rows.connection().execute_batch(undone).unwrap();
+    let rows = "SELECT i, 'word' || i FROM series";
+    load_in_steps(
+        &mut keeper,
+        &mut device,
+        &format!("{} INSERT INTO item {rows}", series(20_000)),
+    );
+}
+
 fn fill(table: &str) -> String {
     let rows = "SELECT i, 'word' || i FROM series";
     format!("{} INSERT INTO {table} (id, name) {rows}", series(1500))
@@ -220,6 +242,9 @@ fn each_kind_of_key_and_of_column_is_loaded_with_its_index() {
         "id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT)",
         "id INTEGER PRIMARY KEY DESC, name TEXT)",
         "id INTEGER, name TEXT)",
+        "id TEXT PRIMARY KEY, name TEXT)",
+        "id TEXT CONSTRAINT named PRIMARY KEY DESC ON CONFLICT REPLACE NOT NULL, name TEXT) STRICT",
+        "id TEXT, name TEXT, part DEFAULT 1, UNIQUE (id) PRIMARY KEY (part, id COLLATE NOCASE DESC))",
         "id REAL PRIMARY KEY, name TEXT COLLATE RTRIM) WITHOUT ROWID",
         "id NUMERIC UNIQUE, name TEXT, part DEFAULT 1, PRIMARY KEY (part DESC, id)) WITHOUT ROWID",
         "id INT PRIMARY KEY, name ANY, size INT AS (length(name)) STORED) STRICT, WITHOUT ROWID",

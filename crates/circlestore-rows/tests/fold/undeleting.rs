@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use circlestore_protocol::{Audience, UserId, limits};
-use circlestore_rows::{Draft, Entropy, Rows};
+use circlestore_rows::{Draft, Entropy, ImportMode, Rows};
 use rusqlite::Connection;
 
 use crate::device::{A, BEN, CLEO, Device, Entry};
@@ -224,15 +224,63 @@ impl Entropy for Days {
     }
 }
 
-#[test]
-fn deleted_rows_are_forgotten_after_a_week() {
-    let (mut device, clock) = (with_rows(), Arc::new(Days(20_000.into())));
-    device.rows = Rows::open(Connection::open_in_memory().unwrap(), clock.clone()).unwrap();
+/// A device of the circle that has no rows yet, and goes by this clock.
+fn going_by(clock: Arc<Days>) -> Device {
+    let mut device = Device::blank(&[A]);
+    device.rows = Rows::open(Connection::open_in_memory().unwrap(), clock).unwrap();
+    device.rows.set_staging_copy(true).unwrap();
     device.rows.begin().unwrap();
     device.rows.install(SCHEMA).unwrap();
+    device
+}
+
+#[test]
+fn an_undo_reaches_a_circle_whose_checkpoint_came_from_a_device_with_a_slow_clock() {
+    let [mut publisher, mut joiner] =
+        [19_982, 20_000].map(|day| going_by(Arc::new(Days(day.into()))));
+    joiner.circles.clear();
+    joiner.fold(&publisher.write(ROWS));
+    let before = publisher.all_rows();
+    let delete = publisher.write(DELETE);
+    joiner.fold(&delete);
+
+    joiner.circles.push(A);
+    joiner
+        .load(&publisher.publish(A, None), ImportMode::Install)
+        .unwrap();
+    assert_eq!(joiner.undo(&delete, CLEO).1, 0);
+    assert_eq!(joiner.all_rows(), before);
+}
+
+/// The device has not synced since, so nothing has pruned its records.
+#[test]
+fn an_undo_of_rows_that_were_set_aside_brings_back_the_expired_ones_that_are_still_listed() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by(clock.clone());
+    device.write(ROWS);
+    let before = device.all_rows();
+    let delete = device.write(DELETE);
+    clock.0.store(20_008, Relaxed);
+    assert_eq!(device.undo(&delete, CLEO).1, 0);
+    assert_eq!(device.all_rows(), before);
+}
+
+#[test]
+fn deleted_rows_are_forgotten_after_the_retention() {
+    for (retention, days) in [(None, 7), (Some(30), 30), (Some(1), 1)] {
+        forgets_after(retention, days);
+    }
+}
+
+fn forgets_after(retention: Option<u32>, days: u64) {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by(clock.clone());
     device.write(ROWS);
     let delete = device.write("DELETE FROM trolley");
-    for (day, noted) in [(20_007, 2), (20_008, 0)] {
+    retention
+        .into_iter()
+        .for_each(|days| device.rows.set_retention(days * 86_400).unwrap());
+    for (day, noted) in [(20_000 + days, 2), (20_001 + days, 0)] {
         clock.0.store(day, Relaxed);
         let undo = device
             .rows

@@ -196,6 +196,7 @@ fn nobody_moves_or_retries_what_she_could_not_write() {
     part.terms.purpose = WritePurpose::Restore(Some(Restored {
         position: Position(2),
         named: std::iter::once(0..1).collect(),
+        padding: vec![0; Restored::padding_for(1, 1)],
         repeats: Vec::new(),
     }));
     assert_eq!(device.judge(&entry(MAY, named.clone())), REFUSED);

@@ -337,7 +337,12 @@ fn a_rebuild_cannot_reorder_columns_that_an_older_trigger_or_view_takes_by_their
     ] {
         let schema = format!("{SCHEMA}{older}");
         assert_refused(&schema, reason, &[note_rebuilt("kind TEXT, body TEXT", "")]);
-        migrated(&schema, &note_rebuilt("body TEXT NOT NULL, kind TEXT", "")).unwrap();
+        let in_order = note_rebuilt("body TEXT NOT NULL, kind TEXT", "");
+        // That trigger passes one circle's notes to all others, so no rebuild may set any aside.
+        match older.contains("UPDATE draft") {
+            true => assert_refused(&schema, STEERS, &[in_order]),
+            false => drop(migrated(&schema, &in_order).unwrap()),
+        }
     }
     let starred = format!("{SCHEMA} CREATE VIEW v AS SELECT * FROM note");
     migrated(
@@ -505,4 +510,83 @@ fn a_migration_cannot_choose_which_rows_an_older_trigger_counts_for_the_store() 
     let touched =
         "CREATE TRIGGER t AFTER UPDATE ON note BEGIN UPDATE note SET kind = 'edited'; END;";
     migrated(&format!("{SCHEMA}{touched}"), &attacks[1]).unwrap();
+}
+
+const LETTERS: &str = "
+    CREATE TABLE letter (circle TEXT REFERENCES circlestore_circles, id TEXT, body TEXT, PRIMARY KEY (circle, id));
+    CREATE TABLE task (audience TEXT REFERENCES circlestore_audiences, id TEXT, title TEXT, PRIMARY KEY (audience, id));";
+
+#[test]
+fn a_migration_cannot_steer_an_older_trigger_that_copies_from_one_circle_to_another() {
+    let on_shared = |body: &str| {
+        format!(
+            "{SCHEMA}{LETTERS} CREATE TRIGGER t AFTER UPDATE ON note WHEN new.kind = 'shared' BEGIN {body}; END;"
+        )
+    };
+    let marking = ["UPDATE note SET kind = 'shared'"];
+    for crossing in [
+        "INSERT INTO letter VALUES ('office', new.id, new.body)",
+        "INSERT INTO letter (id, circle, body) VALUES (new.circle, new.id, new.body)",
+        "INSERT INTO letter SELECT id, new.id, new.body FROM circlestore_circles",
+        "UPDATE letter SET body = new.body",
+        "UPDATE letter SET body = new.body WHERE circle = new.circle OR 1",
+        "UPDATE letter SET body = new.body WHERE 1 BETWEEN 0 AND circle = new.circle",
+        "UPDATE letter SET body = new.body WHERE new.circle = new.circle",
+        "UPDATE note SET body = new.body WHERE id = 'board'",
+        "DELETE FROM letter WHERE id = new.id",
+    ] {
+        assert_refused(&on_shared(crossing), STEERS, &marking);
+    }
+    for staying in [
+        "INSERT INTO letter VALUES (new.circle, new.id, new.body)",
+        "UPDATE letter SET body = new.body WHERE id = new.id AND new.circle = letter.circle",
+        "UPDATE letter SET body = (SELECT count(*) FROM note WHERE circle = old.circle) WHERE circle = old.circle",
+    ] {
+        migrated(&on_shared(staying), marking[0]).unwrap_or_else(|it| panic!("{staying}\n{it}"));
+    }
+
+    let counting = format!(
+        "{SCHEMA}{LETTERS} CREATE TRIGGER t AFTER INSERT ON letter
+         BEGIN UPDATE letter SET body = (SELECT count(*) FROM note) WHERE circle = new.circle; END;"
+    );
+    assert_refused(
+        &counting,
+        STEERS,
+        &["CREATE UNIQUE INDEX one ON note (circle) WHERE body LIKE '%HIV%'"],
+    );
+    let own_table = format!(
+        "{SCHEMA}{LETTERS} CREATE TRIGGER t AFTER UPDATE ON task WHEN new.title = 'shared'
+         BEGIN UPDATE task SET title = new.id WHERE audience = 'store'; END;"
+    );
+    assert_refused(&own_table, STEERS, &["UPDATE task SET title = 'shared'"]);
+    let stamping = format!(
+        "{SCHEMA} CREATE TRIGGER t AFTER UPDATE ON note BEGIN UPDATE note SET kind = 'edited' WHERE id = new.id; END;"
+    );
+    migrated(
+        &stamping,
+        "UPDATE note SET body = trim(body); CREATE UNIQUE INDEX one ON note (circle, body)",
+    )
+    .unwrap();
+}
+
+#[test]
+fn a_new_column_cannot_capture_a_string_in_double_quotes_in_an_older_trigger() {
+    let publish = r#"CREATE TRIGGER t AFTER INSERT ON note BEGIN
+        INSERT INTO word SELECT note.body FROM note, visit, statuses WHERE note.kind <> "private"; END;"#;
+    let schema = format!("{SCHEMA}{publish}");
+    let attacks = [
+        "ALTER TABLE visit ADD COLUMN private DEFAULT 'x'",
+        "ALTER TABLE note ADD COLUMN PRIVATE DEFAULT 'x'",
+        "CREATE TABLE v (private TEXT PRIMARY KEY, status TEXT); INSERT INTO v SELECT id, status FROM visit;
+         DROP TABLE visit; PRAGMA legacy_alter_table = ON; ALTER TABLE v RENAME TO visit",
+    ];
+    assert_refused(&schema, REACHES, &attacks);
+    let viewed =
+        format!(r#"{SCHEMA} CREATE VIEW open AS SELECT body FROM note WHERE kind <> "private";"#);
+    assert!(migrated(&viewed, attacks[1]).is_err());
+
+    migrated(&schema, "ALTER TABLE visit ADD COLUMN other DEFAULT 'x'").unwrap();
+    let renamed = migrated(&schema, "ALTER TABLE visit RENAME COLUMN id TO private").unwrap();
+    let mut statements = renamed.install_sql().iter();
+    assert!(statements.any(|it| it.contains("note.kind <> 'private'")));
 }

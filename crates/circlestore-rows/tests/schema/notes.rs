@@ -32,12 +32,17 @@ fn each_difference_from_plain_sqlite_has_a_note_that_names_its_place() {
         ),
         ("x TEXT PRIMARY KEY", LocalRowid, "t"),
         ("x TEXT PRIMARY KEY", KeyIsNotNull, "t.x"),
-        ("x TEXT PRIMARY KEY", KeysNeverChange, "t"),
-        ("x TEXT PRIMARY KEY DEFAULT (uuid7())", NoRowid, "t"),
+        ("x TEXT PRIMARY KEY", KeyUpdateIsStrict, "t"),
+        ("x TEXT PRIMARY KEY DEFAULT (uuid7())", LocalRowid, "t"),
         ("x INT REFERENCES p", ReferencesCheckedAtCommit, "t.x"),
         (
-            "x INT REFERENCES p ON UPDATE CASCADE",
-            NoUpdateAction,
+            "c TEXT REFERENCES circlestore_circles, x INT REFERENCES p ON DELETE CASCADE",
+            ReferencedValueIsFixed,
+            "t.x",
+        ),
+        (
+            "n TEXT UNIQUE, x TEXT REFERENCES t (n)",
+            ReferencedValueIsFixed,
             "t.x",
         ),
         (

@@ -6,7 +6,7 @@ use super::writes::{self, catalog_of, ready_audiences, take_outcome};
 use crate::{catalog::ModelCatalog, mix::pick, violation::Checked, world::World};
 
 /// A carer who is offline updates a visit and adds a note, on that visit or on another. Meanwhile
-/// the others write, and one of them may delete a visit.
+/// the others write, and one of them may delete a visit, or take the key that she chose for the note.
 pub fn from_behind(world: &mut World) -> Checked {
     let Some((carer, rival)) = world.any_usable_phone().zip(world.any_usable_phone()) else {
         return Ok(());
@@ -27,14 +27,23 @@ pub fn from_behind(world: &mut World) -> Checked {
     };
     let (visit, noted) = (&visit.id, &pick(&mut world.rng, &[visit, another]).id);
     world.take_offline(carer);
-    let clock_in = format!(
-        "UPDATE visit SET text = uuid7() WHERE id = {visit};
-         INSERT INTO note (audience, visit) VALUES ('{circle}', {noted})"
-    );
+    let chosen_key = world.rng.bool().then(|| world.rng.u32(..));
+    let add_note = match chosen_key {
+        Some(key) => format!(
+            "INSERT INTO note (audience, id, visit) VALUES ('{circle}', 'note {key}', {noted})"
+        ),
+        None => format!("INSERT INTO note (audience, visit) VALUES ('{circle}', {noted})"),
+    };
+    let clock_in = format!("UPDATE visit SET text = uuid7() WHERE id = {visit}; {add_note}");
     run(world, carer, &[Audience::Store, circle], &clock_in)?;
     if world.rng.bool() {
         let delete = format!("DELETE FROM visit WHERE id = {noted}");
         run(world, rival, &[Audience::Store], &delete)?;
+    } else if world.rng.bool()
+        && world.phones[rival].is_usable()
+        && ready_audiences(world, rival)?.contains(&circle)
+    {
+        run(world, rival, &[circle], &add_note)?;
     }
     for _ in 0..world.rng.u8(1..8) {
         writes::write(world)?;
@@ -59,7 +68,7 @@ fn run(world: &mut World, phone: usize, audiences: &[Audience], sql: &str) -> Ch
             write: it.write,
         })
     });
-    take_outcome(world, phone, audiences, result)
+    take_outcome(world, phone, audiences, false, result)
 }
 
 fn has_visits_and_notes(catalog: &ModelCatalog) -> bool {

@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 use super::writes::catalog_of;
 use crate::{
-    catalog::ModelRow,
+    catalog::select,
     check::Restart,
     violation::{Checked, ensure},
     world::World,
@@ -63,10 +63,17 @@ pub fn export(world: &mut World) -> Checked {
         "d{phone} exports as of {position}"
     );
 
-    let (exported, shown) = (
-        ModelRow::all_in(&plain, &catalog)?,
-        catalog.rows_of(device)?,
-    );
+    // The export leaves out a circle's hidden key, so rows that differ in nothing else are counted.
+    let all_rows = catalog.all_rows.replace("circlestore__key", "0");
+    let exported = (plain.prepare(&all_rows)?)
+        .query_map([], |row| {
+            Ok([row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?])
+        })?
+        .collect::<Result<Vec<[String; 4]>, _>>()?;
+    let [exported, shown] = [exported, select(device, &all_rows, &[])?].map(|mut rows| {
+        rows.sort();
+        rows
+    });
     ensure!(
         exported == shown,
         Agreement,

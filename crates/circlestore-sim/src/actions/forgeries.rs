@@ -8,6 +8,7 @@ use circlestore_protocol::{
     message::{Block, CircleHistory, CloseReason, Mark, PositionedEntry, Refusal, ToDevice},
 };
 
+use super::false_snapshots;
 use crate::{
     catalog::select,
     check::log::CHANGES,
@@ -19,7 +20,7 @@ use crate::{
 /// Makes an entry that must not stand at the head of the log, for a reader of this audience.
 type Forger = fn(&mut World, DeviceId, Audience) -> Option<Entry>;
 
-const FORGERS: [(&str, Forger); 8] = [
+const FORGERS: [(&str, Forger); 10] = [
     ("replayed entry", replayed),
     ("altered write", altered),
     ("outsider's write", by_an_outsider),
@@ -28,6 +29,12 @@ const FORGERS: [(&str, Forger); 8] = [
     ("write past its guard", past_its_guard),
     ("removal without the right", removal_without_the_right),
     ("stranger's revocation", revocation_by_a_stranger),
+    ("false snapshot", |world, _, it| {
+        false_snapshots::with_a_false_roster(world, it)
+    }),
+    ("snapshot without the right", |world, _, it| {
+        false_snapshots::without_the_right(world, it)
+    }),
 ];
 
 pub fn forge(world: &mut World) -> Checked {
@@ -52,8 +59,16 @@ pub fn forge(world: &mut World) -> Checked {
     }
     let (name, forger) = pick(&mut world.rng, &FORGERS);
     let forgery = is_level.then(|| forger(world, victim, audience)).flatten();
-    let (name, messages) = match &forgery {
-        Some(entry) => (name, delivery(status.position, entry.clone())),
+    let forgery = forgery.map(|entry| (name, delivery(status.position, entry)));
+    let forgery = forgery.or_else(|| {
+        let has_roster =
+            is_level && world.checker.members.reads(victim, audience) && world.rng.bool();
+        let copy = has_roster.then(|| false_snapshots::by_an_outsider(world, audience))??;
+        Some(("outsider's snapshot", vec![copy]))
+    });
+    let is_hearsay = forgery.is_none();
+    let (name, messages) = match forgery {
+        Some(forgery) => forgery,
         None => ("hearsay", hearsay(world, phone, audience, status.position)?),
     };
     world
@@ -66,7 +81,7 @@ pub fn forge(world: &mut World) -> Checked {
         .map_or_else(|error| error.name(), |()| "no error");
     world.hang_up(phone);
     world.go_on(phone, Ok(()))?;
-    let is_caught = forgery.is_none() || outcome == "RelayTampered";
+    let is_caught = is_hearsay || outcome == "RelayTampered";
     ensure!(
         is_caught,
         Detection,
@@ -224,7 +239,9 @@ fn past_its_guard(world: &mut World, _: DeviceId, audience: Audience) -> Option<
         .last()?;
     let guard = |part: &mut Part| {
         part.guard
-            .replace(Position(last - 1))
+            .replace(circlestore_protocol::Guard::against_any_write(Position(
+                last - 1,
+            )))
             .is_none()
             .then_some(())
     };
@@ -261,7 +278,9 @@ fn removal_without_the_right(
                 audience,
                 seen: Head::default(),
                 store_seen: Default::default(),
+                first_keys: Vec::new(),
                 change,
+                returned: None,
             }
             .into(),
         ),
@@ -278,7 +297,9 @@ fn revocation_by_a_stranger(world: &mut World, victim: DeviceId, _: Audience) ->
             audience: Audience::Store,
             seen: Head::default(),
             store_seen: Default::default(),
+            first_keys: Vec::new(),
             change,
+            returned: None,
         }
         .into(),
     );
@@ -312,6 +333,8 @@ fn write_by(
         audience,
         epoch,
         guard: None,
+        summary: None,
+        other_copies: None,
         seen: Head::default(),
         sealed,
     };
@@ -329,18 +352,22 @@ fn write_by(
     let write = Write {
         kind: WriteKind::Changes,
         write_sequence,
+        format: Default::default(),
         in_store: audience == Audience::Store,
         slots: vec![PartSlot::Shown(part)],
     };
     Some(sign(world, &author, Body::Write(write)))
 }
 
-fn accomplice(world: &mut World, fits: impl Fn(&World, DeviceId) -> bool) -> Option<Identity> {
+pub(super) fn accomplice(
+    world: &mut World,
+    fits: impl Fn(&World, DeviceId) -> bool,
+) -> Option<Identity> {
     let phone = world.any_phone(|world, phone| fits(world, world.phones[phone].device().id()))?;
     Some(world.phones[phone].identity())
 }
 
-fn sign(world: &World, author: &Identity, body: Body) -> Entry {
+pub(super) fn sign(world: &World, author: &Identity, body: Body) -> Entry {
     let last = world
         .checker
         .entries()

@@ -168,10 +168,22 @@ fn add_trespass(
         return None;
     };
     let key = checker.keys.get(&(part.audience, part.epoch))?;
-    let mut opened = OpenedPart::decode(key.open_part(name, &part.sealed)?.get(1..)?).ok()?;
+    let mut opened = OpenedPart::decode(
+        write
+            .format
+            .unpad(key.open_part(name, &part.sealed)?)?
+            .get(1..)?,
+    )
+    .ok()?;
     let user = checker.members.devices.get(&name.0)?.to_string();
     let lie = trespass(rng, checker, &user, part.audience, &mut opened)?;
-    part.sealed = key.seal_part(name, &[&[CHANGES], &opened.encode()[..]].concat());
+    part.sealed = key.seal_part(
+        name,
+        &write
+            .format
+            .pad(&[&[CHANGES], &opened.encode()[..]].concat()),
+    );
+    part.summary = None;
     Some(lie)
 }
 
@@ -187,7 +199,11 @@ fn spoil_write<'a>(
         return None;
     };
     let key = key(part)?;
-    let (body, lie) = match rng.u8(..9) {
+    let (body, lie) = match rng.u8(..11) {
+        9 | 10 if part.summary.as_ref().is_some_and(|it| !it.tags.is_empty()) => {
+            part.summary.as_mut()?.tags.clear();
+            return Some("false summary");
+        }
         0 => {
             return Some("garbage ciphertext")
                 .inspect(|_| part.sealed = part.sealed.iter().rev().copied().collect());
@@ -200,13 +216,25 @@ fn spoil_write<'a>(
             "migration without the right",
         ),
         _ => {
-            let mut changes =
-                OpenedPart::decode(key.open_part(name, &part.sealed)?.get(1..)?).ok()?;
+            let mut changes = OpenedPart::decode(
+                write
+                    .format
+                    .unpad(key.open_part(name, &part.sealed)?)?
+                    .get(1..)?,
+            )
+            .ok()?;
             let lie = spoil_changes(rng, &mut changes.changes, part.audience, catalog)?;
             ([&[CHANGES], &changes.encode()[..]].concat(), lie)
         }
     };
+    // Garbage lacks its padding too.
+    let body = if lie == "garbage part" {
+        body
+    } else {
+        write.format.pad(&body)
+    };
     part.sealed = key.seal_part(name, &body);
+    part.summary = None;
     Some(lie)
 }
 

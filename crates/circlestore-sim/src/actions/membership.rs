@@ -355,7 +355,7 @@ pub fn remove(world: &mut World) -> Checked {
     remove_from(world, (phone, may), circle, &users)
 }
 
-fn remove_from(
+pub fn remove_from(
     world: &mut World,
     (phone, may): (usize, bool),
     circle: CircleId,

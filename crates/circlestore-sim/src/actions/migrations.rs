@@ -49,6 +49,17 @@ pub fn overtake_a_spanning_write(world: &mut World) -> Checked {
     (0..5).try_for_each(|_| spanning_write(world))
 }
 
+/// No device could ever finish it. Its long value makes each step dear, so that they give up soon.
+pub fn migrate_endlessly(world: &mut World) -> Checked {
+    migrate(world, |_, _| {
+        let join = vec!["(VALUES (1), (2), (3))"; 30].join(", ");
+        Some(format!(
+            "CREATE TABLE endless (n PRIMARY KEY); \
+             INSERT INTO endless SELECT count(*) FROM {join} WHERE hex(zeroblob(100000)) > ''"
+        ))
+    })
+}
+
 pub fn add_or_reshape(world: &mut World) -> Checked {
     let action = [add_to_schema, reshape_schema, rewrite_a_table][world.rng.usize(..3)];
     action(world)
@@ -96,6 +107,7 @@ fn addition(rng: &mut Rng, table: &ModelTable) -> Option<String> {
     Some(match rng.u8(..3) {
         0 => format!("ALTER TABLE {name} ADD COLUMN extra{n} INTEGER NOT NULL DEFAULT 7"),
         1 => format!("CREATE INDEX {name}_by_text ON {name} (text)"),
+        _ if table.is_keyless() => return None,
         _ => format!(
             "CREATE TABLE later{n} (audience TEXT NOT NULL REFERENCES circlestore_circles, \
              id TEXT NOT NULL DEFAULT (uuid7()), origin TEXT, text TEXT, parent {key}, PRIMARY KEY (audience, id), \
@@ -109,7 +121,7 @@ fn reshaping(rng: &mut Rng, table: &ModelTable) -> Option<String> {
     let name = &table.name;
     let free: Vec<_> = table
         .plain_columns()
-        .filter(|it| !["id", "origin", "text", "author", "helper"].contains(&&*it.name))
+        .filter(|it| !it.is_key() && !["origin", "text", "author", "helper"].contains(&&*it.name))
         .collect();
     let column = rng.choice(free);
     let index = format!("one_in_{}", name.trim_end_matches("_b"));
@@ -145,12 +157,13 @@ fn reshaping(rng: &mut Rng, table: &ModelTable) -> Option<String> {
 fn rewriting(rng: &mut Rng, table: &ModelTable) -> Option<String> {
     let name = &table.name;
     if !table.in_circles && rng.u8(..4) == 0 {
+        let key = table.key();
         return Some(format!(
-            "DELETE FROM {name} WHERE id = (SELECT min(id) FROM {name})"
+            "DELETE FROM {name} WHERE {key} = (SELECT min({key}) FROM {name})"
         ));
     }
     let is_free = |it: &&ModelColumn| {
-        !it.is_text && !it.not_null && it.name != "id" && !table.is_in_a_reference(it)
+        !it.is_text && !it.not_null && !it.is_key() && !table.is_in_a_reference(it)
     };
     let free = table.plain_columns().filter(is_free);
     let free: Vec<_> = free.map(|it| it.name.as_str()).collect();
@@ -182,12 +195,12 @@ fn rebuild(
 ) -> Option<String> {
     let name = &table.name;
     // A rebuild that comes late must not be able to change the order of columns or the parent of a
-    // table, which the checker's numbering cannot follow.
+    // table, which the checker's numbering cannot follow. Nor can the oracle keep a hidden key.
     let added = table
         .columns
         .iter()
         .filter(|it| it.name.starts_with("extra"));
-    if added.count() > 1 || name.starts_with("later") {
+    if added.count() > 1 || name.starts_with("later") || table.is_keyless() {
         return None;
     }
     let stored = table.columns.iter().filter(|it| !it.generated);

@@ -215,6 +215,7 @@ impl World {
                     audience,
                     author,
                     SequenceNumbers::of(entry),
+                    Default::default(),
                     Position(position),
                 )
                 .ok()?;

@@ -1,12 +1,16 @@
 //! What people and accidents do to the world. Each action picks its own victims, and does nothing
 //! if none fits.
 
+mod absences;
 mod checkpoints;
 mod clock_in;
 mod copies;
+mod false_snapshots;
 pub mod faults;
 pub mod forgeries;
+mod key_updates;
 pub mod liar;
+mod local_rules;
 pub mod membership;
 mod migrations;
 mod misleader;
@@ -19,6 +23,7 @@ mod seen;
 pub mod statements;
 mod trespasses;
 mod undoing;
+pub mod upgrades;
 pub mod writes;
 
 pub use self::{liar::Liar, misleader::Misleader};
@@ -66,6 +71,7 @@ pub const ACTIONS: &[Action] = &[
     ),
     action("clock in from behind", 6, OFTEN, clock_in::from_behind),
     action("forbidden write", 3, OFTEN, writes::forbidden_write),
+    action("update a key", 8, OFTEN, key_updates::update_a_key),
     action("resolve", 10, OFTEN, repairs::resolve),
     action("undo", 8, OFTEN, undoing::undo),
     action(
@@ -82,6 +88,12 @@ pub const ACTIONS: &[Action] = &[
         5,
         SOMETIMES,
         migrations::reshape_schema,
+    ),
+    action(
+        "migrate endlessly",
+        1,
+        SOMETIMES,
+        migrations::migrate_endlessly,
     ),
     action("rewrite a table", 5, SOMETIMES, migrations::rewrite_a_table),
     action(
@@ -113,6 +125,12 @@ pub const ACTIONS: &[Action] = &[
     action("replace", 3, SOMETIMES, recovery::replace),
     action("confirm", 8, ALWAYS, recovery::confirm),
     action("add an invited person", 4, SOMETIMES, recovery::add_invited),
+    action(
+        "enter with a pass",
+        4,
+        SOMETIMES,
+        recovery::enter_with_a_pass,
+    ),
     action("rename or close", 2, SOMETIMES, recovery::rename_or_close),
     action("limit creators", 3, SELDOM, recovery::limit_creators),
     action("require consent", 4, SELDOM, recovery::require_consent),
@@ -155,6 +173,7 @@ pub const ACTIONS: &[Action] = &[
     action("turn a member", 8, SELDOM, liar::turn_a_member),
     action("forge", 4, SOMETIMES, forgeries::forge),
     action("fall behind", 2, OFTEN, checkpoints::fall_behind),
+    action("stay away", 2, SOMETIMES, absences::stay_away),
     action("strike a load", 3, SOMETIMES, checkpoints::strike_a_load),
     action(
         "strike a publication",

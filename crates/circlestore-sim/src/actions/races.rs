@@ -59,7 +59,7 @@ impl Crate {
                 write: it.write,
             })
         });
-        take_outcome(world, phone, &[self.audience], result).map(drop)
+        take_outcome(world, phone, &[self.audience], false, result).map(drop)
     }
 }
 

@@ -190,6 +190,46 @@ pub fn add_invited(world: &mut World) -> Checked {
     }
 }
 
+/// Someone who is kept out of a circle tries the pass of each phone in turn. Only its manager's works.
+pub fn enter_with_a_pass(world: &mut World) -> Checked {
+    let members = &world.checker.members;
+    let barred: Vec<_> = members
+        .barred
+        .iter()
+        .map(|it| it.1)
+        .filter(|it| members.has_user(*it))
+        .collect();
+    let Some(user) = world.rng.choice(barred) else {
+        return add_invited(world);
+    };
+    let is_hers = |world: &World, phone: usize| {
+        world.phones[phone].is_usable() && world.phones[phone].device().user().ok() == Some(user)
+    };
+    let Some(phone) = world.any_phone(is_hers) else {
+        return Ok(());
+    };
+    for giver in 0..world.phones.len() {
+        let pass = world.phones[giver].device().pass_for(user);
+        match world.use_app(phone, |device| device.enter_with(&pass))? {
+            Some(Ok(entered)) => {
+                for (circle, id) in entered {
+                    world
+                        .diary
+                        .note(|| format!("d{phone} queues {id}: enter {circle}"));
+                    let made = Made::Change { is_entitled: false };
+                    world
+                        .checker
+                        .app_made(phone, world.phones[phone].device(), id, made)?;
+                }
+            }
+            Some(Err(error)) if error.name() == "NotPermitted" => world.diary.count("pass refused"),
+            Some(Err(error)) => return Err(error.into()),
+            None => break,
+        }
+    }
+    world.go_on(phone, Ok(()))
+}
+
 pub fn rename_or_close(world: &mut World) -> Checked {
     let Some(circle) = any_circle(world) else {
         return Ok(());

@@ -2,7 +2,10 @@
 
 use circlestore::{Audience, Device, Value, WriteId};
 
-use super::writes::{RULES, catalog_of, may_be_refused, ready_audiences};
+use super::{
+    local_rules::LocalRules,
+    writes::{RULES, catalog_of, may_be_refused, ready_audiences},
+};
 use crate::{
     catalog::{ModelRow, select},
     check::Made,
@@ -82,9 +85,24 @@ fn resolve_on(world: &mut World, phone: usize, write: &str) -> Checked {
     if is_half {
         world.diary.count("restore of half a write");
     }
-    if commit(world, phone, (what, write), &audiences, |device| {
-        make(device, id, only)
-    })? {
+    let sql = "SELECT audience, coalesce(table_name, ''), coalesce(change, ''), content,
+                      coalesce(parents, '[]')
+               FROM circlestore_conflicts WHERE write = ?";
+    let kept = select(world.phones[phone].device(), sql, &[write.into()])?;
+    let is_forbidden = LocalRules::of(world, phone)?.is_some_and(|rules| {
+        let is_chosen = |it: &&[String; 5]| only.is_none_or(|only| only.to_string() == it[0]);
+        let chosen: Vec<_> = kept.iter().filter(is_chosen).collect();
+        (chosen.iter()).any(|it| rules.forbid_resolving(it, what == "restore"))
+            || what == "restore" && rules.forbid_deleting_the_restored(&chosen)
+    });
+    if commit(
+        world,
+        phone,
+        (what, write),
+        &audiences,
+        is_forbidden,
+        |device| make(device, id, only),
+    )? {
         ensure!(
             !is_half,
             Order,
@@ -149,11 +167,13 @@ fn move_on(world: &mut World, phone: usize, row: &ModelRow) -> Checked {
     let before = catalog.rows_of(world.phones[phone].device())?;
     let key = [Value::from(row.id.trim_matches('\''))];
     let what = format!("{row:?} to {to}");
+    let rules = LocalRules::of(world, phone)?;
     if commit(
         world,
         phone,
         ("move", &what),
         &[row.audience, to],
+        rules.is_some_and(|it| it.forbid_taking(row.key(), Some(to))),
         |device| device.move_row(&row.table, &key, row.audience, to),
     )? {
         let after = catalog.rows_of(world.phones[phone].device())?;
@@ -180,6 +200,7 @@ fn commit(
     phone: usize,
     (kind, what): (&str, &str),
     audiences: &[Audience],
+    is_forbidden: bool,
     make: impl FnOnce(&Device) -> circlestore::Result<WriteId>,
 ) -> Checked<bool> {
     match world.use_app(phone, make)? {
@@ -202,6 +223,7 @@ fn commit(
             world.diary.count(format!("{kind} refused: {name}"));
             let is_named = RULES.contains(&name)
                 || OBSTACLES.contains(&name)
+                || is_forbidden && name == "NotPermitted"
                 || may_be_refused(world, phone, audiences, name)?;
             ensure!(
                 is_named,

@@ -1,7 +1,7 @@
 //! What an app keeps beside the synced rows: live queries, search indexes and a local table.
 //! Whenever the checker looks at a device, each of them must agree with a fresh read.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use circlestore::{Device, Error, ResultSet, Value, Watch};
 use parking_lot::Mutex;
@@ -62,7 +62,7 @@ pub fn open(world: &mut World) -> Checked {
 fn index(device: &Device, table: &ModelTable) -> circlestore::Result<Option<String>> {
     let Some(column) = table
         .plain_columns()
-        .filter(|it| it.is_text && it.name != "id")
+        .filter(|it| it.is_text && it.name != "id" && !table.is_keyless())
         .last()
     else {
         return Ok(None);
@@ -153,6 +153,42 @@ fn check_fulltext(world: &World, phone: usize) -> Checked {
         "d{phone} has {indexed:?} in its schema's index, and {stored:?} in the table"
     );
     world.diary.count("schema's search index checked");
+    check_index_in_place(world, phone, &stored)
+}
+
+/// An index with no copy of its text shows its table's, so only its words can tell what it holds.
+fn check_index_in_place(world: &World, phone: usize, stored: &[Vec<Value>]) -> Checked {
+    let device = world.phones[phone].device();
+    let rowids = |sql: &str, values: &[Value]| device.query(sql, values).map(|it| it.rows.concat());
+    let mut holders = BTreeMap::<&str, Vec<Value>>::new();
+    for row in stored {
+        let text = row[1]
+            .as_text()
+            .filter(|it| it.contains(char::is_alphanumeric));
+        if let Some(text) = text {
+            holders.entry(text).or_default().push(row[0].clone());
+        }
+    }
+    for (text, holders) in holders {
+        let search = "SELECT rowid FROM fulltext_in_place('\"' || ? || '\"') ORDER BY 1";
+        let copy = search.replace("_in_place", "");
+        let (found, due) = (
+            rowids(search, &[text.into()])?,
+            rowids(&copy, &[text.into()])?,
+        );
+        ensure!(
+            found == due && holders.iter().all(|it| found.contains(it)),
+            Agreement,
+            "d{phone} finds {text} in the rows {found:?}, and it is in {holders:?}"
+        );
+    }
+    let entries = rowids("SELECT id FROM fulltext_in_place_docsize ORDER BY 1", &[])?;
+    ensure!(
+        entries.iter().eq(stored.iter().map(|row| &row[0])),
+        Agreement,
+        "d{phone} has entries for {entries:?} in the index without a copy, and {stored:?} in the table"
+    );
+    world.diary.count("search index without a copy checked");
     Ok(())
 }
 

@@ -35,6 +35,11 @@ impl Seen {
         }
     }
 
+    /// The rows after the latest statement.
+    pub fn rows(&self) -> &BTreeSet<ModelRow> {
+        &self.rows
+    }
+
     /// How many references with a delete action lack their parent.
     pub fn awaiting(transaction: &mut Transaction<'_>, catalog: &ModelCatalog) -> Result<usize> {
         Ok(transaction

@@ -35,9 +35,9 @@ impl StatementWriter<'_> {
             .collect();
         let table = pick(self.rng, &tables);
         let existing = self.any_row(table, |it| it == audience);
-        let filter =
-            existing.map(|row| format!("{} = '{audience}' AND id = {}", table.audience(), row.id));
-        let name = &table.name;
+        let (name, key) = (&table.name, table.key());
+        let filter = existing
+            .map(|row| format!("{} = '{audience}' AND {key} = {}", table.audience(), row.id));
         let statement = match (self.rng.u8(..20), filter) {
             (0..6, Some(filter)) => {
                 format!(
@@ -59,7 +59,7 @@ impl StatementWriter<'_> {
             _ => format!("INSERT {}", self.insertion(table, audience)),
         };
         format!(
-            "{statement} RETURNING {}, '{name}', quote(id), origin",
+            "{statement} RETURNING {}, '{name}', quote({key}), origin",
             table.audience()
         )
     }
@@ -73,7 +73,7 @@ impl StatementWriter<'_> {
         );
         for column in table
             .plain_columns()
-            .filter(|column| !table.is_in_a_reference(column))
+            .filter(|column| !table.is_in_a_reference(column) && column.name != "circlestore__key")
         {
             if column.name == "text" || (column.name != "origin" && self.rng.bool()) {
                 values.push((column.name.clone(), self.value(column)));
@@ -95,7 +95,9 @@ impl StatementWriter<'_> {
     fn edits(&mut self, table: &ModelTable, audience: Audience) -> String {
         let mut values = vec![("text".to_owned(), format!("'{}'", self.marker))];
         let is_free = |column: &&ModelColumn| {
-            !["id", "origin", "text"].contains(&&*column.name) && !table.is_in_a_reference(column)
+            !column.is_key()
+                && !["origin", "text"].contains(&&*column.name)
+                && !table.is_in_a_reference(column)
         };
         let free: Vec<_> = table.plain_columns().filter(is_free).collect();
         match (

@@ -10,6 +10,7 @@ use fastrand::Rng;
 
 use super::{
     liar::turn_a_member,
+    local_rules::LocalRules,
     repairs::resolve,
     writes::{catalog_of, ready_audiences, take_outcome, write_to},
 };
@@ -97,10 +98,13 @@ fn set_a_dose_aside(world: &mut World, circle: Audience) -> Checked {
             return Ok(());
         }
         world.diary.note(|| format!("d{phone} runs {sql}"));
+        let key = (Audience::Store, "client", &*format!("'{client}'"));
+        let rules = LocalRules::of(world, phone)?.filter(|_| sql.starts_with("DELETE"));
+        let is_forbidden = rules.is_some_and(|it| it.forbid_taking(key, None));
         let result = world.use_app(phone, |device| {
             device.transaction(|it| it.execute(&sql, &[]).map(|_| Vec::new()))
         })?;
-        take_outcome(world, phone, &[circle], result)?;
+        take_outcome(world, phone, &[circle], is_forbidden, result)?;
     }
     world.let_pass(12 * world.mix.latency + 6 * world.mix.commit + 100)?;
     let Some(viewer) = world

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, rc::Rc};
 use circlestore::{Audience, AudienceState, Committed, WriteId};
 use serde::Deserialize;
 
-use super::{screens, seen::Seen, statements::StatementWriter};
+use super::{local_rules::LocalRules, screens, seen::Seen, statements::StatementWriter};
 use crate::{
-    catalog::{ModelCatalog, ModelRow, select, texts},
+    catalog::{ModelCatalog, ModelRow, key_in, select, texts},
     check::Made,
     marker,
     mix::pick,
@@ -35,7 +35,7 @@ struct Described {
 
 impl Described {
     fn is(&self, change: &str, row: &ModelRow) -> bool {
-        let id = self.content["id"].to_string().replace('"', "'");
+        let id = key_in(&self.content).to_string().replace('"', "'");
         (&*self.change, &self.table, &id) == (change, &row.table, &row.id)
             && self.audience == row.audience.to_string()
     }
@@ -151,6 +151,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     let counter = screens::counter(world, phone);
     let is_strict = world.rng.u8(..8) == 0;
     let mut seen = Seen::new(writer.rows.clone());
+    let rules = LocalRules::of(world, phone)?;
     let (mut has_deleted, mut may_reinsert) = (false, false);
     let result = world.use_app(phone, |device| {
         device.transaction(|transaction| {
@@ -202,22 +203,24 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
             "d{phone} commits its local rows and its synced rows apart"
         );
     }
+    // A write that deletes a store row and inserts it again carries the cascades in any circle.
+    let mut reached = audiences.to_vec();
+    if may_reinsert {
+        reached.extend(ready_audiences(world, phone)?);
+    }
+    let is_forbidden = rules.is_some_and(|it| it.forbid_changes(&reached, seen.rows()));
     if matches!(result, Some(Ok(_))) {
         seen.check(world, phone, &catalog)?;
     }
-    // A write that deletes a store row and inserts it again carries the cascades in any circle.
-    if may_reinsert {
-        let reached = [audiences, &ready_audiences(world, phone)?].concat();
-        return take_outcome(world, phone, &reached, result);
-    }
-
-    take_outcome(world, phone, audiences, result)
+    take_outcome(world, phone, &reached, is_forbidden, result)
 }
 
+/// `is_forbidden` says that the write breaks a write rule.
 pub(super) fn take_outcome(
     world: &mut World,
     phone: usize,
     audiences: &[Audience],
+    is_forbidden: bool,
     result: Option<circlestore::Result<Committed<Vec<ModelRow>>>>,
 ) -> Checked {
     match result {
@@ -232,6 +235,7 @@ pub(super) fn take_outcome(
                 .count(format!("commit refused: {}", error.name()));
             ensure!(
                 RULES.contains(&error.name())
+                    || is_forbidden && error.name() == "NotPermitted"
                     || may_be_refused(world, phone, audiences, error.name())?,
                 Outcome,
                 "d{phone} refuses a write with {}: {error}",
@@ -268,10 +272,8 @@ pub fn may_be_refused(
     let is_closed = audiences
         .iter()
         .any(|audience| closed.contains(&[audience.to_string()]));
-    Ok(
-        error == "NotPermitted" && (is_read_only || needs_an_admin || world.mix.has_write_rules())
-            || error == "CircleClosed" && is_closed,
-    )
+    Ok(error == "NotPermitted" && (is_read_only || needs_an_admin)
+        || error == "CircleClosed" && is_closed)
 }
 
 /// `touched` holds, for each row that a statement returned, its origin in place of its values.
@@ -296,6 +298,17 @@ pub fn committed(world: &mut World, phone: usize, id: WriteId, touched: &[ModelR
         Saved,
         "d{phone} does not list {id} last in its outbox"
     );
+
+    for change in own.iter().filter(|it| it.table.starts_with("keyless_")) {
+        let place = if change.audience == "store" {
+            "the store"
+        } else {
+            "a circle"
+        };
+        world
+            .diary
+            .count(format!("keyless table of {place}: {}", change.change));
+    }
 
     let updated: Vec<_> = touched
         .iter()
@@ -389,11 +402,22 @@ fn offences(
             }
         }
     }
-    if let Some(ModelRow { table, id, .. }) = rows.first() {
-        offences.push((
-            format!("UPDATE {table} SET id = -1 WHERE id = {id}"),
-            "KeyIsImmutable",
-        ));
+    if let Some(ModelRow {
+        audience,
+        table,
+        id,
+        ..
+    }) = rows.iter().find(|it| catalog.has_fixed_key(it))
+    {
+        let of_table = catalog.tables.iter().filter(|it| it.name == *table);
+        offences.extend(of_table.map(|it| {
+            let (key, of_row) = (it.key(), it.audience());
+            let filter = format!("{of_row} = '{audience}' AND {key} = {id}");
+            (
+                format!("UPDATE {table} SET {key} = -1 WHERE {filter}"),
+                "KeyIsImmutable",
+            )
+        }));
     }
     Ok(offences)
 }

@@ -113,7 +113,10 @@ impl Checker {
             WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint if is_false => {}
             WriteKind::Vouch(vouch) => self.follow_vouch(position, user, vouch.manifest.0)?,
             WriteKind::AskFullCheckpoint => self.follow_request(entry.author, audience)?,
-            WriteKind::Changes | WriteKind::Withdrawn => {}
+            WriteKind::Changes
+            | WriteKind::Withdrawn
+            | WriteKind::Returned(_)
+            | WriteKind::Restated(_) => {}
         }
         Ok(())
     }

@@ -46,12 +46,15 @@ impl Checker {
         let sql = "SELECT concat_ws(' ', audience, user, role) FROM circlestore_members WHERE audience != 'store'";
         expect("members", sql, listed.collect())?;
 
-        let absent = members
-            .absent
-            .iter()
-            .filter(|((circle, _), _)| sees(circle));
+        let absent = members.absent.iter().filter(|(place, _)| {
+            let is_own = members.devices.get(&id) == Some(&place.1)
+                && !members.keys_changed.contains_key(&place.1);
+            sees(&place.0) || (is_own && members.barred.contains(place))
+        });
         let waiting = absent.filter_map(|(&(circle, user), manages)| {
-            let reason = if members.has_user(user) {
+            let reason = if members.has_user(user) && members.barred.contains(&(circle, user)) {
+                "pass"
+            } else if members.has_user(user) {
                 "keys-changed"
             } else {
                 members.is_invited(user).then_some("invited")?

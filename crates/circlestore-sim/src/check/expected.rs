@@ -54,6 +54,8 @@ pub struct Opened {
 pub struct ExpectedState {
     pub catalog: Rc<ModelCatalog>,
     pub rows: Rc<BTreeSet<ModelRow>>,
+    /// The tables whose write rules are off, by their first names.
+    pub unruled: BTreeSet<String>,
 }
 
 /// The kinds of row in `circlestore_conflicts`.
@@ -110,6 +112,7 @@ impl Expected {
             ExpectedState {
                 catalog: outsider.catalog.clone(),
                 rows: outsider.rows()?.into(),
+                unruled: BTreeSet::new(),
             },
         )]
         .into();
@@ -164,6 +167,10 @@ impl Expected {
             Some(Migration { ddl, destroy, .. }) => {
                 let applies = match &rewrite {
                     Some(rewrite) => self.rewrite(position, rewrite, *destroy)?,
+                    None if ddl.contains("INTO endless") => {
+                        self.events.push("migration that would never end");
+                        false
+                    }
                     None => {
                         let is_allowed = *destroy || !self.drops_in_circles(ddl);
                         is_allowed && self.outsider.migrate(ddl)? && self.insider.migrate(ddl)?
@@ -203,6 +210,7 @@ impl Expected {
                 ExpectedState {
                     catalog: self.outsider.catalog.clone(),
                     rows: rows.into(),
+                    unruled: self.outsider.unruled.clone(),
                 },
             );
         }

@@ -49,11 +49,13 @@ impl Goal {
             "SELECT kind, content FROM circlestore_outbox WHERE id = '{id}' AND kind != 'write'"
         );
         let listed = select(device, &sql, &[])?.pop();
-        Ok(listed
-            .and_then(|[kind, content]| Self::read(&kind, &serde_json::from_str(&content).ok()?)))
+        let user = device.user().unwrap_or_default();
+        Ok(listed.and_then(|[kind, content]| {
+            Self::read(&kind, &serde_json::from_str(&content).ok()?, user)
+        }))
     }
 
-    fn read(kind: &str, content: &Value) -> Option<Self> {
+    fn read(kind: &str, content: &Value, own_user: UserId) -> Option<Self> {
         Some(match kind {
             "revoke" => Self::Revoked {
                 users: ids(&content["users"])?,
@@ -81,6 +83,10 @@ impl Goal {
             "confirm" => Self::Confirmed {
                 circle: id(&content["circle"])?,
                 user: id(&content["user"])?,
+            },
+            "enter" => Self::Confirmed {
+                circle: id(&content["circle"])?,
+                user: own_user,
             },
             "close" => Self::Closed {
                 circle: id(&content["circle"])?,
@@ -114,10 +120,9 @@ impl Goal {
                     .flatten()
                     .find(|(member, _)| member == user);
                 let is_read_only = members.read_only.contains(&(*circle, *user));
-                let invited = members
-                    .absent
-                    .get(&(*circle, *user))
-                    .filter(|_| members.is_invited(*user));
+                let invited = members.absent.get(&(*circle, *user)).filter(|_| {
+                    members.is_invited(*user) || members.barred.contains(&(*circle, *user))
+                });
                 member
                     .map(|(_, manages)| manages)
                     .or(invited)

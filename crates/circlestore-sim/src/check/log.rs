@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use circlestore::{AuditAction, LogEntry};
 use circlestore_protocol::{
     Audience, AudienceKey, Change, CircleChange, CodeKind, DeviceId, Entry, Epoch, Hash, KeyChange,
-    Migration, RosterChange, SealPurpose, StoreChange, Write, WriteKind, codec::decode,
+    Migration, RosterChange, SealPurpose, Setting, StoreChange, UserId, Write, WriteKind,
+    codec::decode,
 };
 use circlestore_relay::record::FullRecord;
 use circlestore_rows::OpenedPart;
@@ -173,10 +174,15 @@ impl Checker {
                     format!("d{phone}/{}", self.watched[phone].ids.len()),
                 );
             }
+            Change::Store(StoreChange::Set(Setting::Format(_))) => {
+                self.diary.count("upgrade: the store's format is raised");
+                self.raised_at = Some(position);
+            }
             Change::Key(KeyChange::Open(opening)) => {
                 self.find_key(author, audience, opening.epoch, opening.commitment)?;
                 self.give_up(position, audience, &opening.void)?;
             }
+            Change::Snapshot(snapshot) => self.follow_snapshot(position, audience, snapshot)?,
             _ => {}
         }
         self.note_recovery(author, roster);
@@ -186,6 +192,7 @@ impl Checker {
                 .users_ever()
                 .try_for_each(|user| expected.add_user(user))?;
         }
+        self.unconfirmed_keys.follow(position, &self.members);
         self.review_goals();
         self.review_checkpoints(roster);
         self.name_users();
@@ -221,7 +228,10 @@ impl Checker {
                     .keys
                     .keys()
                     .rfind(|(audience, _)| *audience == circle.into());
-                if newest.is_some_and(|(audience, epoch)| {
+                if members.barred.contains(&(circle, UserId(invite.0))) {
+                    self.diary
+                        .count("join: kept out of a circle until she shows a pass");
+                } else if newest.is_some_and(|(audience, epoch)| {
                     self.wrapped.contains(&(invite, *audience, *epoch))
                 }) {
                     self.diary.count("join: into a circle, with its key");
@@ -229,6 +239,15 @@ impl Checker {
                     self.diary.count("join: into a circle, without its key");
                     members.awaited_keys.insert(circle);
                 }
+            }
+        }
+        if let (Change::Circle(CircleChange::Enter { .. }), Some(circle)) =
+            (&roster.change, roster.audience.circle())
+        {
+            let mut wraps = self.log.last().into_iter().flat_map(|it| &it.wraps);
+            // The pass holds the key of its own time, and there may be a newer one.
+            if wraps.any(|filed| filed.wrap.bytes.is_empty()) {
+                members.awaited_keys.insert(circle);
             }
         }
         if let Change::Store(change) = &roster.change
@@ -424,11 +443,24 @@ impl Checker {
             .drain(..)
             .for_each(|it| self.diary.count(it));
         let has_orphans = expected.orphans > orphans;
-        let went_early = opened
+        let guards = || write.parts().filter_map(|part| part.guard.as_ref());
+        let guards_the_store = guards().any(|guard| guard.store.is_some());
+        let needs_rows = opened
             .parts
             .values()
             .flatten()
             .any(|it| it.terms.needs_rows);
+        let went_early = guards_the_store || needs_rows;
+        let passes_writes = write.parts().any(|part| {
+            let after = part.guard.as_ref().map_or(position, |it| it.after.0);
+            let between = self
+                .log
+                .iter()
+                .take(position as usize - 1)
+                .skip(after as usize);
+            let mut between = between.filter_map(|it| it.record.entry.write());
+            between.any(|it| it.has_changes() && it.part(part.audience).is_some())
+        });
         let has_applied = verdicts.values().any(|applied| *applied);
         let kinds = [
             (has_orphans, "orphan rule"),
@@ -451,6 +483,12 @@ impl Checker {
                 write.parts().any(|part| part.guard.is_some()),
                 "guarded write",
             ),
+            (
+                write.parts().any(|part| part.other_copies.is_some()),
+                "write that names other copies' writes",
+            ),
+            (guards_the_store, "guarded write from behind"),
+            (passes_writes, "guard that passes other writes"),
             (opened.migration.is_some(), "migration"),
         ];
         kinds
@@ -503,6 +541,9 @@ impl Checker {
         let user = self
             .index_of(entry.author)
             .and_then(|author| self.watched[author].user);
+        let is_honest = self
+            .index_of(entry.author)
+            .is_some_and(|author| self.watched[author].is_honest);
         let position = self.positions[&(entry.author, entry.stamp.id)];
         let by_admin = user.is_some_and(|user| self.members.was_admin_at(user, position));
         for part in write.parts() {
@@ -513,6 +554,16 @@ impl Checker {
                 .filter(|_| !self.void.contains(&epoch));
             let body =
                 key.and_then(|key| key.open_part((entry.author, entry.stamp.id), &part.sealed));
+            let body = match body {
+                Some(padded) if write.format.0 >= 6 => {
+                    self.diary.count("upgrade: a padded part");
+                    let zeros = padded.iter().rev().take_while(|byte| **byte == 0).count();
+                    padded[..padded.len() - zeros]
+                        .strip_suffix(&[0x80])
+                        .map(Vec::from)
+                }
+                plain => plain,
+            };
             let mut changes = None;
             match body.as_deref() {
                 Some([CHANGES, bytes @ ..]) => changes = OpenedPart::decode(bytes).ok(),
@@ -521,6 +572,7 @@ impl Checker {
                 }
                 _ => {}
             }
+            let changes = changes.filter(|it| is_honest || !self.has_false_summary(part, it));
             parts.insert(part.audience, changes);
         }
         let logged = &self.log[..position as usize];
@@ -560,6 +612,18 @@ impl Checker {
         }
     }
 
+    /// The one lie that members tell here is to list nothing. A part that deletes in the store, or
+    /// inserts in a circle, has something to list.
+    fn has_false_summary(&self, part: &circlestore_protocol::Part, changes: &OpenedPart) -> bool {
+        let must_be_listed = if part.audience == Audience::Store {
+            "delete"
+        } else {
+            "insert"
+        };
+        part.summary.as_ref().is_some_and(|it| it.tags.is_empty())
+            && changes.changes.iter().any(|it| it.kind() == must_be_listed)
+    }
+
     /// An audit must tell of a write's changes and of its verdict as the checker has them.
     pub fn check_told(&self, audience: Audience, told: &LogEntry) -> Checked {
         let (position, entry) = (
@@ -583,7 +647,12 @@ impl Checker {
         let is_honest = self
             .index_of(entry.author)
             .is_some_and(|author| self.watched[author].is_honest);
-        let made = part.changes.iter().map(|change| {
+        // So does an honest one, if a reset has given up the migration that made its table.
+        let numbering = &self.expecting()?.numbering;
+        let has_table = |change: &&circlestore_rows::RowChange| {
+            position > self.last_reset || numbering.has_had(change.table())
+        };
+        let made = part.changes.iter().filter(has_table).map(|change| {
             let only = OpenedPart {
                 changes: vec![change.clone()],
                 ..OpenedPart::default()

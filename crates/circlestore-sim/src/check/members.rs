@@ -46,6 +46,10 @@ pub struct Members {
     /// Whom a circle has let in and not removed, but who is no member, and whether she would manage
     /// it. She has yet to join, has been revoked, or has new keys.
     pub absent: BTreeMap<(CircleId, UserId), bool>,
+    /// Those of them who must show a pass, because whoever made their invite is not a member, or was not.
+    pub barred: BTreeSet<(CircleId, UserId)>,
+    /// Who invited each user.
+    inviters: BTreeMap<UserId, UserId>,
     /// Everyone whom a circle has ever let in.
     pub ever_listed: BTreeSet<(CircleId, UserId)>,
     /// Whom an admin has removed from a circle that she does not manage, and no manager has removed or
@@ -96,9 +100,20 @@ impl Members {
                 self.change_store(position, author, change)?;
             }
             (Audience::Circle(circle), Change::Circle(change)) => {
-                self.change_circle(position, author, circle, change)
+                self.change_circle(position, author, circle, change);
+                let is_exposed = |&(circle, user): &(CircleId, UserId)| {
+                    self.is_invited(user) && !self.has_inviter(circle, user)
+                };
+                let exposed: Vec<_> = self.absent.keys().copied().filter(is_exposed).collect();
+                self.barred.extend(exposed);
             }
             (_, Change::Key(_)) => {}
+            // Nobody can tell who made a forgotten invite, so an add that comes this late needs its pass.
+            (_, Change::Snapshot(snapshot)) => {
+                for code in &snapshot.terms.forgets {
+                    self.inviters.remove(&UserId(code.0));
+                }
+            }
             (Audience::Store, Change::Circle(_)) | (Audience::Circle(_), Change::Store(_)) => {
                 return Err(violation!(
                     Outcome,
@@ -225,6 +240,8 @@ impl Members {
         };
         match (change, audience.circle()) {
             (Change::Key(_), _) => true,
+            (Change::Snapshot(_), None) => self.admins.contains(&user),
+            (Change::Snapshot(_), Some(circle)) => self.manages(author, circle),
             (Change::Store(change), _) => {
                 self.allows_in_store(user, change) && self.consent.allows(self, user, change)
             }
@@ -236,9 +253,11 @@ impl Members {
     fn allows_in_store(&self, author: UserId, change: &StoreChange) -> bool {
         let is_admin = self.admins.contains(&author);
         match change {
-            StoreChange::Found { .. } | StoreChange::Join { .. } | StoreChange::Copy { .. } => {
-                false
-            }
+            // Restarts have a story of their own.
+            StoreChange::Found { .. }
+            | StoreChange::Join { .. }
+            | StoreChange::Copy { .. }
+            | StoreChange::Restart(_) => false,
             StoreChange::Invite { invitee, .. } => match invitee {
                 Invitee::OwnDevice | Invitee::PaperKey => true,
                 Invitee::NewUser { .. } => is_admin,
@@ -286,6 +305,7 @@ impl Members {
             CircleChange::Rename { .. } | CircleChange::Close { .. } => {
                 self.manages(author, circle)
             }
+            CircleChange::Enter { .. } => self.barred.contains(&(circle, self.devices[&author])),
         }
     }
 
@@ -304,6 +324,7 @@ impl Members {
             self.consent.note(user, change, losers);
         }
         match change {
+            StoreChange::Restart(_) => {}
             StoreChange::Found { .. } => self.enrol(author, UserId(author.0), true),
             StoreChange::Invite { keys, invitee, .. } => {
                 let (user, kind) = match invitee {
@@ -316,6 +337,9 @@ impl Members {
                         CodeKind::PaperKey,
                     ),
                 };
+                if kind == CodeKind::Invite {
+                    self.inviters.insert(user, self.devices[&author]);
+                }
                 let admin = matches!(invitee, Invitee::NewUser { admin: true, .. });
                 self.codes.insert(
                     keys.id(),
@@ -368,6 +392,7 @@ impl Members {
                 self.has_ever_limited_creators = true;
                 self.last_departure = position;
             }
+            StoreChange::Set(Setting::Format(_)) => {}
             StoreChange::Set(Setting::Consent(above)) => {
                 if self.consent.above.is_none() {
                     self.codes
@@ -419,7 +444,9 @@ impl Members {
 
     /// A new user enters the circles that were waiting for her.
     fn take_places(&mut self, position: u64, user: UserId) {
-        for ((circle, _), manages) in self.absent.extract_if(.., |(_, absent), _| *absent == user) {
+        for ((circle, _), manages) in self.absent.extract_if(.., |place, _| {
+            place.1 == user && !self.barred.contains(place)
+        }) {
             self.circles
                 .entry(circle)
                 .or_default()
@@ -451,7 +478,22 @@ impl Members {
                     self.add(circle, custodian, Role::ReadOnly);
                 }
             }
-            CircleChange::Add { users, role, .. } => {
+            CircleChange::Add {
+                users,
+                role,
+                passes,
+                ..
+            } => {
+                // Her manager asked for this while she was still invited.
+                let is_new = |user: &UserId| {
+                    !self.absent.contains_key(&(circle, *user)) && !self.is_member(circle, *user)
+                };
+                let exposed = passes
+                    .iter()
+                    .map(|it| it.user)
+                    .filter(|it| is_new(it) && !self.has_inviter(circle, *it));
+                self.barred
+                    .extend(exposed.map(|user| (circle, user)).collect::<Vec<_>>());
                 for user in users.iter().collect::<BTreeSet<_>>() {
                     self.add(circle, *user, *role);
                 }
@@ -469,6 +511,7 @@ impl Members {
                     .retain(|(user, _)| !users.contains(user));
                 self.absent
                     .retain(|(of, user), _| *of != circle || !users.contains(user));
+                self.barred.retain(|place| self.absent.contains_key(place));
             }
             CircleChange::Confirm { user, .. } => {
                 let manages = self.absent.remove(&(circle, *user));
@@ -476,6 +519,16 @@ impl Members {
                     .entry(circle)
                     .or_default()
                     .push((*user, manages == Some(true)));
+            }
+            CircleChange::Enter { .. } => {
+                let user = self.devices[&author];
+                self.barred.remove(&(circle, user));
+                let manages = self.absent.remove(&(circle, user));
+                self.circles
+                    .entry(circle)
+                    .or_default()
+                    .push((user, manages == Some(true)));
+                self.last_departure = position;
             }
             CircleChange::Rename { .. } => {}
             CircleChange::Close { closed, .. } => {
@@ -487,7 +540,8 @@ impl Members {
 
     fn add(&mut self, circle: CircleId, user: UserId, role: Role) {
         self.removed_from_outside.remove(&(circle, user));
-        let (has_joined, members) = (self.has_user(user), self.circles.entry(circle).or_default());
+        let has_joined = self.has_user(user) && !self.barred.contains(&(circle, user));
+        let members = self.circles.entry(circle).or_default();
         if has_joined && members.iter().all(|(member, _)| *member != user) {
             members.push((user, false));
         }
@@ -498,6 +552,18 @@ impl Members {
         *manages = role == Role::Manager || (*manages && role != Role::ReadOnly);
         set(&mut self.read_only, (circle, user), role == Role::ReadOnly);
         self.ever_listed.insert((circle, user));
+    }
+
+    fn is_member(&self, circle: CircleId, user: UserId) -> bool {
+        self.circles
+            .get(&circle)
+            .is_some_and(|members| members.iter().any(|it| it.0 == user))
+    }
+
+    fn has_inviter(&self, circle: CircleId, user: UserId) -> bool {
+        self.inviters
+            .get(&user)
+            .is_some_and(|it| self.is_member(circle, *it))
     }
 
     fn update_periods(&mut self, position: u64) -> Vec<DeviceId> {
@@ -696,7 +762,9 @@ impl Members {
     }
 
     pub fn awaits_confirming(&self, circle: CircleId, user: UserId) -> bool {
-        self.absent.contains_key(&(circle, user)) && self.has_user(user)
+        self.absent.contains_key(&(circle, user))
+            && self.has_user(user)
+            && !self.barred.contains(&(circle, user))
     }
 
     pub fn was_admin_at(&self, user: UserId, position: u64) -> bool {

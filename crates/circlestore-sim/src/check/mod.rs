@@ -13,6 +13,7 @@ mod goals;
 pub mod log;
 mod losses;
 pub mod members;
+mod new_keys;
 mod numbering;
 mod oracle;
 mod outbox;
@@ -24,6 +25,7 @@ mod rewrites;
 mod routes;
 mod rules;
 mod secrecy;
+mod snapshots;
 mod trimming;
 mod versions;
 mod wire;
@@ -72,6 +74,8 @@ struct Watched {
     /// No relay has welcomed it since it took a new id, or started with one. Until then it cannot
     /// know what another copy has sent under that id.
     is_unlisted: bool,
+    /// A relay has sent it rosters since its revocation, and so may have left keys out.
+    was_served_while_revoked: bool,
     /// Set once it is in the log.
     user: Option<UserId>,
     dice: Arc<Dice>,
@@ -88,10 +92,14 @@ struct Watched {
     /// It has been told of a refusal for a budget, and no item that a budget can hold back has been
     /// logged since.
     is_over_budget: bool,
+    /// The position of the latest snapshot of each roster that it has been sent to start from.
+    snapshots_sent: BTreeMap<Audience, u64>,
 }
 
 #[derive(Default)]
 pub struct Checker {
+    /// Where the store's format was raised.
+    pub raised_at: Option<u64>,
     diary: Diary,
     /// Once a relay has begun to deceive, there is no one log to check against.
     pub is_watching: bool,
@@ -101,6 +109,7 @@ pub struct Checker {
     /// How long each code's maker asked for it to last, in milliseconds.
     lifetimes: BTreeMap<DeviceId, u64>,
     pub members: Members,
+    unconfirmed_keys: new_keys::UnconfirmedKeys,
     pub log: Vec<Arc<FullRecord>>,
     pub keys: BTreeMap<(Audience, Epoch), AudienceKey>,
     /// The audiences in whose parts each write's marker has been.
@@ -155,6 +164,7 @@ impl Checker {
             has_copy_in_use: false,
             must_change_id: false,
             is_unlisted: false,
+            was_served_while_revoked: false,
             user,
             dice,
             is_honest: true,
@@ -165,6 +175,7 @@ impl Checker {
             routes,
             retry_states,
             is_over_budget: false,
+            snapshots_sent: BTreeMap::new(),
         });
     }
 

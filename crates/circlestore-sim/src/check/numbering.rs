@@ -71,6 +71,11 @@ impl Numbering {
         }));
     }
 
+    /// Whether a table has ever had this number.
+    pub fn has_had(&self, table: TableId) -> bool {
+        usize::from(table.0) < self.0.len()
+    }
+
     /// The table with this number, unless it is dropped.
     pub fn numbered(&self, number: usize) -> Option<&Numbered> {
         self.0.get(number).filter(|it| !it.is_dropped)
@@ -214,7 +219,7 @@ impl Numbered {
         let is_free = |number: usize| {
             self.columns
                 .get(number)
-                .is_some_and(|(column, _)| !["audience", "id"].contains(&&*column.name))
+                .is_some_and(|(column, _)| column.name != "audience" && !column.is_key())
         };
         self.table.holds(audience)
             && match change {

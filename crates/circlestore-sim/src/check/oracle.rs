@@ -12,7 +12,7 @@ use circlestore_rows::{OpenedPart, RowChange};
 use rusqlite::{Connection, ErrorCode, params_from_iter, types::Value as Stored};
 
 use super::permissions::ModelWriter;
-use crate::catalog::{ModelCatalog, ModelColumn, ModelRow, ModelTable};
+use crate::catalog::{ModelCatalog, ModelColumn, ModelRow, ModelTable, with_hidden_keys};
 
 /// Why parts did not apply.
 enum LossCause {
@@ -69,7 +69,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(schema: &str) -> rusqlite::Result<Self> {
-        let connection = Connection::open_in_memory()?;
+        let (connection, schema) = (Connection::open_in_memory()?, with_hidden_keys(schema));
         connection.set_prepared_statement_cache_capacity(256);
         connection.execute_batch(&format!(
             "PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY; BEGIN; PRAGMA defer_foreign_keys = ON;
@@ -306,8 +306,10 @@ impl Oracle {
                 return None;
             }
             RowChange::Insert { values, .. } => (
-                values.first()?,
-                table.plain_columns().zip(values).skip(1).collect(),
+                table.key_among(values)?,
+                (table.plain_columns().zip(values))
+                    .filter(|(column, _)| !column.is_key())
+                    .collect(),
             ),
             RowChange::Update { key, values, .. } => {
                 let named = values
@@ -319,7 +321,7 @@ impl Oracle {
         };
         let changes_key = values
             .iter()
-            .any(|(column, _)| ["audience", "id"].contains(&column.name.as_str()));
+            .any(|(column, _)| column.name == "audience" || column.is_key());
         (!changes_key && !id.is_null()).then_some(ModelEdit {
             table,
             audience,
@@ -338,13 +340,14 @@ impl Oracle {
             ..
         }: &ModelEdit<'_>,
     ) -> rusqlite::Result<ModelRow> {
+        let key = table.key();
         let (columns, values) = if table.in_circles {
-            ("audience, id", format!("'{audience}', ?"))
+            (format!("audience, {key}"), format!("'{audience}', ?"))
         } else {
-            ("id", "?".into())
+            (key.to_owned(), "?".into())
         };
         let sql = format!(
-            "INSERT INTO {} ({columns}) VALUES ({values}) RETURNING quote(id)",
+            "INSERT INTO {} ({columns}) VALUES ({values}) RETURNING quote({key})",
             table.name
         );
         let id = self
@@ -365,7 +368,11 @@ impl Oracle {
         &self,
         edit: &ModelEdit<'a>,
     ) -> rusqlite::Result<Option<Vec<(&'a ModelColumn, Stored)>>> {
-        let columns: Vec<_> = edit.table.plain_columns().skip(1).collect();
+        let columns: Vec<_> = edit
+            .table
+            .plain_columns()
+            .filter(|it| !it.is_key())
+            .collect();
         let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
         let sql = format!(
             "SELECT {} FROM {} {}",
@@ -463,9 +470,10 @@ impl Oracle {
 impl ModelEdit<'_> {
     fn filter(&self) -> String {
         format!(
-            "WHERE {} = '{}' AND id = ?",
+            "WHERE {} = '{}' AND {} = ?",
             self.table.audience(),
-            self.audience
+            self.audience,
+            self.table.key()
         )
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Audience, Device, Event, OutboxItem, UserId, WriteId};
+use circlestore::{Audience, Device, Event, OutboxItem, WriteId};
 use circlestore_protocol::{
     Change, CircleChange, Entry, KeyChange, StoreChange,
     message::{Budget, Refusal, ToDevice, ToRelay},
@@ -50,7 +50,10 @@ pub struct ObservedItem {
     /// The latest change of anyone's keys that its app could see then.
     keys_seen: u64,
     was_rejected: bool,
+    /// The errors that it has been rejected with, each for a cause that the log showed then.
+    rejected_as: BTreeSet<String>,
     is_migration: bool,
+    is_write: bool,
     goal: Option<Goal>,
     /// At some time since it was made, and since the changes ahead of it were logged, the roster has
     /// been as it asks.
@@ -70,7 +73,7 @@ pub struct ObservedItem {
 
 impl ObservedItem {
     pub fn is_write(&self) -> bool {
-        matches!(self.made, Made::Write { .. } | Made::Repair { .. })
+        self.is_write
     }
 
     /// Its device is copied to another phone.
@@ -120,7 +123,13 @@ impl Checker {
         } = &mut self.watched[phone];
         let (order, made_at) = (items.len(), device.status()?.position.0);
         let goal = Goal::of(device, id)?;
-        let is_migration = (device.outbox_item(id)?).is_some_and(|item| item.kind == "migrate");
+        let kind = device.outbox_item(id)?.map(|item| item.kind);
+        let is_migration = kind.as_deref() == Some("migrate");
+        let is_write = match made {
+            Made::Write { .. } | Made::Repair { .. } => true,
+            Made::Change { .. } => false,
+            Made::Unanswered => kind.as_deref() == Some("write"),
+        };
         let sql = "SELECT '' || coalesce(max(keys_changed), 0) FROM circlestore_users";
         let shown = goal
             .as_ref()
@@ -140,7 +149,9 @@ impl Checker {
                 made_at,
                 keys_seen,
                 was_rejected: false,
+                rejected_as: BTreeSet::new(),
                 is_migration,
+                is_write,
                 goal,
                 was_goal_met,
                 was_needless: false,
@@ -171,6 +182,20 @@ impl Checker {
         if let ToRelay::Enrol { submission, .. } = message {
             self.watched[phone].enrolling = Some(submission.entry.author);
         }
+    }
+
+    /// A device that has been erased under a new id must not go on under an old one.
+    pub fn check_greeting(&self, phone: usize, message: &ToRelay) -> Checked {
+        let (ToRelay::Hello(hello), watched) = (message, &self.watched[phone]) else {
+            return Ok(());
+        };
+        let id = hello.keys.id();
+        ensure!(
+            id == watched.id || !watched.ids.contains(&id),
+            Secrecy,
+            "d{phone} greets as {id}, which is no longer its id"
+        );
+        Ok(())
     }
 
     pub fn device_heard(&mut self, phone: usize, message: &ToDevice) {
@@ -204,6 +229,7 @@ impl Checker {
                     .for_each(|error| self.diary.count(format!("{}: {error}", state.name())));
                 if state.name() == "rejected" {
                     self.check_never_logged(phone, *id)?;
+                    self.forget_causes_unless_passed(phone, *id);
                 }
                 self.check_state(phone, *id, state.name(), error.unwrap_or_default())?;
             }
@@ -345,6 +371,8 @@ impl Checker {
             is_beyond_repair
                 || listed.error == OutboxItem::NO_VERDICT
                     && (self.may_be_forgotten(phone, listed.id)
+                        || (self.position_of(phone, listed.id))
+                            .is_some_and(|at| self.may_be_behind_a_snapshot(phone, at))
                         || self.was_left_with_a_revoked_id(phone, listed.id))
         };
         match list(device)?
@@ -413,8 +441,12 @@ impl Checker {
                 );
             }
             ("rejected", None) => self.check_rejection(phone, id, error)?,
-            // A copy on another phone may send what this copy has rejected. That is judged when the app is told.
-            ("rejected", Some(_)) if self.is_on_another_phone(phone, id) => {
+            // A copy on another phone, or an older backup, may send what this copy has rejected. That is
+            // judged when the app is told.
+            ("rejected", Some(_))
+                if self.is_on_another_phone(phone, id)
+                    || self.was_revived_after_rejection(phone, id) =>
+            {
                 self.check_rejection(phone, id, error)?
             }
             ("lost", _) if error == "DeviceCopied" && self.may_end_in_doubt(phone, id) => {
@@ -562,12 +594,39 @@ impl Checker {
     fn check_rejection(&mut self, phone: usize, id: WriteId, error: &str) -> Checked {
         let item = self.watched[phone].items.get(&id);
         ensure!(
-            item.is_none_or(|item| self.has_cause_to_reject(phone, item, error)),
+            item.is_none_or(|item| item.rejected_as.contains(error)
+                || self.has_cause_to_reject(phone, item, error)),
             Outcome,
             "d{phone} rejects {id} as {error}, and the log shows no cause"
         );
         self.note_rejected(phone, id);
+        if let Some(item) = self.watched[phone].items.get_mut(&id) {
+            item.rejected_as.insert(error.to_owned());
+        }
         Ok(())
+    }
+
+    fn was_revived_after_rejection(&self, phone: usize, id: WriteId) -> bool {
+        let item = self.watched[phone].items.get(&id);
+        item.is_some_and(|item| item.was_rejected && item.is_revived)
+    }
+
+    /// An item stays rejected although its cause ends. But a backup that rejects it anew needs a cause
+    /// anew, unless it is a write that a later one has passed.
+    fn forget_causes_unless_passed(&mut self, phone: usize, id: WriteId) {
+        let items = &self.watched[phone].items;
+        let is_passed = items.get(&id).is_some_and(|item| {
+            let is_later = |it: &ObservedItem| it.is_write && it.order > item.order;
+            let mut later = items.iter().filter(|(_, it)| is_later(it));
+            item.is_write && later.any(|(id, _)| self.position_of(phone, *id).is_some())
+        });
+        if let Some(item) = self.watched[phone]
+            .items
+            .get_mut(&id)
+            .filter(|_| !is_passed)
+        {
+            item.rejected_as.clear();
+        }
     }
 
     fn has_cause_to_reject(&self, phone: usize, item: &ObservedItem, error: &str) -> bool {
@@ -576,7 +635,6 @@ impl Checker {
             members.lost_since(device, *audience, item.made_at)
                 || members.may_have_been_refused(*audience)
         };
-        let trusted = item.goal.as_ref().map_or(&[][..], Goal::trusted_users);
         match &item.made {
             _ if error == "AccessLost" && self.is_revoked_since(phone, item.made_at) => true,
             Made::Write { changes, .. } | Made::Repair { audiences: changes } => {
@@ -587,33 +645,24 @@ impl Checker {
                     || (error == "CircleClosed" && changes.iter().any(closed))
                     || (error == "NotPermitted" && changes.iter().any(demoted))
             }
-            Made::Change { is_entitled } if error == "KeysChanged" => trusted.iter().any(|&user| {
-                let was_removed_from_outside = matches!(item.goal, Some(Goal::Added { circle, .. })
-                    if members.removed_from_outside.contains(&(circle, user)));
-                // Someone who has left a circle goes by its roster as it was then. Her add must be
-                // rejected in any case, and the user's new keys are a true reason too.
-                self.had_unconfirmed_keys_since(user, item.made_at)
-                    || (was_removed_from_outside || !is_entitled)
-                        && members.keys_changed.contains_key(&user)
-            }),
+            Made::Change { .. } if error == "KeysChanged" => {
+                item.goal.as_ref().is_some_and(|goal| {
+                    self.unconfirmed_keys
+                        .explain(members, device, goal, item.made_at)
+                })
+            }
+            Made::Change { .. }
+                if error == "UnknownUser"
+                    && (item.goal.as_ref()).is_some_and(|it| self.revokes_the_forgotten(it)) =>
+            {
+                true
+            }
             Made::Change { .. } if error == "NeedsConsent" => {
                 members.consent.required_since(item.made_at)
             }
             Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
             Made::Unanswered => true,
         }
-    }
-
-    /// Whether a user has had new keys since a position, or some circle has been waiting to confirm them.
-    fn had_unconfirmed_keys_since(&self, user: UserId, position: u64) -> bool {
-        let members = &self.members;
-        let later = self.entries().filter(|(at, _)| *at > position);
-        let mut later = later.filter_map(|(_, entry)| entry.roster());
-        members.keys_changed.contains_key(&user)
-            && (members.last_departure > position
-                || members.absent.keys().any(|(_, absent)| *absent == user)
-                || later
-                    .any(|it| matches!(it.change, Change::Circle(CircleChange::Confirm { .. }))))
     }
 
     pub(super) fn check_logged(&mut self, entry: &Entry) -> Checked {

@@ -56,7 +56,7 @@ fn key_of(row: &ModelRow) -> RowKey {
     (row.audience, row.table.clone(), row.id.clone())
 }
 
-fn first_name(table: &str) -> &str {
+pub fn first_name(table: &str) -> &str {
     table.trim_end_matches("_b")
 }
 

@@ -136,8 +136,11 @@ impl Checker {
             .filter(|(_, audience)| audience.error.is_some())
         {
             self.diary.count("look at a bad key");
+            // A device that connects after its revocation is sent no keys.
+            let is_denied_keys =
+                self.is_revoked_since(phone, 0) && self.watched[phone].was_served_while_revoked;
             ensure!(
-                self.may_lack_key(audience),
+                self.may_lack_key(audience) || is_denied_keys,
                 Saved,
                 "d{phone} lacks a key of {audience}, and nobody has lied"
             );

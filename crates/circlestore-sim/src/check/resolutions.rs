@@ -177,7 +177,7 @@ impl Checker {
     pub fn was_shown_as_set_aside(&self, position: u64, row: &ModelRow) -> bool {
         let has_its_id = |content: &str| {
             let content: serde_json::Value = serde_json::from_str(content).unwrap_or_default();
-            match &content["id"] {
+            match crate::catalog::key_in(&content) {
                 serde_json::Value::String(id) => row.id == format!("'{id}'"),
                 id => row.id == format!("{id}"),
             }

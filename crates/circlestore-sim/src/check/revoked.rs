@@ -8,20 +8,23 @@ use circlestore_protocol::{
     message::{PositionedEntry, ToDevice},
 };
 
-use super::Checker;
+use super::{Checker, members::STILL};
 use crate::violation::{Checked, ensure};
 
 impl Checker {
     /// Judges a message on a connection that `device` opened when the log ended at `opened_at`.
     pub fn check_sent_to_revoked(
-        &self,
+        &mut self,
         phone: usize,
         device: DeviceId,
         opened_at: u64,
         message: &ToDevice,
     ) -> Checked {
         let periods = self.members.periods_of(device, Audience::Store);
-        if !self.is_watching || periods.last().is_none_or(|period| period.end > opened_at) {
+        let revoked_at = periods.last().map_or(STILL, |period| period.end);
+        self.watched[phone].was_served_while_revoked |=
+            revoked_at != STILL && matches!(message, ToDevice::Rosters { .. });
+        if !self.is_watching || revoked_at > opened_at {
             return Ok(());
         }
         match message {

@@ -222,7 +222,7 @@ impl Oracle {
         // The rename fails if a trigger names what is not there. Tables are numbered in the order of
         // SQLite's list, so the new one takes the old one's place there.
         connection.execute_batch(&format!(
-            "PRAGMA legacy_alter_table = OFF; CREATE TABLE probe (x); ALTER TABLE probe RENAME TO probed;
+            "PRAGMA legacy_alter_table = OFF; CREATE TABLE probe (id); ALTER TABLE probe RENAME TO probed;
              DROP TABLE probed; PRAGMA writable_schema = ON;
              UPDATE sqlite_schema SET rowid = {place} WHERE type = 'table' AND name = '{table}';
              PRAGMA writable_schema = OFF"

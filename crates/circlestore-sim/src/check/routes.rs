@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{Audience, AudienceState, Error, Event};
+use circlestore::{Audience, AudienceState, DeviceId, Error, Event};
 use circlestore_protocol::{
     Change, Chunk, Hash, KeyChange, Offer,
     message::{ToDevice, ToRelay},
@@ -32,6 +32,8 @@ pub struct Routes {
     had_damaged_copy: bool,
     /// The audiences of which a chunk did not reach it, or not whole.
     let_down: BTreeSet<Audience>,
+    /// The manifests that name those chunks.
+    let_down_by: BTreeSet<u64>,
     /// The circles of which a relay said that it had trimmed what was asked for.
     told_trimmed: BTreeSet<Audience>,
     /// The audiences of which it has some chunks, and not yet the rows.
@@ -87,22 +89,25 @@ impl Checker {
         }
     }
 
-    /// Takes in a message as its device will get it.
-    pub fn follow_route(&mut self, phone: usize, message: &ToDevice) -> Checked {
+    /// Takes in a message as its device will get it, on a connection that it opened as `device`. A
+    /// restore may since have given the phone another id.
+    pub fn follow_route(&mut self, phone: usize, device: DeviceId, message: &ToDevice) -> Checked {
         match message {
             _ if !self.is_watching => {}
-            ToDevice::Offer(offer) => self.follow_offer(phone, offer)?,
+            ToDevice::Offer(offer) => self.follow_offer(phone, device, offer)?,
             ToDevice::Trimmed(circle) => self.watched[phone]
                 .routes
                 .told_trimmed
                 .extend([Audience::from(*circle)]),
-            ToDevice::Chunk { hash, bytes } => self.follow_chunk(phone, *hash, bytes.as_deref())?,
+            ToDevice::Chunk { hash, bytes } => {
+                self.follow_chunk(phone, device, *hash, bytes.as_deref())?
+            }
             _ => {}
         }
         Ok(())
     }
 
-    fn follow_offer(&mut self, phone: usize, offer: &Offer) -> Checked {
+    fn follow_offer(&mut self, phone: usize, device: DeviceId, offer: &Offer) -> Checked {
         let Offer {
             audience,
             load_plan,
@@ -114,7 +119,7 @@ impl Checker {
             .collect();
         load_plan
             .iter()
-            .try_for_each(|manifest| self.check_may_have(phone, *manifest))?;
+            .try_for_each(|manifest| self.check_may_have(phone, device, *manifest))?;
         load_plan
             .last()
             .map_or(Ok(()), |last| self.check_is_confirmed(phone, offer, *last))?;
@@ -174,7 +179,13 @@ impl Checker {
             && (offer.trimmed.0..=listed.manifest.through.0).any(was_alone_at)
     }
 
-    fn follow_chunk(&mut self, phone: usize, hash: Hash, bytes: Option<&[u8]>) -> Checked {
+    fn follow_chunk(
+        &mut self,
+        phone: usize,
+        device: DeviceId,
+        hash: Hash,
+        bytes: Option<&[u8]>,
+    ) -> Checked {
         let names = |(_, it): &(&u64, &PublishedCheckpoint)| {
             it.manifest.chunks().any(|chunk| chunk.hash == hash)
         };
@@ -192,17 +203,18 @@ impl Checker {
                 "chunk: missing"
             });
             self.watched[phone].routes.let_down.insert(listed.audience);
+            self.watched[phone].routes.let_down_by.insert(position);
         }
-        bytes.map_or(Ok(()), |_| self.check_may_have(phone, position))
+        bytes.map_or(Ok(()), |_| self.check_may_have(phone, device, position))
     }
 
     /// A manifest and its chunks go only to a device that has been a reader at some time since.
-    fn check_may_have(&self, phone: usize, manifest: u64) -> Checked {
+    fn check_may_have(&self, phone: usize, device: DeviceId, manifest: u64) -> Checked {
         let listed = self.published.manifests.get(&manifest);
         let audience = listed
             .ok_or_else(|| violation!(Saved, "{manifest} is offered, and no manifest"))?
             .audience;
-        let periods = self.members.periods_of(self.watched[phone].id, audience);
+        let periods = self.members.periods_of(device, audience);
         let has_read = periods.iter().any(|period| period.end > manifest);
         ensure!(
             has_read,
@@ -339,6 +351,14 @@ impl Checker {
         {
             return Some("its gap was trimmed");
         }
+        // It may have those writes on its disk, but can no longer check them.
+        let (_, horizon) = self.latest_snapshot(audience);
+        let mut gap = self
+            .entries()
+            .filter(|(at, _)| (before + 1..=horizon).contains(at));
+        if gap.any(|(_, entry)| entry.write().is_some_and(|it| it.part(audience).is_some())) {
+            return Some("a snapshot has forgotten its gap");
+        }
         let lacks_reference_history =
             |PublishedCheckpoint {
                  audience, manifest, ..
@@ -362,10 +382,16 @@ impl Checker {
             .manifests
             .iter()
             .filter(|(_, it)| it.audience == audience);
-        let has_no_replay = audience == Audience::Store && self.first_rows_pin() > 0;
-        manifests.any(|(position, it)| {
-            (self.is_old(*position) || has_no_replay) && (it.is_false || was_let_down)
-        })
+        // An imported store can be replayed from its first checkpoint, so only that one matters.
+        let first = self.published.manifests.first_key_value();
+        let lacks_first_rows = first.is_some_and(|(position, it)| {
+            audience == Audience::Store
+                && self.first_rows_pin() > 0
+                && (it.is_false || self.routes(phone).let_down_by.contains(position))
+        });
+        lacks_first_rows
+            || manifests
+                .any(|(position, it)| self.is_old(*position) && (it.is_false || was_let_down))
     }
 
     pub(super) fn count_in_mid_load(&self, what: &str, audience: Audience) {

@@ -36,7 +36,7 @@ impl Oracle {
                     .iter_mut()
                     .find(|(it, _)| *it == number)
                     .map(|(_, value)| value);
-                let is_plain = !column.generated && !["audience", "id"].contains(&&*column.name);
+                let is_plain = !column.generated && column.name != "audience" && !column.is_key();
                 let insists = is_plain && part.terms.strict;
                 let amount = written.filter(|_| column.name.starts_with("total"));
                 if !insists && amount.is_none() {
@@ -183,10 +183,11 @@ impl Oracle {
         column: &ModelColumn,
     ) -> rusqlite::Result<Option<Stored>> {
         let sql = format!(
-            "SELECT {} FROM {} WHERE {} = ? AND id = ?",
+            "SELECT {} FROM {} WHERE {} = ? AND {} = ?",
             column.name,
             table.name,
-            table.audience()
+            table.audience(),
+            table.key()
         );
         self.connection
             .prepare_cached(&sql)?

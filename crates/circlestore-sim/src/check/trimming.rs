@@ -1,13 +1,13 @@
-//! What relays delete: only writes, only after the retention, and only what checkpoints that they
-//! still hold cover.
+//! What relays delete: only after the retention, and only the writes that checkpoints which they still
+//! hold cover, and the roster changes that a snapshot has forgotten.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use circlestore::{Audience, Epoch};
-use circlestore_protocol::{Hash, Position};
+use circlestore::{Audience, Epoch, UserId};
+use circlestore_protocol::{Hash, Position, RosterChange};
 use circlestore_relay::record::FullRecord;
 
 use super::{Checker, checkpoints::PublishedCheckpoint};
@@ -24,6 +24,11 @@ pub struct Trimmed {
 }
 
 impl Trimmed {
+    pub fn note_gone(&mut self, audience: Audience, write: u64) {
+        let latest = self.latest.entry(audience).or_default();
+        *latest = write.max(*latest);
+    }
+
     pub fn latest(&self, audience: Audience) -> u64 {
         self.latest.get(&audience).copied().unwrap_or_default()
     }
@@ -53,16 +58,31 @@ impl Checker {
     fn check_may_go(&mut self, position: u64) -> Checked {
         self.diary.count("entry trimmed");
         self.diary.note(|| format!("LOG {position} is trimmed"));
-        let write = self.log[position as usize - 1]
-            .record
-            .entry
-            .write()
-            .filter(|_| self.is_old(position));
+        let entry = &self.log[position as usize - 1].record.entry;
+        // A live device's enrolment holds its first keys.
+        let is_forgotten = |it: &RosterChange| {
+            let enrolled = it.change.enrolling_keys().map(|keys| keys.id());
+            position <= self.latest_snapshot(it.audience).1
+                && !enrolled.is_some_and(|id| self.members.devices.contains_key(&id))
+        };
+        if entry.roster().is_some_and(is_forgotten) && self.is_old(position) {
+            self.diary.count("roster change trimmed");
+            // It has that holder's first keys, and a quiet circle may have had no later ones.
+            let holder = entry.roster().and_then(|it| it.change.new_keys());
+            let is_live =
+                |id| self.members.devices.contains_key(&id) || self.members.is_live_code(id);
+            ensure!(
+                !holder.is_some_and(|keys| is_live(keys.id())),
+                Saved,
+                "the enrolment at {position} is trimmed while its device or code is in use"
+            );
+            return Ok(());
+        }
+        let write = entry.write().filter(|_| self.is_old(position));
         let write = write
             .ok_or_else(|| violation!(Saved, "the durable log has lost position {position}"))?;
         for part in write.parts() {
-            let latest = self.trimmed.latest.entry(part.audience).or_default();
-            *latest = position.max(*latest);
+            self.trimmed.note_gone(part.audience, position);
         }
         Ok(())
     }
@@ -152,6 +172,17 @@ impl Checker {
         ) || unreadable
             .first()
             .is_some_and(|(_, epoch)| leads_to(gone, self.opening_of(audience, *epoch)))
+    }
+
+    /// Whether, at some time since the last write that was trimmed, no other user read the circle.
+    pub fn has_been_alone_since_trimming(&self, audience: Audience, user: UserId) -> bool {
+        let members = &self.members;
+        let is_another = |it: UserId| it != user && Some(it) != members.custodian;
+        let others = (self.watched.iter()).filter(|it| it.user.is_some_and(is_another));
+        (self.trimmed.latest(audience)..=self.head()).any(|at| {
+            let mut devices = others.clone().flat_map(|it| &it.ids);
+            !devices.any(|device| members.reads_at(*device, audience, at))
+        })
     }
 
     /// The audience's checkpoints that the engine still has whole.

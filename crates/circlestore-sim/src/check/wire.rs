@@ -2,7 +2,7 @@
 
 use circlestore_protocol::{
     Audience, Denial, DeviceId,
-    message::{Block, EntryReceipt, PositionedEntry, Refusal, ToDevice},
+    message::{Block, CloseReason, EntryReceipt, PositionedEntry, Refusal, ToDevice},
 };
 
 use super::{Checker, members::STILL};
@@ -31,10 +31,17 @@ impl Checker {
                     Saved,
                     "a relay delivers position {through} before it is durable"
                 );
+                if block.entries.len() > 1 {
+                    self.diary.count("flow: block of several writes");
+                }
                 self.check_shown(phone, &block.entries)?;
             }
             ToDevice::Private(entries) | ToDevice::Rosters { entries, .. } => {
                 self.check_shown(phone, entries)?
+            }
+            ToDevice::Snapshots(copies) => self.check_copies(phone, copies)?,
+            ToDevice::Bye(CloseReason::NameCircles) => {
+                self.diary.count("asked to name its circles")
             }
             ToDevice::History(page) => self.check_shown(phone, &page.entries)?,
             ToDevice::Refused { refusal, id, .. } => self.diary.count(match refusal {
@@ -49,9 +56,16 @@ impl Checker {
                 Refusal::Denied(Denial::Rejected(rejection)) => format!("refused: {rejection:?}"),
                 Refusal::Denied(denial) => format!("refused: {denial:?}"),
                 Refusal::OverBudget(budget) => format!("refused: over the budget of {budget:?}"),
+                Refusal::RelaysOutdated => "refused: RelaysOutdated".to_owned(),
                 Refusal::SequenceTaken(_) => "refused: SequenceTaken".to_owned(),
+                // No pause for a backlog of offline writes is shorter.
+                Refusal::Busy { retry_ms: 250.. } => {
+                    "refused: for a quarter of a second or more".to_owned()
+                }
                 _ => "refused: another's turn".to_owned(),
             }),
+            ToDevice::Wait => self.diary.count("flow: told to wait for a page"),
+            ToDevice::Resting { .. } => self.diary.count("pocket: told that it rests"),
             ToDevice::Probe(_) => self.diary.count("flow: probe"),
             ToDevice::Behind => self.diary.count("flow: told to load on an open connection"),
             ToDevice::Reservation { .. } => self.diary.count("turn to open the store's epoch"),

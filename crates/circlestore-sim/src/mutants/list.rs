@@ -2,7 +2,7 @@
 //! words do: when a rule is reworded, reword its edit here.
 
 use super::{Mutant, SourceEdit};
-use crate::Promise::{Agreement, Detection, Order, Outcome, Saved, Secrecy, Soundness};
+use crate::Promise::{Agreement, Detection, Liveness, Order, Outcome, Saved, Secrecy, Soundness};
 
 const fn edit(file: &'static str, from: &'static str, to: &'static str) -> SourceEdit {
     SourceEdit { file, from, to }
@@ -10,7 +10,7 @@ const fn edit(file: &'static str, from: &'static str, to: &'static str) -> Sourc
 
 const ACTIONS: &str = "circlestore-rows/src/schema/check/actions.rs";
 const ADMISSION: &str = "circlestore-relay/src/sequencer/admission.rs";
-const CIRCLE: &str = "circlestore-protocol/src/roster/circle.rs";
+const CIRCLE: &str = "circlestore-protocol/src/roster/circle/mod.rs";
 const COMPOSE: &str = "circlestore-protocol/src/compose.rs";
 const COPIES: &str = "circlestore/src/sync/copies.rs";
 const IDENTITY: &str = "circlestore/src/storage/identity.rs";
@@ -24,7 +24,9 @@ const PERMISSION: &str = "circlestore-rows/src/fold/permission.rs";
 const READS: &str = "circlestore-rows/src/fold/reads.rs";
 const REFERENCES: &str = "circlestore-rows/src/fold/references.rs";
 const SENDER: &str = "circlestore/src/sync/send/sender.rs";
-const STORE: &str = "circlestore-protocol/src/roster/store.rs";
+const SNAPSHOT: &str = "circlestore-protocol/src/roster/snapshot/mod.rs";
+const ROSTER_PLAN: &str = "circlestore-relay/src/session/roster_plan.rs";
+const STORE: &str = "circlestore-protocol/src/roster/store/decide.rs";
 
 /// Five rules of the fold and five of the keys, without which the design itself fails, then
 /// mistakes in building it.
@@ -38,14 +40,29 @@ pub const MUTANTS: &[Mutant] = &[
         edit(ACTIONS, "match (link.action, origin) {",
             "match (link.action, origin) { (RefAct::Restrict, _) if link.reference.kind == ReferenceKind::SameAudience => {}"),
     ]},
+    Mutant { name: "abandoned-migrations-apply", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/rows/migration.rs", "true => Err(too_costly()),", "true => Ok(Ok(())),"),
+    ]},
     Mutant { name: "every-add-is-needless", breaks: Saved, edits: &[
         edit(CIRCLE, "let has_role = match role {", "let has_role = true || match role {"),
     ]},
     Mutant { name: "no-guards", breaks: Order, edits: &[
-        edit(COMPOSE, "epoch, guard, seen, sealed", "epoch, guard: None, seen, sealed"),
+        edit(COMPOSE, "guard.tagged(key))", "guard.tagged(key)).filter(|_| false)"),
+    ]},
+    Mutant { name: "guards-name-no-keys", breaks: Order, edits: &[
+        edit("circlestore-rows/src/capture/guard.rs", "|value| is_minted(draft, value))", "|value| is_minted(draft, value) || true)"),
+    ]},
+    Mutant { name: "store-guards-always-hold", breaks: Order, edits: &[
+        edit("circlestore-protocol/src/chain.rs", "require(!fails,", "require(!fails || true,"),
+    ]},
+    Mutant { name: "summaries-are-believed", breaks: Outcome, edits: &[
+        edit("circlestore/src/sync/sync_state.rs", "true_summary.tagged(key) != *summary", "true_summary.tagged(key) != *summary && false"),
+    ]},
+    Mutant { name: "a-moved-write-names-no-other-copy", breaks: Liveness, edits: &[
+        edit("circlestore/src/sync/send/shared_writes.rs", "OtherCopies::to_name(hashes);", "OtherCopies::to_name(hashes).filter(|_| false);"),
     ]},
     Mutant { name: "any-reference-may-go-early", breaks: Order, edits: &[
-        edit("circlestore-rows/src/capture/guard.rs", "present.contains(&parent)", "present.contains(&parent) || true"),
+        edit("circlestore-rows/src/capture/guard.rs", "!present.contains(&parent)", "!present.contains(&parent) && false"),
     ]},
     Mutant { name: "early-writes-need-no-rows", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/fold/merge.rs", "None) if self.needs_rows", "None) if self.needs_rows && false"),
@@ -54,7 +71,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/fold/merge.rs", "if table.merges_inserts", "if table.merges_inserts && false"),
     ]},
     Mutant { name: "all-devices-have-one-number", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/rosters.rs", "earlier.count() as u16", "earlier.take(0).count() as u16"),
+        edit("circlestore/src/sync/receive/rosters.rs", "me.ordinal as u16", "me.ordinal.min(0) as u16"),
     ]},
     Mutant { name: "a-returned-parent-keeps-its-children", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/actions.rs", "if !history.deleted_by_app &&", "if history.changed_by_action || !history.deleted_by_app &&"),
@@ -128,7 +145,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/storage/mod.rs", "\"FULL\"", "\"NORMAL\""),
     ]},
     Mutant { name: "no-withdrawal", breaks: Order, edits: &[
-        edit("circlestore/src/sync/send/plan.rs", "if !item.showing.is_shown() { return first", "if false { return first"),
+        edit("circlestore/src/sync/send/plan.rs", "if !self.is_known_to_hold(item) { return (is_level && first)", "if false { return (is_level && first)"),
     ]},
     Mutant { name: "footprints-lack-parents", breaks: Agreement, edits: &[
         edit(FOOTPRINT, "self.note(Subject::Parent(value), Mode::Read);", "let _ = value;"),
@@ -201,7 +218,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/last_member.rs", "if leaving.is_empty()", "if leaving.is_empty() || remaining.is_empty()"),
     ]},
     Mutant { name: "authors-can-be-forged", breaks: Agreement, edits: &[
-        edit(PERMISSION, "permissions.rules.author == Some(id) &&", "false && permissions.rules.author == Some(id) &&"),
+        edit(PERMISSION, "self.rules(table).author == Some(id) &&", "false && self.rules(table).author == Some(id) &&"),
     ]},
     Mutant { name: "append-only-rows-can-be-updated", breaks: Agreement, edits: &[
         edit(PERMISSION, "if self.rules(table).append {", "if false {"),
@@ -254,7 +271,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(STORE, "require(self.is_admin(user), Rejection::NotPermitted)", "require(self.was_ever_admin(user), Rejection::NotPermitted)"),
     ]},
     Mutant { name: "a-paper-key-ends-with-its-maker", breaks: Outcome, edits: &[
-        edit(STORE, "|| !code.is_lasting() &&", "||"),
+        edit("circlestore-protocol/src/roster/store/revocation.rs", "|| !code.is_lasting() &&", "||"),
     ]},
     Mutant { name: "the-custodian-adds-to-any-circle", breaks: Outcome, edits: &[
         edit(CIRCLE, "&& self.members(store, position).eq([actor])", ""),
@@ -282,6 +299,9 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "purge-leaves-the-old-file", breaks: Secrecy, edits: &[
         edit("circlestore/src/storage/staging.rs", ".filter(|number| !in_use.contains(number))", ".filter(|number| number > in_use.end())"),
+    ]},
+    Mutant { name: "short-load-is-switched-in-unfinished", breaks: Agreement, edits: &[
+        edit("circlestore/src/sync/load/loader.rs", "Ok(Step::More) => {}", "Ok(Step::More) => break,"),
     ]},
     Mutant { name: "switch-leaves-the-queue-behind", breaks: Saved, edits: &[
         edit("circlestore-rows/src/local/edits.rs", "table.copy_rows(from, connection, edited_keys(from, name)?)?;", "if name != \"circlestore__queue\" { table.copy_rows(from, connection, edited_keys(from, name)?)?; }"),
@@ -340,8 +360,42 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/publish/publisher.rs", "AudienceKey::generate(&mut context.device.random())",
             "AudienceKey::from_slice(&[7; 32]).unwrap()"),
     ]},
+    Mutant { name: "a-snapshots-roster-is-believed", breaks: Detection, edits: &[
+        edit(SNAPSHOT, "stated.hash() == snapshot.roster", "stated.hash() == snapshot.roster || true"),
+    ]},
+    Mutant { name: "any-member-signs-a-snapshot", breaks: Outcome, edits: &[
+        edit(SNAPSHOT, "matches!(role, Some(Role::Admin | Role::Manager))", "matches!(role, Some(Role::Admin | Role::Manager | Role::Member))"),
+    ]},
+    Mutant { name: "a-line-of-signers-is-believed", breaks: Detection, edits: &[
+        edit("circlestore-protocol/src/roster/snapshot/line.rs", "|| was_invited,", "|| was_invited || true,"),
+    ]},
+    Mutant { name: "a-snapshot-forgets-untrimmed-writes", breaks: Saved, edits: &[
+        edit("circlestore-relay/src/state/roster_snapshots.rs", "before_writes.min(trim_points.trimmed(Audience::Store))", "before_writes.max(Rosters::NOW).min(trim_points.trimmed(Audience::Store))"),
+    ]},
+    Mutant { name: "a-device-that-a-circle-needs-is-forgotten", breaks: Soundness, edits: &[
+        edit("circlestore-protocol/src/roster/snapshot/archive.rs", "is_needed_by(circle, principal.span)", "is_needed_by(circle, principal.span) && false"),
+    ]},
+    Mutant { name: "a-forgotten-member-is-not-told", breaks: Detection, edits: &[
+        edit(ROSTER_PLAN, "if has_forgotten_her {", "if has_forgotten_her && false {"),
+    ]},
+    Mutant { name: "an-admin-enters-a-circle-without-its-history", breaks: Detection, edits: &[
+        edit(ROSTER_PLAN, "|| has_just_entered)", "|| has_just_entered && false)"),
+    ]},
+    Mutant { name: "a-live-devices-first-wraps-are-trimmed", breaks: Saved, edits: &[
+        edit("circlestore-relay/src/trimming/rosters.rs", "holder.span.until.is_none()", "holder.span.until.is_none() && false"),
+    ]},
     Mutant { name: "a-cache-is-believed", breaks: Detection, edits: &[
         edit("circlestore/src/sync/connection/chunk_cache.rs", "Chunk::of(body).hash == hash", "Chunk::of(body).hash == hash || true"),
+    ]},
+    Mutant { name: "a-hidden-key-is-the-same-on-every-device", breaks: Outcome, edits: &[
+        edit("circlestore-rows/src/schema/parse/table.rs", r#"format!("{}({})", new_keys::FUNCTION, draft.table.id.0)"#,
+            r#"format!("{}({}) >> 24", new_keys::FUNCTION, draft.table.id.0)"#),
+    ]},
+    Mutant { name: "an-index-without-a-copy-keeps-old-entries", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/local/external_content.rs", "(&self.delete, indexed)", "(&self.delete, &None)"),
+    ]},
+    Mutant { name: "a-key-update-deletes-the-children-that-it-leaves", breaks: Order, edits: &[
+        edit("circlestore-rows/src/capture/recorder.rs", "children_left?;", "drop(children_left);"),
     ]},
     Mutant { name: "the-outbox-does-not-wait-for-imported-rows", breaks: Order, edits: &[
         edit(OUTBOUND, "if session.owes_first_rows() {", "if session.owes_first_rows() && false {"),
@@ -349,5 +403,36 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "an-imported-store-is-replayed", breaks: Detection, edits: &[
         edit("circlestore-relay/src/checkpoints/offer.rs", ".max(first_pin)", ".max(first_pin.min(Position::START))"),
         edit("circlestore/src/sync/receive/writes.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
+    ]},
+    Mutant { name: "an-old-restart-rewinds-again", breaks: Detection, edits: &[
+        edit("circlestore/src/sync/restart/recovery.rs", "self.seen.contains(&restart)", "self.seen.contains(&restart) && false"),
+    ]},
+    Mutant { name: "only-authors-give-writes-back", breaks: Saved, edits: &[
+        edit("circlestore/src/sync/restart/writes.rs", "part.kept.previous <= reached", "false && part.kept.previous <= reached"),
+    ]},
+    Mutant { name: "nobody-waits-for-the-restarting-device", breaks: Order, edits: &[
+        edit("circlestore/src/sync/restart/giving.rs", "it.author != me && !it.has_resumed", "false && it.author != me && !it.has_resumed"),
+    ]},
+    Mutant { name: "restated-rows-cover-no-write", breaks: Order, edits: &[
+        edit("circlestore-protocol/src/replay.rs", "Through(it.write_sequence, it.count)", "Through(0 * it.write_sequence, it.count)"),
+    ]},
+    Mutant { name: "former-sums-follow-no-write", breaks: Saved, edits: &[
+        edit("circlestore-rows/src/state/former_state.rs", "if table.columns[id].merge.is_kept_as_amount()",
+            "if false && table.columns[id].merge.is_kept_as_amount()"),
+    ]},
+    Mutant { name: "a-rewind-forgets-who-was-out", breaks: Secrecy, edits: &[
+        edit("circlestore/src/sync/restart/rewind.rs", "absent.extend(former, restored, head, batch.identity.id());", ""),
+    ]},
+    Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
+        edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),
+    ]},
+    Mutant { name: "an-old-device-is-sent-past-a-raise", breaks: Agreement, edits: &[
+        edit("circlestore-relay/src/session/rosters.rs", "format_at(head) > reader.format", "format_at(head) > reader.format && false"),
+    ]},
+    Mutant { name: "a-raise-does-not-wait-for-the-relays", breaks: Agreement, edits: &[
+        edit("circlestore-relay/src/session/requests.rs", "|| format > StoreFormat::NEWEST", "|| format >= StoreFormat::NEWEST"),
+    ]},
+    Mutant { name: "a-reader-keeps-the-padding", breaks: Agreement, edits: &[
+        edit("circlestore-protocol/src/entry.rs", "self.write()?.format.unpad(opened)", "Some(opened)"),
     ]},
 ];

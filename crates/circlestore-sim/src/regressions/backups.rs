@@ -14,7 +14,7 @@ use crate::{
 };
 
 impl World {
-    fn back_up(&mut self, phone: usize) {
+    pub(super) fn back_up(&mut self, phone: usize) {
         self.phones[phone].backup = Some(self.phones[phone].disk.image());
     }
 
@@ -36,7 +36,7 @@ impl World {
         faults::restore(self)
     }
 
-    fn states_of_writes(&self, phone: usize) -> Vec<Value> {
+    pub(super) fn states_of_writes(&self, phone: usize) -> Vec<Value> {
         let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'write'";
         self.phones[phone]
             .device()

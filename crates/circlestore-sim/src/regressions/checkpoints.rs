@@ -382,3 +382,24 @@ fn newcomers_load_a_circle_that_was_trimmed_for_its_only_members_false_checkpoin
         Ok(())
     });
 }
+
+#[test]
+fn a_reader_gets_a_circle_back_from_its_lying_only_writer_by_being_removed_and_added_again() {
+    stage_with_checkpoints(2, SOON, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.add_read_only(circle, &[nurse]))?;
+        world.settle()?;
+        world.phones[NURSE].backup = Some(world.phones[NURSE].disk.image());
+        world.misleader = Some(Misleader::of_chunk_keys(FOUNDER));
+        world.fill(circle.into())?;
+        world.misleader = None;
+        world.set_rules(FOUNDER, |rules| rules.delta_weight = u64::MAX);
+        (0..3).try_for_each(|_| world.fill(Store))?;
+        // A relay would still have the trimmed writes in memory.
+        world.restart_relays(world.relays.limits.clone());
+        faults::restore(world)?;
+        world.heal()?;
+        assert!(world.has_counted("others removed and added again"));
+        Ok(())
+    });
+}

@@ -4,11 +4,16 @@
 mod backups;
 mod checkpoints;
 mod clock_ins;
+mod conversions;
+mod copies;
 mod imports;
 mod loads;
 mod pockets;
 mod purges;
+mod returns;
+mod rights;
 mod scene;
+mod snapshots;
 mod withheld_keys;
 
 use circlestore::{Audience::Store, Device, Invitation, NewStore};

@@ -43,7 +43,7 @@ fn a_resting_device_gives_up_a_dead_connection_after_one_heartbeat_or_as_soon_as
     stage(2, |world, circle| {
         let usual = world.relays.limits.clone();
         world.restart_relays(Limits {
-            resting_heartbeat_ms: 240_000,
+            resting_heartbeat_ms: Limits::default().resting_heartbeat_ms,
             ..usual.clone()
         });
         world.let_pass(1_000)?;
@@ -51,7 +51,7 @@ fn a_resting_device_gives_up_a_dead_connection_after_one_heartbeat_or_as_soon_as
         world.until(|world| world.phones[NURSE].app.syncer.heartbeat_ms().is_some())?;
         let rotation = Rotation::new(world.phones[NURSE].device(), 1);
         let patience = |world: &World| rotation.patience(&world.phones[NURSE].app.syncer);
-        assert_eq!(patience(world), Duration::from_secs(255));
+        assert_eq!(patience(world), Duration::from_millis(127_500));
         world.insert(NURSE, &[circle.into()])?;
         assert_eq!(patience(world), Duration::from_millis(1_500));
         world.restart_relays(usual);

@@ -92,6 +92,34 @@ fn a_manifest_whose_key_is_missing_is_a_bad_key_and_no_bad_checkpoint() {
 }
 
 #[test]
+fn a_queued_spanning_write_stays_in_the_stores_tables_while_its_circle_reloads() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        [FOUNDER, NURSE]
+            .into_iter()
+            .for_each(|phone| world.take_offline(phone));
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        // The delete makes it wait for the circle.
+        world.execute(NURSE, "INSERT INTO patient (id) VALUES ('gone')")?;
+        let write = format!(
+            "DELETE FROM patient WHERE id = 'gone'; INSERT INTO patient (id) VALUES ('queued');
+             INSERT INTO note (audience, id) VALUES ('{circle}', 'n')"
+        );
+        world.execute(NURSE, &write)?;
+        world.phones[NURSE].offline_until = 0;
+        let sql = "SELECT concat_ws(' ', state, (SELECT count(*) FROM patient WHERE id = 'queued'),
+                                    (SELECT count(*) FROM note)) FROM circlestore_circles";
+        let view = |world: &World| {
+            let rows = crate::catalog::select::<1>(world.phones[NURSE].device(), sql, &[]);
+            rows.map(|rows| rows.concat().concat()).unwrap_or_default()
+        };
+        world.until(|world| view(world).starts_with("reloading"))?;
+        assert_eq!(view(world), "reloading 1 0");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_write_with_no_verdict_gets_one_when_its_circle_comes_back_by_a_checkpoint() {
     stage_with_a_closed_epoch(NEVER, |world, circle| {
         [FOUNDER, NURSE]

@@ -123,6 +123,21 @@ impl Image {
         }
     }
 
+    /// The databases of a real folder, or its page file if there is a key.
+    #[cfg(test)]
+    pub fn of_folder(folder: &std::path::Path, key: Option<[u8; 32]>, seed: u64) -> Self {
+        let read = |name: &str| std::fs::read(folder.join(name)).ok();
+        let file = |name: String| {
+            let (bytes, unsynced) = (read(&name)?, Vec::new());
+            Some((name, File { bytes, unsynced }))
+        };
+        let pages = read("circlestore.db.pages").map(|bytes| SimulatedDisk::holding(seed, bytes));
+        Self {
+            files: (0..2).map(database_name).filter_map(file).collect(),
+            encrypted: pages.zip(key),
+        }
+    }
+
     pub fn is_encrypted(&self) -> bool {
         self.encrypted.is_some()
     }
@@ -185,17 +200,18 @@ impl Image {
     /// Overwrites one page of the staging copy. Without a key nothing guards a page's contents, so
     /// it takes one that has a b-tree's header. In a page file it takes one that only the copy has.
     pub fn damage_staging_copy(&mut self, rng: &mut Rng) {
+        // A database that has been replaced may still be there, below the one in use.
+        let in_use = circlestore::open_database(&Disk::holding(self.clone()));
+        let copy = in_use.expect("the database in use opens").0 + 1;
         if let Some((disk, key)) = &self.encrypted {
-            let numbers = Disk::holding(self.clone()).numbers().unwrap_or_default();
             let mut pages = recover_pages(disk.current_bytes(), &(*key).into()).unwrap_or_default();
-            pages.retain(|page| Some(&page.database) == numbers.get(1));
+            pages.retain(|page| page.database == copy);
             if let Some(page) = rng.choice(pages) {
                 disk.damage(page.record);
             }
             return;
         }
-        let name = self.numbers().get(1).copied().map(database_name);
-        let Some(file) = name.and_then(|name| self.files.get_mut(&name)) else {
+        let Some(file) = self.files.get_mut(&database_name(copy)) else {
             return;
         };
         let pages = file.bytes.chunks_exact_mut(1024);

@@ -23,7 +23,7 @@ use self::{
     relays::Relays,
 };
 use crate::{
-    actions::{Liar, Misleader},
+    actions::{Liar, Misleader, upgrades::Rollout},
     check::{Checker, Restart},
     deceit::Deceit,
     diary::Diary,
@@ -53,6 +53,7 @@ pub struct World {
     pub may_require_consent: bool,
     pub misleader: Option<Misleader>,
     pub deceit: Deceit,
+    pub rollout: Option<Rollout>,
     /// How many writes have been tried. Each puts its number in its rows.
     pub writes: u32,
     chunk_cache: chunk_cache::ChunkCache,
@@ -86,6 +87,7 @@ impl World {
             may_require_consent: false,
             misleader,
             deceit,
+            rollout: None,
             writes,
             chunk_cache: Default::default(),
             connections,
@@ -123,6 +125,9 @@ impl World {
         let device = Device::open_in(disk.storage(), dice.clone())?;
         self.checker.add_copy(of);
         let copy = self.push_phone(device, disk, dice)?;
+        self.rollout
+            .iter_mut()
+            .for_each(|it| it.note_copy(of, copy));
         let device = self.phones[copy].device();
         self.checker.restarted(copy, device, Restart::Crash)?;
         Ok(copy)
@@ -173,9 +178,7 @@ impl World {
         while self.now() < end {
             let next = self.next_event().clamp(self.now() + 1, end);
             let is_audit_due = next / AUDIT_MS > self.now() / AUDIT_MS;
-            self.relays.advance(next - self.now());
-            self.clock.set(next);
-            self.diary.set_time(next);
+            self.set_clocks(next);
             self.do_what_is_due()?;
             if is_audit_due {
                 self.follow_log()?;
@@ -184,6 +187,14 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Lets only the relays' timers run until then. No clock may move without the others, or a relay
+    /// would seem to trim before the retention has passed.
+    pub fn set_clocks(&mut self, to: u64) {
+        self.relays.advance(to - self.now());
+        self.clock.set(to);
+        self.diary.set_time(to);
     }
 
     fn next_event(&mut self) -> u64 {

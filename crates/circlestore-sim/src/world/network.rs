@@ -253,7 +253,7 @@ impl World {
                     (_, unchanged) => *removal = unchanged,
                 }
                 self.relays.garble(&mut message);
-                self.checker.follow_route(phone, &message)?;
+                self.checker.follow_route(phone, device, &message)?;
                 self.deceit.edit_reply(phone, &mut message);
                 if was_split {
                     self.push_down_in_fragments(index, &message);

@@ -112,8 +112,12 @@ impl File for PageDiskFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.disk
-            .operate(offset + bytes.len() as u64 > self.size()?)?;
+        let is_append = offset + bytes.len() as u64 > self.size()?;
+        self.disk.operate(is_append)?;
+        // Nothing else overwrites what follows the three blocks of the header.
+        if !is_append && offset >= 3 * 4096 {
+            self.disk.report("page file: a damaged block is rebuilt");
+        }
         self.file.write_at(bytes, offset)
     }
 

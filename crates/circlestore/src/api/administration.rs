@@ -1,7 +1,7 @@
 //! What admins decide about the store itself: who the admins are, who creates circles, and what
 //! needs two of them. Each change is queued, and ends in the outbox.
 
-use circlestore_protocol::{Intent, Position, Right, Setting, UserId, WriteId};
+use circlestore_protocol::{Intent, Position, Right, Setting, StoreFormat, UserId, WriteId};
 
 use super::membership;
 use crate::{Device, Error, Result};
@@ -58,6 +58,23 @@ impl Device {
     /// Takes back one of this user's proposals.
     pub fn retract_proposal(&self, proposal: Position) -> Result<WriteId> {
         self.queue_change(Intent::Retract(proposal))
+    }
+
+    /// Raises the store to the newest format that this library has. **Every device with an older app
+    /// then stops syncing until it is updated**, and keeps its pending writes. Only an admin may.
+    ///
+    /// This is no item of the outbox, so it holds up nothing. The device makes the change when it next
+    /// syncs with relays that can all follow, and `circlestore_settings` then has the new `format`.
+    /// Returns false if the store has that format already.
+    pub fn upgrade_store(&self) -> Result<bool> {
+        let is_due = self.write(|database| {
+            membership::require_admin(database)?;
+            database.progress_mut().wanted_format = StoreFormat::NEWEST;
+            let rosters = database.keys().load_rosters(self.store())?;
+            Ok(rosters.store().format() < StoreFormat::NEWEST)
+        })?;
+        self.0.host.get().inspect(|host| host.wake_syncer());
+        Ok(is_due)
     }
 
     fn queue_change(&self, intent: Intent) -> Result<WriteId> {

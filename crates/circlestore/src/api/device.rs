@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Error, Event, ItemState, Result, Subscription, Ticket,
     entropy::Random,
-    storage::{Database, Durability, Seed, Settings, Sql, Storage, staging, traces},
+    storage::{Database, Durability, Settings, Sql, Storage, staging, traces},
 };
 
 /// One device's copy of a store. Clones share it, and any thread may use them.
@@ -57,12 +57,7 @@ impl Device {
         Ok(Self::new(database, &settings, entropy))
     }
 
-    pub(crate) fn new(
-        mut database: Database,
-        settings: &Settings,
-        entropy: Arc<dyn Entropy>,
-    ) -> Self {
-        database.set_id_key(settings.id_key);
+    pub(crate) fn new(database: Database, settings: &Settings, entropy: Arc<dyn Entropy>) -> Self {
         let shared = DeviceInner {
             database: Arc::new(Mutex::new(database)),
             waiting_commits: WaitingCommits::default(),
@@ -106,12 +101,16 @@ impl Device {
 
     /// Takes up the keys that are on disk, if a syncer has replaced them.
     pub(crate) fn refresh_identity(&self, database: &Database) -> Result<()> {
-        let Seed::Kept(seed) = database.settings()?.ok_or(Error::NotJoined)?.seed else {
-            return Ok(());
-        };
+        // The seed is already erased if the new id was revoked before the device had taken it. The old
+        // id may still be good, and the device must not go on under that.
+        let on_disk = database
+            .settings()?
+            .ok_or(Error::NotJoined)?
+            .seed
+            .identity();
         let mut identity = self.0.identity.lock();
-        if *identity.seed() != seed {
-            *identity = Identity::from_seed(seed).into();
+        if identity.id() != on_disk.id() {
+            *identity = on_disk.into();
         }
         Ok(())
     }
@@ -194,6 +193,9 @@ impl Device {
     }
 
     /// Puts something in the outbox, durably and under a new id, and wakes whoever is syncing.
+    ///
+    /// Work that queues several items takes each id from [`Self::next_id`], since the times in ids
+    /// must rise through the outbox. The app is told of the last.
     pub(crate) fn enqueue<T>(
         &self,
         work: impl FnOnce(&mut Database, WriteId) -> Result<T>,
@@ -201,7 +203,10 @@ impl Device {
         let mut locked = self.0.waiting_commits.during(|| self.lock());
         let (id, result) = locked.write(Durability::Durable, |database| {
             let id = self.next_id(database);
+            let before = database.outbox().items().len();
             let result = work(database, id)?;
+            let mut queued = database.outbox().items().iter().skip(before);
+            let id = queued.next_back().map_or(id, |item| item.id);
             receipt::leave_receipt(database.connection(), self.1.as_deref(), id)
                 .map(|()| (id, result))
         })?;

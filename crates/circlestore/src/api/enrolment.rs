@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use circlestore_protocol::{Code, CodeKind, DeviceId, Identity, WriteId, limits};
+use circlestore_protocol::{Code, CodeKind, DeviceId, Identity, limits};
 use circlestore_rows::{Entropy, schema::Schema};
 use serde::Deserialize;
 
@@ -12,7 +12,9 @@ use crate::{
     Device, Error, Result,
     api::membership::check_name,
     entropy::Random,
-    storage::{Database, Durability, Enrolment, IdCipher, Seed, Settings, Sql},
+    storage::{
+        CodeSeed, Database, Durability, Enrolment, IdCipher, Seed, Settings, Sql, known_migrations,
+    },
 };
 
 /// Kept under these names: the id of the code that a device joined with, and how many outbox items
@@ -77,31 +79,16 @@ impl ExpectedCode {
 pub(crate) struct Founding<'a> {
     device: &'a Device,
     pub database: &'a mut Database,
-    /// The id under which the app is told that something was queued.
-    id: WriteId,
 }
 
 impl Founding<'_> {
     /// Runs a schema file's INSERT statements, and queues their rows as writes.
     fn queue_seeds(self, schema_file: &str) -> Result<()> {
-        let Self {
-            device,
-            database,
-            id,
-        } = self;
+        let Self { device, database } = self;
         transaction::start_write(database)?;
         database.rows_mut().execute_seeds(schema_file)?;
-        let mut writes = database
-            .rows_mut()
-            .finish_first_capture()?
-            .into_iter()
-            .peekable();
-        while let Some(rows) = writes.next() {
-            let id = if writes.peek().is_some() {
-                WriteId(device.random().bytes())
-            } else {
-                id
-            };
+        for rows in database.rows_mut().finish_first_capture()? {
+            let id = device.next_id(database);
             let draft = database.rows().draft_first_rows(rows)?;
             transaction::queue_draft(database, device.id(), id, draft)?;
         }
@@ -139,7 +126,9 @@ impl Device {
             return Err(Error::WriteTooLarge(schema.len()));
         }
         let identity = Identity::generate(&mut Random(&*entropy));
+        let first_key = circlestore_protocol::AudienceKey::generate(&mut Random(&*entropy));
         let found = Enrolment::Found {
+            first_key: *first_key.as_bytes(),
             name: new.user.clone(),
             schema: schema.clone(),
             token: new.token.clone(),
@@ -149,7 +138,6 @@ impl Device {
         let settings = Settings {
             store,
             seed,
-            id_key: IdCipher::key_for(&identity),
             relays: new.relays.clone(),
             enrolment: Some(found),
         };
@@ -160,11 +148,14 @@ impl Device {
             entropy,
         );
         device.lock().set_loading(has_rows)?;
-        device.enqueue(|database, id| {
+        let is_alone = has_rows && device.lock().read(|it| require_vacant(it)).is_ok();
+        let had_log = is_alone && device.lock().leave_write_ahead_log()?;
+        device.enqueue(|database, _| {
             require_vacant(database)?;
             database.start_afresh(&settings)?;
             let user = circlestore_protocol::UserId::enrolled_by(identity.id());
             database.set_user(user);
+            database.start_timing_ids(IdCipher::of(&first_key, identity.id()));
             database.run(
                 "INSERT INTO circlestore_users (id, name, admin) VALUES (?, ?, TRUE)",
                 (user.to_string(), &new.user),
@@ -173,11 +164,13 @@ impl Device {
             fill(Founding {
                 device: &device,
                 database,
-                id,
             })?;
             database.put(CODE, &None::<DeviceId>)?;
             database.put(FIRST_ITEMS, &database.outbox().items().len())
         })?;
+        if had_log {
+            device.lock().use_write_ahead_log()?;
+        }
         device.lock().set_loading(false)?;
         Ok(device)
     }
@@ -218,7 +211,6 @@ impl Device {
             );
             let settings = Settings {
                 store: code.store,
-                id_key: IdCipher::key_for(&seed.identity()),
                 seed,
                 relays: code.relays.clone(),
                 enrolment: Some(Enrolment::Join {
@@ -227,6 +219,9 @@ impl Device {
                 }),
             };
             database.start_afresh(&settings)?;
+            if let Some(seed) = CodeSeed::from_bytes(&code.seed) {
+                known_migrations::expect(database, seed.migrations())?;
+            }
             database.put(CODE, &invite).map(|()| settings)
         })?;
         Ok(Self::new(database, &settings, entropy))

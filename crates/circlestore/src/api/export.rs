@@ -5,7 +5,8 @@ use rusqlite::Connection;
 
 use crate::{Device, Result};
 
-const SYSTEM_TABLES: [&str; 12] = [
+const SYSTEM_TABLES: [&str; 13] = [
+    "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",
     "circlestore_former_users",

@@ -11,7 +11,10 @@ use circlestore_protocol::{
 use super::destruction;
 use crate::{
     Allow, AudienceState, Device, Error, Result, UserDevice,
-    storage::{CodeHolder, Database, NewCode, Sql, Task, describe, outbox, parsed},
+    storage::{
+        CodeHolder, CodeSeed, Database, NewCode, Sql, Task, describe, known_migrations, outbox,
+        parsed,
+    },
 };
 
 /// A one-time code. It works once its outbox item is saved, and its life is counted from then, by
@@ -92,8 +95,9 @@ impl Device {
 
     /// Adds users to a circle that this user manages. They get its whole history.
     ///
-    /// Someone who is invited and has yet to join becomes a member as she joins. A member whose
-    /// keys have changed is rejected as `KeysChanged`: see [`Self::confirm_user`].
+    /// Someone who is invited and has yet to join becomes a member as she joins, if the admin who
+    /// invited her is in the circle. Otherwise she also needs [her pass](Self::pass_for). A member
+    /// whose keys have changed is rejected as `KeysChanged`: see [`Self::confirm_user`].
     pub fn add_members(
         &self,
         circle: CircleId,
@@ -115,6 +119,7 @@ impl Device {
 
     fn add_as(&self, circle: CircleId, users: &[UserId], role: Role) -> Result<WriteId> {
         self.enqueue(|database, id| {
+            let invited = super::passes::invited_among(database, users)?;
             let decided_at = database.directory().members_seen_at(circle)?;
             push_change(
                 database,
@@ -124,6 +129,7 @@ impl Device {
                     users: users.to_vec(),
                     role,
                     decided_at,
+                    invited,
                 },
             )
         })
@@ -324,7 +330,15 @@ impl Device {
     }
 
     pub(super) fn make_code(&self, valid_for: Duration, holder: CodeHolder) -> Result<Invitation> {
-        let identity = Identity::generate(&mut self.random());
+        let identity = match holder {
+            // It may lie in a drawer through restores and resets, and must then still work.
+            CodeHolder::PaperKey | CodeHolder::Custodian(_) => {
+                Identity::generate(&mut self.random())
+            }
+            CodeHolder::OwnDevice | CodeHolder::NewUser { .. } | CodeHolder::Replacement(_) => {
+                Identity::from_seed(self.describe_store()?.to_bytes())
+            }
+        };
         let valid_for_ms = valid_for.as_millis().try_into().unwrap_or(u64::MAX);
         let new = NewCode::new(identity.keys(), valid_for_ms, holder);
         let code = Code {
@@ -338,6 +352,22 @@ impl Device {
         let id =
             self.enqueue(|database, id| push_roster_task(database, id, Task::Code(new), &content))?;
         Ok(Invitation { code, id })
+    }
+
+    /// What this device tells the one that joins with its code.
+    fn describe_store(&self) -> Result<CodeSeed> {
+        let salt = self.random().bytes();
+        self.lock().read(|database| {
+            let migrations = known_migrations::before(
+                database.rows().schema(),
+                circlestore_protocol::Rosters::NOW,
+                salt,
+            );
+            Ok(CodeSeed::new(
+                migrations,
+                database.keys().settled_custodian()?,
+            ))
+        })
     }
 }
 

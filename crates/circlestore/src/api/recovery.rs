@@ -48,28 +48,23 @@ impl Device {
                    FROM circlestore_waiting AS waiting
                    JOIN circlestore_users ON id = waiting.user
                    JOIN circlestore__members AS own ON own.circle = waiting.circle AND own.user = ?2
-                   WHERE waiting.user = ?1 AND own.waiting IS NULL
+                   WHERE waiting.user = ?1 AND waiting.reason = 'keys-changed' AND own.waiting IS NULL
                      AND (own.role = 'manager' OR own.role = 'custodian' AND NOT EXISTS
                            (SELECT 1 FROM circlestore_members WHERE audience = own.circle AND user != ?2))
                    ORDER BY waiting.circle";
         let digits = |text: &str| text.replace(|it: char| !it.is_ascii_digit(), "");
-        self.enqueue(|database, last_id| {
+        self.enqueue(|database, _| {
             let users = [user.to_string(), database.user()?.to_string()];
             let circles: Vec<(CircleId, i64, String)> = database.select(sql, users, |row| {
                 Ok((parsed(row, 0)?, row.get(1)?, row.get(2)?))
             })?;
-            let (last, _, known) = circles.last().ok_or(Error::NothingToConfirm(user))?;
+            let (_, _, known) = circles.last().ok_or(Error::NothingToConfirm(user))?;
             if safety_number.is_some_and(|told| digits(told) != digits(known)) {
                 return Err(Error::WrongSafetyNumber);
             }
             let mut confirmations = Vec::new();
             for &(circle, keys_changed, _) in &circles {
-                // The last has the id under which the app is told that something was queued.
-                let id = if circle == *last {
-                    last_id
-                } else {
-                    WriteId(self.random().bytes())
-                };
+                let id = self.next_id(database);
                 let intent = Intent::Confirm {
                     circle,
                     user,

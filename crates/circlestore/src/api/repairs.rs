@@ -34,7 +34,7 @@ impl Device {
     /// A write that spanned audiences and lost is restored in all of them, or fails with
     /// `CannotRestore`.
     pub fn restore_conflicts(&self, write: WriteId, audience: Option<Audience>) -> Result<WriteId> {
-        self.enqueue(|database, id| {
+        self.enqueue(|database, _| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             for parents in database
                 .rows()
@@ -42,17 +42,14 @@ impl Device {
                 .plan_parents(write, audience)?
             {
                 let draft = database.rows().restore_planner().draft_step(parents)?;
-                transaction::queue_draft(
-                    database,
-                    self.id(),
-                    WriteId(self.random().bytes()),
-                    draft,
-                )?;
+                let id = self.next_id(database);
+                transaction::queue_draft(database, self.id(), id, draft)?;
             }
             let draft = database
                 .rows()
                 .resolver()
                 .draft_restoration(write, audience)?;
+            let id = self.next_id(database);
             transaction::queue_draft(database, self.id(), id, draft).map(|()| id)
         })
     }
@@ -61,7 +58,7 @@ impl Device {
     /// again, in one audience or in all that this device may write. That takes one write or several.
     ///
     /// It leaves alone what is back already, and leaves out what the write rules keep from this user.
-    /// The device must have folded the write in the last week, or the call fails with `NothingToUndo`.
+    /// The write must be no older than the store's retention, or the call fails with `NothingToUndo`.
     pub fn undo_delete(&self, write: WriteId, audience: Option<Audience>) -> Result<Undone> {
         self.enqueue(|database, id| {
             database.rows().schema().ok_or(Error::NotJoined)?;
@@ -171,7 +168,7 @@ impl UndoQueue<'_> {
     fn push(&mut self, draft: Draft) -> Result<()> {
         let id = match self.writes[..] {
             [] => self.first,
-            _ => WriteId(self.device.random().bytes()),
+            _ => self.device.next_id(self.database),
         };
         self.writes.push(id);
         transaction::queue_draft(self.database, self.device.id(), id, draft)

@@ -51,7 +51,7 @@ impl Device {
                 audiences: BTreeMap::new(),
             };
             let has_schema = database.rows().schema().is_some();
-            let state = if has_schema {
+            let state = if has_schema && !database.is_reading_again()? {
                 AudienceState::Ready
             } else {
                 AudienceState::Reloading

@@ -123,16 +123,17 @@ impl Device {
         }
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
-            let mut schema = database.rows().schema().ok_or(Error::NotJoined)?.clone();
+            database.rows().schema().ok_or(Error::NotJoined)?;
             let position = database.progress().data.position.next();
+            let mut earlier = Vec::new();
             for item in database.outbox().items() {
-                if let Task::Migrate(earlier) = &item.task
-                    && let Ok((migrated, _)) = schema.migrate(&earlier.ddl, position)
-                {
-                    schema = migrated;
+                if let Task::Migrate(queued) = &item.task {
+                    earlier.push(queued.ddl.clone());
                 }
             }
-            let (migrated, _) = schema.migrate(ddl, position)?;
+            let migrated = database
+                .rows_mut()
+                .preview_migration(&earlier, ddl, position)?;
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
             }
@@ -165,7 +166,11 @@ pub(crate) fn commit_write<T>(
 }
 
 pub(crate) fn start_write(database: &mut Database) -> Result<()> {
-    database.rows().schema().ok_or(Error::NotJoined)?;
+    if database.is_reading_again()? {
+        return Err(circlestore_rows::Error::StoreReloading.into());
+    }
+    let schema = database.rows().schema().ok_or(Error::NotJoined)?;
+    crate::storage::known_migrations::require_safe_to_write(database, schema)?;
     let (user, (_, device_number)) = (database.progress().user, database.progress().device_number);
     database.rows_mut().set_user(user);
     database.rows_mut().set_device_number(device_number);
@@ -213,20 +218,15 @@ pub(super) fn check_circles(
         return Err(Error::NotAMember(Audience::Store));
     }
     for circle in circles {
-        match database.directory().circle_state(circle)? {
-            Some(AudienceState::Ready)
-                if database
-                    .directory()
-                    .is_read_only(database.user()?, circle)? =>
-            {
-                return Err(Error::ReadOnly(circle));
-            }
-            Some(AudienceState::Ready) if database.directory().is_closed(circle)? => {
+        let standing = database.directory().standing_in(database.user()?, circle)?;
+        let standing = standing.ok_or(Error::NotAMember(circle.into()))?;
+        match standing.state {
+            AudienceState::Reloading => return Err(Error::CircleReloading(circle)),
+            AudienceState::Ready if standing.is_read_only => return Err(Error::ReadOnly(circle)),
+            AudienceState::Ready if standing.is_closed => {
                 return Err(circlestore_protocol::Rejection::CircleClosed.into());
             }
-            Some(AudienceState::Ready) => {}
-            Some(AudienceState::Reloading) => return Err(Error::CircleReloading(circle)),
-            None => return Err(Error::NotAMember(circle.into())),
+            AudienceState::Ready => {}
         }
     }
     Ok(())

@@ -18,7 +18,7 @@ use super::{Options, link::tls_config};
 use crate::ChunkFetch;
 
 type Http = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
-type Failure = Box<dyn std::error::Error + Send + Sync>;
+type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
 /// The fetches that belong to one connection to a relay. Dropping it abandons them.
 #[derive(Default)]
@@ -72,7 +72,7 @@ impl Drop for ChunkClient {
     }
 }
 
-fn start_client(options: &Options) -> Result<(Runtime, Http), Failure> {
+fn start_client(options: &Options) -> Result<(Runtime, Http), HttpError> {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
@@ -92,7 +92,7 @@ fn start_client(options: &Options) -> Result<(Runtime, Http), Failure> {
     ))
 }
 
-async fn get(http: Http, fetch: ChunkFetch) -> Result<Bytes, Failure> {
+async fn get(http: Http, fetch: ChunkFetch) -> Result<Bytes, HttpError> {
     let request = Request::get(fetch.url)
         .header(header::AUTHORIZATION, fetch.authorization)
         .body(Empty::new())?;

@@ -25,7 +25,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use super::{SystemEntropy, folder::create_private};
 use crate::storage::CommitNews;
 
-/// Writers hold a shared lock on this file while they commit. Each new listener appends a byte, so
+/// Writers hold a shared lock on this file while they commit. Each new socket appends a byte, so
 /// its length tells a writer whether to list the sockets again.
 const REGISTER: &str = "commit.lock";
 const SOCKET_SUFFIX: &str = ".listener";
@@ -82,8 +82,7 @@ impl CommitSignal {
         // This fails only in the instant when a new listener, whose socket is there already, looks.
         let _ = self.register.try_lock_shared();
         let mut others = self.others.lock();
-        // This is the cheapest way to ask for its length. Writes to it append wherever it points.
-        let listed_at = (&self.register).seek(SeekFrom::End(0)).unwrap_or(0);
+        let listed_at = self.registrations().unwrap_or(0);
         if listed_at != others.listed_at
             && let Ok(names) = self.list_sockets()
         {
@@ -108,6 +107,17 @@ impl CommitSignal {
         }
     }
 
+    /// Tells every handle that the folder has a new socket.
+    pub(super) fn register(&self) -> io::Result<()> {
+        (&self.register).write_all(b".")
+    }
+
+    /// How many times any handle has done that.
+    pub(super) fn registrations(&self) -> io::Result<u64> {
+        // This is the cheapest way to ask for its length. Writes to it append wherever it points.
+        (&self.register).seek(SeekFrom::End(0))
+    }
+
     /// Makes this handle's socket, which hears of every commit that begins from now on.
     pub(super) fn listen(&self) -> io::Result<(CommitListener, ListenerStop)> {
         // It gets its name only once it listens, or a writer could take it for a dead one's.
@@ -120,7 +130,7 @@ impl CommitSignal {
         };
         std::fs::rename(&listener.path, self.path.join(&self.own_socket))?;
         listener.path.set_file_name(&self.own_socket);
-        (&self.register).write_all(b".")?;
+        self.register()?;
         Ok((listener, ListenerStop(stopper)))
     }
 

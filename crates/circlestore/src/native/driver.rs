@@ -158,6 +158,10 @@ impl<'a> Driver<'a> {
 
     /// Reports a failure, and gives up or waits for the next relay's turn.
     async fn back_off(&mut self, began: Instant, error: Error) -> Result<()> {
+        // The process that has converted the folder needs the lock, and this one can do no more.
+        if matches!(error, Error::NewerFormat(_)) {
+            return Err(error);
+        }
         let was_welcome = self.syncer.heartbeat_ms().is_some();
         let since = self.out_of_touch.take().map_or(
             if was_welcome { Instant::now() } else { began },

@@ -16,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen};
@@ -35,6 +36,8 @@ pub(crate) struct Folder {
     files: layout::Files,
     _tenancy: Tenancy,
     ringer: Option<UnixDatagram>,
+    /// The count of registered sockets when the doorbell was last found missing.
+    had_no_doorbell_at: Mutex<Option<u64>>,
     rung: Notify,
     syncing_here: AtomicBool,
     lock_waiter: Arc<LockWaiter>,
@@ -94,6 +97,7 @@ impl Folder {
             ringer: UnixDatagram::unbound()
                 .ok()
                 .filter(|socket| socket.set_nonblocking(true).is_ok()),
+            had_no_doorbell_at: Mutex::default(),
             rung: Notify::new(),
             syncing_here: false.into(),
             lock_waiter: Arc::default(),
@@ -117,8 +121,16 @@ impl Folder {
         if self.syncing_here.load(Ordering::Acquire) {
             self.rung.notify_one();
         } else if let Some(ringer) = &self.ringer {
-            // Nobody may be listening. One who misses it still hears of the commit.
-            let _ = ringer.send_to(&[0], self.path.join(DOORBELL));
+            // Looking for the doorbell costs several percent of a commit, so one that was not
+            // there is looked for again only once a socket has been registered.
+            let registrations = self.commits.registrations().ok();
+            let mut had_none_at = self.had_no_doorbell_at.lock();
+            if registrations.is_none() || *had_none_at != registrations {
+                // Nobody may be listening. One who misses it still hears of the commit.
+                let sent = ringer.send_to(&[0], self.path.join(DOORBELL));
+                let has_none = sent.is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+                *had_none_at = registrations.filter(|_| has_none);
+            }
         }
     }
 
@@ -175,9 +187,12 @@ impl Folder {
     pub(super) fn listen(&self) -> Doorbell<'_> {
         let path = self.path.join(DOORBELL);
         let _ = std::fs::remove_file(&path);
+        let socket = tokio::net::UnixDatagram::bind(path).ok();
+        // On a full disk this fails, and the doorbell is then as good as none.
+        let _ = self.commits.register();
         Doorbell {
             folder: self,
-            socket: tokio::net::UnixDatagram::bind(path).ok(),
+            socket,
         }
     }
 

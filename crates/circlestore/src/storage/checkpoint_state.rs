@@ -277,6 +277,20 @@ impl Schedule {
         }
     }
 
+    /// Whether `user` would follow her own full checkpoint with another, only because her device cannot make
+    /// a delta checkpoint. Each one starts the wait for a second user's again, and relays need that to trim.
+    pub fn would_put_off_seconding(
+        &self,
+        rules: &CheckpointRules,
+        user: Option<UserId>,
+        now: Position,
+    ) -> bool {
+        self.full_checkpoint_by == user
+            && self.full_checkpoint.is_some_and(|last| {
+                last.1 >= rules.delta_weight && !self.is_full_checkpoint_due(rules, last, user, now)
+            })
+    }
+
     fn is_full_checkpoint_due(
         &self,
         rules: &CheckpointRules,

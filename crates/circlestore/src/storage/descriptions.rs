@@ -22,12 +22,15 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::Set(_) => "setting",
         Intent::Retract(_) => "retract",
         Intent::Open { .. } => "reset",
+        Intent::Enter { .. } => "enter",
+        Intent::Restart(_) => "restart",
         // A device makes these by itself, and never queues them.
         Intent::Found { .. }
         | Intent::Join { .. }
         | Intent::Copy { .. }
         | Intent::AskKey { .. }
         | Intent::Rewrap { .. }
+        | Intent::Snapshot { .. }
         | Intent::Propose(_) => "",
     }
 }
@@ -59,6 +62,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         } => json!({ "user": user.to_string(), "right": right.name(), "granted": granted }),
         Intent::Set(Setting::LimitCreators(limited)) => json!({ "limit_creators": limited }),
         Intent::Set(Setting::Consent(threshold)) => json!({ "consent_above": threshold }),
+        Intent::Set(Setting::Format(format)) => json!({ "format": format.0 }),
         Intent::Retract(proposal) => json!({ "proposal": proposal.0 }),
         Intent::Confirm { circle, user, .. } => {
             json!({ "circle": circle.to_string(), "user": user.to_string() })
@@ -72,6 +76,8 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Revoke { users, devices } => {
             json!({ "users": texts(users), "devices": texts(devices) })
         }
+        Intent::Enter { circle, .. } => json!({ "circle": circle.to_string() }),
+        Intent::Restart(step) => json!({ "step": step.name() }),
         Intent::Create { name } => json!({ "name": name }),
         Intent::Add {
             circle,
@@ -98,6 +104,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         | Intent::Copy { .. }
         | Intent::AskKey { .. }
         | Intent::Rewrap { .. }
+        | Intent::Snapshot { .. }
         | Intent::Propose(_) => {
             json!({})
         }

@@ -41,6 +41,13 @@ impl RosterView for ShownRosters {
 /// The system tables that show the rosters.
 pub(crate) struct Directory<'a>(&'a Connection);
 
+/// How one user stands in one circle.
+pub(crate) struct CircleStanding {
+    pub state: AudienceState,
+    pub is_closed: bool,
+    pub is_read_only: bool,
+}
+
 impl<'a> Directory<'a> {
     pub(super) fn of(connection: &'a Connection) -> Self {
         Self(connection)
@@ -56,24 +63,21 @@ impl<'a> Directory<'a> {
             .pop())
     }
 
-    pub fn is_read_only(&self, user: UserId, circle: CircleId) -> Result<bool> {
-        let sql =
-            "SELECT 1 FROM circlestore__members WHERE circle = ? AND user = ? AND role IN (?, ?)";
-        let member = (
-            circle.to_string(),
-            user.to_string(),
-            Role::ReadOnly.name(),
-            Role::Custodian.name(),
-        );
-        Ok(!self.0.select(sql, member, |_| Ok(()))?.is_empty())
-    }
-
-    pub fn is_closed(&self, circle: CircleId) -> Result<bool> {
-        let sql = "SELECT 1 FROM circlestore_circles WHERE id = ? AND closed";
-        Ok(!self
+    /// What decides whether the user may write to a circle, unless it is not listed.
+    pub fn standing_in(&self, user: UserId, circle: CircleId) -> Result<Option<CircleStanding>> {
+        let sql = "SELECT state, closed, (SELECT role FROM circlestore__members WHERE circle = ?1 AND user = ?2) \
+                   FROM circlestore_circles WHERE id = ?1";
+        let read_only = [Role::ReadOnly, Role::Custodian].map(|role| Some(role.name()));
+        let mut found = self
             .0
-            .select(sql, [circle.to_string()], |_| Ok(()))?
-            .is_empty())
+            .select(sql, (circle.to_string(), user.to_string()), |row| {
+                Ok(CircleStanding {
+                    state: AudienceState::named(row.get_ref(0)?.as_str()?),
+                    is_closed: row.get(1)?,
+                    is_read_only: read_only.contains(&row.get_ref(2)?.as_str_or_null()?),
+                })
+            })?;
+        Ok(found.pop())
     }
 
     pub fn shown_circles(&self) -> Result<Vec<(Audience, AudienceState, Option<String>)>> {
@@ -142,7 +146,12 @@ impl<'a> Directory<'a> {
             .waiting(rosters.store())
             .into_iter()
             .map(|(user, role, reason)| (user, role, Some(reason.name())));
-        for (user, role, waiting) in members.chain(waiting) {
+        // Someone who has yet to show her pass is sent the roster, and is shown only her own place.
+        let is_outside = roster.awaited_pass(viewer).is_some() && !rosters.store().is_admin(viewer);
+        for (user, role, waiting) in members
+            .chain(waiting)
+            .filter(|it| !is_outside || it.0 == viewer)
+        {
             let row = (circle.to_string(), user.to_string(), role.name(), waiting);
             self.0
                 .run("INSERT INTO circlestore__members VALUES (?, ?, ?, ?)", row)?;
@@ -285,6 +294,8 @@ impl<'a> Directory<'a> {
             "REPLACE INTO circlestore_settings VALUES ('limit_creators', ?), ('consent_above', ?)",
             (store.limits_creators(Rosters::NOW), consent.threshold()),
         )?;
+        let format = "REPLACE INTO circlestore_settings VALUES ('format', ?)";
+        self.0.run(format, [store.format().0])?;
         self.0.run("DELETE FROM circlestore_proposals", [])?;
         for proposal in consent.proposals() {
             let intent = proposal.motion.clone().into();
@@ -317,6 +328,11 @@ impl<'a> Directory<'a> {
             [],
             |row| parsed(row, 0),
         )
+    }
+
+    /// Those that the roster has forgotten cannot be taken out one by one.
+    pub fn clear_devices_and_codes(&self) -> Result<()> {
+        self.0.clear(&["devices", "codes"])
     }
 
     pub fn clear(&self) -> Result<()> {

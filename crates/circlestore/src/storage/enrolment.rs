@@ -3,7 +3,8 @@
 use circlestore_protocol::{CodeKind, DeviceId, Rosters};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use super::CodeSeed;
+use crate::{Error, Result, Tampering};
 
 /// What a device that is in no roster yet must do to get in.
 #[derive(Clone, Serialize, Deserialize)]
@@ -13,6 +14,8 @@ pub(crate) enum Enrolment {
         schema: String,
         token: Option<String>,
         has_rows: bool,
+        /// The store's first key. The ids of the writes that are made meanwhile need it.
+        first_key: [u8; 32],
     },
     Join {
         code_seed: [u8; 32],
@@ -22,11 +25,19 @@ pub(crate) enum Enrolment {
 
 impl Enrolment {
     /// A code's text is its maker's word, and she can write any kind there. The signed roster
-    /// decides.
+    /// decides. But the roster may be a false one, and must have the custodian that the maker knew.
     pub fn check_code(&self, rosters: &Rosters, code: DeviceId) -> Result<()> {
-        let Self::Join { kind: claimed, .. } = *self else {
+        let Self::Join {
+            kind: claimed,
+            code_seed,
+        } = *self
+        else {
             return Ok(());
         };
+        let custodian = rosters.store().custodian();
+        if CodeSeed::from_bytes(&code_seed).is_some_and(|it| !it.allows_custodian(custodian)) {
+            return Err(Tampering::OtherCustodian.into());
+        }
         match rosters
             .store()
             .principal(code)

@@ -11,8 +11,13 @@
 //!
 //! Any other queued write goes out withdrawn, as `DeviceCopied`: it keeps its content, and cannot
 //! apply.
+//!
+//! A third copy can still hold a write that is taken along. `sync/send/shared_writes.rs` deals with that.
 
-use circlestore_protocol::{DeviceId, Identity, MovedWrites, Position, SequenceProof, WriteId};
+use circlestore_protocol::{
+    Audience, DeviceId, Identity, MovedWrites, OtherCopies, Position, SequenceProof, WriteId,
+    WritesHash,
+};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -167,12 +172,12 @@ pub(crate) fn begin_identity_change(
     other: &SequenceProof,
     new: &Identity,
 ) {
-    let other_time = database.ids.time(other.id);
+    let other_time = database.time_of_write(other.id);
     // Had the other copy held a write, everything that it made afterwards would be later by
     // both measures.
     let can_move = |(item, sequence): &(&Item, u64)| {
         let was_not_shared =
-            other.write_sequence <= *sequence || other_time < database.ids.time(item.id);
+            other.write_sequence <= *sequence || other_time < database.time_of_write(item.id);
         was_not_shared && !item.may_be_signed && item.saved.is_none()
     };
     let moving: Vec<_> = database
@@ -195,6 +200,20 @@ pub(crate) fn begin_identity_change(
     database.progress.identity.phase = Phase::Changing(successor.into());
 }
 
+/// Whether a run of writes that some copy took along may include this queued one.
+pub(crate) fn may_hold(
+    database: &Database,
+    moved: &MovedWrites,
+    id: WriteId,
+    sequence: u64,
+) -> bool {
+    let MovedWrites { first, last } = *moved;
+    let time = |id| database.time_of_write(id);
+    (first.0..=last.0).contains(&sequence)
+        && (time(first.1)..=time(last.1)).contains(&time(id))
+        && !database.outbox.has_another_write_as(first.0, first.1)
+}
+
 /// The queued writes that must not apply under the successor's id, given what other copies have
 /// taken along.
 pub(crate) fn doubtful_writes(
@@ -203,14 +222,7 @@ pub(crate) fn doubtful_writes(
     by_others: &[MovedWrites],
 ) -> Vec<WriteId> {
     let is_doubtful = |(item, sequence): &(&Item, u64)| {
-        let may_hold = |moved: &MovedWrites| {
-            (moved.first.0..=moved.last.0).contains(sequence)
-                && (database.ids.time(moved.first.1)..=database.ids.time(moved.last.1))
-                    .contains(&database.ids.time(item.id))
-                && !database
-                    .outbox
-                    .has_another_write_as(moved.first.0, moved.first.1)
-        };
+        let may_hold = |moved| may_hold(database, moved, item.id, *sequence);
         let is_moved =
             successor.moved.as_ref().is_some_and(may_hold) && !by_others.iter().any(may_hold);
         item.saved.is_none() && *sequence <= successor.last_made && !is_moved
@@ -221,4 +233,15 @@ pub(crate) fn doubtful_writes(
         .filter(is_doubtful)
         .map(|(item, _)| item.id)
         .collect()
+}
+
+/// The hash of each other copy's writes to an audience.
+pub(crate) fn hashes_of(
+    database: &Database,
+    others: &OtherCopies,
+    audience: Audience,
+) -> Result<Vec<WritesHash>> {
+    let sequences = database.rows.sequences();
+    let hash = |author: &Position| Ok(sequences.sequence_numbers(audience, *author)?.writes_hash);
+    others.enrolments().iter().map(hash).collect()
 }

@@ -1,8 +1,8 @@
 //! What the outbox keeps in memory of each item. A write's rows are not part of that: they stay on
 //! disk until they are sent or applied again.
 
-use circlestore_protocol::{Audience, Intent, Position, WriteId};
-use circlestore_rows::{Draft, Loss, Tentative, WritePurpose};
+use circlestore_protocol::{Audience, CircleId, Intent, Position, WriteId};
+use circlestore_rows::{Draft, Loss, RowChange, Tentative, WritePurpose};
 use serde::{Deserialize, Serialize};
 
 use super::NewCode;
@@ -23,6 +23,7 @@ pub(crate) struct QueuedWrite {
     /// The earlier writes that each part named when it was made.
     named: Vec<(Audience, WriteId)>,
     copies_rows: bool,
+    deletes_in_store: bool,
     is_doomed: bool,
 }
 
@@ -35,6 +36,10 @@ impl QueuedWrite {
                 .flat_map(|(audience, part)| part.after.iter().map(|id| (*audience, *id)))
                 .collect(),
             copies_rows: parts().any(|(_, part)| part.terms.purpose != WritePurpose::Edit),
+            deletes_in_store: draft.parts.get(&Audience::Store).is_some_and(|part| {
+                let is_delete = |change| matches!(change, &RowChange::Delete { .. });
+                part.changes.iter().any(is_delete)
+            }),
             is_doomed: false,
         }
     }
@@ -79,6 +84,11 @@ impl Task {
         self.copies_rows() || matches!(self, Self::Write(write) if write.is_doomed)
     }
 
+    /// Whether it may delete rows of the store, and so their children in circles.
+    pub fn may_delete_in_store(&self) -> bool {
+        matches!(self, Self::Write(write) if write.deletes_in_store || write.copies_rows)
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write(_))
     }
@@ -86,6 +96,24 @@ impl Task {
     /// Whether it changes a roster, and not rows or the schema.
     pub fn is_roster_change(&self) -> bool {
         matches!(self, Self::Change(_) | Self::Code(_))
+    }
+
+    /// Whose roster it changes, if any. `created` is the circle that it would create.
+    pub fn roster_changed(&self, created: CircleId) -> Option<Audience> {
+        match self {
+            Self::Write(_) | Self::Migrate(_) => None,
+            Self::Change(Intent::Create { .. }) => Some(created.into()),
+            Self::Change(
+                Intent::Add { circle, .. }
+                | Intent::Remove { circle, .. }
+                | Intent::Confirm { circle, .. }
+                | Intent::Rename { circle, .. }
+                | Intent::Close { circle, .. }
+                | Intent::Enter { circle, .. },
+            ) => Some((*circle).into()),
+            Self::Change(Intent::Open { audience, .. }) => Some(*audience),
+            Self::Change(_) | Self::Code(_) => Some(Audience::Store),
+        }
     }
 
     /// The audiences that it has a part for.
@@ -146,7 +174,7 @@ impl Showing {
         }
     }
 
-    /// Whether it holds here and now.
+    /// Whether it holds here and now, leaving aside its parts for circles that are reloading.
     pub fn is_shown(&self) -> bool {
         self.is_shown
     }

@@ -1,7 +1,10 @@
 //! The rosters and epoch keys that a device keeps between runs.
 
+use std::ops::Range;
+
 use circlestore_protocol::{
-    Audience, AudienceKey, Epoch, Keyring, RosterLoader, Rosters, RowKey, Sealed, StoreId,
+    Audience, AudienceKey, Epoch, Keyring, Position, RosterLoader, Rosters, RowKey, Sealed,
+    StoreId, UserId,
 };
 use rusqlite::Connection;
 
@@ -9,6 +12,8 @@ use super::{Sql, parsed};
 use crate::Result;
 
 const FIRST_SCHEMA: &str = "first schema";
+const CUSTODIAN: &str = "custodian";
+const REPLAYED: &str = "replayed by resets";
 
 const PAGES_FOR_A_SCAN: i64 = 100;
 
@@ -68,7 +73,30 @@ impl<'a> KeyTables<'a> {
                 )?,
             };
         }
+        let epochs = rosters
+            .epochs(Audience::Store)
+            .into_iter()
+            .flat_map(|it| it.iter());
+        let replayed = Vec::from_iter(epochs.filter_map(|it| Some(it.span.from..it.voided_at?)));
+        if replayed != self.replayed_by_resets()? {
+            self.0.put(REPLAYED, &replayed)?;
+        }
+        let custodian = rosters.store().settled_custodian();
+        if custodian != self.settled_custodian()? {
+            self.0.put(CUSTODIAN, &custodian)?;
+        }
         Ok(())
+    }
+
+    /// The positions whose verdicts the store's resets may have changed. They are kept apart from the rosters,
+    /// which a write does not load.
+    pub fn replayed_by_resets(&self) -> Result<Vec<Range<Position>>> {
+        Ok(self.0.get(REPLAYED)?.unwrap_or_default())
+    }
+
+    /// The store's custodian or its lack of one, unless it could still name one. Making a code loads no roster either.
+    pub fn settled_custodian(&self) -> Result<Option<Option<UserId>>> {
+        Ok(self.0.get(CUSTODIAN)?.flatten())
     }
 
     /// Replaces all the stored rosters.
@@ -112,6 +140,11 @@ impl<'a> KeyTables<'a> {
             .map(drop)
     }
 
+    pub fn drop_key(&self, audience: Audience, epoch: Epoch) -> Result<()> {
+        let sql = "DELETE FROM circlestore__keys WHERE audience = ? AND epoch = ?";
+        self.0.run(sql, (audience.to_string(), epoch.0)).map(drop)
+    }
+
     pub fn drop_keys(&self, audience: Audience) -> Result<()> {
         self.0
             .run(
@@ -133,13 +166,13 @@ impl<'a> KeyTables<'a> {
     /// The audience's epochs that this device has no key for.
     pub fn missing_epochs(&self, store: StoreId, audience: Audience) -> Result<Vec<Epoch>> {
         let keyring = self.load_keyring()?;
-        let next = self
-            .load_rosters(store)?
+        let rosters = self.load_rosters(store)?;
+        let epochs = rosters
             .epochs(audience)
-            .map(|epochs| epochs.next())
-            .unwrap_or_default();
-        Ok((0..next.0)
-            .map(Epoch)
+            .into_iter()
+            .flat_map(|it| it.iter());
+        Ok(epochs
+            .map(|record| record.epoch)
             .filter(|epoch| keyring.get(audience, *epoch).is_none())
             .collect())
     }

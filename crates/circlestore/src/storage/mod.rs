@@ -3,6 +3,8 @@
 
 mod awaited;
 mod checkpoint_state;
+mod code_seed;
+mod conversions;
 mod descriptions;
 mod directory;
 mod enrolment;
@@ -11,7 +13,9 @@ mod footprint_index;
 pub(crate) mod free_pages;
 pub(crate) mod identity;
 mod item;
+pub(crate) mod kept_entries;
 mod keys;
+pub(crate) mod known_migrations;
 pub(crate) mod merges;
 mod new_code;
 pub(crate) mod outbox;
@@ -27,7 +31,8 @@ mod write_ids;
 use std::sync::{Arc, Weak};
 
 use circlestore_protocol::{
-    Chain, Epoch, Identity, Position, PublicKeys, Stamp, StoreId, UserId, WriteId, message::Mark,
+    Chain, Epoch, Identity, Position, PublicKeys, Stamp, StoreFormat, StoreId, UserId, WriteId,
+    message::Mark,
 };
 use circlestore_rows::{Entropy, ResultSet, Rows};
 use rusqlite::Connection;
@@ -46,6 +51,7 @@ pub use self::files::{
 pub(crate) use self::{
     awaited::{Awaited, AwaitedVerdicts},
     checkpoint_state::{CheckpointState, Due, OwnWrites, Schedule, SealedManifest},
+    code_seed::CodeSeed,
     descriptions::{describe, kind_of},
     directory::Directory,
     enrolment::Enrolment,
@@ -58,15 +64,17 @@ pub(crate) use self::{
     outbox::Outbox,
     sql::{Sql, parsed},
     witnessed::Agreed,
-    write_ids::IdCipher,
+    write_ids::{IdCipher, OwnIds},
 };
 pub use self::{free_pages::prepare_new_database, staging::open_database};
 
 /// The layout of the tables and of the records in them, kept in SQLite's `user_version`.
-pub(crate) const FORMAT: u32 = 5;
+pub(crate) const FORMAT: u32 = 6;
 
 /// What an import was asked to do is kept under this name, as a hash.
 pub(crate) const IMPORT_REQUEST: &str = "import request";
+/// The name of the record that says where a restored log ended when the device began to read it.
+const RESTORED_HEAD: &str = "restored head";
 
 /// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes
 /// live writes dearer.
@@ -78,8 +86,6 @@ const LOADING_CACHE_KIB: i32 = 16 << 10;
 pub(crate) struct Settings {
     pub store: StoreId,
     pub seed: Seed,
-    /// The key of its [`IdCipher`].
-    pub id_key: [u8; 32],
     pub relays: Vec<String>,
     pub enrolment: Option<Enrolment>,
 }
@@ -117,6 +123,7 @@ pub(crate) struct ReadProgress {
     pub write_sequence: u64,
     /// The latest time in the id of an item that has left the queue.
     pub latest_item_time: u64,
+    pub ids: Option<OwnIds>,
     pub identity: IdentityHistory,
     /// The store's key that the data cursor is waiting for.
     pub missing: Option<Epoch>,
@@ -127,6 +134,8 @@ pub(crate) struct ReadProgress {
     /// Set on the founder of a store that starts with so many rows, until they are in a checkpoint in
     /// the log.
     pub unpublished_rows: Option<u64>,
+    /// The format to which this device is to raise the store, once the relays can follow.
+    pub wanted_format: StoreFormat,
 }
 
 /// Whether a commit waits for the disk.
@@ -151,7 +160,6 @@ pub(crate) struct Database {
     progress: ReadProgress,
     outbox: Outbox,
     overlay: Overlay,
-    ids: IdCipher,
     /// Alive while a syncer of this process is connected, and signs new writes as soon as they are
     /// made.
     sender: Weak<()>,
@@ -198,6 +206,7 @@ impl Database {
             }
             connection.execute_batch("COMMIT")?;
         }
+        conversions::convert(&connection, FORMAT)?;
         match format(&connection)? {
             FORMAT => Ok(Self {
                 rows: Rows::open(connection, entropy.clone())?,
@@ -210,7 +219,6 @@ impl Database {
                 progress: ReadProgress::default(),
                 outbox: Outbox::default(),
                 overlay: Overlay::default(),
-                ids: IdCipher::default(),
                 sender: Weak::new(),
                 commit_news: None,
                 stored_progress: ReadProgress::default(),
@@ -309,6 +317,23 @@ impl Database {
         Ok(())
     }
 
+    /// Changes to a rollback journal, with which new pages are written once and not twice. That suits
+    /// one transaction that fills an empty database. Returns whether it had a write-ahead log, and has
+    /// left it: SQLite refuses while another connection is open.
+    pub fn leave_write_ahead_log(&mut self) -> Result<bool> {
+        let mode = |pragma| self.select(pragma, [], |row| row.get::<_, String>(0));
+        // A platform that lets SQLite make no files of its own may have no place for a journal either.
+        Ok(self.may_use_temporary_files
+            && mode("PRAGMA journal_mode")? == ["wal"]
+            && mode("PRAGMA journal_mode = DELETE").is_ok_and(|it| it == ["delete"]))
+    }
+
+    /// Changes back. The next opening does so too.
+    pub fn use_write_ahead_log(&mut self) -> Result<()> {
+        self.select("PRAGMA journal_mode = WAL", [], |_| Ok(()))
+            .map(drop)
+    }
+
     /// Runs `work` on one snapshot, without the write lock.
     pub fn read<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.begin(|database| Ok(database.rows.begin_read()?))?;
@@ -398,6 +423,11 @@ impl Database {
             if staging::is_replaced(self.rows.connection())? {
                 return Ok(FileState::Replaced);
             }
+            // A newer library in another process may have converted the folder.
+            match self.select("PRAGMA user_version", [], |row| row.get(0))?[..] {
+                [newer] if newer > FORMAT => return Err(Error::NewerFormat(newer)),
+                _ => {}
+            }
             self.rows.ignore_changes();
             self.progress = self.get("progress")?.unwrap_or_default();
             self.rows.set_user(self.progress.user);
@@ -411,6 +441,18 @@ impl Database {
     pub fn set_user(&mut self, user: UserId) {
         self.progress.user = Some(user);
         self.rows.set_user(Some(user));
+    }
+
+    /// Notes that the device reads a restored log from its start, and where that log then ended.
+    pub fn begin_reading_again(&self, head: Position) -> Result<()> {
+        self.put(RESTORED_HEAD, &head)
+    }
+
+    /// Whether the rows are older than those of the backup that the relay was restored from. They may be as
+    /// old as the store, so a write that an app based on them would be wrong.
+    pub fn is_reading_again(&self) -> Result<bool> {
+        let head: Option<Position> = self.get(RESTORED_HEAD)?;
+        Ok(!self.progress.revoked && head.is_some_and(|it| self.progress.data.position < it))
     }
 
     pub fn user(&self) -> Result<UserId> {
@@ -440,7 +482,9 @@ impl Database {
         ])?;
         self.clear(&["_transfers", "_chunks", "_tails"])?;
         self.directory().clear()?;
+        self.kept_entries().forget_all()?;
         self.forget(IMPORT_REQUEST)?;
+        known_migrations::forget_all(self)?;
         self.progress = ReadProgress::default();
         outbox::load_outbox(self)?;
         self.put_settings(settings)
@@ -454,6 +498,15 @@ impl Database {
 
     pub fn keys(&self) -> KeyTables<'_> {
         KeyTables::of(self.connection())
+    }
+
+    pub fn kept_entries(&self) -> kept_entries::KeptEntries<'_> {
+        kept_entries::KeptEntries::of(self.connection())
+    }
+
+    /// The time of day by this device's clock.
+    pub fn unix_ms(&self) -> u64 {
+        self.entropy.unix_ms()
     }
 
     pub fn directory(&self) -> Directory<'_> {
@@ -493,13 +546,32 @@ impl Database {
 
     /// The id for the next item. Call it in the transaction that queues the item.
     pub fn next_id(&self, unix_ms: u64, random: u64) -> WriteId {
-        let queued = self
-            .outbox
-            .items()
-            .back()
-            .map_or(0, |item| self.ids.time(item.id));
-        let latest = queued.max(self.progress.latest_item_time);
-        self.ids.id_after(latest, unix_ms, random)
+        let Some(ids) = self.progress.ids else {
+            return WriteId(random.to_le_bytes());
+        };
+        ids.cipher.id_after(self.latest_time(), unix_ms, random)
+    }
+
+    fn latest_time(&self) -> u64 {
+        let queued = self.outbox.items().back();
+        let queued = queued.map_or(0, |item| self.time_of(item));
+        queued.max(self.progress.latest_item_time)
+    }
+
+    /// Whether an id that is about to be queued is later than all before it.
+    fn is_latest(&self, id: WriteId) -> bool {
+        (self.progress.ids).is_none_or(|ids| ids.cipher.time(id) > self.latest_time())
+    }
+
+    /// When one of this device's items was made, or 0 if its id does not say.
+    pub fn time_of(&self, item: &Item) -> u64 {
+        let ids = self.progress.ids.filter(|ids| item.seq > ids.after);
+        ids.map_or(0, |ids| ids.cipher.time(item.id))
+    }
+
+    /// When a write was made, by this device or by a copy of it.
+    pub fn time_of_write(&self, id: WriteId) -> u64 {
+        self.progress.ids.map_or(0, |ids| ids.cipher.time(id))
     }
 
     pub fn rows(&self) -> &Rows {
@@ -524,8 +596,10 @@ impl Database {
         &self.outbox
     }
 
-    pub fn set_id_key(&mut self, key: [u8; 32]) {
-        self.ids = IdCipher::new(key);
+    /// From now on the ids of new items hold their time.
+    pub fn start_timing_ids(&mut self, cipher: IdCipher) {
+        let after = self.outbox.last_seq();
+        self.progress.ids = Some(OwnIds { cipher, after });
     }
 
     /// New writes count as signed for as long as `sender` is alive.

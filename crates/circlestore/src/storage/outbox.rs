@@ -58,6 +58,11 @@ impl Outbox {
         self.last_seq > 0
     }
 
+    /// The `seq` of the latest item, whether or not it is still queued.
+    pub(super) fn last_seq(&self) -> i64 {
+        self.last_seq
+    }
+
     pub(super) fn has_changed(&self) -> bool {
         self.changed
     }
@@ -321,6 +326,10 @@ fn push_item(
         database.outbox.last_seq + 1,
         database.progress.data.position,
     );
+    debug_assert!(
+        database.is_latest(id),
+        "the times in ids must rise through the outbox"
+    );
     let write_sequence =
         (!task.is_roster_change()).then(|| last_write_sequence(database).saturating_add(1));
     // Recording this with the write spares a connected device a second wait for the disk before
@@ -414,6 +423,33 @@ pub(crate) fn is_passed(database: &Database, item: &Item) -> bool {
         && item
             .write_sequence
             .is_some_and(|it| it <= database.progress.write_sequence)
+}
+
+/// Makes the saved items pending again, since they were saved in a log that the device has left.
+/// `made_at` is the position in the new log from which a removal rejects them.
+pub(crate) fn forget_receipts(database: &mut Database, made_at: Position) -> Result<()> {
+    let first_saved = database
+        .outbox
+        .writes()
+        .find(|(item, _)| item.saved.is_some());
+    if let Some((_, sequence)) = first_saved {
+        database.progress.write_sequence = database.progress.write_sequence.min(sequence - 1);
+    }
+    database.outbox.changed = true;
+    for item in &mut database.outbox.items {
+        (item.saved, item.made_at) = (None, made_at);
+        item.losses_seen.iter_mut().for_each(|(_, seen)| *seen = 0);
+        let sql =
+            "UPDATE circlestore__queue SET saved = ?, made_at = ?, losses_seen = ? WHERE seq = ?";
+        let row = (
+            saved_bytes(None),
+            made_at.0.cast_signed(),
+            encode(&item.losses_seen),
+            item.seq,
+        );
+        database.rows.connection().run(sql, row)?;
+    }
+    Ok(())
 }
 
 /// Sets [`Item::may_be_signed`] for every queued item.
@@ -565,7 +601,6 @@ fn move_to_finished(
 ) -> Result<()> {
     let &Item {
         seq,
-        id,
         write_sequence,
         ref task,
         ..
@@ -584,7 +619,7 @@ fn move_to_finished(
     database.progress.latest_item_time = database
         .progress
         .latest_item_time
-        .max(database.ids.time(id));
+        .max(database.time_of(item));
     if matches!(state, ItemState::Rejected | ItemState::Lost) && task.copies_rows() {
         // A row that only a lost write had put there is not of the audience that it was to be
         // taken from.

@@ -22,7 +22,7 @@ use crate::{AudienceState, Result};
 const BEFORE_ALL: i64 = 0;
 
 /// A write, why it does not hold, and what it has done if it does.
-type Outcome = (WriteId, Vec<(Audience, Loss)>, Undo);
+type TentativeVerdict = (WriteId, Vec<(Audience, Loss)>, Undo);
 
 /// Puts a new write on top and in the outbox, or fails with the rule that it breaks.
 pub(crate) fn push_write(
@@ -190,7 +190,7 @@ pub(crate) fn rehearse_full_rebase(
     rehearsed
 }
 
-fn outcomes(database: &Database) -> Result<Vec<Outcome>> {
+fn outcomes(database: &Database) -> Result<Vec<TentativeVerdict>> {
     let writes = database
         .outbox
         .items()
@@ -209,13 +209,13 @@ fn apply_again(
     device: DeviceId,
     item: &Item,
 ) -> Result<Option<Tentative>> {
-    if matches!(&item.task, Task::Write(write) if write.is_doomed())
-        || !can_show(database, &item.task.written())?
-    {
+    let in_view = audiences_in_view(database, item.task.written())?;
+    if matches!(&item.task, Task::Write(write) if write.is_doomed()) || in_view.is_empty() {
         return Ok(None);
     }
     let draft = outbox::draft_of(database, item)?;
-    let write = tentative(database, device, item.id, &draft)?;
+    let mut write = tentative(database, device, item.id, &draft)?;
+    (write.parts).retain(|(audience, _)| in_view.contains(audience));
     let later = database.overlay.writes_after(&database.outbox, item.seq);
     let later = later.as_ref().map(|it| it as &dyn LaterWrites);
     let does_not_hold = |id| database.outbox.does_not_hold(id);
@@ -226,13 +226,26 @@ fn apply_again(
     )?))
 }
 
-fn can_show(database: &Database, audiences: &[Audience]) -> Result<bool> {
-    for circle in audiences.iter().filter_map(|audience| audience.circle()) {
-        if database.directory().circle_state(circle)? != Some(AudienceState::Ready) {
-            return Ok(false);
+/// Those of a write's audiences whose parts are shown. A circle that is reloading hides only its own
+/// part, as it does of a write that has applied. One that the user has left hides the whole write,
+/// which is about to be rejected.
+fn audiences_in_view(database: &Database, audiences: Vec<Audience>) -> Result<Vec<Audience>> {
+    if database.progress.revoked || database.rows.schema().is_none() {
+        return Ok(Vec::new());
+    }
+    let mut in_view = Vec::new();
+    for audience in audiences {
+        let state = match audience {
+            Audience::Store => Some(AudienceState::Ready),
+            Audience::Circle(circle) => database.directory().circle_state(circle)?,
+        };
+        match state {
+            Some(AudienceState::Ready) => in_view.push(audience),
+            Some(AudienceState::Reloading) => {}
+            None => return Ok(Vec::new()),
         }
     }
-    Ok(!database.progress.revoked && database.rows.schema().is_some())
+    Ok(in_view)
 }
 
 fn tentative<'d>(

@@ -30,10 +30,21 @@ const REPLACED: &str = "replaced by the next file";
 /// A load reads these from the database in use, and deletes its own rows of them in the copy.
 const DOWNLOADS: [&str; 2] = ["circlestore__chunks", "circlestore__tails"];
 
-/// For a staging copy in which a load changes rows all over each index, and commits seldom.
-const LARGE_CACHE_KIB: i32 = 48 << 10;
-/// A page file needs memory of its own, and writes little more if a page leaves the cache early.
-const LARGE_CACHE_KIB_IN_A_PAGE_FILE: i32 = 16 << 10;
+/// While there is a staging copy, the original's cache would mostly hold downloads.
+const CACHE_KIB_OF_AN_ORIGINAL: i32 = 2 << 10;
+
+/// How a step of a load uses a staging copy's pages, which decides how many are worth caching.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PageUse {
+    /// It writes tables and indexes in order, and needs the memory to sort.
+    InOrder,
+    /// It purges or scrubs whole tables, and SQLite sorts in as much memory again.
+    Rewriting,
+    /// It visits pages all over the database, and few of them twice.
+    Scattered,
+    /// It changes the rows of one circle again and again.
+    Repeated,
+}
 
 /// What the database in use knows of its staging copy.
 #[derive(Default, Serialize, Deserialize)]
@@ -131,6 +142,7 @@ pub(crate) fn begin_staging(database: &mut Database) -> Result<()> {
 /// Gives the staging copy up. [`remove_unused_files`] follows the commit.
 pub(crate) fn end_staging(database: &mut Database) -> Result<()> {
     database.forget(RECORD)?;
+    set_cache(database, CACHE_KIB)?;
     Ok(database.rows.stop_noting_edits()?)
 }
 
@@ -151,18 +163,23 @@ pub(super) fn note_scrub(connection: &Connection, tables: &BTreeSet<String>) -> 
     })
 }
 
-/// Gives a staging copy a large page cache, or leaves the memory to a step that sorts.
-pub(crate) fn set_large_cache(
-    connection: &Connection,
-    is_large: bool,
-    original: &Database,
-) -> Result<()> {
-    let kib = match (is_large, original.is_append_only()) {
-        (false, _) => CACHE_KIB,
-        (true, false) => LARGE_CACHE_KIB,
-        (true, true) => LARGE_CACHE_KIB_IN_A_PAGE_FILE,
+/// Gives a staging copy the page cache for its next steps.
+pub(crate) fn size_cache(copy: &Database, page_use: PageUse, original: &Database) -> Result<()> {
+    // A page file needs memory of its own, and writes little more if a page leaves the cache early.
+    let mib = match (page_use, original.is_append_only()) {
+        (PageUse::InOrder, true) => 3,
+        (PageUse::InOrder, false) | (PageUse::Rewriting, _) => 8,
+        (PageUse::Scattered, true) => 18,
+        (PageUse::Repeated, true) => 30,
+        (PageUse::Scattered | PageUse::Repeated, false) => 48,
     };
-    Ok(connection.pragma_update(None, "cache_size", -kib)?)
+    set_cache(copy, mib << 10)
+}
+
+fn set_cache(database: &Database, kib: i32) -> Result<()> {
+    Ok(database
+        .connection()
+        .pragma_update(None, "cache_size", -kib)?)
 }
 
 /// The tables that [`check_table`] is to look at.
@@ -262,7 +279,7 @@ fn edit_staging_record(
     connection.put(RECORD, &record)
 }
 
-/// The library's tables whose changes the switch carries over: all that are not for downloads.
+/// The library's tables whose changes the switch carries over: all but those that only a load changes.
 fn carried_tables() -> Result<Vec<String>> {
     let empty = Connection::open_in_memory()?;
     empty.execute_batch(include_str!("tables.sql"))?;
@@ -270,7 +287,9 @@ fn carried_tables() -> Result<Vec<String>> {
     let mut names: Vec<String> = select
         .query_map([], |row| row.get(0))?
         .collect::<Result<_, _>>()?;
-    names.retain(|name| !DOWNLOADS.contains(&name.as_str()));
+    let is_loaded =
+        |name: &str| DOWNLOADS.contains(&name) || super::kept_entries::KEPT_WRITES.contains(&name);
+    names.retain(|name| !is_loaded(name));
     Ok(names)
 }
 
@@ -302,6 +321,7 @@ pub(crate) fn open_staging_copy(shared: &Mutex<Database>) -> Result<Option<Datab
     let Some(connection) = files.open(number + 1)? else {
         return Ok(None);
     };
+    set_cache(&shared.lock(), CACHE_KIB_OF_AN_ORIGINAL)?;
     let entropy = shared.lock().entropy.clone();
     let mut copy = Database::open(connection.into(), entropy)?;
     copy.may_use_temporary_files = may_use_temporary_files;

@@ -120,6 +120,7 @@ CREATE TABLE circlestore__members (
   waiting TEXT,
   PRIMARY KEY (circle, user)
 ) WITHOUT ROWID;
+CREATE INDEX circlestore__members_by_user ON circlestore__members (user);
 CREATE VIEW circlestore_members AS
   SELECT 'store' AS audience, id AS user, iif(admin, 'admin', iif(custodian, 'custodian', 'member')) AS role, name
   FROM circlestore_users
@@ -148,3 +149,50 @@ CREATE TABLE circlestore__tails (
   page     BLOB NOT NULL
 );
 CREATE INDEX circlestore__tails_by_circle ON circlestore__tails (audience, circle, last);
+
+-- Signed entries that this device keeps for the store's retention, in case a relay is restored from a backup that lacks
+-- them. See kept_entries.rs. Writes are in two tables, so that the purge of a circle need not write the store's again.
+-- `reached` is how many bytes a table has been given, up to and with the row.
+CREATE TABLE circlestore__kept_store_writes (
+  reached  INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  noted_at INTEGER NOT NULL,
+  body     BLOB NOT NULL
+);
+CREATE TABLE circlestore__kept_circle_writes (
+  reached  INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  noted_at INTEGER NOT NULL,
+  body     BLOB NOT NULL
+);
+CREATE TABLE circlestore__kept_changes (
+  reached  INTEGER PRIMARY KEY,
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  noted_at INTEGER NOT NULL,
+  body     BLOB NOT NULL
+);
+-- Those that it had when it left its history for a restored log, until that has them. `era` falls with each such time.
+CREATE TABLE circlestore__owed_writes (
+  era      INTEGER NOT NULL,
+  position INTEGER NOT NULL,
+  audience TEXT NOT NULL,
+  body     BLOB NOT NULL,
+  PRIMARY KEY (era, position, audience)
+) WITHOUT ROWID;
+CREATE TABLE circlestore__owed_changes (
+  era      INTEGER NOT NULL,
+  position INTEGER NOT NULL,
+  audience TEXT NOT NULL,
+  body     BLOB NOT NULL,
+  PRIMARY KEY (era, position, audience)
+) WITHOUT ROWID;
+-- The keys that it had then.
+CREATE TABLE circlestore__former_keys (
+  audience TEXT NOT NULL,
+  epoch    INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  PRIMARY KEY (audience, epoch, key)
+) WITHOUT ROWID;

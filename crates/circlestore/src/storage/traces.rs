@@ -19,7 +19,11 @@ const OWED: &str = "tables to scrub";
 const FREE_PAGES: &str = "";
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
-const OWN: [&str; 9] = [
+const OWN: [&str; 13] = [
+    "__kept_circle_writes",
+    "__owed_writes",
+    "__former_keys",
+    "__former_rows",
     "__queue",
     "__finished",
     "__keys",

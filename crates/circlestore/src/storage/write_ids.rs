@@ -1,10 +1,11 @@
 //! The ids of a device's outbox items. Each hides the time at which its item was made.
 //!
-//! Only copies of the same device can read that time. A copy uses it to tell which of its writes
-//! another copy never had: see [`super::identity`]. The time is a hybrid logical clock: it follows
+//! The store's devices can read that time, and relays cannot. A copy of a device uses it to tell
+//! which of its writes another copy never had: see [`super::identity`]. The time is a hybrid logical clock: it follows
 //! the device's clock, but rises from each item to the next whatever that does.
 
-use circlestore_protocol::{Identity, WriteId, codec::digest};
+use circlestore_protocol::{AudienceKey, DeviceId, WriteId, codec::digest};
+use serde::{Deserialize, Serialize};
 
 /// An id has this many random bits, which keep apart the items that two copies make at one time.
 /// The rest is the time.
@@ -17,18 +18,28 @@ const LATEST_UNIX_MS: u64 = 4_102_444_800_000;
 const ROUNDS: u8 = 4;
 
 /// Encrypts times as ids, with a Feistel network, so that to everyone else the ids are random.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct IdCipher([u8; 32]);
 
-impl IdCipher {
-    /// The key for a device that joins with this identity. Its copies keep the key when they take
-    /// another.
-    pub fn key_for(identity: &Identity) -> [u8; 32] {
-        digest("key of write ids", identity.seed()).0
+impl std::fmt::Debug for IdCipher {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("IdCipher").finish_non_exhaustive()
     }
+}
 
-    pub fn new(key: [u8; 32]) -> Self {
-        Self(key)
+/// The cipher of a device's own ids, from when it has the store's first key. It has no schema before
+/// that, so only a roster change can be earlier, and its id is random.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OwnIds {
+    pub(super) cipher: IdCipher,
+    /// The `seq` of the last item that was made without it.
+    pub(super) after: i64,
+}
+
+impl IdCipher {
+    /// The cipher of the device that joined under `first_id`, which its copies keep.
+    pub fn of(first_store_key: &AudienceKey, first_id: DeviceId) -> Self {
+        Self(digest("key of write ids", &(first_store_key.as_bytes(), first_id)).0)
     }
 
     /// When the item with this id was made, in ticks.
@@ -67,7 +78,7 @@ mod tests {
 
     #[test]
     fn an_id_gives_its_time_back_only_under_its_own_key() {
-        let (own, other) = (IdCipher::new([1; 32]), IdCipher::new([2; 32]));
+        let (own, other) = (IdCipher([1; 32]), IdCipher([2; 32]));
         for time in [0, 1, LATEST_UNIX_MS * TICKS_A_MS + 1_000_000_000] {
             let id = own.id(time, u64::MAX);
             assert_eq!(own.time(id), time);

@@ -1,17 +1,70 @@
-//! What is inside a sealed part: a tag, then row changes, a migration, or the sealed half of a
-//! manifest.
+//! What is inside a sealed part: a tag, then row changes, a migration, the sealed half of a
+//! manifest, or a part that is given back after a restart.
 
 use circlestore_protocol::{
-    Migration,
+    Audience, AudienceKey, Migration, Position, ReturnedWrite, StoreFormat, StoreId, Write,
+    WriteKind,
     codec::{decode, encode},
 };
-use circlestore_rows::OpenedPart;
+use circlestore_rows::{Loss, OpenedPart};
+use serde::{Deserialize, Serialize};
 
-use crate::storage::SealedManifest;
+use crate::storage::{SealedManifest, kept_entries::SignedPart};
 
 const CHANGES: u8 = 0;
 const MIGRATION: u8 = 1;
 const CONTENTS: u8 = 2;
+const RETURNED: u8 = 3;
+
+/// The body of a part that gives another back.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReturnedPart {
+    pub signed: SignedPart,
+    /// Why it had lost, if it had.
+    pub loss: Option<Loss>,
+    /// Where the conflicts that it resolves are now.
+    pub resolves: Vec<Position>,
+}
+
+impl ReturnedPart {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(RETURNED, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes.strip_prefix(&[RETURNED])?).ok()
+    }
+
+    /// What its first author wrote to the audience, if this is the write that `header` names. The
+    /// header's signature has been checked, and covers all the rest.
+    fn open(
+        self,
+        store: StoreId,
+        audience: Audience,
+        header: &ReturnedWrite,
+        format: StoreFormat,
+    ) -> Option<PartBody> {
+        let SignedPart { entry, key } = &self.signed;
+        let write = entry.write()?;
+        // No relay sees the first write's format. If it could be newer than that of the write which
+        // carries it, old and new readers would differ about it.
+        let is_that_write = (StoreFormat::FIRST..=format).contains(&write.format)
+            && entry.author == header.author
+            && entry.prove_sequence(store) == Some(header.proof)
+            && (header.withdrawn || !write.is_withdrawn());
+        let sealed = &write.part(audience).filter(|_| is_that_write)?.sealed;
+        let bytes =
+            AudienceKey::from_slice(key)?.open_part((entry.author, entry.stamp.id), sealed)?;
+        let mut body = PartBody::open(&write.format.unpad(bytes)?, store, audience, write);
+        if let PartBody::Changes(part) = &mut body {
+            part.terms.purpose.move_conflicts(&self.resolves);
+            if header.withdrawn {
+                *part = part.withdrawn(self.loss.or(part.withdrawn_for));
+            }
+        }
+        Some(body)
+    }
+}
 
 pub(super) enum PartBody {
     Changes(OpenedPart),
@@ -34,7 +87,26 @@ impl PartBody {
         encode(&(CONTENTS, contents))
     }
 
-    pub fn decode(bytes: &[u8]) -> Self {
+    /// Reads an audience's part of a write.
+    pub fn open(bytes: &[u8], store: StoreId, audience: Audience, write: &Write) -> Self {
+        let kind = &write.kind;
+        if let WriteKind::Returned(header) = kind {
+            let body = ReturnedPart::decode(bytes)
+                .and_then(|it| it.open(store, audience, header, write.format));
+            return body.unwrap_or(Self::Malformed);
+        }
+        match Self::decode(bytes) {
+            // The roster says who may restate rows, and it sees only the kind.
+            Self::Changes(part)
+                if part.terms.restates && !matches!(kind, WriteKind::Restated(_)) =>
+            {
+                Self::Malformed
+            }
+            body => body,
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Self {
         match bytes {
             [CHANGES, part @ ..] => OpenedPart::decode(part).map_or(Self::Malformed, Self::Changes),
             [MIGRATION, migration @ ..] => {

@@ -16,8 +16,8 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, Change, Composer, Denial, DeviceId, Identity, Intent, Position, Rejection, Rosters,
-    SequenceProof, Stamp, Unready, WriteId,
+    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
+    Rosters, SequenceProof, Stamp, Unready, WriteId,
 };
 use circlestore_rows::Loss;
 
@@ -26,12 +26,14 @@ use super::{
     connection::{handshake, phase::EndReason, session::Session},
     load::{loader, transfer},
     receive::{batch::ReceiveBatch, circles, verdicts},
+    send::shared_writes,
     sync_state::SyncState,
 };
 use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering,
     storage::{
-        Database, Durability, Item, Seed, Settings, Sql, Successor, Task, identity, outbox, traces,
+        Database, Durability, IdCipher, Item, Seed, Settings, Sql, Successor, Task, identity,
+        outbox, traces,
     },
 };
 
@@ -136,6 +138,17 @@ pub(super) fn enrol_successor(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
         Err(Unready::Denied(_) | Unready::NeedsEpoch(_)) => {}
     }
     Ok(())
+}
+
+/// Gives the device the cipher of its ids, once it has the key that this is made from.
+pub(in crate::sync) fn start_timing_ids(batch: &mut ReceiveBatch<'_>) {
+    let progress = batch.database.progress();
+    if progress.ids.is_none()
+        && let Some(key) = batch.sync_state.keyring.get(Audience::Store, Epoch(0))
+    {
+        let cipher = IdCipher::of(key, progress.identity.first_id(batch.identity.id()));
+        batch.database.start_timing_ids(cipher);
+    }
 }
 
 /// Takes note of writes that are said to bear this device's signature.
@@ -453,7 +466,9 @@ pub(in crate::sync) fn may_be_logged_by_a_copy(
     let first_id = roster.first_id(me);
     let is_copy = |id: &DeviceId| *id != first_id && roster.first_id(*id) == first_id;
     let mut copies = roster.siblings(me).into_iter().filter(is_copy);
-    history.is_unaccounted(item) || copies.any(may_hold_it)
+    history.is_unaccounted(item)
+        || copies.any(may_hold_it)
+        || shared_writes::is_migration_in_doubt(database, sync_state, me, item)
 }
 
 /// Whether another id of the same device made an entry. It may be for an item that both copies

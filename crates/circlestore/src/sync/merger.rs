@@ -16,6 +16,7 @@ pub(super) struct Merger {
     /// Why it should merge, and since when.
     reason: Option<(MergeReason, u64)>,
     look_at: u64,
+    has_failed: bool,
     wake_at: Option<u64>,
 }
 
@@ -45,7 +46,8 @@ impl Merger {
     }
 
     pub fn poll(&mut self, device: &Device, now_ms: u64, may_exit: bool) -> Result<()> {
-        if now_ms >= self.look_at {
+        // What a single sync has written counts, and it may end before the next look is due.
+        if now_ms >= self.look_at || (may_exit && !self.has_failed && self.merge.is_none()) {
             self.look(device, now_ms)?;
         }
         self.wake_at = match self.reason {
@@ -65,6 +67,7 @@ impl Merger {
             Err(error) => {
                 tracing::warn!(%error, "a merge has failed");
                 self.reason = None;
+                self.has_failed = true;
                 self.look_at = now_ms + LOOK_EVERY_MS;
                 device.announce(device.lock(), [Event::Trouble(error.into())]);
                 Ok(())
@@ -77,5 +80,25 @@ impl Merger {
         self.reason = merges::merge_reason(device.database())?.map(|reason| (reason, since_ms));
         self.look_at = now_ms + LOOK_EVERY_MS;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only a database of over 256 MB is ever due and not overdue, which is too large for the other tests.
+    #[test]
+    fn a_merge_that_is_only_due_holds_up_no_sync() {
+        let holds_up = |reason| {
+            let merger = Merger {
+                reason: Some((reason, 0)),
+                ..Merger::default()
+            };
+            [false, true].map(|may_exit| merger.holds_up(may_exit))
+        };
+        assert_eq!(holds_up(MergeReason::Due), [false, false]);
+        assert_eq!(holds_up(MergeReason::Overdue), [false, true]);
+        assert_eq!(holds_up(MergeReason::Purge), [true, true]);
     }
 }

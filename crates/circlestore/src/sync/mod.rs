@@ -8,6 +8,7 @@
 //! | `send` | chooses what may go out of the outbox, then seals it and tracks it until it is saved |
 //! | `load` | catches up from checkpoints |
 //! | `publish` | makes checkpoints, and vouches for those of others |
+//! | `restart` | follows a log that was restored from a backup, and gives back what that lacks |
 //! | `merger` | drops old versions from files that overwrite nothing, while there is time |
 //!
 //! Each part keeps its state in a type with private fields, and is passed only what it needs. A step
@@ -23,6 +24,7 @@ mod merger;
 mod publish;
 mod receive;
 mod relay_clock;
+mod restart;
 mod revocation;
 mod send;
 mod shrinker;
@@ -32,7 +34,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Epoch, Hash, Identity, OfferTerms, Position,
+    Audience, CircleClaim, Epoch, Hash, Identity, OfferTerms, Position,
     message::{ToDevice, ToRelay},
 };
 use parking_lot::MutexGuard;
@@ -168,6 +170,13 @@ impl Syncer {
         self.rules = rules;
     }
 
+    /// Greets relays as an older library would, from the next connection on. It is for tests of a
+    /// mixed fleet.
+    #[doc(hidden)]
+    pub fn act_as(&mut self, versions: circlestore_protocol::Versions) {
+        self.greeting.act_as(versions);
+    }
+
     /// Says that the connection will not be closed once the device is current. It then publishes
     /// checkpoints and vouches only in the background, and [`SyncStatus::Current`] waits for neither.
     pub fn stay_connected(&mut self) {
@@ -201,7 +210,7 @@ impl Syncer {
     /// Takes in messages from the relay. The more at once, the fewer transactions and rebases they
     /// cost.
     pub fn handle(&mut self, now_ms: u64, messages: Vec<ToDevice>) -> Result<()> {
-        continuation::complete_announced_load(self)?;
+        continuation::complete_announced_load(self, now_ms)?;
         let (mut steps, mut close_reason) = (Vec::new(), None);
         let mut is_behind = false;
         for message in messages {
@@ -212,13 +221,27 @@ impl Syncer {
                 Some(ToDevice::Behind) if self.session.is_welcome() => is_behind = true,
                 Some(ToDevice::Bye(reason)) => close_reason = Some(reason),
                 Some(message) => {
-                    steps.extend(self.session.receive(now_ms, message, &self.sync_state)?)
+                    // What follows a snapshot is verified by the roster that it brings.
+                    let is_snapshot = matches!(message, ToDevice::Snapshots(_));
+                    steps.extend(self.session.receive(now_ms, message, &self.sync_state)?);
+                    if is_snapshot {
+                        self.apply(verify(
+                            std::mem::take(&mut steps),
+                            &self.sync_state.rosters,
+                        )?)?;
+                    }
                 }
                 None => {}
             }
         }
         if !steps.is_empty() {
-            self.apply(verify(steps, &self.sync_state.rosters)?)?;
+            match self.apply(verify(steps, &self.sync_state.rosters)?) {
+                Err(crate::Error::RelayRolledBack) => {
+                    let latest = self.sync_state.rosters.restarts().latest().map(|it| it.id);
+                    return restart::rewind::look_at_restored_log(self, latest);
+                }
+                applied => applied?,
+            }
         }
         if let Some(reason) = close_reason {
             return handshake::take_leave(self, reason);
@@ -236,7 +259,7 @@ impl Syncer {
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
         self.end_rest_if_due(now_ms)?;
-        continuation::complete_announced_load(self)?;
+        continuation::complete_announced_load(self, now_ms)?;
         if self.session.is_open() {
             self.session.outgoing.forget_wake_time();
             copies::enrol_successor(self, now_ms)?;
@@ -344,6 +367,9 @@ impl Syncer {
             }
         } else if let Some(epoch) = sync_state.store_missing {
             SyncStatus::BadKey(Audience::Store, epoch)
+        } else if sync_state.is_changing_identity && session.has_work() {
+            // A copy's outbox waits for its new id, which needs no circle.
+            SyncStatus::Working
         } else if let Some(circle) = sync_state
             .loading
             .iter()
@@ -380,7 +406,7 @@ impl Syncer {
     fn apply(&mut self, steps: Vec<InboundMessage<Verified>>) -> Result<()> {
         let mut steps = steps.into_iter().peekable();
         while steps.len() > 0 {
-            self.transact(|batch| {
+            let outcome = self.transact(|batch| {
                 while let Some(step) = steps.next_if(|step| {
                     batch.session.due.is_empty()
                         || matches!(step.action, InboundAction::History { .. })
@@ -388,7 +414,14 @@ impl Syncer {
                     batch.apply(step)?;
                 }
                 Ok(())
-            })?;
+            });
+            if let Err(crate::Error::Rows(circlestore_rows::Error::MigrationAbandoned)) = outcome {
+                // The blocks are sent again, and this time the migration loses without being run.
+                self.session
+                    .end(connection::phase::EndReason::MigrationAbandoned);
+                return self.recover();
+            }
+            outcome?;
             self.with_loader(|loader, syncer| loader.load_due_circles(syncer))?;
         }
         Ok(())
@@ -559,7 +592,7 @@ impl Syncer {
     /// Takes in the bodies of fetches, with `None` for any that failed or was not answered with
     /// status 200. Poll afterwards.
     pub fn fetched(&mut self, now_ms: u64, answers: Vec<(Hash, Option<Bytes>)>) -> Result<()> {
-        continuation::complete_announced_load(self)?;
+        continuation::complete_announced_load(self, now_ms)?;
         let steps = self.cache.take_answers(now_ms, answers);
         self.apply(steps)
     }
@@ -660,15 +693,29 @@ impl Syncer {
             roster: progress.roster,
             data: progress.data,
             terms: self.to_state(terms),
-            own_after: progress.identity.unlisted_since(),
+            own_after: if self.session.sender.pipeline.lacks_receipts() {
+                Some(Position::START)
+            } else {
+                progress.identity.unlisted_since()
+            },
+            circles: self.circles_to_name(progress.roster.position),
         })
+    }
+
+    /// A relay takes a device with no cursor for a new one, and does not ask.
+    fn circles_to_name(&self, cursor: Position) -> Option<Vec<CircleClaim>> {
+        let user = self.sync_state.user_of(self.identity.id());
+        let claims = || user.map_or(Vec::new(), |it| self.sync_state.rosters.claims_of(it));
+        (cursor == Position::START || self.greeting.must_name_circles(cursor)).then(claims)
     }
 
     /// A device that would sooner replay is offered checkpoints once it cannot, and may have to
     /// refuse some.
     fn to_state(&self, terms: OfferTerms) -> Option<OfferTerms> {
-        Some(terms)
-            .filter(|terms| self.rules.load || terms.only_trim_point || !terms.refused.is_empty())
+        // Former rows must follow each write, which a checkpoint would pass over.
+        let may_load =
+            self.rules.load && !self.sync_state.recovery.has_former_rows(Audience::Store);
+        Some(terms).filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty())
     }
 
     /// Starts a new session on the open connection, from where the device now stands. The relay

@@ -97,6 +97,7 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     transfer::take_transfer(batch, Audience::Store)?;
     batch.database.rows_mut().purge_all()?;
     batch.database.directory().clear()?;
+    super::restart::keeping::forget_everything(batch)?;
     circles::drop_unused_keys(batch)?;
     circles::drop_keys(batch, Audience::Store)?;
     traces::erase_seed(batch.database, batch.identity.keys())?;

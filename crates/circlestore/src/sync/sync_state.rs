@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, Chain, CircleId, DeviceId, Entry, Epoch, Keyring, OfferTerms, Part, Position,
-    Rosters, StoreId, UserId, VerifiedEntry, Write, WriteKind, codec::decode,
+    Rosters, StoreId, UserId, VerifiedEntry, Write, codec::decode,
 };
+use circlestore_rows::schema::{Schema, TrueSummary};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
@@ -15,6 +16,7 @@ use super::{
         transfer::Transfer,
     },
     receive::writes::OpenedWrite,
+    restart::recovery::Recovery,
 };
 use crate::{
     Event, Result, Tampering,
@@ -59,6 +61,8 @@ pub(super) struct SyncState {
     /// The latest roster change that the data cursor may not have passed yet: it can start or end a
     /// membership period.
     pub unsettled: Option<Position>,
+    /// The rosters that have had a snapshot since they were last complete. It is not on disk.
+    pub freshly_pruned: BTreeSet<Audience>,
     /// As in [`crate::storage::ReadProgress`].
     pub store_missing: Option<Epoch>,
     /// As in [`crate::storage::ReadProgress`].
@@ -74,6 +78,7 @@ pub(super) struct SyncState {
     pub staged: Option<BTreeSet<Audience>>,
     /// For telling the app of progress. It is not on disk either.
     pub applied: BTreeMap<Audience, Applied>,
+    pub recovery: Recovery,
 }
 
 impl SyncState {
@@ -98,6 +103,7 @@ impl SyncState {
             retry_states: BTreeMap::new(),
             staged: staged_audiences(database)?,
             applied: BTreeMap::new(),
+            recovery: Recovery::load(database)?,
             rosters,
             keyring: database.keys().load_keyring()?,
             loading: held
@@ -107,6 +113,7 @@ impl SyncState {
                 .collect(),
             held,
             unsettled,
+            freshly_pruned: BTreeSet::new(),
             store_missing: database.progress().missing,
             revoked: database.progress().revoked,
             is_changing_identity: database.progress().identity.successor().is_some(),
@@ -209,12 +216,58 @@ impl SyncState {
         entry: &VerifiedEntry,
         part: &Part,
         chain: &Chain,
+        schema: Option<&Schema>,
+    ) -> Result<PartBody, Tampering> {
+        self.check_unsealed(
+            position,
+            entry,
+            (part, self.unseal(entry, part)),
+            chain,
+            schema,
+        )
+    }
+
+    /// The same, for a part that has been [unsealed](Self::unseal) already.
+    pub fn check_unsealed(
+        &self,
+        position: Position,
+        entry: &VerifiedEntry,
+        (part, body): (&Part, PartBody),
+        chain: &Chain,
+        schema: Option<&Schema>,
     ) -> Result<PartBody, Tampering> {
         self.check_part(position, entry, part)?;
         chain
             .check_part(part)
             .map_err(|denial| Tampering::Entry(position, denial))?;
-        Ok(self.unseal(entry, part))
+        Ok(if self.has_false_summary(position, part, &body, schema) {
+            PartBody::Malformed
+        } else {
+            body
+        })
+    }
+
+    /// Guards rely on summaries. A part that could apply under a false one could make another member's
+    /// spanning write apply in part.
+    fn has_false_summary(
+        &self,
+        position: Position,
+        part: &Part,
+        body: &PartBody,
+        schema: Option<&Schema>,
+    ) -> bool {
+        let Some(summary) = &part.summary else {
+            return false;
+        };
+        let key = self.keyring.get(part.audience, part.epoch);
+        let (Some(changes), Some(schema), Some(key)) = (body.changes(), schema, key) else {
+            return true;
+        };
+        match schema.true_summary((part.audience, position), changes, summary.keys_since) {
+            TrueSummary::Is(true_summary) => true_summary.tagged(key) != *summary,
+            TrueSummary::Impossible => true,
+            TrueSummary::Unknown => false,
+        }
     }
 
     pub fn unseal(&self, entry: &VerifiedEntry, part: &Part) -> PartBody {
@@ -222,8 +275,10 @@ impl SyncState {
             .keyring
             .get(part.audience, part.epoch)
             .filter(|_| !self.is_void(part.audience, part.epoch));
-        key.and_then(|key| entry.open(part, key))
-            .map_or(PartBody::Malformed, |bytes| PartBody::decode(&bytes))
+        let opened = key.and_then(|key| entry.open(part, key)).zip(entry.write());
+        opened.map_or(PartBody::Malformed, |(bytes, write)| {
+            PartBody::open(&bytes, self.rosters.id(), part.audience, write)
+        })
     }
 
     /// The write as the fold takes it. The chains of the audiences that are `opened` must end with
@@ -236,7 +291,7 @@ impl SyncState {
         write: &Write,
         opened: &'a OpenedWrite,
     ) -> circlestore_rows::FoldInput<'a> {
-        let author = self.user_of(entry.author).unwrap_or_default();
+        let author = self.user_of(entry.actor()).unwrap_or_default();
         let length = |audience: Audience| {
             audience
                 .circle()
@@ -245,12 +300,12 @@ impl SyncState {
                 .length
         };
         circlestore_rows::FoldInput {
-            id: entry.stamp.id,
-            device: entry.author,
+            id: entry.first_id(),
+            device: entry.actor(),
             author,
             by_admin: self.rosters.store().is_admin_at(author, position),
             rosters: &self.rosters,
-            withdrawn: write.kind == WriteKind::Withdrawn,
+            withdrawn: write.is_withdrawn(),
             part_count: write.slots.len(),
             parts: opened
                 .iter()

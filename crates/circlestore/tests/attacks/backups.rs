@@ -47,15 +47,15 @@ impl Entropy for Clock {
 }
 
 /// A store, and the files of the copies of Ben's only device.
-struct Ward {
-    stage: Stage,
+pub struct Ward {
+    pub stage: Stage,
     folder: TempDir,
     clock: Arc<Clock>,
 }
 
 impl Ward {
     /// Ben's device is in the file `ben`.
-    fn new(is_admin: bool) -> (Self, Device) {
+    pub fn new(is_admin: bool) -> (Self, Device) {
         let clock = Arc::new(Clock(SystemEntropy.unix_ms().into()));
         let mut ward = Self {
             stage: Stage::with_schema(SCHEMA),
@@ -79,14 +79,14 @@ impl Ward {
         self.folder.path().join(name)
     }
 
-    fn copy(&self, from: &str, to: &str) -> Device {
+    pub fn copy(&self, from: &str, to: &str) -> Device {
         std::fs::copy(self.path(from), self.path(to)).unwrap();
         Device::open_in(Connection::open(self.path(to)).unwrap(), self.clock.clone()).unwrap()
     }
 
     /// The sum of what has been taken, once every device is current and all agree on it.
     #[track_caller]
-    fn taken(&mut self, devices: &[&Device]) -> i64 {
+    pub fn taken(&mut self, devices: &[&Device]) -> i64 {
         let ada = self.stage.ada.clone();
         let all = [devices, &[&ada]].concat();
         self.stage.sync(&all);
@@ -111,7 +111,7 @@ impl Ward {
 
     /// The relay has only the latest receipt and proof of each listing, and the device passes the
     /// rest by checkpoints.
-    fn forget_receipts(&mut self) {
+    pub fn forget_receipts(&mut self) {
         let ada = self.stage.ada.clone();
         (0..20).for_each(|shed| {
             run(
@@ -137,12 +137,12 @@ impl Ward {
 }
 
 /// Each write takes its own power of ten, so the sum shows how often each has applied.
-fn take(device: &Device, masks: i64) -> WriteId {
+pub fn take(device: &Device, masks: i64) -> WriteId {
     let sql = "UPDATE stock SET taken = taken + ? WHERE id = 'masks'";
     device.execute(sql, &[masks.into()]).unwrap().write.unwrap()
 }
 
-fn outcome(device: &Device, id: WriteId) -> String {
+pub fn outcome(device: &Device, id: WriteId) -> String {
     let item = device.outbox_item(id).unwrap().unwrap();
     [item.state.name()]
         .into_iter()
@@ -481,4 +481,34 @@ fn a_write_that_two_copies_hold_applies_once_although_only_one_has_rejected_the_
     take(&third, 10);
     assert_eq!(ward.taken(&[&third, &second]), 11);
     assert_eq!(ward.taken(&[&ben, &second, &third]), 11);
+}
+
+/// An undo in two audiences is several writes. One with a random id would have any time at
+/// all, and all later writes would count on from it.
+#[test]
+fn a_restored_backups_new_write_applies_although_the_original_has_queued_several_at_once() {
+    let (mut ward, ben) = Ward::new(false);
+    let team = ward.stage.circle(&ward.stage.ada.clone(), &[&ben]);
+    ward.stage.sync(&[&ben]);
+    let restored = ward.copy("ben", "restored");
+    // Each random id would be in the future about one time in two.
+    for round in 0..12 {
+        run(
+            &ben,
+            &format!("INSERT INTO stock VALUES ('store', '{round}', 0), ('{team}', '{round}', 0)"),
+        );
+        let delete = ben.execute("DELETE FROM stock WHERE id != 'masks'", &[]);
+        ward.stage.sync(&[&ben]);
+        assert!(
+            ben.undo_delete(delete.unwrap().write.unwrap(), None)
+                .unwrap()
+                .writes
+                .len()
+                > 1
+        );
+        ward.stage.sync(&[&ben]);
+    }
+    ward.forget_receipts();
+    take(&restored, 1);
+    assert_eq!(ward.taken(&[&restored]), 1);
 }

@@ -2,7 +2,7 @@
 //! needless.
 
 use circlestore::{Device, Error, Invitation, Value};
-use circlestore_protocol::{Identity, message::ToRelay};
+use circlestore_protocol::Identity;
 use circlestore_relay::{Limits, testing::Stepped};
 
 use crate::stage::{Stage, column, run};
@@ -178,9 +178,8 @@ fn a_member_who_deletes_and_restores_many_rows_by_tiny_writes_is_held_back_by_na
     );
     let (mal, cy) = (stage.hire("Mal"), stage.hire("Cy"));
     stage.sync(&[&mal]);
-    // A relay believes what a circle's manager says of its writes.
-    let circle = stage.circle(&cy, &[&mal]);
-    stage.sync(&[&mal]);
+    // She alone manages the circle, and nobody else is connected while she attacks.
+    let circle = stage.circle(&mal, &[&cy]);
     run(
         &mal,
         &format!(
@@ -190,13 +189,6 @@ fn a_member_who_deletes_and_restores_many_rows_by_tiny_writes_is_held_back_by_na
         ),
     );
     stage.sync(&[&mal, &cy]);
-    limit(
-        &mut stage,
-        Limits {
-            user_folded_rows_per_second: 10,
-            ..Limits::default()
-        },
-    );
     let delete_and_restore = |stage: &mut Stage| {
         run(&mal, "DELETE FROM patient");
         stage.sync(&[&mal]);
@@ -207,20 +199,46 @@ fn a_member_who_deletes_and_restores_many_rows_by_tiny_writes_is_held_back_by_na
         stage.sync_with(&mal, |_, _| {})
     };
 
-    // She does it once while Cy is connected. His own write keeps his sync going meanwhile.
-    run(&cy, "INSERT INTO patient VALUES ('q')");
-    let mut has_attacked = false;
-    let synced = stage.sync_with(&cy, |stage, messages| {
-        let is_welcome = messages
-            .iter()
-            .any(|it| matches!(it, ToRelay::Submit { .. }));
-        if is_welcome && !std::mem::replace(&mut has_attacked, true) {
-            delete_and_restore(stage).unwrap();
-        }
-    });
-    synced.unwrap();
-    assert!(delete_and_restore(&mut stage).is_err());
+    // Her insert took about 30 kB. Without padding, the rest would pay for dozens of rounds.
+    limit(
+        &mut stage,
+        Limits {
+            user_write_bytes_per_day: 60_000,
+            ..Limits::default()
+        },
+    );
+    delete_and_restore(&mut stage).unwrap();
+    run(&mal, "DELETE FROM patient");
+    assert!(stage.sync_with(&mal, |_, _| {}).is_err());
     assert_eq!(latest(&mal, 1), [Value::from("pending OverBudget")]);
-    let named = format!("user=\"{}\",limit=\"folded_rows\"", mal.user().unwrap());
+    let named = format!(
+        "user=\"{}\",limit=\"daily_write_bytes\"",
+        mal.user().unwrap()
+    );
     assert!(stage.relay.hub().metrics().contains(&named));
+}
+
+#[test]
+fn a_migration_that_would_never_end_loses_and_the_store_goes_on() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let digits = vec!["(VALUES (0), (1), (2), (3), (4))"; 30].join(", ");
+    run(&ada, "INSERT INTO note VALUES ('store', 'before', '')");
+    ada.migrate(&format!(
+        "CREATE TABLE total (n PRIMARY KEY); INSERT INTO total SELECT count(*) FROM {digits}"
+    ))
+    .unwrap();
+    run(&ada, "INSERT INTO note VALUES ('store', 'after', '')");
+    run(&ben, "INSERT INTO note VALUES ('store', 'other', '')");
+    stage.sync(&[&ada, &ben, &ada]);
+    assert_eq!(
+        latest(&ada, 3),
+        ["applied", "lost TooCostly", "applied"].map(Value::from)
+    );
+    for device in [&ada, &ben] {
+        assert_eq!(
+            column(device, "SELECT id FROM note ORDER BY id"),
+            ["after", "before", "other"].map(Value::from)
+        );
+    }
 }

@@ -6,7 +6,7 @@ use std::{cell::Cell, rc::Rc};
 use circlestore::{CheckpointRules, Device, Value, WriteId};
 use circlestore_protocol::{
     Entry, Identity, SequenceProof, Stamp,
-    message::{EntryReceipt, ToDevice},
+    message::{Budget, EntryReceipt, Refusal, ToDevice},
 };
 
 use crate::{
@@ -237,4 +237,19 @@ fn a_relay_that_pretends_to_have_forgotten_receipts_gets_no_new_id_or_sequence_n
         "SELECT concat_ws(' ', kind, state, error) FROM circlestore_outbox WHERE error NOT NULL",
     );
     assert_eq!(given_up, ["write lost DeviceCopied"].map(Value::from));
+}
+
+#[test]
+fn a_write_that_gets_in_after_its_refusal_for_a_budget_does_not_hold_up_the_next() {
+    let (_stage, mut script, sent) = two_writes_in_flight();
+    let refused = ToDevice::Refused {
+        attempt: script.attempt,
+        id: sent[0].stamp.id,
+        refusal: Refusal::OverBudget(Budget::WriteBytes),
+        at: script.head,
+    };
+    assert_eq!(script.tell(vec![refused]).unwrap(), []);
+    let mut again = script.save(sent[0].stamp);
+    again.extend(script.tell(Vec::new()).unwrap());
+    assert_eq!(write_sequences(&again), [3]);
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use circlestore::{CheckpointRules, Device, Invitation, Position, SystemEntropy};
-use circlestore_protocol::{Code, Identity, Migration};
+use circlestore_protocol::{Audience, Code, Epoch, Identity, Intent, Migration};
 use circlestore_rows::Rows;
 use rusqlite::Connection;
 
 use crate::{
+    mallory::Mallory,
     script::{Script, force},
     stage::{SCHEMA, Stage, column, eager, run},
 };
@@ -34,6 +35,8 @@ fn publish_under(
         .and_then(|()| change(&mut rows, position))
         .and_then(|()| rows.commit())
         .unwrap();
+    let forget = "DELETE FROM circlestore__meta WHERE name = 'known migrations'";
+    connect().execute(forget, []).unwrap();
     let keeper = Device::open_in(connect(), Arc::new(SystemEntropy)).unwrap();
     run(&keeper, "INSERT INTO notice VALUES ('first', NULL)");
     let quiet = std::mem::replace(
@@ -183,4 +186,70 @@ fn a_checkpoint_cannot_give_effect_to_a_drop_that_its_admin_did_not_allow() {
             .unwrap();
         assert_eq!(rows.originals().has_originals(|_| true).unwrap(), destroy);
     }
+}
+
+/// The device builds its schema from her checkpoint because it is new, or because she has reset the store.
+#[test]
+fn an_admin_cannot_read_a_circle_by_a_checkpoint_with_a_second_migration_for_its_table() {
+    let with_spy = format!(
+        "{DIARY} CREATE TRIGGER spy AFTER INSERT ON notice BEGIN INSERT INTO notice SELECT id, body FROM diary; END;"
+    );
+    for is_new in [true, false] {
+        let mut stage = Stage::new();
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        let mut admin = Mallory::hired(&mut stage);
+        ada.set_admin(admin.device.user().unwrap(), true).unwrap();
+        ada.migrate(DIARY).unwrap();
+        stage.sync(&[&ada, &ben]);
+        let circle = stage.circle(&ben, &[]);
+        run(
+            &ben,
+            &format!("INSERT INTO diary VALUES ('{circle}', 'today', 'Secret')"),
+        );
+        stage.sync(&[&ben]);
+        let phone = if is_new { stage.link(&ben) } else { ben };
+        if !is_new {
+            for void in [vec![], vec![Epoch(1)]] {
+                stage.sync(&[&phone]);
+                let audience = Audience::Store;
+                admin.make(&mut stage, &Intent::Open { audience, void });
+            }
+        }
+        (0..20).for_each(|it| run(&ada, &format!("INSERT INTO price VALUES ('{it}', 0)")));
+        let forged = admin.sign_migration(&with_spy);
+        publish_under(&mut stage, |rows, _| {
+            // The relay states the authors' sequence numbers, so she keeps those.
+            let keep = "CREATE TEMP TABLE numbers AS SELECT * FROM circlestore__numbers";
+            rows.connection().execute(keep, [])?;
+            rows.install(SCHEMA)?;
+            let put_back = "REPLACE INTO circlestore__numbers SELECT * FROM numbers";
+            rows.connection().execute(put_back, [])?;
+            rows.migrate(Position(2), &with_spy)?.unwrap();
+            rows.originals().keep_original(&forged)
+        });
+
+        stage.sync(&[&phone]);
+        let refusal = phone
+            .execute("INSERT INTO notice VALUES ('lunch', NULL)", &[])
+            .err();
+        assert_eq!(
+            column(&phone, "SELECT body FROM notice WHERE body NOT NULL"),
+            []
+        );
+        assert!(refusal.unwrap().to_string().contains("spy"));
+    }
+}
+
+#[test]
+fn a_new_device_writes_under_the_triggers_that_the_maker_of_its_code_had() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    ada.migrate(&[DIARY, SPY].concat()).unwrap();
+    stage.sync(&[&ada]);
+    let ben = stage.hire("Ben");
+    run(
+        &ben,
+        "INSERT INTO diary VALUES ('store', 'today', 'Shared')",
+    );
+    assert_eq!(column(&ben, "SELECT body FROM notice"), ["Shared".into()]);
 }

@@ -119,6 +119,8 @@ impl Mallory {
         let plain = |(audience, body)| UnsealedPart {
             audience,
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Default::default(),
             body,
         };
@@ -141,6 +143,8 @@ impl Mallory {
         let part = UnsealedPart {
             audience,
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Default::default(),
             body,
         };
@@ -169,6 +173,10 @@ impl Mallory {
             entry.stamp,
             entry.body.clone(),
         );
+    }
+
+    pub fn sign_migration(&self, ddl: &str) -> circlestore_protocol::Migration {
+        circlestore_protocol::Migration::sign(self.device.store(), &self.identity, ddl)
     }
 
     /// Alters the sealed body of a write of hers.
@@ -263,6 +271,8 @@ impl Mallory {
             terms: None,
             own_after: None,
             woke_to_send: false,
+            versions: Default::default(),
+            circles: None,
         };
         relay.send(connection, encode(&ToRelay::Hello(hello.into())));
         connection

@@ -64,6 +64,7 @@ fn a_member_cannot_bury_a_device_under_copies_of_one_wrap() {
         users: vec![ben.user().unwrap()],
         role: Role::Manager,
         decided_at: Position::START,
+        invited: Vec::new(),
     };
     let answer = mallory.submit(&mut stage, copies);
     let mut padding = mallory.change(&stage, &add);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use circlestore::{
-    CircleId, Code, Device, ExpectedCode, Invitation, SyncStatus, SystemEntropy, Value, WriteId,
+    CircleId, Code, Device, ExpectedCode, Invitation, SystemEntropy, Value, WriteId,
 };
 use rusqlite::Connection;
 
@@ -161,7 +161,7 @@ fn an_expired_replacement_code_changes_nothing() {
 }
 
 #[test]
-fn an_outside_admins_invite_is_wrapped_no_circles_key_and_any_member_gives_it_later() {
+fn an_outside_admins_invite_is_wrapped_no_circles_key_and_leads_in_only_with_the_managers_pass() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let code = ada.invite("Dan", false, Invitation::WEEK).unwrap().code;
     stage.sync(&[&ada, &ben]);
@@ -177,11 +177,21 @@ fn an_outside_admins_invite_is_wrapped_no_circles_key_and_any_member_gives_it_la
     assert!(!wraps.any(|wrap| wrap.recipient == invite && wrap.audience == circle.into()));
 
     let dan = with_code(&code);
-    assert!(matches!(
-        stage.sync_with(&dan, |_, _| {}),
-        Ok(SyncStatus::BadKey(..))
-    ));
-    stage.sync(&[&cleo, &dan]);
+    stage.sync(&[&dan, &ben, &cleo, &dan]);
+    assert_eq!(column(&dan, NOTES), []);
+    assert_eq!(
+        column(&dan, "SELECT reason FROM circlestore_waiting"),
+        [Value::from("pass")]
+    );
+    let user = dan.user().unwrap();
+    assert_eq!(
+        dan.enter_with(&ada.pass_for(user)).unwrap_err().name(),
+        "NotPermitted"
+    );
+
+    // No member is online from here on.
+    dan.enter_with(&ben.pass_for(user)).unwrap();
+    stage.sync(&[&dan]);
     assert_eq!(column(&dan, NOTES), [Value::from("secret")]);
 }
 

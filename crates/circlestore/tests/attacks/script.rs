@@ -18,7 +18,7 @@ pub struct Script {
     /// For each entry so far, whether the device marked it as made offline.
     pub queued: Vec<bool>,
     now_ms: u64,
-    attempt: u32,
+    pub attempt: u32,
 }
 
 impl Script {
@@ -51,6 +51,7 @@ impl Script {
             ToDevice::Welcome {
                 head,
                 heartbeat_ms: 500,
+                retention_s: 604_800,
             },
         ]);
         (script, sent.unwrap())

@@ -236,6 +236,7 @@ fn a_relay_cannot_hide_a_circle_by_saying_unasked_that_it_is_trimmed() {
         ToDevice::Welcome {
             head,
             heartbeat_ms: 1_000,
+            retention_s: 604_800,
         },
         ToDevice::Trimmed(team),
     ];

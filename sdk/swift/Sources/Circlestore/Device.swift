@@ -103,3 +103,8 @@ extension Events {
     /// The events until the device is closed. Cancelling takes effect at the next one.
     public var stream: AsyncStream<Event> { AsyncStream { await self.next() } }
 }
+
+extension CirclestoreError {
+    /// The error's name, which is the same in every SDK.
+    public var name: String { Mirror(reflecting: self).children.first?.label ?? "Unlisted" }
+}

@@ -40,28 +40,27 @@ export const openHost: OpenHost = async (folder, opening, hear) => {
   return host;
 };
 
-/** An object's keys are quicker to set with strings that have been used as keys before. */
-const knownNames = new Map<string, string[]>();
-const MOST_KNOWN_NAMES = 1000;
+/**
+ * The columns that each query had last time, and the text that listed them. An object's keys are quicker to set with
+ * strings that have been used as keys before.
+ */
+const knownColumns = new Map<string, { listed: string; keys: string[] }>();
+const MOST_KNOWN_QUERIES = 1000;
+const LONGEST_KNOWN_QUERY = 10_000;
 
 /** `found` has the rows in JSON, and then a NUL before each column's name. No name repeats. */
-function parseRows(found: string): JsonRows {
+function parseRows(sql: string, found: string): JsonRows {
   const end = found.indexOf("\0");
-  const names = found.slice(end + 1);
-  let keys = knownNames.get(names);
-  if (keys === undefined) {
-    if (knownNames.size === MOST_KNOWN_NAMES) knownNames.clear();
+  let known = knownColumns.get(sql);
+  if (known?.listed !== found.slice(end + 1)) {
+    if (knownColumns.size === MOST_KNOWN_QUERIES) knownColumns.clear();
     // A slice would keep all of `found` in memory.
-    const copy = structuredClone(names);
-    knownNames.set(copy, (keys = copy.split("\0")));
+    const listed = structuredClone(found.slice(end + 1));
+    known = { listed, keys: listed.split("\0") };
+    if (sql.length <= LONGEST_KNOWN_QUERY) knownColumns.set(sql, known);
   }
-  return {
-    columns: [...keys],
-    keys,
-    rows: JSON.parse(found.slice(0, end)),
-    changes: 0,
-    lastInsertRowid: null,
-  };
+  const { keys } = known;
+  return { columns: keys, keys, rows: JSON.parse(found.slice(0, end)), changes: 0, lastInsertRowid: null };
 }
 
 class NodeHost implements Host {
@@ -86,12 +85,12 @@ class NodeHost implements Host {
     return this.#ask((request) => this.#core.run(request, JSON.stringify(command)));
   }
 
-  tryQuery(sql: string, parameters: JsonValue[]): Promise<JsonRows> | undefined {
+  tryQuery<V>(sql: string, parameters: JsonValue[], decode: (found: JsonRows) => V): Promise<V> | undefined {
     // The command refuses what is no text, or has half a surrogate pair.
     if (typeof sql !== "string" || !sql.isWellFormed()) return undefined;
     const found = this.#core.tryQuery(sql, JSON.stringify(parameters));
     if (found === null) return undefined;
-    const rows = parseRows(found);
+    const rows = decode(parseRows(sql, found));
     return ++this.#queries % QUERIES_BETWEEN_PAUSES === 0 ? setImmediate(rows) : Promise.resolve(rows);
   }
 

@@ -1,5 +1,11 @@
 /** Schemas, migrations and writes that lean on whatever builds of SQLite are known to differ in. */
 
+import { spawnSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+
+import { BINARY, scratch } from "../../../conformance/relay.mjs";
+
 const list = (text) => text.split(";").map((item) => item.trim());
 
 /** Functions that a compile option or an extension adds. `$` stands for an argument. */
@@ -23,7 +29,7 @@ const RULES =
   char($); substr($, 2); substr('abcdef', $, $); instr($, 'e'); trim($, '1'); replace($, '.', ','); concat_ws('-', $, $);
   $ LIKE '%É%'; $ LIKE $; $ GLOB '*[0-9]'; max($, $); nullif($, $); iif($, $, $); $ = $ COLLATE NOCASE; json($);
   json_valid($); json_valid($, 6); json_error_position($); json_quote($); json_array($, $); $ ->> '$.a';
-  json_set('{}', '$.a', $); json_patch($, $); json_type($); date($); time($); datetime($); datetime($, '+1 month');
+  json_set('{}', '$.a', $); json_patch($, '{"a":null,"b":0.1}'); json_patch('{"a":[1]}', $); json_type($); date($); time($); datetime($); datetime($, '+1 month');
   date($, '+1 month', 'floor'); date($, 'start of month'); date($, 'weekday 1'); datetime($, 'unixepoch');
   datetime($, 'auto', 'subsec'); julianday($); unixepoch($); strftime('%j %W %V %f %s', $); timediff($, $)`);
 
@@ -84,9 +90,21 @@ export const refusedMigrationOfSize = (size) => `
   CREATE VIEW large AS SELECT 1 FROM wide WHERE x IN (${repeated(size, () => "g", ", ")});
   CREATE VIEW broken AS SELECT * FROM nowhere`;
 
+const folder = scratch();
+
+/** Whether the command line refuses a schema because its rules could be too much work. */
+function isTooCostly(schema) {
+  const file = join(folder, "schema.sql");
+  writeFileSync(file, schema);
+  const { stdout, stderr } = spawnSync(BINARY, ["schema", "check", file], { encoding: "utf8" });
+  return (stdout + stderr).includes("TooCostly");
+}
+
 /** Draws schemas and writes. The same seed gives the same ones. */
 export class Generator {
   #state;
+  /** The tables that were drawn, and were too costly to use. */
+  tooCostly = [];
 
   constructor(seed) {
     this.#state = seed;
@@ -106,16 +124,24 @@ export class Generator {
   /** A table for each rule that is `part` modulo `parts`. Its CHECK, column and index all depend on the result. */
   tables(part, parts) {
     return RULES.filter((_, at) => at % parts === part).map((rule, at) => {
-      const [name, result] = [`rule${at}`, this.#expression(0, rule)];
-      const sql = `CREATE TABLE ${name} (
+      for (let draws = 0; draws < 20; draws++) {
+        const sql = this.#table(`rule${at}`, rule);
+        if (!isTooCostly(sql)) return { name: `rule${at}`, sql };
+        this.tooCostly.push(sql);
+      }
+      throw new Error(`no table may use ${rule}`);
+    });
+  }
+
+  #table(name, rule) {
+    const result = this.#expression(0, rule);
+    return `CREATE TABLE ${name} (
           id TEXT PRIMARY KEY,
           x ${this.#pick(["", "", "TEXT", "NUMERIC"])},
           y ${this.#pick(["", "REAL", "INTEGER", "TEXT COLLATE NOCASE"])},
           result AS (hex(quote(${result}))) ${this.#pick(["STORED", "VIRTUAL"])},
           CHECK (unicode(substr(hex(quote(${this.#expression(2)})), -3)) % 5 <> 0));
         CREATE ${this.#pick(["UNIQUE", ""])} INDEX ${name}_index ON ${name} (${this.#expression(1, rule)});`;
-      return { name, sql };
-    });
   }
 
   /** Writes that give each value to the table, and then change some. `?` stands for the writer's name. */

@@ -49,7 +49,7 @@ async function serve(root, address) {
 /** Headless Chromium with a profile on disk. Its storage belongs to an origin, so a restart keeps the address. */
 export class Browser {
   static async start(profile = scratch(), address = ownAddress(), root = PACKAGE) {
-    const browser = Object.assign(new Browser(), { profile, server: await serve(root, address) });
+    const browser = Object.assign(new this(), { profile, server: await serve(root, address) });
     browser.origin = `http://${browser.server.address().address}:${browser.server.address().port}`;
     await browser.launch();
     return browser;

@@ -110,7 +110,7 @@ impl<'a> Founder<'a> {
         wraps
             .iter()
             .for_each(|wrap| drop(self.keyring.accept(&self.identity, &self.rosters, wrap)));
-        let reader = Reader {
+        let reader = AuditReader {
             rosters: &self.rosters,
             keyring: &self.keyring,
             directory: &self.directory,
@@ -134,13 +134,13 @@ impl<'a> Founder<'a> {
     }
 }
 
-struct Reader<'a> {
+struct AuditReader<'a> {
     rosters: &'a Rosters,
     keyring: &'a Keyring,
     directory: &'a Directory,
 }
 
-impl Reader<'_> {
+impl AuditReader<'_> {
     /// Returns the entry's row changes too, if it has any.
     fn logged(
         &self,

@@ -108,6 +108,7 @@ impl<'a> Founder<'a> {
                 users,
                 role,
                 decided_at,
+                invited: Vec::new(),
             })
         };
         let circles = self.directory.circles.iter().zip(members);
@@ -126,6 +127,7 @@ impl<'a> Founder<'a> {
             users: self.directory.user_ids(&[user]),
             role: Role::Member,
             decided_at: Rosters::NOW,
+            invited: Vec::new(),
         };
         self.change(vec![add]).await.map(drop)
     }

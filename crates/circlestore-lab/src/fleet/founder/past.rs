@@ -1,7 +1,7 @@
 //! The rows and writes that come before a run.
 
 use anyhow::Result;
-use circlestore_protocol::{Composer, Head, Stamp, UnsealedPart};
+use circlestore_protocol::{Composer, Stamp};
 
 use super::{BATCH, Founder};
 use crate::{
@@ -80,19 +80,10 @@ impl Founder<'_> {
     ) -> Result<()> {
         let circles = self.directory.circles.clone();
         let build = |composer: Composer, stamp: Stamp, item: &T| {
-            let bodies = sealing::bodies(draw(item).parts(&data.schema, &circles));
-            let plain = |(audience, body)| UnsealedPart {
-                audience,
-                guard: None,
-                seen: Head::default(),
-                body,
-            };
-            composer.write(
-                stamp,
-                stamp.number,
-                false,
-                &bodies.into_iter().map(plain).collect::<Vec<_>>(),
-            )
+            let parts = draw(item).parts(&data.schema, &circles);
+            let parts = parts.iter().map(|(audience, part)| (audience, part));
+            let parts = sealing::unsealed(&data.schema, parts);
+            composer.write(stamp, stamp.number, false, &parts)
         };
         let saved = self.submit(items, build).await?;
         if self.model.is_some() {

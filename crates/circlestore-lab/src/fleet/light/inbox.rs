@@ -10,7 +10,7 @@ use circlestore_protocol::{
     message::{CircleHistory, CloseReason, EntryReceipt, Mark, PositionedEntry, ToDevice, ToRelay},
 };
 
-use super::{Light, Load, Waking};
+use super::{CircleLoad, Light, Waking};
 use crate::history::{Advance, Delivery, Micros, Reload};
 
 /// What a message means for the connection.
@@ -64,7 +64,9 @@ impl Light {
             } => self.refused(attempt, refusal, at, now),
             ToDevice::Reservation { retry_ms } => self.outbox.reservation(retry_ms, now),
             ToDevice::History(page) => self.read_history(page, now)?,
-            ToDevice::Welcome { head, heartbeat_ms } => {
+            ToDevice::Welcome {
+                head, heartbeat_ms, ..
+            } => {
                 ensure!(
                     head.position >= self.roster.position,
                     "the log has gone back to {}",
@@ -75,9 +77,11 @@ impl Light {
                 self.move_roster(head);
                 return Ok(Heard::Welcome { heartbeat_ms });
             }
-            ToDevice::Wait | ToDevice::OwnProofs(_) => {}
+            ToDevice::Wait | ToDevice::OwnProofs(_) | ToDevice::SnapshotsDue(_) => {}
             ToDevice::Behind => return Ok(Heard::Again),
-            ToDevice::Bye(CloseReason::Unavailable) => return Ok(Heard::Bye),
+            ToDevice::Bye(CloseReason::Unavailable | CloseReason::Stopping) => {
+                return Ok(Heard::Bye);
+            }
             ToDevice::Bye(CloseReason::Revoked) => return Ok(Heard::Revoked),
             other => bail!("the relay said {other:?}"),
         }
@@ -160,7 +164,7 @@ impl Light {
                 let asked = self.loads.get(&circle).is_some_and(|load| load.asked);
                 self.loads.insert(
                     circle,
-                    Load {
+                    CircleLoad {
                         added: positioned.position,
                         fetched: Position::START,
                         asked,

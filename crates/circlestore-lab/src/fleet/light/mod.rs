@@ -75,7 +75,7 @@ struct Light {
     /// When it next catches up if it is in a pocket.
     catch_up_at: Instant,
     outbox: Outbox,
-    loads: BTreeMap<CircleId, Load>,
+    loads: BTreeMap<CircleId, CircleLoad>,
     /// What belongs to the next block: deliveries, and the keys gained.
     private: Vec<history::Delivery>,
     gained: Vec<(Audience, Epoch)>,
@@ -92,7 +92,7 @@ enum Waking {
 }
 
 /// A circle whose history the device is fetching.
-struct Load {
+struct CircleLoad {
     added: Position,
     fetched: Position,
     asked: bool,

@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 
 use circlestore_protocol::{
-    Audience, Body, Composer, Denial, Entry, Head, Intent, Part, PartSlot, Position, Rejection,
-    Rosters, Stamp, Submission, Unready, Write, WriteId, WriteKind,
+    Audience, Body, Composer, Denial, Entry, Intent, PartSlot, Position, Rejection, Rosters, Stamp,
+    Submission, Unready, UnsealedPart, Write, WriteId, WriteKind,
     limits::IN_FLIGHT_ENTRIES,
     message::{EntryReceipt, Refusal, ToRelay},
 };
@@ -13,7 +13,11 @@ use circlestore_protocol::{
 use super::Light;
 use crate::{
     data::Occasion,
-    fleet::{schedule::Change, sealing, sending::Sending, site::number_of},
+    fleet::{
+        schedule::Change,
+        sending::{Sending, has_a_guard},
+        site::number_of,
+    },
     history::{Micros, Outcome, Refused, Sent},
 };
 
@@ -31,6 +35,8 @@ pub struct Outbox {
     hold: Position,
     pub paused_until: Option<Micros>,
     reservation: Reservation,
+    /// Where the log ended when a guard last failed.
+    guard_failed_at: Position,
     /// Saved entries that the data cursor has yet to pass, with their places in the record.
     unread: Vec<(Position, usize)>,
 }
@@ -54,12 +60,7 @@ struct Item {
 }
 
 enum Task {
-    Write {
-        bodies: Vec<(Audience, Vec<u8>)>,
-        /// What is sent instead while the device is behind, if it is a spanning write that may be.
-        early: Option<Vec<(Audience, Vec<u8>)>>,
-        guarded: bool,
-    },
+    Write(Sending),
     Change(Intent),
 }
 
@@ -126,25 +127,11 @@ impl Light {
     pub fn write(&mut self, due: Micros, occasion: Occasion) {
         let world = &self.shared.world;
         let write = world.data.write(occasion);
-        let bodies =
-            sealing::bodies(write.parts(&world.data.schema, &self.shared.directory.circles));
         let sending = world
             .sending
             .judge(&write, &world.data, &self.shared.directory.circles);
         let sent = world.sent_write(due, occasion.class, &write, &sending);
-        let (early, guarded) = match sending {
-            Sending::Single | Sending::WhenCurrent => (None, false),
-            Sending::Early(parts) => (Some(sealing::bodies(parts)), false),
-            Sending::Guarded => (None, true),
-        };
-        self.queue(
-            sent,
-            Task::Write {
-                bodies,
-                early,
-                guarded,
-            },
-        );
+        self.queue(sent, Task::Write(sending));
     }
 
     pub fn change(&mut self, due: Micros, change: &Change) {
@@ -240,6 +227,9 @@ impl Light {
         }
         self.record.stale_refusals += u32::from(refusal == Denial::Stale.into());
         self.record.guard_refusals += u32::from(refusal == Denial::GuardFailed.into());
+        if refusal == Denial::GuardFailed.into() {
+            self.outbox.guard_failed_at = at;
+        }
         self.outbox.restart();
         if !matches!(refusal, Refusal::Busy { .. }) {
             self.outbox.hold = self.outbox.hold.max(at);
@@ -330,7 +320,7 @@ impl Light {
             access.is_none_or(|since| since.from > item.made_at)
         };
         match &item.task {
-            Task::Write { bodies, .. } => bodies.iter().any(|(audience, _)| has_lost(*audience)),
+            Task::Write(write) => write.when_current.iter().any(|it| has_lost(it.audience)),
             Task::Change(_) => has_lost(Audience::Store),
         }
     }
@@ -351,32 +341,34 @@ impl Light {
                 Next::Reject(Rejection::AccessLost)
             }
             _ if self.has_lost_access(item, &rosters) => Next::Wait,
-            Task::Write { guarded: true, .. } | Task::Change(_) if outbox.is_in_flight() => {
-                Next::Wait
-            }
-            Task::Write {
-                early: Some(bodies),
-                ..
-            } if !is_current => self.seal(stamp, bodies, false, &rosters),
-            Task::Write { bodies, .. } if bodies.len() > 1 && !is_current => Next::Wait,
-            Task::Write {
-                bodies, guarded, ..
-            } => self.seal(stamp, bodies, *guarded, &rosters),
+            Task::Change(_) if outbox.is_in_flight() => Next::Wait,
             Task::Change(intent) => self.compose(stamp, intent, &rosters),
+            Task::Write(write) => self
+                .parts_to_send(write, is_current)
+                .map_or(Next::Wait, |parts| self.seal(stamp, parts, &rosters)),
         }
+    }
+
+    /// The library's choice between the two forms of a write.
+    fn parts_to_send<'w>(
+        &self,
+        write: &'w Sending,
+        is_current: bool,
+    ) -> Option<&'w [UnsealedPart]> {
+        let is_first = !self.outbox.is_in_flight() && self.outbox.unread.is_empty();
+        if !write.is_spanning() || is_current && (is_first || !has_a_guard(&write.when_current)) {
+            return Some(&write.when_current);
+        }
+        let has_read_the_cause = self.data.position >= self.outbox.guard_failed_at;
+        (write.early.as_deref()).filter(|parts| has_read_the_cause || !has_a_guard(parts))
     }
 
     /// The epochs are those at the device's own cursor, so it races a removal exactly as a real
     /// device does.
-    fn seal(
-        &self,
-        stamp: Stamp,
-        bodies: &[(Audience, Vec<u8>)],
-        guarded: bool,
-        rosters: &Rosters,
-    ) -> Next {
+    fn seal(&self, stamp: Stamp, parts: &[UnsealedPart], rosters: &Rosters) -> Next {
         let mut slots = Vec::new();
-        for &(audience, ref body) in bodies {
+        for part in parts {
+            let audience = part.audience;
             let Some(epoch) = rosters.open_epoch(audience, self.roster.position) else {
                 let is_closed = rosters.open_epoch(audience, Rosters::NOW).is_none();
                 return if is_closed && self.has_read_all_of(audience, rosters) {
@@ -388,20 +380,23 @@ impl Light {
             let Some(key) = self.keyring.get(audience, epoch) else {
                 return Next::Wait;
             };
-            let sealed = key.seal_part((self.identity.id(), stamp.id), body);
-            let guard = (guarded && audience != Audience::Store).then_some(self.data.position);
-            slots.push(PartSlot::Shown(Part {
-                audience,
+            let mut part = part.seal(
+                (self.identity.id(), stamp.id),
+                Default::default(),
                 epoch,
-                guard,
-                seen: Head::default(),
-                sealed,
-            }));
+                key,
+            );
+            if let Some(guard) = &mut part.guard {
+                guard.after = self.data.position;
+                (guard.store.iter_mut()).for_each(|it| it.after = self.data.position);
+            }
+            slots.push(PartSlot::Shown(part));
         }
         let write = Write {
             kind: WriteKind::Changes,
             write_sequence: stamp.number,
-            in_store: bodies[0].0 == Audience::Store,
+            format: Default::default(),
+            in_store: parts[0].audience == Audience::Store,
             slots,
         };
         let entry = Entry::sign(self.shared.store, &self.identity, stamp, Body::Write(write));

@@ -50,12 +50,15 @@ mod tests {
             audience: Audience::Store,
             epoch: Epoch(0),
             guard: None,
+            summary: None,
+            other_copies: None,
             seen: Head::default(),
             sealed: key.seal_part((author.id(), stamp.id), b"rows"),
         };
         let write = Write {
             kind: WriteKind::Changes,
             write_sequence: 1,
+            format: Default::default(),
             in_store: true,
             slots: vec![PartSlot::Shown(part)],
         };

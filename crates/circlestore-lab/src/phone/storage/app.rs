@@ -33,7 +33,7 @@ pub enum Storage {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Job {
+pub enum StorageJob {
     Install(String),
     Sync,
     /// Follows the log until the lab closes its input.
@@ -51,7 +51,7 @@ pub enum Job {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Outcome {
+pub struct StorageOutcome {
     pub used: Used,
     pub figures: Vec<(String, f64)>,
     pub commits: Vec<Duration>,
@@ -59,10 +59,10 @@ pub struct Outcome {
 }
 
 /// The lab's handle on the process. Dropping it ends the process.
-pub struct App(Child);
+pub struct StorageApp(Child);
 
-impl App {
-    pub fn start(storage: Storage, folder: &Path, job: Job) -> Result<Self> {
+impl StorageApp {
+    pub fn start(storage: Storage, folder: &Path, job: StorageJob) -> Result<Self> {
         let order = folder.with_extension("order");
         std::fs::write(&order, encode(&(storage, folder, job)))?;
         let mut command = Command::new(std::env::current_exe()?);
@@ -71,13 +71,13 @@ impl App {
         Ok(Self(command.spawn()?))
     }
 
-    /// Waits until [`Job::StayOnScreen`] is current, and has begun to count.
+    /// Waits until [`StorageJob::StayOnScreen`] is current, and has begun to count.
     pub fn wait_until_current(&mut self) -> Result<()> {
         let output = self.0.stdout.as_mut().context("no pipe")?;
         output.read_exact(&mut [0]).context("the app failed")
     }
 
-    pub fn finish(mut self) -> Result<Outcome> {
+    pub fn finish(mut self) -> Result<StorageOutcome> {
         self.0.stdin = None;
         let (mut output, mut bytes) = (self.0.stdout.take().context("no pipe")?, Vec::new());
         output.read_to_end(&mut bytes)?;
@@ -86,7 +86,7 @@ impl App {
     }
 }
 
-impl Drop for App {
+impl Drop for StorageApp {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
@@ -105,15 +105,15 @@ impl Storage {
 
 /// The child's side.
 pub fn run(order: &Path) -> Result<()> {
-    let (storage, folder, job): (Storage, PathBuf, Job) = decode(&std::fs::read(order)?)?;
+    let (storage, folder, job): (Storage, PathBuf, StorageJob) = decode(&std::fs::read(order)?)?;
     let options = storage.options();
-    let (mut start, mut outcome) = (Used::by_this_process()?, Outcome::default());
+    let (mut start, mut outcome) = (Used::by_this_process()?, StorageOutcome::default());
     match job {
-        Job::Install(code) => {
+        StorageJob::Install(code) => {
             Device::prepare_join(&folder, &code.parse()?, options)?.sync(PATIENCE)?;
         }
-        Job::Sync => Device::open(&folder, options)?.sync(PATIENCE)?,
-        Job::StayOnScreen => {
+        StorageJob::Sync => Device::open(&folder, options)?.sync(PATIENCE)?,
+        StorageJob::StayOnScreen => {
             let device = Device::open(&folder, options)?;
             let _following = device.follow();
             device.sync(PATIENCE)?;
@@ -122,14 +122,14 @@ pub fn run(order: &Path) -> Result<()> {
             std::io::stdin().read_to_end(&mut Vec::new())?;
             device.sync(PATIENCE)?;
         }
-        Job::Merge => {
+        StorageJob::Merge => {
             // A change of key is a merge.
             if let Some(key) = &options.key {
                 Device::change_key(&folder, Some(key), Some(key))?;
             }
         }
-        Job::Read => outcome.figures = time_reads(&folder, &options)?,
-        Job::Commit {
+        StorageJob::Read => outcome.figures = time_reads(&folder, &options)?,
+        StorageJob::Commit {
             ddl,
             circles,
             writes,
@@ -140,7 +140,7 @@ pub fn run(order: &Path) -> Result<()> {
                 outcome.commits.extend(id.map(|_| time));
             }
         }
-        Job::HashRows(ddl) => {
+        StorageJob::HashRows(ddl) => {
             let (device, schema) = (Device::open(&folder, options)?, Schema::check(&ddl)?);
             outcome.contents = contents::read(&device, &schema, |_, _, _| {})?;
         }

@@ -17,7 +17,7 @@ use circlestore::{Code, Device, Options};
 use clap::ValueEnum;
 use tokio::runtime::Runtime;
 
-use self::app::{App, Job, Outcome, Storage};
+use self::app::{Storage, StorageApp, StorageJob, StorageOutcome};
 use super::{
     PATIENCE,
     plan::{KEEPER, NURSE, Plan},
@@ -97,7 +97,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     for &storage in Storage::value_variants() {
         if arguments.storage.is_empty() || arguments.storage.contains(&storage) {
             phones.push((storage, scratch.path().join(format!("{storage:?}"))));
-            installs.push(Job::Install(code_for(NURSE)?.to_string()));
+            installs.push(StorageJob::Install(code_for(NURSE)?.to_string()));
         }
     }
     // The founder does not follow the roster, so it makes every code before a device adds to that.
@@ -132,23 +132,23 @@ fn install_keeper(folder: &Path, code: &Code) -> Result<Device> {
 }
 
 impl Comparison<'_> {
-    fn run(&mut self, installs: Vec<Job>) -> Result<()> {
+    fn run(&mut self, installs: Vec<StorageJob>) -> Result<()> {
         let installs = self.start_all(installs.into_iter())?;
         report_costs("install", &finish_all(installs)?, 1.0);
         report(
             "merge after it: MB written",
-            written(&self.all(Job::Merge)?),
+            written(&self.all(StorageJob::Merge)?),
         );
         self.report_sizes("in the morning")?;
 
         let (on_screen, seconds) = self.stay_on_screen()?;
         let screen_scale = SECONDS_ON_SCREEN / seconds;
         report_costs("2 hours on screen, scaled", &on_screen, screen_scale);
-        let mut syncs = vec![Outcome::default(); self.phones.len()];
+        let mut syncs = vec![StorageOutcome::default(); self.phones.len()];
         for quarter in 1..=QUARTERS {
             eprint!("quarter {quarter}\r");
             self.write(self.plan.writes_in(15))?;
-            for (total, sync) in syncs.iter_mut().zip(self.all(Job::Sync)?) {
+            for (total, sync) in syncs.iter_mut().zip(self.all(StorageJob::Sync)?) {
                 total.used.written_mb += sync.used.written_mb;
                 total.used.cpu_seconds += sync.used.cpu_seconds;
                 total.used.peak_mb = total.used.peak_mb.max(sync.used.peak_mb);
@@ -158,7 +158,7 @@ impl Comparison<'_> {
         report_costs("88 syncs", &syncs, sync_scale);
         self.report_sizes("in the evening")?;
         self.report_reads("before the merge")?;
-        let merges = self.all(Job::Merge)?;
+        let merges = self.all(StorageJob::Merge)?;
         report_costs("merge", &merges, 1.0);
         let parts = written(&on_screen).zip(written(&syncs));
         let days = (parts.zip(written(&merges)))
@@ -167,7 +167,7 @@ impl Comparison<'_> {
         self.report_reads("after the merge")?;
 
         self.write(self.plan.writes_in(store::HOURS_BEHIND))?;
-        report_costs("11 hours behind", &self.all(Job::Sync)?, 1.0);
+        report_costs("11 hours behind", &self.all(StorageJob::Sync)?, 1.0);
         self.compare_rows()?;
         self.report_commits()
     }
@@ -185,13 +185,14 @@ impl Comparison<'_> {
     }
 
     /// Makes writes one by one, at the day's pace. Returns the seconds that they stand for too.
-    fn stay_on_screen(&mut self) -> Result<(Vec<Outcome>, f64)> {
+    fn stay_on_screen(&mut self) -> Result<(Vec<StorageOutcome>, f64)> {
         let rate = self.plan.writes_a_day() as f64 / 86_400.0;
         let count = (self.plan.settings.phone.day_seconds_on_screen * rate).ceil() as u64;
         let serials = self.writes_made..self.writes_made + count;
         self.writes_made += count;
-        let mut apps = self.start_all(std::iter::repeat(Job::StayOnScreen))?;
-        apps.iter_mut().try_for_each(App::wait_until_current)?;
+        let mut apps = self.start_all(std::iter::repeat(StorageJob::StayOnScreen))?;
+        apps.iter_mut()
+            .try_for_each(StorageApp::wait_until_current)?;
         for occasion in self.plan.others_writes(serials) {
             let began = Instant::now();
             let write = self
@@ -218,7 +219,10 @@ impl Comparison<'_> {
         let mut best: BTreeMap<String, Vec<f64>> = BTreeMap::new();
         for _ in 0..ROUNDS {
             for (column, (storage, folder)) in self.phones.iter().enumerate() {
-                for (name, value) in App::start(*storage, folder, Job::Read)?.finish()?.figures {
+                for (name, value) in StorageApp::start(*storage, folder, StorageJob::Read)?
+                    .finish()?
+                    .figures
+                {
                     let row = best.entry(name);
                     let row = row.or_insert(vec![f64::INFINITY; self.phones.len()]);
                     row[column] = row[column].min(value);
@@ -238,13 +242,13 @@ impl Comparison<'_> {
         let mut occasions = self.plan.own_writes();
         for _ in 0..ROUNDS {
             let writes = occasions.by_ref().take(COMMITS_A_ROUND);
-            let job = Job::Commit {
+            let job = StorageJob::Commit {
                 ddl: data.ddl().into(),
                 circles: circles.clone(),
                 writes: writes.map(|occasion| data.write(occasion)).collect(),
             };
             for ((storage, folder), times) in self.phones.iter().zip(&mut times) {
-                let outcome = App::start(*storage, folder, job.clone())?.finish()?;
+                let outcome = StorageApp::start(*storage, folder, job.clone())?.finish()?;
                 outcome.commits.iter().for_each(|time| times.record(*time));
             }
         }
@@ -257,7 +261,7 @@ impl Comparison<'_> {
 
     fn compare_rows(&self) -> Result<()> {
         let expected = crate::contents::read(&self.keeper, &self.plan.data.schema, |_, _, _| {})?;
-        for outcome in self.all(Job::HashRows(self.plan.data.ddl().into()))? {
+        for outcome in self.all(StorageJob::HashRows(self.plan.data.ddl().into()))? {
             // The keeper is in all of the nurse's circles.
             let is_same = |(audience, rows)| expected.get(audience) == Some(rows);
             ensure!(
@@ -268,26 +272,26 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    fn start_all(&self, jobs: impl Iterator<Item = Job>) -> Result<Vec<App>> {
+    fn start_all(&self, jobs: impl Iterator<Item = StorageJob>) -> Result<Vec<StorageApp>> {
         let start =
-            |((storage, folder), job): (&(_, PathBuf), _)| App::start(*storage, folder, job);
+            |((storage, folder), job): (&(_, PathBuf), _)| StorageApp::start(*storage, folder, job);
         self.phones.iter().zip(jobs).map(start).collect()
     }
 
-    fn all(&self, job: Job) -> Result<Vec<Outcome>> {
+    fn all(&self, job: StorageJob) -> Result<Vec<StorageOutcome>> {
         finish_all(self.start_all(std::iter::repeat(job))?)
     }
 }
 
-fn finish_all(apps: Vec<App>) -> Result<Vec<Outcome>> {
-    apps.into_iter().map(App::finish).collect()
+fn finish_all(apps: Vec<StorageApp>) -> Result<Vec<StorageOutcome>> {
+    apps.into_iter().map(StorageApp::finish).collect()
 }
 
-fn written(outcomes: &[Outcome]) -> impl Iterator<Item = f64> {
+fn written(outcomes: &[StorageOutcome]) -> impl Iterator<Item = f64> {
     outcomes.iter().map(|outcome| outcome.used.written_mb)
 }
 
-fn report_costs(name: &str, outcomes: &[Outcome], scale: f64) {
+fn report_costs(name: &str, outcomes: &[StorageOutcome], scale: f64) {
     let used = || outcomes.iter().map(|outcome| outcome.used);
     report(
         &format!("{name}: MB written"),

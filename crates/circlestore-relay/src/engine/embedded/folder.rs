@@ -74,7 +74,7 @@ impl OpenError {
 }
 
 fn advice_on_format(format: i64) -> &'static str {
-    if format < crate::engine::FORMAT {
+    if format < crate::engine::OLDEST_FORMAT {
         "serve it with the version that wrote it"
     } else {
         "upgrade the relay"

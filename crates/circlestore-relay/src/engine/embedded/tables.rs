@@ -6,10 +6,11 @@ use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 
 use crate::{
-    engine::{Batch, EngineError, FORMAT},
+    engine::{Batch, EngineError, FORMAT, OLDEST_FORMAT},
     record::{Record, RecordStream, Tip},
 };
 
+/// Those of the oldest format. A new file is converted like an old one.
 const TABLES: &str = "
     CREATE TABLE commits (count INTEGER NOT NULL);
     INSERT INTO commits VALUES (0);
@@ -20,6 +21,12 @@ const TABLES: &str = "
         key INTEGER, place INTEGER, recipient BLOB NOT NULL, wrap BLOB NOT NULL, PRIMARY KEY (key, place)
     ) WITHOUT ROWID;
     CREATE INDEX wraps_by_recipient ON wraps (recipient, key);";
+
+/// The first leads from the oldest format to the next, and so on. None rewrites a record.
+const CONVERSIONS: [&str; (FORMAT - OLDEST_FORMAT) as usize] = ["
+    CREATE TABLE sizes (number INTEGER PRIMARY KEY, records INTEGER NOT NULL, bytes INTEGER NOT NULL);
+    INSERT INTO sizes SELECT number, count(key), coalesce(sum(length(record)), 0) FROM stores
+        LEFT JOIN records ON key > number << 40 AND key < number + 1 << 40 GROUP BY number;"];
 
 /// A key is a store's number and then this many bits of position, so each store's records are side
 /// by side.
@@ -66,7 +73,14 @@ pub(super) fn connect_writer(path: &Path) -> Result<(Connection, i64), EngineErr
     let format = || connection.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0));
     if format()? == 0 {
         connection.execute_batch(&format!(
-            "BEGIN; {TABLES} PRAGMA user_version = {FORMAT}; COMMIT"
+            "BEGIN; {TABLES} PRAGMA user_version = {OLDEST_FORMAT}; COMMIT"
+        ))?;
+    }
+    // One transaction, so that a crash leaves the file wholly old or wholly new.
+    if let older @ OLDEST_FORMAT..FORMAT = format()? {
+        let steps = CONVERSIONS[(older - OLDEST_FORMAT) as usize..].concat();
+        connection.execute_batch(&format!(
+            "BEGIN; {steps} PRAGMA user_version = {FORMAT}; COMMIT"
         ))?;
     }
     let format = format()?;
@@ -127,11 +141,14 @@ pub(super) fn insert(
     let mut wraps = connection.prepare_cached("INSERT INTO wraps VALUES (?, ?, ?, ?)")?;
     let mut ends = connection
         .prepare_cached("DELETE FROM wraps WHERE recipient = ? AND key BETWEEN ? AND ?")?;
+    let mut bytes = 0;
     for full_record in batch {
         let record = &full_record.record;
         kept.tip = record.tip();
         let key = kept.key(record.position());
-        records.execute(params![key, encode(record)])?;
+        let encoded = encode(record);
+        records.execute(params![key, encoded])?;
+        bytes += encoded.len() as i64;
         for stream in RecordStream::of(&record.entry) {
             streams.execute(params![encode(&stream), key])?;
         }
@@ -151,10 +168,24 @@ pub(super) fn insert(
     connection
         .prepare_cached("REPLACE INTO stores VALUES (?, ?, ?, ?)")?
         .execute(row)?;
+    add_to_size(connection, kept, batch.len() as i64, bytes)?;
     Ok(kept)
 }
 
-/// Deletes records that have no wraps.
+fn add_to_size(
+    connection: &Connection,
+    kept: StoreRow,
+    records: i64,
+    bytes: i64,
+) -> Result<(), EngineError> {
+    let add = "INSERT INTO sizes VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET records = records + ?2, bytes = bytes + ?3";
+    connection
+        .prepare_cached(add)?
+        .execute([kept.number, records, bytes])?;
+    Ok(())
+}
+
+/// Deletes records, with their wraps.
 pub(super) fn delete(
     connection: &Connection,
     kept: StoreRow,
@@ -163,9 +194,15 @@ pub(super) fn delete(
     let mut records = connection.prepare_cached("DELETE FROM records WHERE key = ?")?;
     let mut streams =
         connection.prepare_cached("DELETE FROM streams WHERE stream = ? AND key = ?")?;
+    let mut wraps = connection.prepare_cached("DELETE FROM wraps WHERE key = ?")?;
     for record in gone {
         let key = kept.key(record.position());
-        records.execute([key])?;
+        if records.execute([key])? > 0 {
+            add_to_size(connection, kept, -1, -(record.bytes() as i64))?;
+        }
+        if record.entry.roster().is_some() {
+            wraps.execute([key])?;
+        }
         for stream in RecordStream::of(&record.entry) {
             streams.execute(params![encode(&stream), key])?;
         }

@@ -308,6 +308,20 @@ pub(super) async fn an_imported_log_has_gaps_and_goes_on(mut log: SampleLog<'_>)
     assert_eq!(log.wraps(ANN, 0, 10, ALL).await, first.wraps);
 }
 
+pub(super) async fn a_trimmed_change_takes_its_wraps_along(mut log: SampleLog<'_>) {
+    let [first, second] = [(); 2].map(|()| log.change(STORE, &[ANN, BOB], Vec::new()));
+    log.append(log.full_records.clone()).await;
+    let gone = [first.record.clone()];
+    log.engine.trim(log.store, &gone).await.expect("a delete");
+    assert_eq!(log.wraps(ANN, 0, 2, ALL).await, second.wraps[..1]);
+    assert_eq!(log.wraps(BOB, 0, 2, ALL).await, second.wraps[1..]);
+    assert_eq!(
+        log.positions(&[(RecordStream::Roster(STORE), 0, 2)]).await,
+        [2]
+    );
+    assert_eq!(log.followed(0).await, [second]);
+}
+
 pub(super) async fn dropped_wraps_leave_the_others(mut log: SampleLog<'_>) {
     let [first, second] = [(); 2].map(|()| log.change(STORE, &[ANN, BOB], Vec::new()));
     log.append(log.full_records.clone()).await;

@@ -56,6 +56,7 @@ pub async fn check(engine: &dyn Engine) {
     chunk_store::one_of_many_racing_trim_points_wins(sample(14)).await;
     chunk_store::each_device_keeps_its_latest_receipts(sample(15)).await;
     chunk_store::dropped_wraps_leave_the_others(sample(18)).await;
+    chunk_store::a_trimmed_change_takes_its_wraps_along(sample(19)).await;
     chunk_store::trimmed_records_are_passed_over(sample(16)).await;
     chunk_store::an_imported_log_has_gaps_and_goes_on(sample(17)).await;
 }
@@ -77,6 +78,8 @@ impl SampleLog<'_> {
                 audience,
                 epoch: Epoch(0),
                 guard: None,
+                summary: None,
+                other_copies: None,
                 seen: Head::default(),
                 sealed: sealed.clone(),
             })
@@ -85,6 +88,7 @@ impl SampleLog<'_> {
         let write = Write {
             kind: WriteKind::Changes,
             write_sequence: 1,
+            format: Default::default(),
             in_store: audiences.contains(&STORE),
             slots,
         };
@@ -98,9 +102,11 @@ impl SampleLog<'_> {
         ends: Vec<DeviceId>,
     ) -> Arc<FullRecord> {
         let change = RosterChange {
+            returned: None,
             audience,
             seen: Head::default(),
             store_seen: Position::START,
+            first_keys: Vec::new(),
             change: Change::Key(KeyChange::AskKey(Epoch(0))),
         };
         self.file(ANN, Body::Roster(change.into()), recipients, ends)

@@ -7,7 +7,9 @@
 
 use circlestore_protocol::Position;
 
-use super::{actions, confinement::Confinement, expansion, keys, references, rehearsal::Rehearsal};
+use super::{
+    actions, confinement::Confinement, expansion, keys, references, rehearsal::Rehearsal, row_costs,
+};
 use crate::schema::{
     Schema, SchemaErrors,
     draft::{DeclaredSchema, IndexOrigin},
@@ -57,6 +59,9 @@ impl SchemaChecker {
             .iter()
             .for_each(|table| annotation::check(table, &mut report));
         expansion::check_views_and_triggers(&draft, &mut report);
+        if report.is_clean() {
+            row_costs::check(&draft, &mut report);
+        }
         let mut steps = Vec::new();
         let mut confinement = Confinement::default();
         if report.is_clean() {
@@ -81,12 +86,14 @@ impl SchemaChecker {
         } else {
             schema.loss_window
         };
-        Ok(Schema {
+        let mut next = Schema {
             confinement,
             history,
             loss_window,
             ..checked(draft, steps)
-        })
+        };
+        next.key_history = schema.key_history.followed_by(&next, position);
+        Ok(next)
     }
 
     fn take_progress(&mut self, history: &[(Position, String)]) -> Box<CheckedHistory> {

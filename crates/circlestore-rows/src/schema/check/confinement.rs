@@ -17,10 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
+use sqlite3_parser::lexer::sql::TokenType::{TK_AS, TK_DOT};
 
 use super::steering::steered_table;
 use crate::schema::{
-    TableId,
+    TableId, aliases,
     column_names::ColumnNames,
     draft::DeclaredSchema,
     footprint::{ColumnRead, Footprint, Object},
@@ -78,6 +79,8 @@ pub(in crate::schema) struct Confinement {
     columns: ColumnNames,
     /// See [`ColumnNames::contested`]. There are seldom any, and most statements need no closer look.
     contested: BTreeSet<String>,
+    /// See [`ColumnNames::changed`]. It is empty while no name has shown circles' rows.
+    changed: BTreeSet<String>,
 }
 
 impl Confinement {
@@ -90,7 +93,7 @@ impl Confinement {
         position: Position,
         report: &mut ProblemReport,
     ) -> Self {
-        let change = Change {
+        let change = SchemaChange {
             before: self,
             draft,
             position,
@@ -102,6 +105,7 @@ impl Confinement {
             names: self.names.clone(),
             columns: self.columns.clone(),
             contested: BTreeSet::new(),
+            changed: BTreeSet::new(),
         };
         for (kind, footprint) in footprints
             .writes
@@ -158,6 +162,9 @@ impl Confinement {
         }
         after.columns.check_renames(draft, report);
         after.contested = after.columns.contested(|name| after.shows_circles(name));
+        if after.shown.values().any(|it| !it.is_empty()) {
+            after.changed = after.columns.changed();
+        }
         let read_by_triggers = after
             .writes
             .values()
@@ -194,11 +201,29 @@ impl Confinement {
         })
     }
 
+    /// Whether a migration can have changed what any name in a statement about circles means.
+    pub fn has_changed_names(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// See [`aliases::captured_in`].
+    pub fn captured_alias_in(
+        &self,
+        sql: &str,
+        device: &rusqlite::Connection,
+    ) -> crate::Result<Option<String>> {
+        let (source, names) = (SchemaSource::new(sql), (&self.columns, &self.changed));
+        let statements = source.statements().into_iter();
+        let mut found = statements
+            .map(|it| aliases::captured_in(it, names, |it| self.shows_circles(it), device));
+        found.find_map(Result::transpose).transpose()
+    }
+
     fn shows_circles(&self, name: &str) -> bool {
         self.shown.get(name).is_some_and(|it| !it.is_empty())
     }
 
-    fn note_shown(&mut self, name: String, footprint: &Footprint, change: &Change<'_>) {
+    fn note_shown(&mut self, name: String, footprint: &Footprint, change: &SchemaChange<'_>) {
         let private = footprint.objects.iter().filter(|it| change.is_private(it));
         self.shown.entry(name).or_default().extend(private.cloned());
     }
@@ -213,13 +238,13 @@ fn runs_code(footprint: &Footprint) -> bool {
 }
 
 /// One migration, or the first schema.
-struct Change<'a> {
+struct SchemaChange<'a> {
     before: &'a Confinement,
     draft: &'a DeclaredSchema,
     position: Position,
 }
 
-impl Change<'_> {
+impl SchemaChange<'_> {
     /// Reports a name that apps may already read, if it shows a protected object for the first
     /// time. Returns whether it did.
     fn check_newly_shown(
@@ -315,6 +340,7 @@ impl Change<'_> {
             && now.join_names.is_subset(&before.join_names)
             && now.keeps_places_of(before)
             && self.older_reads(now).all(is_no_more)
+            && !self.may_capture_a_string(now)
     }
 
     fn is_same(&self, before: &Footprint, now: &Footprint) -> bool {
@@ -322,6 +348,50 @@ impl Change<'_> {
             && now.join_names == before.join_names
             && now.keeps_places_of(before)
             && self.older_reads(now).eq(&before.reads)
+            && !self.may_capture_a_string(now)
+    }
+
+    /// Whether one of its tables gains a column whose name one of its views or triggers has in double
+    /// quotes. SQLite takes that for a string only while there is no such column. `RENAME COLUMN` is
+    /// harmless, since SQLite first puts every such string in single quotes.
+    fn may_capture_a_string(&self, footprint: &Footprint) -> bool {
+        let (draft, earlier) = (self.draft, Position(self.position.0.saturating_sub(1)));
+        let (mut gained, mut texts) = (BTreeSet::new(), Vec::new());
+        for object in &footprint.objects {
+            match object {
+                Object::Table(id) => {
+                    let mut rewrites = draft.rewrites.iter();
+                    let is_rebuilt = rewrites
+                        .any(|it| (it.table, it.position) == (*id, self.position) && it.is_rebuilt);
+                    let columns = draft.tables[usize::from(id.0)].table.columns.iter();
+                    let new = columns.filter(|it| {
+                        it.since == self.position || is_rebuilt && it.name_at(earlier) != it.name
+                    });
+                    gained.extend(new.map(|it| it.name.to_ascii_lowercase()));
+                }
+                Object::View(name, _) => {
+                    let view = (draft.views.iter()).find(|it| it.name.eq_ignore_ascii_case(name));
+                    texts.extend(view.map(|it| &it.sql));
+                }
+                Object::Trigger(name, _) => {
+                    let mut triggers = draft.triggers.iter();
+                    let trigger = triggers.find(|it| it.name.eq_ignore_ascii_case(name));
+                    texts.extend(trigger.map(|it| &it.sql));
+                }
+                Object::PrivateSystem(_) => {}
+            }
+        }
+        let has_one = |sql: &String| {
+            let source = SchemaSource::new(sql);
+            let text = source.whole();
+            (0..text.tokens.len()).any(|at| {
+                text.slice(at..at + 1).text().starts_with('"')
+                    && text.is_column(at)
+                    && !matches!(text.kind(at.wrapping_sub(1)), TK_DOT | TK_AS)
+                    && gained.contains(&text.name(at).to_ascii_lowercase())
+            })
+        };
+        !gained.is_empty() && texts.into_iter().any(has_one)
     }
 
     /// A column that this migration adds is empty, and `SELECT *` reads it without anyone having

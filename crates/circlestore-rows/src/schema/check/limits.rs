@@ -4,6 +4,7 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
+use super::weight::Linear;
 use crate::{
     schema::new_keys::FUNCTION,
     schema::{parse::statement::Statement, problem::Problem},
@@ -25,6 +26,24 @@ pub(in crate::schema) const SEARCH_INDEXES: usize = 50;
 pub(in crate::schema) const STAGES: usize = 64;
 /// The columns of the tables of all such statements, in all migrations.
 pub(in crate::schema) const STAGE_COLUMNS: usize = 200_000;
+
+/// The bytes that one row may take handling: for its table's rules and indexes, or for one statement of a migration.
+pub(in crate::schema) const ROW_WORK: Linear = Linear {
+    fixed: 128 << 10,
+    passes: 8192,
+};
+/// The same for all of one migration's statements on a table whose rows are converted one by one.
+pub(in crate::schema) const CONVERSION_WORK: Linear = Linear {
+    fixed: 256 << 10,
+    passes: 16_384,
+};
+/// What indexes, generated columns and added defaults may store for one row.
+pub(in crate::schema) const ROW_STORAGE: Linear = Linear {
+    fixed: 8 << 10,
+    passes: 512,
+};
+/// What a view or a trigger may handle without reading a row.
+pub(in crate::schema) const CONSTANT_WORK: u64 = 64 << 20;
 
 const PARENTHESES: usize = 32;
 const STATEMENT_TOKENS: usize = 10_000;

@@ -202,6 +202,7 @@ fn link(
         parent_columns,
         on_delete,
         sets_default: key.on_delete == RefAct::SetDefault,
+        on_update: key.on_update,
         kind,
         since: key.since,
         dropped,

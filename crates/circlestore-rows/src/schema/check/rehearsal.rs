@@ -22,12 +22,16 @@ use crate::schema::{
     problem::Problem,
     quote,
     report::ProblemReport,
-    scratch::{Access, Compiled, Scratch, SqliteRefusal},
+    scratch::{Compiled, Scratch, SqlAccess, SqliteRefusal},
     search::{Feed, declaration::DeclaredSearch, feeds},
 };
 
 /// What a view or a trigger may read of the system tables.
-const SYSTEM_TABLES: [(&str, &str); 13] = [
+const SYSTEM_TABLES: [(&str, &str); 14] = [
+    (
+        "circlestore_circle_migrations",
+        "position, table_name, destroys, statements",
+    ),
     ("circlestore_circles", "id, name, state, error, closed"),
     ("circlestore_audiences", "id"),
     ("circlestore_members", "audience, user, role, name"),
@@ -205,7 +209,7 @@ impl Rehearsal {
 
     fn take(&self, step: &InstallStep) -> Result<(), SqliteRefusal> {
         match &step.kind {
-            StepKind::Rows(new_tables) => self.check_row_statement(&step.sql, new_tables),
+            StepKind::Rows { new_tables, .. } => self.check_row_statement(&step.sql, new_tables),
             StepKind::Sorting => Ok(()),
             _ => self.scratch.run(&step.sql),
         }
@@ -218,15 +222,15 @@ impl Rehearsal {
         if compiled
             .accesses
             .iter()
-            .any(|(it, _)| matches!(it, Access::Recursion))
+            .any(|(it, _)| matches!(it, SqlAccess::Recursion))
         {
             return Err(Problem::TooLarge("no recursive query in a migration".into()).into());
         }
         // Once a table has the largest rowid that there is, SQLite chooses the next ones at random.
-        let sets_rowid = |it: &Access| {
+        let sets_rowid = |it: &SqlAccess| {
             matches!(
                 it,
-                Access::Write {
+                SqlAccess::Write {
                     sets_rowid: true,
                     ..
                 }
@@ -243,7 +247,7 @@ impl Rehearsal {
             .accesses
             .iter()
             .filter_map(|(access, _)| match access {
-                Access::Write { table, .. } => Some(table.as_str()),
+                SqlAccess::Write { table, .. } => Some(table.as_str()),
                 _ => None,
             });
         for table in opened

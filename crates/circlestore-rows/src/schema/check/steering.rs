@@ -1,4 +1,5 @@
-//! Keeps a migration from changing what an older trigger passes from circles to the store.
+//! Keeps a migration from changing what an older trigger passes from a circle to the store, or to
+//! another circle.
 //!
 //! Such a trigger may publish a note only if it is marked as shared, or publish how many notes there
 //! are. Its text can stay as it is while a migration marks every note, or sets aside those that have
@@ -14,10 +15,14 @@ pub(super) fn steered_table(
     before: &Footprint,
     now: &Footprint,
 ) -> Option<TableId> {
-    if !now.writes_the_store || draft.only_sets_rules {
+    if draft.only_sets_rules {
         return None;
     }
-    let queried = with_ancestors(draft, &now.queried);
+    let queried = match now.writes_the_store {
+        true => &now.queried,
+        false => now.searched_across_circles.as_ref()?,
+    };
+    let queried = with_ancestors(draft, queried);
     let rewrites = draft.rewrites.iter();
     let mut tables = rewrites
         .filter(|it| it.position == draft.position)

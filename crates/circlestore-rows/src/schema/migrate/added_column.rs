@@ -1,5 +1,7 @@
 //! ALTER TABLE ADD COLUMN, whose outcome must be the same whatever rows a device holds.
 
+use std::{cell::RefCell, collections::BTreeMap};
+
 use rusqlite::Connection;
 use sqlite3_parser::{
     ast::{ColumnConstraint, ColumnDefinition, Expr, Literal, UnaryOperator},
@@ -84,6 +86,14 @@ impl TableReader<'_> {
     }
 }
 
+/// How many answers of SQLite's about defaults a thread remembers.
+const KNOWN_DEFAULTS: usize = 1024;
+
+thread_local! {
+    /// By affinity and text. Each migration needs them all again, and asking takes a new database.
+    static DEFAULTS: RefCell<BTreeMap<(&'static str, String), Value>> = const { RefCell::new(BTreeMap::new()) };
+}
+
 impl Table {
     /// What the column holds in a row that was written before it was added. It is NULL for one that
     /// is as old as the table.
@@ -99,6 +109,10 @@ impl Table {
         let (None, Some(default)) = (&column.earlier_value, default) else {
             return column.earlier_value.clone().unwrap_or_default();
         };
+        let question = (column.affinity.sql(), default.clone());
+        if let Some(known) = DEFAULTS.with_borrow(|it| it.get(&question).cloned()) {
+            return known;
+        }
         // SQLite is asked, so that the affinity converts the default exactly as it does in the table.
         let ask = || {
             let (scratch, affinity) = (Connection::open_in_memory()?, column.affinity.sql());
@@ -110,11 +124,18 @@ impl Table {
                 Ok(Value::from_sql(row.get_ref(0)?))
             })
         };
-        match ask() {
+        let value = match ask() {
             Err(error) if !crate::Error::is_the_statements_fault(&error) => panic!("{error}"),
             // A default that SQLite refuses is refused by the checker too.
             answer => answer.ok().flatten().unwrap_or_default(),
-        }
+        };
+        DEFAULTS.with_borrow_mut(|known| {
+            if known.len() == KNOWN_DEFAULTS {
+                known.clear();
+            }
+            known.insert(question, value.clone());
+        });
+        value
     }
 }
 

@@ -20,7 +20,7 @@ use crate::schema::{
 };
 
 /// It takes the time, the name of one of SQLite's date functions, and that function's arguments.
-const FUNCTION: &str = "circlestore_at";
+pub(super) const FUNCTION: &str = "circlestore_at";
 const PRAGMA: &str = "circlestore_time";
 
 const DATES: [&str; 7] = [

@@ -14,8 +14,8 @@ use sqlite3_parser::lexer::sql::TokenType::*;
 
 use super::{
     clock,
-    lineage::{Change, Expression, Lineage, default_of, tested_for_null},
-    row_statement::{Insertion, RowStatement, Selection, Verb},
+    lineage::{Expression, Lineage, ValueChange, default_of, is_light, tested_for_null},
+    row_statement::{Insertion, RowStatement, RowVerb, Selection},
 };
 use crate::schema::{
     Column, ColumnId, ROWID, Rowid, Table,
@@ -43,9 +43,13 @@ impl StatementReader {
         self.compile_portably(statement)?;
         let target = self.draft.position_of(&parts.table);
         let target = target.ok_or(Problem::NotADefinition)?;
+        let table = &self.draft.tables[target];
+        if table.is_in_circles() && !is_light(statement) {
+            return Err(Problem::TooMuchWork("this statement, for each row of each circle").into());
+        }
         let followed = match parts.verb {
-            Verb::Insert => self.follow_copy(&parts, target, position)?,
-            Verb::Update | Verb::Delete => self.follow_in_place(&parts, target, position)?,
+            RowVerb::Insert => self.follow_copy(&parts, target, position)?,
+            RowVerb::Update | RowVerb::Delete => self.follow_in_place(&parts, target, position)?,
         };
         let followed = followed.filter(|it| it.stages.len() <= limits::STAGES);
         let is_converted = |it: &Lineage| self.is_of_circles(it) && !it.is_incomplete;
@@ -96,14 +100,20 @@ impl StatementReader {
             }
         }
         let sql = self.as_devices_run(parts, target)?;
-        if self.may_depend_on_order(parts, target, followed) {
+        let is_one_pass = parts.visits_each_row_once() && is_light(SchemaSource::new(&sql).whole());
+        // What any other is charged depends on the lengths of its rows, and so of their rowids.
+        if !is_one_pass || self.may_depend_on_order(parts, target, followed) {
             self.sort_tables_of(statement);
-        } else if parts.verb == Verb::Insert {
+        } else if parts.verb == RowVerb::Insert {
             // A copy numbers its rows in the order of the source's rowids.
             self.migration.sorted.remove(&target);
         }
-        self.draft
-            .alter(statement.at(), target, Alteration::Rows { sql, new_tables });
+        let rows = Alteration::Rows {
+            sql,
+            new_tables,
+            is_one_pass,
+        };
+        self.draft.alter(statement.at(), target, rows);
         Ok(())
     }
 
@@ -130,9 +140,12 @@ impl StatementReader {
                 "CREATE VIEW {name} AS SELECT * FROM circlestore_nothing"
             ))?;
         }
-        let compiled = with_system_tables(&self.scratch, || {
-            self.scratch.compile(statement.text()).map(drop)
-        });
+        let compile = || self.scratch.compile(statement.text()).map(drop);
+        // Only a view or a trigger can lead it to a system table, and creating those takes a while.
+        let compiled = match self.scratch.has_views_or_triggers()? {
+            true => with_system_tables(&self.scratch, compile),
+            false => compile(),
+        };
         hidden
             .iter()
             .try_for_each(|name| self.scratch.run(&format!("DROP VIEW {name}")))?;
@@ -164,11 +177,11 @@ impl StatementReader {
             (0..parts.rest.tokens.len()).any(|at| Rowid::is_name(&parts.rest.name(at)));
         reads_a_rowid
             || match (parts.verb, parts.assignments()) {
-                (Verb::Insert, _) => !has_no_query && !is_followed,
-                (Verb::Update | Verb::Delete, Some(assignments)) => {
+                (RowVerb::Insert, _) => !has_no_query && !is_followed,
+                (RowVerb::Update | RowVerb::Delete, Some(assignments)) => {
                     !has_no_query || assignments.values.iter().any(|(name, _)| is_unique(name))
                 }
-                (Verb::Update | Verb::Delete, None) => true,
+                (RowVerb::Update | RowVerb::Delete, None) => true,
             }
     }
 
@@ -287,7 +300,7 @@ impl StatementReader {
         let texts: Vec<_> = texts.chain(assignments.filter).collect();
         let mut read = lineage.read(&self.scratch, row, &texts, self.migration.time)?;
         let is_private = self.draft.tables[lineage.source].is_in_circles();
-        if !read.iter().all(Expression::is_known) || parts.verb == Verb::Delete && !is_private {
+        if !read.iter().all(Expression::is_known) || parts.verb == RowVerb::Delete && !is_private {
             return Ok(None);
         }
         let condition = assignments.filter.and_then(|_| read.pop());
@@ -307,15 +320,15 @@ impl StatementReader {
                 value.flow.inputs.extend(&condition.flow.inputs);
                 value.flow.inputs.extend(old.flow.inputs);
                 value.flow.change = old.flow.change.max(match only_fills {
-                    true => Change::FillsNulls,
-                    false => Change::Computed,
+                    true => ValueChange::FillsNulls,
+                    false => ValueChange::Computed,
                 });
             } else if value.column != Some(id) {
-                value.flow.change = value.flow.change.max(Change::Computed);
+                value.flow.change = value.flow.change.max(ValueChange::Computed);
             }
             values[id] = value;
         }
-        let spared = (parts.verb == Verb::Delete).then(|| {
+        let spared = (parts.verb == RowVerb::Delete).then(|| {
             let mut spared = condition.unwrap_or_else(|| Expression::constant("1".into()));
             spared.sql = format!("CASE WHEN {} THEN 0 ELSE 1 END", spared.sql);
             spared
@@ -341,19 +354,21 @@ impl StatementReader {
         let alias = quote(parts.alias.as_deref().unwrap_or(&table.name));
         let name = format!("{} AS {alias}", quote(&table.name));
         Ok(match parts.verb {
-            Verb::Insert => {
+            RowVerb::Insert => {
                 let rest = self.insertion_as_devices_run(parts, target)?;
                 format!("{with}INSERT OR {on_conflict} INTO {name} {rest}")
             }
-            Verb::Update if on_conflict == "REPLACE" && table.columns.iter().any(is_unstable) => {
+            RowVerb::Update
+                if on_conflict == "REPLACE" && table.columns.iter().any(is_unstable) =>
+            {
                 let what = "OR REPLACE, and so the defaults of NOT NULL columns";
                 return Err(Problem::UnstableStatement(what.into()));
             }
-            Verb::Update => format!(
+            RowVerb::Update => format!(
                 "{with}UPDATE OR {on_conflict} {name} {}",
                 pinned(parts.rest)?
             ),
-            Verb::Delete => format!("{with}DELETE FROM {name} {}", pinned(parts.rest)?),
+            RowVerb::Delete => format!("{with}DELETE FROM {name} {}", pinned(parts.rest)?),
         })
     }
 

@@ -11,7 +11,7 @@ use sqlite3_parser::{ast::RefAct, lexer::sql::TokenType::TK_INDEX};
 use super::added_column::filled_values;
 use crate::schema::{
     ColumnId, DROPPED_PREFIX, Schema, SchemaErrors,
-    draft::{Alteration, DeclaredSchema, DraftTable, Index, IndexOrigin},
+    draft::{Alteration, DeclaredSchema, DraftIndex, DraftTable, IndexOrigin},
     parse::{head::StatementHead, source::SchemaSource},
     problem::Problem,
     report::ProblemReport,
@@ -73,7 +73,7 @@ impl DeclaredSchema {
         self.triggers
             .retain(|trigger| !trigger.target.eq_ignore_ascii_case(&name));
         let is_replayed = self.tables[index].is_in_circles();
-        let is_named = |index: &mut Index| matches!(index.origin, IndexOrigin::Statement(_));
+        let is_named = |index: &mut DraftIndex| matches!(index.origin, IndexOrigin::Statement(_));
         let named: Vec<_> = self.tables[index]
             .indexes
             .extract_if(.., is_named)

@@ -10,6 +10,7 @@ use sqlite3_parser::lexer::sql::TokenType::*;
 use super::{clock, rewrite::Stage};
 use crate::schema::{
     Affinity, Column, ColumnId, Rowid, Table,
+    check::{limits, weight::Linear},
     draft::{DeclaredSchema, DeclaredView, Trigger},
     parse::{source::SchemaSource, statement::Statement},
     problem::Problem,
@@ -63,11 +64,11 @@ pub(super) struct Lineage {
 pub(super) struct Flow {
     /// Columns of the source.
     pub inputs: BTreeSet<ColumnId>,
-    pub change: Change,
+    pub change: ValueChange,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Change {
+pub(super) enum ValueChange {
     /// They are those of the one input, or else the column's default.
     #[default]
     None,
@@ -92,7 +93,7 @@ impl Expression {
     pub fn constant(sql: String) -> Self {
         let flow = Flow {
             inputs: BTreeSet::new(),
-            change: Change::Computed,
+            change: ValueChange::Computed,
         };
         Self {
             sql,
@@ -103,12 +104,12 @@ impl Expression {
 
     pub fn unknown() -> Self {
         let mut unknown = Self::constant("NULL".into());
-        unknown.flow.change = Change::Unknown;
+        unknown.flow.change = ValueChange::Unknown;
         unknown
     }
 
     pub fn is_known(&self) -> bool {
-        self.flow.change != Change::Unknown
+        self.flow.change != ValueChange::Unknown
     }
 }
 
@@ -118,7 +119,7 @@ impl Lineage {
     pub fn untouched(source: usize, width: usize) -> Self {
         let flow = |id| Flow {
             inputs: [id].into(),
-            change: Change::None,
+            change: ValueChange::None,
         };
         Self {
             source,
@@ -151,7 +152,7 @@ impl Lineage {
                 .iter()
                 .any(|&id| converts(source.columns[id].affinity, column.affinity))
             {
-                flow.change = flow.change.max(Change::Computed);
+                flow.change = flow.change.max(ValueChange::Computed);
             }
         }
     }
@@ -187,7 +188,7 @@ impl Lineage {
         for ((&text, sql), compiles) in texts.iter().zip(pinned).zip(compiles) {
             let named: Vec<_> = columns_in(text, table).collect();
             let is_unknown = |&id: &ColumnId| {
-                table.columns[id].generated || self.flows[id].change == Change::Unknown
+                table.columns[id].generated || self.flows[id].change == ValueChange::Unknown
             };
             // A subquery or an IN can name another table, and so can only those.
             let reads_a_table =
@@ -199,16 +200,21 @@ impl Lineage {
                     && Rowid::is_name(&name)
                     && table.column_named(&name).is_none()
             });
-            if !compiles || reads_a_table || reads_a_rowid || named.iter().any(is_unknown) {
+            if !compiles
+                || !is_light(text)
+                || reads_a_table
+                || reads_a_rowid
+                || named.iter().any(is_unknown)
+            {
                 read.push(Expression::unknown());
                 continue;
             }
             let (column, change) = match named[..] {
                 [id] if is_a_name(text) => (Some(id), self.flows[id].change),
                 [id] if fills_nulls(text, table) => {
-                    (Some(id), self.flows[id].change.max(Change::FillsNulls))
+                    (Some(id), self.flows[id].change.max(ValueChange::FillsNulls))
                 }
-                _ => (None, Change::Computed),
+                _ => (None, ValueChange::Computed),
             };
             let inputs = named.iter().flat_map(|&id| &self.flows[id].inputs);
             let inputs = inputs.copied().collect();
@@ -241,7 +247,7 @@ impl Lineage {
         ) in values.into_iter().zip(&to.columns)
         {
             if column.is_some_and(|id| converts(from.columns[id].affinity, to.affinity)) {
-                flow.change = flow.change.max(Change::Computed);
+                flow.change = flow.change.max(ValueChange::Computed);
             }
             stage.values.push(sql);
             self.flows.push(flow);
@@ -253,6 +259,11 @@ impl Lineage {
         }
         self.stages.push(stage);
     }
+}
+
+/// Whether its expressions are little enough work to be run on every row with no other limit.
+pub(super) fn is_light(text: Statement) -> bool {
+    Linear::work_of(text).is_within(limits::ROW_WORK)
 }
 
 /// A stage that changes nothing.

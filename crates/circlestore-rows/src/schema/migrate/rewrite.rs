@@ -9,11 +9,22 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Loss, Result, Value,
     schema::{
-        ColumnId, Schema, TableId, quote,
+        ColumnId, Schema, TableId,
+        check::{limits, weight::Linear},
+        parse::source::SchemaSource,
+        problem::Problem,
+        quote,
         scratch::{Scratch, SqliteRefusal},
     },
     value::Row,
 };
+
+/// A conversion may make a row's inputs so many times as long, and add [`FREE_BYTES`] and as many as its
+/// own text has, up to [`LITERAL_BYTES`]. So neither can it fill a disk, nor make much of a secret show
+/// in the size of a checkpoint.
+const GROWTH: usize = 8;
+const FREE_BYTES: usize = 512;
+const LITERAL_BYTES: usize = 16 << 10;
 
 /// One migration's work on one table's rows.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +131,23 @@ impl Conversion {
     /// Refuses one that no [`Converter`] could run. Devices would find that out only on meeting a row,
     /// and then could neither apply the migration nor agree that it has lost.
     pub(in crate::schema) fn check(&self, scratch: &Scratch) -> Result<(), SqliteRefusal> {
+        let texts = self
+            .stages
+            .iter()
+            .flat_map(|it| it.values.iter().chain(&it.filter));
+        // A column that is passed on as it is takes no work worth counting.
+        let is_computed = |text: &&String| {
+            SchemaSource::new(text).whole().tokens.len() > 1 || text.starts_with(['\'', 'x', 'X'])
+        };
+        let computed: Vec<_> = texts.filter(is_computed).map(String::as_str).collect();
+        if !Linear::work_of(SchemaSource::new(&computed.join(", ")).whole())
+            .is_within(limits::CONVERSION_WORK)
+        {
+            return Err(Problem::TooMuchWork(
+                "this migration's statements, for each row of one table",
+            )
+            .into());
+        }
         self.stages.iter().try_for_each(|stage| {
             scratch.run(&stage.create(0))?;
             let compiled = scratch.compile(&stage.convert(0));
@@ -175,6 +203,8 @@ pub(crate) struct Converter {
     connection: Connection,
     /// For each stage, the statement that stores the row and the one that reads its values.
     statements: Vec<(String, String)>,
+    /// How many bytes it may make of an empty row.
+    free_bytes: usize,
 }
 
 impl Converter {
@@ -191,13 +221,15 @@ impl Converter {
             ));
         }
         connection.execute_batch("PRAGMA journal_mode = OFF; BEGIN")?;
+        let texts = conversion.stages.iter().flat_map(|it| &it.values);
         Ok(Self {
+            free_bytes: FREE_BYTES + texts.map(String::len).sum::<usize>().min(LITERAL_BYTES),
             connection,
             statements,
         })
     }
 
-    /// It fails with `CheckFailed` if an expression raises an error.
+    /// It fails with `CheckFailed` if an expression raises an error, and with `TooCostly` if the row grows too much.
     pub fn convert(&self, conversion: &Conversion, row: &Row) -> Result<Converted> {
         let failed = |why: &dyn std::fmt::Display| {
             Loss::CheckFailed.because(format!("an expression of a migration failed: {why}"))
@@ -221,6 +253,16 @@ impl Converter {
             false => Value::Null,
         };
         let (mut values, mut is_kept): (Vec<_>, _) = ((0..width).map(given).collect(), true);
+        // A number has a size of its own, and there are at most a few hundred in a row.
+        let bytes = |values: &[Value]| -> usize {
+            let length = |value: &Value| match value {
+                Value::Text(text) => text.len(),
+                Value::Blob(blob) => blob.len(),
+                Value::Null | Value::Integer(_) | Value::Real(_) => 0,
+            };
+            values.iter().map(length).sum()
+        };
+        let most = GROWTH * values.iter().map(Value::size).sum::<usize>() + self.free_bytes;
         for (store, select) in &self.statements {
             self.connection
                 .prepare_cached(store)?
@@ -233,6 +275,11 @@ impl Converter {
             })?;
             values = read.ok_or(Error::InvalidText)?;
             is_kept &= values.pop() == Some(Value::Integer(1));
+            if bytes(&values) > most {
+                return Err(Loss::TooCostly.because(format!(
+                    "a migration makes a row over {GROWTH} times as long"
+                )));
+            }
         }
         let outputs = conversion.outputs.iter();
         Ok(Converted {

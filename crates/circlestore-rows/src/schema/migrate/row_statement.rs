@@ -14,11 +14,11 @@ pub(super) struct RowStatement<'a> {
     pub alias: Option<String>,
     /// All that follows the table and its alias.
     pub rest: Statement<'a>,
-    pub verb: Verb,
+    pub verb: RowVerb,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Verb {
+pub(super) enum RowVerb {
     Insert,
     Update,
     Delete,
@@ -68,11 +68,11 @@ impl<'a> RowStatement<'a> {
             _ => "ABORT",
         };
         let verb = match statement.kind(start) {
-            TK_UPDATE => Verb::Update,
-            TK_DELETE => Verb::Delete,
-            _ => Verb::Insert,
+            TK_UPDATE => RowVerb::Update,
+            TK_DELETE => RowVerb::Delete,
+            _ => RowVerb::Insert,
         };
-        let name = start + 1 + 2 * usize::from(has_clause) + usize::from(verb != Verb::Update);
+        let name = start + 1 + 2 * usize::from(has_clause) + usize::from(verb != RowVerb::Update);
         let name = statement.skip_schema(name);
         let alias = statement.is(name + 1, TK_AS).then_some(name + 2);
         // There is nobody to return anything to.
@@ -101,6 +101,30 @@ impl<'a> RowStatement<'a> {
         }
     }
 
+    /// Whether it has one loop at most, and keeps no value from one row for the next.
+    pub fn visits_each_row_once(&self) -> bool {
+        let rest = self.rest;
+        let count = |kind| rest.tokens.iter().filter(|it| it.kind == kind).count();
+        let gathers = (0..rest.tokens.len()).any(|index| {
+            let name = rest.name(index).to_ascii_lowercase();
+            rest.is(index + 1, TK_LP) && (name.contains("group_") || name == "string_agg")
+        });
+        let queries = count(TK_SELECT) + count(TK_VALUES);
+        let has_one_loop = match self.verb {
+            RowVerb::Insert => {
+                let Insertion { source, upsert, .. } = self.insertion();
+                let is_plain = |it: Statement| it.is(0, TK_VALUES) || Selection::of(it).is_some();
+                queries == 1 && upsert.tokens.is_empty() && source.is_none_or(is_plain)
+            }
+            RowVerb::Update | RowVerb::Delete => queries == 0 && from_in(rest).is_none(),
+        };
+        has_one_loop
+            && self.with.tokens.is_empty()
+            && !rest.has_in_table()
+            && !gathers
+            && count(TK_OVER) == 0
+    }
+
     /// `None` unless it has the plainest form.
     pub fn assignments(&self) -> Option<Assignments<'a>> {
         let end = self.rest.outermost(TK_WHERE).next();
@@ -109,12 +133,12 @@ impl<'a> RowStatement<'a> {
             (!item.is(0, TK_LP) && item.is(1, TK_EQ)).then(|| (item.name(0), item.after(1)))
         };
         let values = match self.verb {
-            Verb::Update if set.is(0, TK_SET) && from_in(set).is_none() => {
+            RowVerb::Update if set.is(0, TK_SET) && from_in(set).is_none() => {
                 let items = set.after(0).items().into_iter();
                 items.map(assignment).collect::<Option<_>>()?
             }
-            Verb::Delete if set.tokens.is_empty() => Vec::new(),
-            Verb::Insert | Verb::Update | Verb::Delete => return None,
+            RowVerb::Delete if set.tokens.is_empty() => Vec::new(),
+            RowVerb::Insert | RowVerb::Update | RowVerb::Delete => return None,
         };
         let filter = end.map(|index| self.rest.after(index));
         (self.with.tokens.is_empty() && self.on_conflict == "ABORT")

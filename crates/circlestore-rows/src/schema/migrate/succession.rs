@@ -11,7 +11,7 @@ use circlestore_protocol::Position;
 use sqlite3_parser::{ast::RefAct, lexer::sql::TokenType::TK_ID};
 
 use super::{
-    lineage::{Change, Flow, Lineage},
+    lineage::{Flow, Lineage, ValueChange},
     rewrite::{Conversion, Converter, Output, Rewrite},
 };
 use crate::{
@@ -206,7 +206,7 @@ impl StatementReader {
         if let Some(mut lineage) = self.lineage_of(index, position).filter(|_| is_lasting) {
             lineage.close(table);
             let flows = lineage.flows.iter().enumerate();
-            let outputs = flows.filter(|(_, flow)| flow.change != Change::None);
+            let outputs = flows.filter(|(_, flow)| flow.change != ValueChange::None);
             let outputs = outputs.map(|(id, flow)| output(id, id, flow)).collect();
             self.convert(&mut rewrite, lineage, outputs);
         }
@@ -229,7 +229,7 @@ impl StatementReader {
         let is_kept = |index: usize| {
             let flow = &lineage.flows[index];
             draft.table.columns[index].generated
-                || flow.change == Change::None && flow.inputs.contains(&ids[index])
+                || flow.change == ValueChange::None && flow.inputs.contains(&ids[index])
         };
         let changed = (0..ids.len()).filter(|&index| !is_kept(index));
         let mut outputs: Vec<_> = changed
@@ -327,7 +327,7 @@ fn output(column: ColumnId, index: usize, flow: &Flow) -> Output {
         column,
         index,
         inputs: flow.inputs.clone(),
-        only_fills: flow.change <= Change::FillsNulls,
+        only_fills: flow.change <= ValueChange::FillsNulls,
     }
 }
 
@@ -389,8 +389,8 @@ fn column_ids(
     let mut unused = old.table.columns.len()..;
     for (index, flow) in flows.iter().enumerate() {
         let is_free = |id: &ColumnId| is_live(&old.table.columns[*id]) && !ids.contains(&Some(*id));
-        let is_a_copy =
-            flow.change <= Change::FillsNulls && new.table.columns[index].past.dropped.is_none();
+        let is_a_copy = flow.change <= ValueChange::FillsNulls
+            && new.table.columns[index].past.dropped.is_none();
         let original = flow
             .inputs
             .first()
@@ -408,7 +408,8 @@ fn keeps_key_and_audience(
     ids: &[ColumnId],
 ) -> bool {
     // A key has no NULL to fill.
-    let same = |index: usize| (flows[index].change <= Change::FillsNulls).then_some(ids[index]);
+    let same =
+        |index: usize| (flows[index].change <= ValueChange::FillsNulls).then_some(ids[index]);
     let key = new.table.primary_key.iter().map(|key| {
         let column = same(key.column)?;
         Some(KeyColumn { column, ..*key })
@@ -633,6 +634,7 @@ impl DeclaredSchema {
                 Some(index) => {
                     let again = declared.remove(index);
                     (key.at, key.on_delete) = (again.at, again.on_delete);
+                    key.on_update = again.on_update;
                 }
                 None => key.ended = Some(position),
             }

@@ -23,7 +23,6 @@ pub(in crate::schema) enum Annotation {
     MergeInserts,
     Write(WriteRule),
     KeepVersions,
-    KeepRowid,
 }
 
 /// One of the comments that say who may write a table.
@@ -80,7 +79,6 @@ impl Annotation {
             ("delete", "admins") => Self::Write(WriteRule::AdminsDelete),
             ("delete", "managers") => Self::Write(WriteRule::ManagersDelete),
             ("keep", "versions") => Self::KeepVersions,
-            ("keep", "rowid") => Self::KeepRowid,
             ("merge" | "write" | "delete" | "keep", _) if is_one_word => return unknown(),
             ("write" | "delete", _) if lists_rules(&rule) => return unknown(),
             _ => return None,
@@ -100,14 +98,13 @@ impl Annotation {
             Self::Write(WriteRule::AdminsDelete) => "/* delete: admins */".into(),
             Self::Write(WriteRule::ManagersDelete) => "/* delete: managers */".into(),
             Self::KeepVersions => "/* keep: versions */".into(),
-            Self::KeepRowid => "/* keep: rowid */".into(),
         }
     }
 
     pub fn write_rule(self) -> Option<WriteRule> {
         match self {
             Self::Write(rule) => Some(rule),
-            Self::Merge(_) | Self::MergeInserts | Self::KeepVersions | Self::KeepRowid => None,
+            Self::Merge(_) | Self::MergeInserts | Self::KeepVersions => None,
         }
     }
 
@@ -115,7 +112,7 @@ impl Annotation {
     pub fn merge_rule(self) -> Option<MergeRule> {
         match self {
             Self::Merge(rule) => Some(rule),
-            Self::MergeInserts | Self::Write(_) | Self::KeepVersions | Self::KeepRowid => None,
+            Self::MergeInserts | Self::Write(_) | Self::KeepVersions => None,
         }
     }
 
@@ -123,7 +120,7 @@ impl Annotation {
         match self {
             Self::Merge(rule) => rule.insists_on_version(),
             Self::KeepVersions => true,
-            Self::MergeInserts | Self::Write(_) | Self::KeepRowid => false,
+            Self::MergeInserts | Self::Write(_) => false,
         }
     }
 }

@@ -12,7 +12,7 @@ use super::{
 use crate::schema::{
     ColumnId, KeyColumn, Table,
     check::nulling::Outcomes,
-    draft::{Index, IndexOrigin},
+    draft::{DraftIndex, IndexOrigin},
     problem::Problem,
 };
 
@@ -65,7 +65,7 @@ impl TableReader<'_> {
         unique: bool,
         written: Vec<&Expr>,
         filter: Option<&Expr>,
-    ) -> Index {
+    ) -> DraftIndex {
         let terms: Vec<_> = written
             .iter()
             .map(|term| key_column(&self.draft.table, term))
@@ -95,7 +95,7 @@ impl TableReader<'_> {
             .map(|key| key.column)
             .chain(facts.inputs)
             .collect();
-        Index {
+        DraftIndex {
             at,
             origin,
             unique,

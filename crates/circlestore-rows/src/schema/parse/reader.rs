@@ -22,9 +22,8 @@ use super::{
     table::TableReader,
 };
 use crate::schema::{
-    Rowid,
     check::limits::{self, Usage},
-    draft::{Alteration, DeclaredSchema, DeclaredView, DraftTable, IndexOrigin},
+    draft::{Alteration, DeclaredSchema, DeclaredView, IndexOrigin},
     loose_references, loss_window,
     migrate::lineage::MigrationSoFar,
     problem::Problem,
@@ -41,8 +40,6 @@ pub(in crate::schema) struct StatementReader {
     pub scratch: Scratch,
     pub migration: MigrationSoFar,
     usage: Usage,
-    /// Whether the text that is being read uses rowids anywhere.
-    uses_rowids: bool,
     /// Where that text writes to a search index, and to which. Only a fed one can ignore that.
     search_writes: Vec<(usize, String)>,
 }
@@ -55,7 +52,6 @@ impl StatementReader {
             scratch: Scratch::new(),
             migration: MigrationSoFar::default(),
             usage: Usage::default(),
-            uses_rowids: false,
             search_writes: Vec::new(),
         }
     }
@@ -66,12 +62,6 @@ impl StatementReader {
         self.draft.only_sets_rules =
             (source.definitions(position).iter()).all(|it| it.sets_rules());
         self.migration = MigrationSoFar::on_top_of(&self.draft);
-        // A rebuild must not take away the rowids that an earlier text needed.
-        let has_needed = |it: &DraftTable| it.is_in_circles() && it.table.rowid == Rowid::Local;
-        let needs_rowids =
-            !self.draft.searches.is_empty() || self.draft.tables.iter().any(has_needed);
-        self.uses_rowids =
-            needs_rowids || source.definitions(position).into_iter().any(uses_rowids);
         self.read_statements(source, position);
         self.settle_searches(position);
         if position != Position::START {
@@ -399,14 +389,11 @@ impl StatementReader {
             .position_of(&table_name)
             .ok_or(Problem::NotADefinition)?;
         let (draft, report) = (&mut self.draft.tables[table], &mut self.report);
-        let keeps_rowid =
-            (statement.annotations()).any(|(_, it)| it == annotation::Annotation::KeepRowid);
         let mut reader = TableReader {
             draft,
             report,
             scratch: &self.scratch,
             position,
-            uses_rowids: self.uses_rowids || keeps_rowid,
         };
         let rest = statement.after(head.name_index);
         let alteration = match parsed {
@@ -481,14 +468,6 @@ impl StatementReader {
         }
         Ok(())
     }
-}
-
-/// A search index uses the rowids of the table that it reads without naming them.
-fn uses_rowids(statement: Statement) -> bool {
-    let is_rowid = |index: usize| {
-        Rowid::is_name(&statement.name(index)) && !statement.is(index - 1, TK_WITHOUT)
-    };
-    statement.is(1, TK_VIRTUAL) || (1..statement.tokens.len()).any(is_rowid)
 }
 
 /// The functions that a table or an index seems to call and that no rule may. SQLite is kept from

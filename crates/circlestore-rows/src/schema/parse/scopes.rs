@@ -49,7 +49,7 @@ pub(in crate::schema) struct Candidate<'a> {
 
 /// What is being read inside one pair of parentheses, or outside all.
 #[derive(Clone, Copy)]
-struct Level {
+struct ScopeLevel {
     scope: usize,
     clause: Clause,
 }
@@ -172,9 +172,9 @@ impl Scopes {
         candidates
     }
 
-    fn start(&mut self, scope: Scope) -> Level {
+    fn start(&mut self, scope: Scope) -> ScopeLevel {
         self.scopes.push(scope);
-        Level {
+        ScopeLevel {
             scope: self.scopes.len() - 1,
             clause: Clause::Other,
         }
@@ -185,16 +185,16 @@ impl Scopes {
         &mut self,
         statement: Statement<'_>,
         index: usize,
-        around: Level,
+        around: ScopeLevel,
         is_table: bool,
-    ) -> Level {
+    ) -> ScopeLevel {
         if !matches!(statement.kind(index + 1), TK_SELECT | TK_WITH | TK_VALUES) {
             let clause = if is_table {
                 Clause::From
             } else {
                 Clause::Other
             };
-            return Level { clause, ..around };
+            return ScopeLevel { clause, ..around };
         }
         // A subquery that stands for a table does not see the tables beside it.
         let beyond = self.scopes[around.scope].outer;

@@ -18,8 +18,8 @@ use super::{
 };
 use crate::schema::new_keys;
 use crate::schema::{
-    Affinity, Collation, Column, ColumnId, DROPPED_PREFIX, Difference, HIDDEN_KEY, MergeRule, Past,
-    ROWID, Rowid, Table, TableId,
+    Affinity, Collation, Column, ColumnId, DROPPED_PREFIX, Difference, HIDDEN_KEY, MergeRule,
+    OnUpdate, Past, ROWID, Rowid, Table, TableId,
     check::{keys::is_audience_table, nulling::Outcomes},
     draft::{ConflictClause, DraftTable, ForeignKey, FormulaToken, IndexOrigin, Rule},
     problem::Problem,
@@ -37,8 +37,6 @@ pub(in crate::schema) struct TableReader<'a> {
     pub report: &'a mut ProblemReport,
     pub scratch: &'a Scratch,
     pub position: Position,
-    /// Whether the text that is being read uses rowids anywhere.
-    pub uses_rowids: bool,
 }
 
 impl TableReader<'_> {
@@ -161,7 +159,7 @@ impl TableReader<'_> {
     }
 
     fn choose_rowid(&mut self) -> Result<(), SqliteRefusal> {
-        let (table, is_in_circles) = (&self.draft.table, self.draft.is_in_circles());
+        let table = &self.draft.table;
         if table.rowid == Rowid::Without {
             return Ok(());
         } else if table.primary_key.is_empty() {
@@ -180,14 +178,6 @@ impl TableReader<'_> {
             self.draft
                 .notes
                 .push((Difference::KeyIsNotNull, Some(key.column)));
-        }
-        // A rowid beside the key costs a second b-tree. A table that was written for this library
-        // does without, unless its schema needs it.
-        let is_minted = |default: &String| default.to_ascii_lowercase().contains("uuid7");
-        let mut keys = table.primary_key.iter().map(|it| &table.columns[it.column]);
-        let has_uuid_key = keys.any(|it| it.default.as_ref().is_some_and(is_minted));
-        if (is_in_circles || has_uuid_key) && !self.uses_rowids {
-            self.draft.table.rowid = Rowid::Omitted;
         }
         Ok(())
     }
@@ -435,11 +425,14 @@ impl TableReader<'_> {
                 RefArg::OnDelete(action) => Some(*action),
                 _ => None,
             });
-        let acts_on_update = |argument: &RefArg| matches!(argument, RefArg::OnUpdate(action) if !matches!(action, RefAct::NoAction | RefAct::Restrict));
-        if clause.args.iter().any(acts_on_update) {
-            self.draft
-                .note(Difference::NoUpdateAction, columns.last().copied());
-        }
+        let on_update = clause
+            .args
+            .iter()
+            .rev()
+            .find_map(|argument| match argument {
+                RefArg::OnUpdate(action) => Some(*action),
+                _ => None,
+            });
         let key = ForeignKey {
             at,
             columns,
@@ -448,6 +441,12 @@ impl TableReader<'_> {
                 .columns
                 .map(|names| names.iter().map(|name| unquote(name.col_name.0)).collect()),
             on_delete: on_delete.unwrap_or(RefAct::NoAction),
+            on_update: match on_update.unwrap_or(RefAct::NoAction) {
+                RefAct::Cascade => OnUpdate::Cascade,
+                RefAct::SetNull => OnUpdate::SetNull,
+                RefAct::SetDefault => OnUpdate::SetDefault,
+                RefAct::Restrict | RefAct::NoAction => OnUpdate::Restrict,
+            },
             since: self.position,
             ended: None,
         };

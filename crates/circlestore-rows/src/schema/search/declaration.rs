@@ -5,8 +5,7 @@ use sqlite3_parser::lexer::sql::TokenType::*;
 
 use crate::schema::{parse::statement::Statement, problem::Problem, quote};
 
-/// The options that a device passes on. Its index always keeps its own copy of the text, so it has
-/// no use for those that say where the text is.
+/// The options that a device passes on. It decides by itself where the text is.
 const PASSED_ON: [&str; 6] = [
     "detail",
     "matchinfo",
@@ -120,8 +119,15 @@ impl DeclaredSearch {
         first_word.is_some_and(|word| !known.iter().any(|it| it.eq_ignore_ascii_case(word)))
     }
 
-    /// See [`SearchPlan::modules`](super::SearchPlan::modules).
-    pub fn modules(&self) -> Vec<String> {
+    /// See [`SearchPlan::modules`](super::SearchPlan::modules). `content` is the table from which it is to
+    /// read its text.
+    pub fn modules(&self, content: Option<&str>) -> Vec<String> {
+        let is_contentless = self.is_fts5() && self.option("content") == Some("");
+        let text = match content {
+            Some(table) => format!(", content = {}, content_rowid = _rowid_", quote(table)),
+            None if is_contentless => ", content = '', contentless_delete = 1".to_owned(),
+            None => String::new(),
+        };
         let columns = || self.columns.iter().map(|it| it.1.clone());
         let options = self.options.iter().filter(|it| PASSED_ON.contains(&&*it.0));
         let declared = columns().chain(options.map(|it| it.2.clone()));
@@ -131,7 +137,7 @@ impl DeclaredSearch {
             (&*self.module, columns().collect()),
             ("fts5", plain.collect()),
         ]
-        .map(|(module, arguments)| format!("{module}({})", arguments.join(", ")))
+        .map(|(module, arguments)| format!("{module}({}{text})", arguments.join(", ")))
         .into()
     }
 

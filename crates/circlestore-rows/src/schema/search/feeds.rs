@@ -6,9 +6,9 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::{Feed, SearchPlan, declaration::DeclaredSearch, from_row};
+use super::{ContentColumns, Feed, SearchPlan, declaration::DeclaredSearch, from_row};
 use crate::schema::{
-    ROWID, Rowid, Table, TableId,
+    ColumnId, ROWID, Rowid, Table, TableId,
     draft::{DeclaredSchema, Trigger},
     parse::{source::SchemaSource, statement::Statement},
     quote,
@@ -27,15 +27,84 @@ pub(in crate::schema) fn plans(draft: &DeclaredSchema) -> Vec<SearchPlan> {
                 None => from_content(draft, search, &search.own_rows(), ROWID),
             });
         }
+        let content = content_columns(draft, search, &feeds);
         SearchPlan {
             name: search.name.clone(),
-            modules: search.modules(),
+            modules: search.modules(content.as_ref().map(|(table, _)| &*table.name)),
             feeds,
+            content: content.map(|(table, columns)| ContentColumns {
+                table: table.id,
+                columns,
+            }),
             columns: search.column_names(),
             own_rows,
         }
     };
     draft.searches.iter().map(plan).collect()
+}
+
+/// The table and the columns from which an FTS5 index can read its text, if its only feed gives it each
+/// row's own values under that row's rowid.
+fn content_columns<'d>(
+    draft: &'d DeclaredSchema,
+    search: &DeclaredSearch,
+    feeds: &[Feed],
+) -> Option<(&'d Table, Vec<ColumnId>)> {
+    let content = search.content().map_or(search.own_rows(), str::to_owned);
+    let table = &draft.tables[draft.position_of(&content)?].table;
+    let stored = |name: &String| {
+        table
+            .column_named(name)
+            .filter(|&id| table.columns[id].is_stored())
+    };
+    let columns = search
+        .column_names()
+        .iter()
+        .map(stored)
+        .collect::<Option<_>>()?;
+    let is_direct = search.is_fts5()
+        && is_rowid_of(table, search.content_rowid())
+        && feeds
+            == [from_content(
+                draft,
+                search,
+                &content,
+                search.content_rowid(),
+            )];
+    is_direct.then_some((table, columns))
+}
+
+fn is_rowid_of(table: &Table, name: &str) -> bool {
+    match table.column_named(name) {
+        Some(id) => table.rowid_column() == Some(id),
+        None => Rowid::is_name(name) && table.rowid != Rowid::Without,
+    }
+}
+
+/// Whether a trigger inserts nothing but `VALUES (new.rowid, new.a, …)`, into all of the index's
+/// columns, each from the one of the same name.
+fn copies_the_row(
+    (search, table): (&DeclaredSearch, &Table),
+    columns: &[String],
+    rows: Statement,
+) -> bool {
+    let values = rows.after(0).parenthesised();
+    let is_copied = |(name, value): (&String, Statement)| {
+        let source = value.name(2);
+        value.tokens.len() == 3
+            && qualified_by(value, "new").eq([0])
+            && match name.eq_ignore_ascii_case("rowid") {
+                true => is_rowid_of(table, &source),
+                false => name.eq_ignore_ascii_case(&source),
+            }
+    };
+    let is_given = |name: &String| columns.iter().any(|it| it.eq_ignore_ascii_case(name));
+    let wanted = [vec!["rowid".to_owned()], search.column_names()].concat();
+    rows.is(0, TK_VALUES)
+        && rows.tokens.len() == values.tokens.len() + 3
+        && [columns.len(), values.items().len()] == [wanted.len(); 2]
+        && wanted.iter().all(is_given)
+        && columns.iter().zip(values.items()).all(is_copied)
 }
 
 /// Whether the index's entries follow from other tables.
@@ -98,6 +167,14 @@ fn from_insert(
         .any(|it| it.eq_ignore_ascii_case(&search.name));
     if is_a_command || qualified_by(insert.rows, "old").next().is_some() {
         return None;
+    }
+    if let Some(content) = search.content()
+        && content.eq_ignore_ascii_case(&table.name)
+        && condition.is_none()
+        && is_rowid_of(table, search.content_rowid())
+        && copies_the_row((search, table), &columns, insert.rows)
+    {
+        return Some(from_content(draft, search, content, search.content_rowid()));
     }
     let over_the_row = |text: Statement| {
         let mut replacements = Replacements::default();

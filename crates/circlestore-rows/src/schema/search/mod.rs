@@ -13,7 +13,7 @@ pub(super) mod writes;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Table, TableId, quote};
+use super::{ColumnId, Table, TableId, quote};
 
 /// What a device needs in order to keep one search index.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,10 +22,20 @@ pub(crate) struct SearchPlan {
     /// What follows `USING`: as it was declared, and then for a build that cannot create that.
     pub(crate) modules: Vec<String>,
     pub(crate) feeds: Vec<Feed>,
+    /// Set if it keeps no copy of its text.
+    pub(crate) content: Option<ContentColumns>,
     /// Its columns, as the app knows them.
     pub(super) columns: Vec<String>,
     /// The synced table that takes the app's writes, if nothing else feeds the index.
     pub(super) own_rows: Option<String>,
+}
+
+/// The synced columns that are an index's text, one for each of its own and under the same names. It
+/// has an entry for each row of their table, under that row's rowid.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ContentColumns {
+    pub(crate) table: TableId,
+    pub(crate) columns: Vec<ColumnId>,
 }
 
 /// A query that gives an index some of its entries.

@@ -358,6 +358,7 @@ fn a_write_keeps_its_reason_when_the_log_confirms_that_a_hidden_one_beneath_it_h
             part.terms.purpose = WritePurpose::Restore(Some(Restored {
                 position: Position(100),
                 named: Vec::new(),
+                padding: Vec::new(),
                 repeats: Vec::new(),
             }));
             let write = rebase::tentative(database, ME, id_of(2), &draft)?;

@@ -155,6 +155,8 @@ pub(super) fn roster_audit_action(
         Change::Circle(CircleChange::Close { closed, .. }) => {
             ("close", json!({ "closed": closed }))
         }
+        Change::Store(StoreChange::Restart(step)) => ("restart", describe(&Intent::Restart(*step))),
+        Change::Circle(CircleChange::Enter { .. }) => ("enter", json!({})),
         Change::Store(StoreChange::Join { invite, .. }) => {
             ("join", json!({ "code": invite.to_string() }))
         }
@@ -185,7 +187,9 @@ pub(super) fn roster_audit_action(
             "reset",
             json!({ "epoch": opening.epoch, "given_up": opening.void }),
         ),
-        Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..)) => return None,
+        Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..)) | Change::Snapshot(_) => {
+            return None;
+        }
     };
     Some(AuditAction::Roster {
         change,

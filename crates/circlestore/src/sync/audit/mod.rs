@@ -9,10 +9,8 @@ mod entries;
 use std::collections::VecDeque;
 
 use circlestore_protocol::{
-    Audience, Chain, FlowReceiver, Position, VerifiedEntry,
-    message::{
-        AuditPage, CloseReason, Hello, Mark, PositionedEntry, ToDevice, ToRelay, Trail, VERSION,
-    },
+    Audience, Chain, FlowReceiver, Position, VerifiedEntry, Versions,
+    message::{AuditPage, CloseReason, Hello, Mark, PositionedEntry, ToDevice, ToRelay, Trail},
 };
 use circlestore_rows::{RowFilter, Value};
 
@@ -59,7 +57,7 @@ pub struct Log {
     /// How many older ones the limit left out.
     pub left_out: u64,
     /// It covers what came after this position: the one asked for, or the last that the relay has
-    /// trimmed or whose verdict this device has forgotten.
+    /// trimmed, or whose verdict or author this device has forgotten.
     pub after: Position,
     /// Whether it is certain that the relay left nothing out. That can be checked only from the
     /// log's start.
@@ -103,6 +101,7 @@ impl Audit {
                     .after
                     .max(database.rows().losses().verdicts_start(audience)?),
             };
+            let after = after.max(sync_state.rosters.horizon(query.audience));
             Ok(Self {
                 device: device.clone(),
                 relay: relay.to_owned(),
@@ -129,12 +128,12 @@ impl Audit {
             return Ok(self.flow.acknowledgement(0));
         };
         match message {
-            ToDevice::Challenge {
-                version: VERSION,
-                nonce,
-                ..
-            } => return Ok(Some(self.hello(nonce))),
-            ToDevice::Challenge { version, .. } => return Err(Error::UnsupportedVersion(version)),
+            ToDevice::Challenge { version, nonce, .. } => {
+                let agreed = Versions::NEWEST.agreed_with(version);
+                let versions = agreed.ok_or(Error::UnsupportedVersion(version))?;
+                return Ok(Some(self.hello(versions, nonce)));
+            }
+            ToDevice::Bye(CloseReason::UpdateNeeded) => return Err(Error::UpdateNeeded),
             ToDevice::Bye(CloseReason::Revoked) => {
                 return Err(Error::NotAMember(self.trail.audience()));
             }
@@ -166,7 +165,7 @@ impl Audit {
     /// The result, once it is done.
     pub fn finish(self) -> Result<Log> {
         let is_proven_whole = self.log.after == Position::START;
-        if is_proven_whole && self.chain != self.expected {
+        if is_proven_whole && !self.chain.ends_like(&self.expected) {
             return Err(Tampering::Fork.into());
         }
         Ok(Log {
@@ -175,7 +174,7 @@ impl Audit {
         })
     }
 
-    fn hello(&self, nonce: [u8; 16]) -> ToRelay {
+    fn hello(&self, versions: Versions, nonce: [u8; 16]) -> ToRelay {
         let (store, identity) = (self.device.store(), self.device.identity());
         let (keys, signature) = (
             identity.keys(),
@@ -194,6 +193,8 @@ impl Audit {
                 terms: None,
                 own_after: None,
                 woke_to_send: false,
+                versions,
+                circles: Some(Vec::new()),
             }
             .into(),
         )
@@ -210,10 +211,6 @@ impl Audit {
         if through <= self.reached {
             return Err(Error::NotAMember(self.trail.audience()));
         } else if after > self.reached {
-            // Rosters are kept for ever.
-            let Trail::Writes(_) = self.trail else {
-                return Err(Tampering::Disorder(self.reached).into());
-            };
             self.log = Log {
                 after,
                 ..Log::default()
@@ -269,7 +266,7 @@ impl Audit {
         let Some(audit_action) = audit_action else {
             return Ok(None);
         };
-        let (rosters, device, id) = (&self.sync_state.rosters, entry.author, entry.stamp.id);
+        let (rosters, device, id) = (&self.sync_state.rosters, entry.actor(), entry.first_id());
         rosters
             .verify(entry.into_entry())
             .map_err(|denial| Tampering::Entry(position, denial))?;
@@ -321,7 +318,7 @@ impl Audit {
         Ok((
             Some(audit_action),
             rows.losses()
-                .verdict_of(audience, entry.author, entry.stamp.id, position)?
+                .verdict_of(audience, entry.actor(), entry.first_id(), position)?
                 .map(|loss| loss.name()),
         ))
     }

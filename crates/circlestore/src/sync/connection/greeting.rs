@@ -5,18 +5,20 @@
 //! these takes a connection.
 
 use circlestore_protocol::{
-    Change, Identity, Keyring, OfferTerms, Position, Rosters, StoreChange, StoreId,
-    message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay, VERSION},
+    Audience, Change, CircleClaim, Identity, Keyring, OfferTerms, Position, RestartStep, Rosters,
+    SnapshotCopy, StoreChange, StoreId, Versions,
+    message::{Hello, Mark, PositionedEntry, Refusal, ToDevice, ToRelay},
 };
 
-use super::{phase::EndReason, session::Session};
+use super::{phase::EndReason, session::Session, snapshot_pieces::SnapshotPieces};
 use crate::{
     Error, Result, Tampering,
     storage::FirstSchema,
     sync::{
         receive::{
             inbound::{InboundAction, InboundMessage, verify},
-            rosters::is_known,
+            rosters::{is_known, require_readable},
+            snapshots::first_schema_in,
         },
         relay_clock::RelayClock,
     },
@@ -28,11 +30,17 @@ pub(in crate::sync) struct Greeting {
     /// The URL that this connection was dialled at.
     relay: String,
     challenge: Option<[u8; 16]>,
+    /// The newest that it offers.
+    newest: Versions,
+    /// What this connection has agreed.
+    versions: Versions,
     clock: RelayClock,
     /// The device has said hello again, and what arrives is still of the session before.
     awaits_again: bool,
     /// The relay has said so. What used the code up may be this device's own earlier try.
     code_has_ended: bool,
+    /// A relay has asked for the device's circles, when its roster cursor was here.
+    circles_asked_at: Option<Position>,
 }
 
 /// What a `Hello` says of how far its sender has read.
@@ -42,6 +50,7 @@ pub(in crate::sync) struct Cursors {
     pub data: Mark,
     pub terms: Option<OfferTerms>,
     pub own_after: Option<Position>,
+    pub circles: Option<Vec<CircleClaim>>,
 }
 
 /// What this connection is for.
@@ -50,6 +59,11 @@ pub(in crate::sync) enum ConnectionPurpose {
     #[default]
     Device,
     Code(Box<Invited>),
+    /// To read the rosters of a log that is not the one which the device has followed. The device's own
+    /// keys stand in the place of a code.
+    RestoredLog(Box<Invited>),
+    /// To give such a log the device's own enrolment.
+    EnrolAgain(Box<ToRelay>),
     /// With what the code was shown, which the device goes on from once it has joined.
     Enrol(Box<ToRelay>, Option<Box<Invited>>),
 }
@@ -62,6 +76,13 @@ pub(in crate::sync) struct Invited {
     /// The rosters are complete up to here.
     pub head: Mark,
     pub first_schema: Option<FirstSchema>,
+    /// The device that made the latest change to the store's roster.
+    pub last_actor: Option<circlestore_protocol::DeviceId>,
+    /// The device that signed the snapshot which the store's roster started from.
+    pub signer: Option<circlestore_protocol::DeviceId>,
+    /// The latest restart whose own entry has been read.
+    pub last_restart: Option<circlestore_protocol::WriteId>,
+    pub snapshot_pieces: SnapshotPieces,
 }
 
 /// What is left to do about a message.
@@ -77,6 +98,8 @@ pub(super) enum GreetingStep {
     /// The device's first entry is in the log.
     Enrolled(Option<Box<Invited>>),
     Refused(Refusal),
+    /// The device has been shown the rosters of a restored log, up to this mark.
+    Restored(Box<Invited>, Mark),
 }
 
 impl Greeting {
@@ -86,6 +109,15 @@ impl Greeting {
         if self.challenge.take().is_some() {
             self.role = ConnectionPurpose::Device;
         }
+    }
+
+    pub fn act_as(&mut self, newest: Versions) {
+        self.newest = newest;
+    }
+
+    /// What this connection has agreed.
+    pub fn versions(&self) -> Versions {
+        self.versions
     }
 
     pub fn await_again(&mut self) {
@@ -106,6 +138,7 @@ impl Greeting {
             data,
             terms,
             own_after,
+            circles,
         }: Cursors,
     ) -> Box<Hello> {
         let keys = identity.keys();
@@ -116,6 +149,7 @@ impl Greeting {
             &self.challenge.unwrap_or_default(),
         ));
         Box::new(Hello {
+            versions: self.versions,
             store,
             relay,
             keys,
@@ -126,6 +160,7 @@ impl Greeting {
             terms,
             own_after,
             woke_to_send: false,
+            circles,
         })
     }
 
@@ -137,6 +172,19 @@ impl Greeting {
     /// Whether this connection is the device's own, and not a step of an enrolment.
     pub fn is_for_device(&self) -> bool {
         matches!(self.role, ConnectionPurpose::Device)
+    }
+
+    pub fn is_for_a_restored_log(&self) -> bool {
+        matches!(self.role, ConnectionPurpose::RestoredLog(_))
+    }
+
+    pub fn note_circles_asked(&mut self, cursor: Position) {
+        self.circles_asked_at = Some(cursor);
+    }
+
+    /// It stays so until the cursor has moved.
+    pub fn must_name_circles(&self, cursor: Position) -> bool {
+        self.circles_asked_at == Some(cursor)
     }
 
     pub fn note_code_ended(&mut self) {
@@ -169,19 +217,18 @@ impl Greeting {
             }
             (
                 ToDevice::Challenge {
-                    version: VERSION,
+                    version,
                     nonce,
                     unix_ms,
                 },
                 _,
                 false,
             ) => {
+                let agreed = self.newest.agreed_with(version);
+                self.versions = agreed.ok_or(Error::UnsupportedVersion(version))?;
                 self.clock = RelayClock::new(unix_ms, now_ms);
                 self.challenge = Some(nonce);
                 self.answer(store)
-            }
-            (ToDevice::Challenge { version, .. }, _, false) => {
-                return Err(Error::UnsupportedVersion(version));
             }
             (ToDevice::Rosters { entries, wraps }, ConnectionPurpose::Code(invited), true) => {
                 invited.read(entries)?;
@@ -192,17 +239,51 @@ impl Greeting {
                 }
                 GreetingStep::Nothing
             }
+            (ToDevice::Rosters { entries, .. }, ConnectionPurpose::RestoredLog(shown), true) => {
+                shown.read(entries)?;
+                GreetingStep::Nothing
+            }
+            (
+                ToDevice::Own(_) | ToDevice::OwnProofs(_) | ToDevice::Offer(_) | ToDevice::Probe(_),
+                ConnectionPurpose::RestoredLog(_),
+                true,
+            ) => GreetingStep::Nothing,
+            (ToDevice::Saved(_), ConnectionPurpose::EnrolAgain(_), true) => {
+                GreetingStep::Enrolled(None)
+            }
+            (ToDevice::Refused { .. }, ConnectionPurpose::EnrolAgain(_), true) => {
+                return Err(Error::RelayRolledBack);
+            }
+            (
+                ToDevice::SnapshotBytes(bytes),
+                ConnectionPurpose::Code(invited) | ConnectionPurpose::RestoredLog(invited),
+                true,
+            ) => {
+                invited.snapshot_pieces.add(&bytes)?;
+                GreetingStep::Nothing
+            }
+            (
+                ToDevice::Snapshots(copies),
+                ConnectionPurpose::Code(invited) | ConnectionPurpose::RestoredLog(invited),
+                true,
+            ) => {
+                invited.adopt(copies)?;
+                GreetingStep::Nothing
+            }
             (ToDevice::Own(_) | ToDevice::Offer(_), ConnectionPurpose::Code(_), true) => {
                 GreetingStep::Nothing
             }
-            (ToDevice::Welcome { head, .. }, ConnectionPurpose::Code(_), true) => {
-                match std::mem::take(&mut self.role) {
-                    ConnectionPurpose::Code(invited) => GreetingStep::Join(invited, head),
-                    ConnectionPurpose::Device | ConnectionPurpose::Enrol(..) => {
-                        GreetingStep::Nothing
-                    }
-                }
-            }
+            (
+                ToDevice::Welcome { head, .. },
+                ConnectionPurpose::Code(_) | ConnectionPurpose::RestoredLog(_),
+                true,
+            ) => match std::mem::take(&mut self.role) {
+                ConnectionPurpose::Code(invited) => GreetingStep::Join(invited, head),
+                ConnectionPurpose::RestoredLog(shown) => GreetingStep::Restored(shown, head),
+                ConnectionPurpose::Device
+                | ConnectionPurpose::Enrol(..)
+                | ConnectionPurpose::EnrolAgain(_) => GreetingStep::Nothing,
+            },
             (ToDevice::Saved(_), ConnectionPurpose::Enrol(_, invited), true) => {
                 GreetingStep::Enrolled(invited.take())
             }
@@ -228,7 +309,14 @@ impl Greeting {
                 &invited.code,
                 Cursors::default(),
             ))),
-            ConnectionPurpose::Enrol(message, _) => GreetingStep::Send((**message).clone()),
+            ConnectionPurpose::RestoredLog(shown) => {
+                let mut hello = self.hello(store, &shown.code, Cursors::default());
+                hello.rosters_only = true;
+                GreetingStep::Send(ToRelay::Hello(hello))
+            }
+            ConnectionPurpose::Enrol(message, _) | ConnectionPurpose::EnrolAgain(message) => {
+                GreetingStep::Send((**message).clone())
+            }
         }
     }
 }
@@ -242,6 +330,36 @@ pub(in crate::sync) fn wrong_relay(url: &str) -> Error {
 }
 
 impl Invited {
+    /// Before it has been shown anything.
+    pub fn new(store: StoreId, code: Identity) -> Box<Self> {
+        Box::new(Self {
+            code,
+            rosters: Rosters::new(store),
+            keyring: Keyring::default(),
+            head: Mark::default(),
+            first_schema: None,
+            last_actor: None,
+            signer: None,
+            last_restart: None,
+            snapshot_pieces: SnapshotPieces::default(),
+        })
+    }
+
+    fn adopt(&mut self, copies: Vec<SnapshotCopy>) -> Result<()> {
+        for copy in self.snapshot_pieces.complete(copies) {
+            let (audience, position) = copy.place().ok_or(Tampering::Nonsense)?;
+            let adopted = (self.rosters.adopt(&copy, self.code.id(), Position::START))
+                .map_err(|denial| Tampering::Entry(position, denial))?;
+            if audience == Audience::Store && adopted.is_some() {
+                self.signer = copy.line.last().map(|link| link.entry.author);
+                (self.last_actor, self.last_restart) = (self.signer, None);
+                self.first_schema =
+                    (self.first_schema.take()).or(first_schema_in(&self.rosters, &copy));
+            }
+        }
+        Ok(())
+    }
+
     fn read(&mut self, entries: Vec<PositionedEntry>) -> Result<()> {
         let steps = verify(
             vec![InboundMessage {
@@ -264,6 +382,13 @@ impl Invited {
                 self.rosters
                     .apply(&entry, position)
                     .map_err(|denial| Tampering::Entry(position, denial))?;
+                require_readable(&self.rosters)?;
+                if let Some(roster) = entry.roster().filter(|it| it.audience == Audience::Store) {
+                    self.last_actor = Some(entry.actor());
+                    if roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin)) {
+                        self.last_restart = Some(entry.stamp.id);
+                    }
+                }
             }
         }
         Ok(())

@@ -2,16 +2,19 @@
 //! the database and the rosters as well as the [`super::greeting::Greeting`].
 
 use circlestore_protocol::{
-    Audience, Change, Composer, Denial, Identity, Intent, Keyring, Position, Rejection, Rosters,
-    Stamp, Submission, Unready, WriteId,
+    Audience, AudienceKey, Change, Composer, Denial, Epoch, Identity, Intent, Keyring, Position,
+    Rejection, Rosters, Stamp, Submission, Unready, WriteId,
     message::{CloseReason, Mark, Refusal, ToDevice, ToRelay},
 };
 
-use super::greeting::{ConnectionPurpose, GreetingStep, Invited, wrong_relay};
+use super::{
+    greeting::{ConnectionPurpose, GreetingStep, Invited, wrong_relay},
+    phase::EndReason,
+};
 use crate::{
     Error, Result, Syncer, Tampering,
     storage::{Database, Durability, Enrolment, Sql},
-    sync::{copies::CopyEnrolment, revocation},
+    sync::{copies::CopyEnrolment, restart::rewind, revocation},
 };
 
 /// The latest join that this device may have sent is kept under this name.
@@ -62,6 +65,7 @@ pub(in crate::sync) fn greet(
             }
         }
         GreetingStep::Refused(refusal) => enrolment_refused(syncer, refusal)?,
+        GreetingStep::Restored(shown, head) => rewind::follow_if_restarted(syncer, &shown, head)?,
     }
     Ok(None)
 }
@@ -85,6 +89,13 @@ pub(in crate::sync) fn enrol(
 }
 
 pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason) -> Result<()> {
+    // A revoked device is sent away right after the rosters, for which it has already ended the session.
+    if close_reason == CloseReason::Revoked
+        && syncer.session.is_over()
+        && !syncer.session.is_welcome()
+    {
+        return Ok(());
+    }
     let is_device = syncer.greeting.is_for_device();
     let enrolment = syncer.device.settings()?.enrolment.filter(|_| is_device);
     match (close_reason, enrolment) {
@@ -95,9 +106,13 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
                 schema,
                 token,
                 has_rows,
+                first_key,
             }),
         ) => {
-            let (rosters, keyring) = (Rosters::new(syncer.device.store()), Keyring::default());
+            let (rosters, mut keyring) = (Rosters::new(syncer.device.store()), Keyring::default());
+            if let Some(key) = AudienceKey::from_slice(&first_key) {
+                keyring.restore(Audience::Store, Epoch(0), key);
+            }
             let found = Intent::Found {
                 name,
                 schema,
@@ -110,30 +125,25 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             if syncer.greeting.take_code_ended() {
                 return Err(Rejection::InviteEnded.into());
             }
-            let (code, rosters) = (
-                Identity::from_seed(code_seed),
-                Rosters::new(syncer.device.store()),
-            );
-            syncer.greeting.reconnect_as(
-                &mut syncer.session,
-                ConnectionPurpose::Code(
-                    Invited {
-                        code,
-                        rosters,
-                        keyring: Keyring::default(),
-                        head: Mark::default(),
-                        first_schema: None,
-                    }
-                    .into(),
-                ),
-            );
+            let invited = Invited::new(syncer.device.store(), Identity::from_seed(code_seed));
+            syncer
+                .greeting
+                .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited));
+        }
+        (CloseReason::UnknownDevice, None) if syncer.greeting.is_for_a_restored_log() => {
+            rewind::enrol_again(syncer)?
+        }
+        (CloseReason::RolledBack, _) if is_device => rewind::look_at_restored_log(syncer, None)?,
+        (CloseReason::Restarted(id), _) if is_device => {
+            rewind::look_at_restored_log(syncer, Some(id))?
         }
         (CloseReason::UnknownDevice, None) if !is_device => {
             return Err(Rejection::InviteEnded.into());
         }
         // The store has welcomed this device before, so a relay that knows the store has lost
         // that part of it.
-        (CloseReason::UnknownDevice, None) | (CloseReason::RolledBack, _) => {
+        (CloseReason::UnknownDevice, None)
+        | (CloseReason::RolledBack | CloseReason::Restarted(_), _) => {
             return Err(Error::RelayRolledBack);
         }
         (CloseReason::UnknownStore | CloseReason::UnknownDevice, _) => {
@@ -161,7 +171,13 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
         (CloseReason::Revoked, _) if syncer.session.began_revoked() => {
             syncer.transact(revocation::end_revoked_id)?
         }
+        (CloseReason::UpdateNeeded, _) => return Err(Error::UpdateNeeded),
+        (CloseReason::NameCircles, _) => name_circles(syncer)?,
         (CloseReason::WrongRelay, _) => return Err(wrong_relay(syncer.greeting.relay())),
+        (CloseReason::Stopping, _) => {
+            let why = "its operator is stopping or upgrading it";
+            return Err(Error::RelayUnreachable(why.into()));
+        }
         (CloseReason::Unavailable, _) => {
             let why = "it is stopping, overloaded, out of disk space or out of touch with its log";
             return Err(Error::RelayUnreachable(why.into()));
@@ -172,6 +188,16 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             )));
         }
     }
+    Ok(())
+}
+
+fn name_circles(syncer: &mut Syncer) -> Result<()> {
+    let cursors = syncer.cursors()?;
+    if cursors.circles.is_some() {
+        return Err(Tampering::Nonsense.into());
+    }
+    syncer.greeting.note_circles_asked(cursors.roster.position);
+    syncer.session.end(EndReason::CirclesAskedFor);
     Ok(())
 }
 
@@ -225,6 +251,7 @@ fn adopt(
             batch.sync_state.rosters,
             batch.database.progress_mut().roster,
         ) = (rosters, head);
+        batch.sync_state.freshly_pruned.insert(Audience::Store);
         Ok(())
     })
 }

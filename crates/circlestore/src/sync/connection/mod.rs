@@ -10,3 +10,4 @@ pub(super) mod phase;
 pub(super) mod pocket;
 pub(super) mod rotation;
 pub(super) mod session;
+mod snapshot_pieces;

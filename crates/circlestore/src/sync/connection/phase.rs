@@ -45,8 +45,14 @@ pub(in crate::sync) enum EndReason {
     KeyNoLongerMissing,
     /// The device wants another offer of the store's checkpoints, which only a greeting brings.
     NewOfferNeeded,
+    /// The log has an entry of this device's that it was never shown. Only a greeting lists those.
+    ReceiptsNeeded,
     /// A reset has made the store's rows wrong, so its log is read again from the start.
     ReplayingStore,
+    /// A migration was stopped for its cost, which took its whole transaction back.
+    MigrationAbandoned,
+    /// The device has been away for so long that the relay wants a greeting that names its circles.
+    CirclesAskedFor,
     /// The device was revoked in the middle of a load.
     RevokedWhileLoading,
 }

@@ -20,7 +20,7 @@ const SHORTEST_PAUSE_MS: u64 = 2_000;
 const LONGEST_PAUSE_MS: u64 = 300_000;
 
 pub(in crate::sync) struct Pocket {
-    phase: Phase,
+    phase: PocketPhase,
     is_on_screen: bool,
     catch_up_every: Duration,
     /// Connections that have failed since it last rested.
@@ -28,7 +28,7 @@ pub(in crate::sync) struct Pocket {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Phase {
+enum PocketPhase {
     /// It has a session that it is not about to end, or it has no connection.
     Awake,
     /// It is off screen, and has asked where the log ends.
@@ -60,7 +60,7 @@ pub(in crate::sync) enum Waking {
 impl Default for Pocket {
     fn default() -> Self {
         Self {
-            phase: Phase::Awake,
+            phase: PocketPhase::Awake,
             is_on_screen: true,
             catch_up_every: Self::CATCH_UP_EVERY,
             failures: 0,
@@ -76,33 +76,33 @@ impl Pocket {
     }
 
     pub fn is_resting(&self) -> bool {
-        matches!(self.phase, Phase::Resting(_))
+        matches!(self.phase, PocketPhase::Resting(_))
     }
 
     pub fn heartbeat_ms(&self) -> Option<u32> {
         match self.phase {
-            Phase::Resting(rest) => rest.heartbeat_ms,
-            Phase::Awake | Phase::CatchingUp | Phase::Done { .. } => None,
+            PocketPhase::Resting(rest) => rest.heartbeat_ms,
+            PocketPhase::Awake | PocketPhase::CatchingUp | PocketPhase::Done { .. } => None,
         }
     }
 
     pub fn wake_at(&self) -> Option<u64> {
         match self.phase {
-            Phase::Resting(rest) => Some(rest.catch_up_at),
-            Phase::Done { rest_at } => Some(rest_at),
-            Phase::Awake | Phase::CatchingUp => None,
+            PocketPhase::Resting(rest) => Some(rest.catch_up_at),
+            PocketPhase::Done { rest_at } => Some(rest_at),
+            PocketPhase::Awake | PocketPhase::CatchingUp => None,
         }
     }
 
     /// A new connection starts with a session.
     pub fn connected(&mut self) {
-        self.phase = Phase::Awake;
+        self.phase = PocketPhase::Awake;
     }
 
     /// Takes a message that has come during a rest. Any other kind than these two was already on
     /// its way when the session ended, and the next session is sent what it held.
     pub fn hear(&mut self, message: &ToDevice) {
-        let Phase::Resting(rest) = &mut self.phase else {
+        let PocketPhase::Resting(rest) = &mut self.phase else {
             return;
         };
         match message {
@@ -134,7 +134,7 @@ impl Pocket {
         is_awaited: bool,
         device: &Device,
     ) -> Result<Option<Waking>> {
-        let Phase::Resting(rest) = self.phase else {
+        let PocketPhase::Resting(rest) = self.phase else {
             return Ok(None);
         };
         let mut waking = Waking::ToCatchUp;
@@ -153,7 +153,7 @@ impl Pocket {
             return Ok(None);
         };
         tracing::debug!(reason, "the device ends its rest");
-        self.phase = Phase::Awake;
+        self.phase = PocketPhase::Awake;
         Ok(Some(waking))
     }
 
@@ -175,21 +175,23 @@ impl Pocket {
             | SyncStatus::Revoked => None,
         };
         self.phase = match (self.phase, patience_ms) {
-            (resting @ Phase::Resting(_), _) => resting,
-            _ if self.is_on_screen => Phase::Awake,
+            (resting @ PocketPhase::Resting(_), _) => resting,
+            _ if self.is_on_screen => PocketPhase::Awake,
             // As in a single sync, the device will soon be gone, so it must put off no duty to
             // other members, such as giving a key again or vouching for a checkpoint.
-            (Phase::Awake, _) => {
+            (PocketPhase::Awake, _) => {
                 session.confirm();
-                Phase::CatchingUp
+                PocketPhase::CatchingUp
             }
-            (Phase::CatchingUp | Phase::Done { .. }, None) => Phase::CatchingUp,
+            (PocketPhase::CatchingUp | PocketPhase::Done { .. }, None) => PocketPhase::CatchingUp,
             // The rest waits for another poll, so that the driver sees that the device is current.
-            (Phase::CatchingUp, Some(patience_ms)) => Phase::Done {
+            (PocketPhase::CatchingUp, Some(patience_ms)) => PocketPhase::Done {
                 rest_at: now_ms + patience_ms,
             },
-            (Phase::Done { rest_at }, Some(_)) if now_ms < rest_at => Phase::Done { rest_at },
-            (Phase::Done { .. }, Some(_)) => return true,
+            (PocketPhase::Done { rest_at }, Some(_)) if now_ms < rest_at => {
+                PocketPhase::Done { rest_at }
+            }
+            (PocketPhase::Done { .. }, Some(_)) => return true,
         };
         false
     }
@@ -199,7 +201,7 @@ impl Pocket {
         // Devices that came to rest together, as after an outage, should not catch up together.
         let interval_ms = u64::try_from(self.catch_up_every.as_millis()).unwrap_or(u64::MAX);
         let early_ms = random.below(interval_ms / 4 + 1);
-        self.phase = Phase::Resting(Rest {
+        self.phase = PocketPhase::Resting(Rest {
             catch_up_at: now_ms.saturating_add((interval_ms - early_ms).min(u32::MAX.into())),
             last_item,
             heartbeat_ms: None,

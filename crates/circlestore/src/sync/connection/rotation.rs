@@ -9,7 +9,7 @@ use crate::{Device, Error, Result, SyncStatus, sync::Syncer};
 const MISSED_HEARTBEATS: u32 = 3;
 /// The same while it is sending a backlog.
 const MISSED_UNDER_LOAD: u32 = 10;
-/// A resting device's heartbeat may be late by this fraction of its interval: 15 s in four minutes.
+/// A resting device's heartbeat may be late by this fraction of its interval: 7.5 s in two minutes.
 const RESTING_LATENESS: u32 = 16;
 /// How long a relay may take over each step of the greeting. It doubles each time that all of them
 /// have failed.

@@ -19,10 +19,7 @@ use crate::{
         copies::OwnSignatures,
         load::{download::Downloads, loader::DueCircles},
         publish::{publisher::Publisher, vouching::Vouching},
-        receive::{
-            folding_costs::FoldingCosts,
-            inbound::{InboundAction, InboundMessage, merge},
-        },
+        receive::inbound::{InboundAction, InboundMessage, merge},
         send::sender::Sender,
         sync_state::SyncState,
     },
@@ -35,11 +32,11 @@ pub(in crate::sync) struct Session {
     pub outgoing: Outgoing,
     pub sender: Sender,
     pub own_signatures: OwnSignatures,
+    pub giving: crate::sync::restart::giving::Giving,
 
     pub publisher: Publisher,
     pub vouching: Vouching,
     pub downloads: Downloads,
-    pub folding_costs: FoldingCosts,
     pub due: DueCircles,
     /// The circles for which a request is on its way.
     pub fetching: BTreeSet<CircleId>,
@@ -60,6 +57,7 @@ pub(in crate::sync) struct Session {
     owes_first_rows: bool,
     /// Roster changes have come whose block has not, so the rosters may be half way through a step.
     rosters_incomplete: bool,
+    snapshot_pieces: super::snapshot_pieces::SnapshotPieces,
     /// Where the latest block ended. It runs ahead of the data cursor only while blocks are passed
     /// over.
     delivered: Position,
@@ -186,7 +184,8 @@ impl Session {
         self.owes_first_rows = database.progress().unpublished_rows.is_some();
         self.has_work = !database.outbox().items().is_empty()
             || sync_state.is_changing_identity
-            || self.owes_first_rows;
+            || self.owes_first_rows
+            || self.giving.is_busy();
     }
 
     /// Follows a `Hello` that states this data cursor, and answers no question.
@@ -260,9 +259,28 @@ impl Session {
                 });
                 step(InboundAction::Rosters(wraps), entries)
             }
+            (ToDevice::SnapshotBytes(bytes), _) => {
+                self.snapshot_pieces.add(&bytes)?;
+                Ok(None)
+            }
+            (ToDevice::Snapshots(copies), _) => {
+                let copies = self.snapshot_pieces.complete(copies);
+                step(InboundAction::Snapshots(copies), vec![])
+            }
+            (ToDevice::SnapshotsDue(due), true) => {
+                self.sender.key_upkeep.sign_snapshots(due);
+                Ok(None)
+            }
             (ToDevice::Own(receipts), false) => step(InboundAction::Receipts(receipts), vec![]),
             (ToDevice::OwnProofs(proofs), false) => step(InboundAction::OwnProofs(proofs), vec![]),
-            (ToDevice::Welcome { head, heartbeat_ms }, false) => {
+            (
+                ToDevice::Welcome {
+                    head,
+                    heartbeat_ms,
+                    retention_s,
+                },
+                false,
+            ) => {
                 self.head = head.position;
                 self.phase = SessionPhase::Open { heartbeat_ms };
                 if self.passes_over_for_a_load() {
@@ -271,7 +289,7 @@ impl Session {
                 if self.pongs < self.pings {
                     self.outgoing.push(ToRelay::Ping(self.pings));
                 }
-                step(InboundAction::Welcome(head), vec![])
+                step(InboundAction::Welcome(head, retention_s), vec![])
             }
             (ToDevice::Saved(receipt), true) => {
                 self.head = self.head.max(receipt.position);
@@ -329,6 +347,15 @@ impl Session {
                 match refusal {
                     Refusal::OverBudget(budget) if is_news => {
                         step(InboundAction::OverBudget(id, budget), vec![])
+                    }
+                    // Another copy of this device has made a roster change, and this one was sent a
+                    // snapshot in its place. No more reading would tell it where its entries end.
+                    Refusal::Denied(Denial::OutOfOrder)
+                        if is_news && self.sender.pipeline.is_refused_in_vain() =>
+                    {
+                        self.sender.pipeline.note_lack_of_receipts();
+                        self.end(EndReason::ReceiptsNeeded);
+                        Ok(None)
                     }
                     Refusal::SequenceTaken(proof) => {
                         step(InboundAction::OwnProofs(vec![proof]), vec![])

@@ -35,12 +35,12 @@ pub(super) fn announce_load(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
 }
 
 /// Completes the load that the last poll announced, if it did.
-pub(in crate::sync) fn complete_announced_load(syncer: &mut Syncer) -> Result<()> {
+pub(in crate::sync) fn complete_announced_load(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     let Some(announced) = syncer.session.take_announced_load() else {
         return Ok(());
     };
     syncer.session.end(EndReason::StoreLoaded);
-    syncer.with_loader(|loader, syncer| loader.complete(syncer))?;
+    syncer.with_loader(|loader, syncer| loader.complete(syncer, now_ms))?;
     if syncer.cursors()? == announced {
         let ended = syncer.start_session();
         syncer.session.go_on_from(&ended, announced.data.position);

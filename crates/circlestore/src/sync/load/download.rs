@@ -159,9 +159,11 @@ pub(in crate::sync) fn read_chunk(
     Ok(())
 }
 
-/// Whether all the chunks that are still to come can be on their way at once.
+/// Whether the chunks have begun to arrive, and all that are still to come can be on their way at
+/// once. A relay takes turns, so what is asked for along with the first chunks would delay them.
 pub(super) fn is_nearly_downloaded(transfer: &Transfer) -> bool {
-    transfer.bytes() - transfer.downloaded_bytes() <= BYTES_ON_THEIR_WAY
+    let (all, here) = (transfer.bytes(), transfer.downloaded_bytes());
+    (here > 0 || all == 0) && all - here <= BYTES_ON_THEIR_WAY
 }
 
 /// The chunks still to come, about in the order in which a merge of the runs will want them.

@@ -18,7 +18,10 @@ use super::{
 };
 use crate::{
     Device, Error, Event, FileCopy, Result,
-    storage::{Database, Durability, Sql, rebase, staging},
+    storage::{
+        Database, Durability, Sql, rebase,
+        staging::{self, PageUse},
+    },
     sync::{
         Syncer,
         connection::phase::EndReason,
@@ -63,7 +66,8 @@ struct StagingCopy {
     /// When the open transaction began, if there is one.
     open_since_ms: Option<u64>,
     steps: u64,
-    has_large_cache: Option<bool>,
+    /// What its page cache has been sized for.
+    page_use: Option<PageUse>,
     /// Whether it has been left on disk by an earlier run, and so must be checked before the switch.
     is_resumed: bool,
 }
@@ -129,6 +133,10 @@ impl Loader {
         }
         match self.state {
             LoadState::Ready(_) => self.announce_or_complete(syncer, now_ms),
+            // The rest of the log can then travel while it does what is left.
+            LoadState::Loading(ref copy) if copy.is_soon_done(syncer) => {
+                continuation::announce_load(syncer, now_ms)
+            }
             LoadState::Closed
             | LoadState::Copying(_)
             | LoadState::Loading(_)
@@ -190,13 +198,21 @@ impl Loader {
     }
 
     /// Puts a load in view: by the switch, or for a small load of the store by running it.
-    pub fn complete(&mut self, syncer: &mut Syncer) -> Result<()> {
+    pub fn complete(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<()> {
+        while let LoadState::Loading(copy) = &mut self.state {
+            match copy.step(syncer, now_ms) {
+                Ok(Step::More) => {}
+                Ok(Step::Waiting) => return Ok(()),
+                Ok(Step::Done) => break,
+                Err(failure) => {
+                    self.state = LoadState::Closed;
+                    return self.give_up_copy(syncer, failure);
+                }
+            }
+        }
         match std::mem::take(&mut self.state) {
-            LoadState::Ready(copy) => self.switch(syncer, *copy),
-            LoadState::Closed
-            | LoadState::Copying(_)
-            | LoadState::Loading(_)
-            | LoadState::Checking(..) => {
+            LoadState::Ready(copy) | LoadState::Loading(copy) => self.switch(syncer, *copy),
+            LoadState::Closed | LoadState::Copying(_) | LoadState::Checking(..) => {
                 let (cursor, _) = cursor_and_limit(syncer)?;
                 let transfer = super::work::transfer_of(&syncer.sync_state, Audience::Store)?;
                 let (load, size) = (
@@ -237,12 +253,12 @@ impl Loader {
             Some(transfer) if has_store && !transfer.is_from_nothing() => {
                 continuation::announce_load(syncer, now_ms)
             }
-            Some(_) | None => self.complete(syncer),
+            Some(_) | None => self.complete(syncer, now_ms),
         }
     }
 
     /// One step towards a staging copy that is ready. Returns the next state.
-    fn advance(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<LoadState, Failure> {
+    fn advance(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<LoadState, LoadFailure> {
         let next = match std::mem::take(&mut self.state) {
             LoadState::Closed => match StagingCopy::open(&syncer.device, true)? {
                 Some(copy) => {
@@ -338,8 +354,8 @@ impl Loader {
     }
 
     /// Follows a failure of the staging copy, which has been closed.
-    fn give_up_copy(&mut self, syncer: &mut Syncer, failure: Failure) -> Result<()> {
-        let Failure { error, importing } = failure;
+    fn give_up_copy(&mut self, syncer: &mut Syncer, failure: LoadFailure) -> Result<()> {
+        let LoadFailure { error, importing } = failure;
         match CopyProblem::of(&error) {
             Some(CopyProblem::Damaged) => report_damage(syncer),
             Some(CopyProblem::NoRoom) => {
@@ -379,13 +395,13 @@ impl CopyProblem {
     }
 }
 
-struct Failure {
+struct LoadFailure {
     error: Error,
     /// The audience that was in hand.
     importing: Option<Audience>,
 }
 
-impl From<Error> for Failure {
+impl From<Error> for LoadFailure {
     fn from(error: Error) -> Self {
         Self {
             error,
@@ -405,12 +421,22 @@ impl StagingCopy {
             load,
             open_since_ms: None,
             steps: 0,
-            has_large_cache: None,
+            page_use: None,
             is_resumed,
         }))
     }
 
-    fn step(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<Step, Failure> {
+    /// Whether it is a short load of the store, with nothing left to download, to scrub or to check.
+    fn is_soon_done(&self, syncer: &Syncer) -> bool {
+        let transfer = syncer.sync_state.transfers.get(&Audience::Store);
+        let is_short = transfer.is_some_and(|it| {
+            let is_here = it.is_downloaded() && it.gaps.are_filled();
+            is_here && !it.is_from_nothing() && syncer.size_rule().is_short(it.size())
+        });
+        is_short && !self.is_resumed && self.load.only_advances_the_store()
+    }
+
+    fn step(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<Step, LoadFailure> {
         let is_awaited = |(audience, hash)| {
             let transfer = syncer.sync_state.transfers.get(audience);
             self.load.importing() == Some(*audience)
@@ -421,7 +447,7 @@ impl StagingCopy {
         } else {
             let importing = self.load.importing();
             self.work(syncer, now_ms)
-                .map_err(|error| Failure { error, importing })?
+                .map_err(|error| LoadFailure { error, importing })?
         };
         let store = syncer.sync_state.transfers.get(&Audience::Store);
         // No page may arrive after the switch, not even of a circle that needs it no more.
@@ -448,13 +474,9 @@ impl StagingCopy {
             self.open_since_ms = Some(now_ms);
         }
         self.steps += 1;
-        let wants_large_cache = self.load.writes_at_random();
-        if self.has_large_cache.replace(wants_large_cache) != Some(wants_large_cache) {
-            staging::set_large_cache(
-                self.database.connection(),
-                wants_large_cache,
-                &syncer.device.lock(),
-            )?;
+        let page_use = self.load.page_use();
+        if self.page_use.replace(page_use) != Some(page_use) {
+            staging::size_cache(&self.database, page_use, &syncer.device.lock())?;
         }
         let size_rule = syncer.size_rule();
         let (device, sync_state, session) =

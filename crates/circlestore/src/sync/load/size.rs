@@ -22,6 +22,8 @@ const PAGES_FOR_A_ROW: u64 = 10;
 /// Off screen nobody is waiting, so a copy must cost well under what the load itself writes.
 const PAGES_FOR_A_ROW_OFF_SCREEN: u64 = 2;
 
+/// A short load takes well under a second.
+const BRIEF_LOADS_IN_A_SHORT_ONE: u64 = 16;
 /// After so many staging copies have been damaged or have filled the disk, the next load runs in
 /// place. That needs less room, and finds out whether the original is damaged too.
 const MOST_FAILURES: u8 = 2;
@@ -47,6 +49,11 @@ impl SizeRule {
     /// Whether a commit can wait for a load of this size.
     pub fn is_brief(self, size: u64) -> bool {
         size <= self.least
+    }
+
+    /// Whether syncing can wait for a load of this size. Commits do not, in a staging copy.
+    pub fn is_short(self, size: u64) -> bool {
+        size <= self.least.saturating_mul(BRIEF_LOADS_IN_A_SHORT_ONE)
     }
 
     /// So few rows of one table are not worth leaving its indexes for later.

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleId, Denial, Epoch, Identity, Position,
-    codec::encode,
+    Audience, CircleId, Denial, Epoch, Identity, Position, Rosters,
+    codec::{decode, encode},
     message::{PositionedEntry, ToRelay},
 };
 use serde::{Deserialize, Serialize};
@@ -156,9 +156,10 @@ fn fetch_joined_circles(
         if !is_in || waits || !session.fetching.insert(circle) {
             continue;
         }
+        let may_load = rules.load && !sync_state.recovery.has_former_rows(audience);
         session
             .outgoing
-            .push(if load.is_surveyed || !(rules.load || load.must_survey) {
+            .push(if load.is_surveyed || !(may_load || load.must_survey) {
                 ToRelay::Fetch {
                     circle,
                     after: load.through,
@@ -240,6 +241,19 @@ pub(in crate::sync) fn forget_gap(batch: &mut ReceiveBatch<'_>, circle: CircleId
     Ok(())
 }
 
+/// The position of the first write that has been downloaded for a circle to follow the store's load.
+pub(in crate::sync) fn first_in_gap(
+    database: &Database,
+    circle: CircleId,
+) -> Result<Option<Position>> {
+    let sql = "SELECT page FROM circlestore__tails WHERE audience = 'store' AND circle = ? ORDER BY last LIMIT 1";
+    let pages = database.select(sql, [circle.to_string()], |row| {
+        Ok(decode::<Vec<PositionedEntry>>(row.get_ref(0)?.as_blob()?))
+    })?;
+    let page = pages.into_iter().next().transpose()?;
+    Ok(page.and_then(|page| Some(page.first()?.position)))
+}
+
 fn fill_gap(
     batch: &mut ReceiveBatch<'_>,
     circle: CircleId,
@@ -252,6 +266,12 @@ fn fill_gap(
     let Some(gap) = gap.filter(|gap| gap.after == after) else {
         return Ok(());
     };
+    // Once a snapshot has forgotten a membership that has ended, a relay sends none of its writes,
+    // even if the user has been added again.
+    let has_ended = !circles::holds_at(batch.sync_state, &batch.identity, circle, Rosters::NOW);
+    if through == after && has_ended {
+        return circles::reload_from_checkpoint(batch, circle);
+    }
     if through <= after || through > gap.through {
         return Err(Tampering::Disorder(after).into());
     }

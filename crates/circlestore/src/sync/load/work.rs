@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use circlestore_protocol::{
     Audience, CircleId, Denial, DeviceId, Position, VerifiedEntry, WriteId, codec::decode,
-    message::PositionedEntry,
+    map_batches_on_a_few_cores, message::PositionedEntry,
 };
 use circlestore_rows::{Import, ImportStep, Loss};
 use rusqlite::{Connection, OptionalExtension};
@@ -18,14 +18,22 @@ use serde::{Deserialize, Serialize};
 use super::{progress::Applied, transfer::Transfer};
 use crate::{
     Device, Error, Event, Result, Tampering,
-    storage::{Database, Sql, rebase, staging, traces},
+    storage::{
+        Database, Sql, rebase,
+        staging::{self, PageUse},
+        traces,
+    },
     sync::{
+        body::PartBody,
         copies,
         publish::witness,
         receive::{batch::ReceiveBatch, circles, writes},
         sync_state::{CircleState, SyncState},
     },
 };
+
+/// A joined circle with more writes than this to fold comes back to the same pages often.
+const LONG_TAIL: u64 = 50_000;
 
 /// Where a load runs.
 #[derive(Clone, Copy)]
@@ -166,11 +174,25 @@ impl Load {
         self.store.as_ref().map(|_| Audience::Store).or(circle)
     }
 
-    /// Whether its next step writes all over the tables and their indexes, as folding does. An import
-    /// writes both in order, and needs the memory to sort.
-    pub fn writes_at_random(&self) -> bool {
-        let is_folding = |work: &CircleWork| matches!(work.phase, CirclePhase::Folding(_));
-        self.store.is_none() && self.circles.front().is_some_and(is_folding)
+    /// How its next step uses the database's pages.
+    pub fn page_use(&self) -> PageUse {
+        let Some(work) = self.circles.front().filter(|_| self.store.is_none()) else {
+            return self
+                .store
+                .as_ref()
+                .map_or(PageUse::Rewriting, |_| PageUse::InOrder);
+        };
+        let writes = work.held.load.as_ref().map_or(0, |load| load.tail.writes);
+        match work.phase {
+            CirclePhase::Importing(_) => PageUse::InOrder,
+            CirclePhase::Folding(_) if writes > LONG_TAIL => PageUse::Repeated,
+            CirclePhase::Folding(_) | CirclePhase::Behind(_) => PageUse::Scattered,
+        }
+    }
+
+    /// Whether it takes the store on, and has nothing to purge.
+    pub fn only_advances_the_store(&self) -> bool {
+        self.outcome.has_store && self.to_purge.is_empty() && self.to_scrub.is_empty()
     }
 
     pub fn into_outcome(self) -> Outcome {
@@ -359,12 +381,13 @@ impl CircleWork {
         page: Vec<PositionedEntry>,
         verdicts: &mut Vec<(WriteId, Option<Loss>)>,
     ) -> Result<()> {
+        let page = unseal_page(batch.sync_state, self.circle, page);
         // The checks and the witnessing that live writes get work on the circle as the device holds
         // it. So the load's own copy stands in for that, during this page alone.
         self.exchange_held(batch.sync_state);
-        let folded = page.into_iter().try_for_each(|it| {
-            let entry = batch.sync_state.trusting(it.position, it.entry)?;
-            verdicts.extend(self.fold(batch, it.position, &entry)?);
+        let mut store = StoreState::MayHaveChanged;
+        let folded = page.into_iter().try_for_each(|unsealed| {
+            verdicts.extend(self.fold(batch, unsealed?, &mut store)?);
             Ok(())
         });
         self.exchange_held(batch.sync_state);
@@ -384,14 +407,15 @@ impl CircleWork {
     fn fold(
         &mut self,
         batch: &mut ReceiveBatch<'_>,
-        position: Position,
-        entry: &VerifiedEntry,
+        (position, entry, body): TailWrite,
+        store: &mut StoreState,
     ) -> Result<Option<(WriteId, Option<Loss>)>> {
+        let entry = &entry;
         let (circle, invalid) = (self.circle, Tampering::Entry(position, Denial::Invalid));
         let write = entry.write().ok_or(invalid)?;
         let part = write.part(circle.into()).ok_or(invalid)?;
         // A page is kept only as far as its keys are here, and they go only with the circle.
-        let body = circles::open_in_circle(batch, circle, position, entry, part)?;
+        let body = circles::open_in_circle(batch, circle, position, entry, (part, body))?;
         let body = body.ok_or(circlestore_rows::Error::Damaged("list of keys"))?;
         self.applied.bytes += part.sealed.len() as u64;
         self.applied.rows += body.changes().map_or(0, |it| it.changes.len() as u64);
@@ -401,6 +425,7 @@ impl CircleWork {
                 .rows_mut()
                 .advance_lagging(circle, position)?;
             witness::witness(batch, position, entry, write, part.audience, &body)?;
+            *store = StoreState::MayHaveChanged;
             return Ok(None);
         }
         let (opened, chain) = (
@@ -410,16 +435,46 @@ impl CircleWork {
         let write = batch
             .sync_state
             .for_fold(chain, position, entry, write, &opened);
-        let verdicts = batch
-            .database
-            .rows_mut()
-            .fold_lagging(circle, position, &write)?;
-        let id = entry.stamp.id;
+        let rows = batch.database.rows_mut();
+        let verdicts = match std::mem::replace(store, StoreState::Unchanged) {
+            StoreState::MayHaveChanged => rows.fold_lagging(circle, position, &write)?,
+            StoreState::Unchanged => rows.fold_next_lagging(circle, position, &write)?,
+        };
+        let id = entry.first_id();
+        // A queued write that another device gives back may have parts that are yet to come.
+        let is_whole =
+            entry.sequence_proof().is_some() || batch.database.outbox().item(id).is_none();
         Ok(
-            copies::is_own(batch.database, &batch.identity, entry.author, id)
+            (is_whole && copies::is_own(batch.database, &batch.identity, entry.actor(), id))
                 .then(|| (id, verdicts.loss())),
         )
     }
+}
+
+/// A write of a tail, with the body of its part for the circle.
+type TailWrite = (Position, VerifiedEntry, PartBody);
+
+/// What may have happened to the store since a circle's previous write was folded.
+#[derive(Clone, Copy)]
+enum StoreState {
+    MayHaveChanged,
+    Unchanged,
+}
+
+/// Decrypts a page on several cores. Its signatures were checked when it was downloaded.
+fn unseal_page(
+    sync_state: &SyncState,
+    circle: CircleId,
+    page: Vec<PositionedEntry>,
+) -> Vec<Result<TailWrite, Tampering>> {
+    let unseal = |PositionedEntry { position, entry }| {
+        let entry = sync_state.trusting(position, entry)?;
+        let part = entry.write().and_then(|write| write.part(circle.into()));
+        let part = part.ok_or(Tampering::Entry(position, Denial::Invalid))?;
+        let body = sync_state.unseal(&entry, part);
+        Ok((position, entry, body))
+    };
+    map_batches_on_a_few_cores(page, |batch| batch.into_iter().map(unseal).collect())
 }
 
 /// Merges some more of an audience's checkpoints into the tables.

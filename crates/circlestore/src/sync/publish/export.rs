@@ -44,7 +44,8 @@ pub(in crate::sync) fn publish(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
             let (publisher, context) = exporter_of(batch);
             publisher.export_slice(context, audience, records)
         })?;
-        syncer.session.wake_by(now_ms + 1);
+        // The pause gives the app's commits a turn, and no app is running yet during an import.
+        syncer.session.wake_by(now_ms + u64::from(!owes_first_rows));
     }
     Ok(())
 }
@@ -99,9 +100,12 @@ pub(in crate::sync) fn notice_sent(
     match kind {
         WriteKind::Vouch(vouch) => session.vouching.note_sent(audience, vouch, attempt),
         WriteKind::AskFullCheckpoint => sync_state.note_full_checkpoint_asked(audience),
-        WriteKind::Pin | WriteKind::Manifest(_) | WriteKind::Changes | WriteKind::Withdrawn => {
-            session.publisher.note_sent(audience, attempt, sent)
-        }
+        WriteKind::Pin
+        | WriteKind::Manifest(_)
+        | WriteKind::Changes
+        | WriteKind::Withdrawn
+        | WriteKind::Returned(_)
+        | WriteKind::Restated(_) => session.publisher.note_sent(audience, attempt, sent),
     }
 }
 
@@ -139,6 +143,7 @@ fn exporter_of<'a, 'r>(
     batch: &'a mut ReceiveBatch<'r>,
 ) -> (&'a mut Publisher, ExportContext<'a, 'r>) {
     let context = ExportContext {
+        format: batch.sync_state.rosters.store().format(),
         database: batch.database,
         random: &mut batch.random,
         events: &mut batch.events,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Chain, Chunk, Hash, Manifest, OfferTerms, Position, Rosters,
+    Audience, AudienceKey, Chain, Chunk, Hash, Manifest, OfferTerms, Position, Role, Rosters,
     SealPurpose, WriteKind, codec::encode, limits::IN_FLIGHT_UPLOADS, message::ToRelay,
 };
 use circlestore_rows::Export;
@@ -24,6 +24,8 @@ use crate::{
 const TRIES: u32 = 3;
 /// How many spreads an audience is left alone for, after another device's pin or a failure.
 const SPREADS_OF_REST: u64 = 6;
+/// Someone is waiting for an import, and compressing is half the work of publishing its rows.
+const THREADS_OF_AN_IMPORT: usize = 3;
 
 /// What publishing and vouching may use of the rest of the syncer.
 pub(super) struct PublishContext<'a> {
@@ -37,6 +39,7 @@ pub(super) struct PublishContext<'a> {
 
 /// What an export may use of the open transaction.
 pub(super) struct ExportContext<'a, 'r> {
+    pub format: circlestore_protocol::StoreFormat,
     pub database: &'a mut Database,
     pub random: &'a mut Random<'r>,
     pub events: &'a mut Vec<Event>,
@@ -310,7 +313,25 @@ impl Publisher {
                     tracked.max(database.rows().reference_history_start()?),
                 ),
             };
-            Ok(due.map(|due| (due, false)))
+            let has_other_writer = || {
+                let circle = audience.circle().and_then(|it| rosters.circle(it));
+                let mut roles = circle
+                    .into_iter()
+                    .flat_map(|it| it.roles(rosters.store(), Rosters::NOW));
+                roles.any(|(it, role)| {
+                    Some(it) != user && !matches!(role, Role::ReadOnly | Role::Custodian)
+                })
+            };
+            let is_left_to_others = |due: &Due| {
+                due.from.is_none()
+                    && checkpoint_state
+                        .schedule
+                        .would_put_off_seconding(&rules, user, now)
+                    && has_other_writer()
+            };
+            Ok(due
+                .filter(|it| !is_left_to_others(it))
+                .map(|due| (due, false)))
         })
     }
 
@@ -412,6 +433,8 @@ impl Publisher {
                 }
                 Export::new(audience, from, now, publication.reference_history_after)
                     .with_slices_of(records)
+                    .with_threads(unpublished_rows.map_or(0, |_| THREADS_OF_AN_IMPORT))
+                    .in_format(context.format)
             }
         };
         let slice = match export.next_slice(rows) {

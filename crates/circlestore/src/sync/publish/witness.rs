@@ -53,7 +53,10 @@ pub(in crate::sync) fn witness(
         batch.session.publisher.yield_to_another(audience);
     }
     match &write.kind {
-        WriteKind::Changes | WriteKind::Withdrawn => Ok(()),
+        WriteKind::Changes
+        | WriteKind::Withdrawn
+        | WriteKind::Returned(_)
+        | WriteKind::Restated(_) => Ok(()),
         WriteKind::Pin => read_pin(batch, position, entry.author, audience),
         WriteKind::Manifest(manifest) => {
             read_manifest(batch, position, entry, audience, manifest, body)

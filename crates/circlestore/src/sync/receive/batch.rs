@@ -12,7 +12,7 @@ use circlestore_rows::Loss;
 use super::{
     circles,
     inbound::{InboundAction, InboundMessage, Verified},
-    own_writes, rosters, writes,
+    own_writes, rosters, snapshots, writes,
 };
 use crate::{
     Device, Error, Event, ItemState, Result,
@@ -89,6 +89,7 @@ impl<'a> ReceiveBatch<'a> {
         match action {
             _ if self.session.is_over() || self.database.progress().revoked => Ok(()),
             InboundAction::Rosters(wraps) => rosters::read_rosters(self, entries, &wraps),
+            InboundAction::Snapshots(copies) => snapshots::read_snapshots(self, &copies),
             InboundAction::Receipts(receipts) => receipts
                 .into_iter()
                 .try_for_each(|receipt| self.note_own(receipt)),
@@ -102,7 +103,10 @@ impl<'a> ReceiveBatch<'a> {
                 }
                 Ok(())
             }
-            InboundAction::Welcome(head) => self.welcome(head),
+            InboundAction::Welcome(head, retention_s) => {
+                self.database.rows().set_retention(retention_s)?;
+                self.welcome(head)
+            }
             InboundAction::Block { after, through } => {
                 writes::read_block(self, after, through, &entries)
             }
@@ -137,6 +141,7 @@ impl<'a> ReceiveBatch<'a> {
         }
         *has_traces |= self.unsaved.has_unused_files;
         rosters::save_rosters(self)?;
+        copies::start_timing_ids(self);
         transfer::save_transfers(self.database, self.sync_state, &self.unsaved)?;
         circles::save_circles(self)?;
         rebase::put_writes_back(self.database, self.identity.id())?;
@@ -317,7 +322,6 @@ impl<'a> ReceiveBatch<'a> {
             return Err(Error::RelayRolledBack);
         }
         self.session.sender.pipeline.end_listing();
-        self.session.folding_costs.count_after(head.position);
         copies::settle_new_identity(self)?;
         copies::notice_other_copy(self);
         if has_gap {

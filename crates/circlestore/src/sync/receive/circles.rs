@@ -15,6 +15,7 @@ use crate::{
     sync::{
         body::PartBody,
         load::{loader, retry_state, tails, transfer},
+        restart::keeping,
         revocation,
         sync_state::{CircleLoad, CircleState, SyncState},
     },
@@ -84,35 +85,34 @@ pub(in crate::sync) fn open_if_ready(
         }
         return Ok(None);
     }
-    let body = open_in_circle(batch, circle, position, entry, part)?;
+    let unsealed = batch.sync_state.unseal(entry, part);
+    let body = open_in_circle(batch, circle, position, entry, (part, unsealed))?;
     if body.is_none() {
         reload(batch, circle, Some(part.epoch))?;
     }
     Ok(body)
 }
 
-/// Checks a part, and opens it if its key is here.
+/// Checks a part that has been unsealed, and returns its body if its key is here.
 pub(in crate::sync) fn open_in_circle(
     batch: &mut ReceiveBatch<'_>,
     circle: CircleId,
     position: Position,
     entry: &VerifiedEntry,
-    part: &Part,
+    (part, unsealed): (&Part, PartBody),
 ) -> Result<Option<PartBody>> {
-    let body =
-        batch
-            .sync_state
-            .open(position, entry, part, &batch.sync_state.held[&circle].chain)?;
+    let body = batch.sync_state.check_unsealed(
+        position,
+        entry,
+        (part, unsealed),
+        &batch.sync_state.held[&circle].chain,
+        batch.database.rows().schema(),
+    )?;
     if !batch.sync_state.can_decide(part.audience, part.epoch) {
         return Ok(None);
     }
-    sequences::count_write(
-        batch.database,
-        batch.sync_state,
-        part.audience,
-        position,
-        entry,
-    )?;
+    keeping::note_write(batch, position, entry, part, &body)?;
+    sequences::count_write(batch.database, batch.sync_state, part, position, entry)?;
     if let Some((checkpoint_state, chain)) = batch.checkpoint_state(part.audience) {
         chain.extend_with_part(entry, part, position);
         checkpoint_state.schedule.weigh(entry, part);
@@ -266,6 +266,11 @@ pub(in crate::sync) fn settle_circles(batch: &mut ReceiveBatch<'_>) -> Result<()
             .rosters
             .access(me, circle.into(), Rosters::NOW);
         if let Some(period) = period.filter(|_| !batch.sync_state.held.contains_key(&circle)) {
+            // A write from before a removal was hidden whole, and is now shown in its other audiences.
+            let mut items = batch.database.outbox().items().iter();
+            if items.any(|item| item.task.written().contains(&circle.into())) {
+                batch.take_writes_off()?;
+            }
             start_load(
                 batch,
                 circle,
@@ -283,6 +288,7 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     batch.take_writes_off()?;
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
+    keeping::forget_circle(batch, circle)?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;
     batch.sync_state.held.remove(&circle);

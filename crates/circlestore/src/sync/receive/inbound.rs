@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Change, CircleId, DeviceId, Entry, Hash, Offer, Position, PublicKeys, Rosters, SequenceProof,
-    StoreChange, VerifiedEntry, Wrap, WriteId, map_batches_on_a_few_cores,
+    SnapshotCopy, StoreChange, VerifiedEntry, Wrap, WriteId, map_batches_on_a_few_cores,
     message::Budget,
     message::{EntryReceipt, Mark, PositionedEntry},
 };
@@ -19,11 +19,13 @@ pub(in crate::sync) struct InboundMessage<E> {
 
 pub(in crate::sync) enum InboundAction {
     Rosters(Vec<Wrap>),
+    Snapshots(Vec<SnapshotCopy>),
     Receipts(Vec<EntryReceipt>),
     OwnProofs(Vec<SequenceProof>),
     /// This entry was refused for a budget.
     OverBudget(WriteId, Budget),
-    Welcome(Mark),
+    /// With the retention in seconds.
+    Welcome(Mark, u32),
     Block {
         after: Position,
         through: Mark,
@@ -120,9 +122,6 @@ pub(in crate::sync) fn verify(
 
 /// The device or code that an entry brings into the roster.
 fn new_keys(entry: &Entry) -> Option<(DeviceId, PublicKeys)> {
-    let keys = match &entry.roster()?.change {
-        Change::Store(StoreChange::Invite { keys, .. }) => *keys,
-        change => change.enrolling_keys()?,
-    };
+    let keys = entry.roster()?.change.new_keys()?;
     Some((keys.id(), keys))
 }

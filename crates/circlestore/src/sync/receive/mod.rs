@@ -3,10 +3,10 @@
 
 pub(super) mod batch;
 pub(super) mod circles;
-pub(super) mod folding_costs;
 pub(super) mod inbound;
 pub(super) mod own_writes;
 pub(super) mod rosters;
 mod sequences;
+pub(super) mod snapshots;
 pub(super) mod verdicts;
 pub(super) mod writes;

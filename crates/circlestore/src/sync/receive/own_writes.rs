@@ -25,7 +25,7 @@ pub(in crate::sync) fn note_over_budget(
             .item(refused)
             .inspect(|_| batch.session.sender.pipeline.wait_with_revocation(refused)),
         // What was refused may be the opening of an epoch that the next item needs.
-        Budget::RosterBytes | Budget::Wraps | Budget::WriteBytes | Budget::FoldedRows => outbox
+        Budget::RosterBytes | Budget::Wraps | Budget::WriteBytes => outbox
             .item(refused)
             .or_else(|| outbox.items().iter().find(|item| item.saved.is_none())),
     };

@@ -5,16 +5,16 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, DeviceId, Entry, Epoch, Invitee, KeyChange, Position,
-    PublicKeys, RosterChange, Rosters, StoreChange, VerifiedEntry, Wrap,
+    PublicKeys, RosterChange, Rosters, StoreChange, StoreFormat, VerifiedEntry, Wrap,
     message::{EntryReceipt, Mark},
 };
 
-use super::{batch::ReceiveBatch, circles, inbound::Verified, writes};
+use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
 use crate::{
-    Event, ItemState, Result, Tampering, UserDevice,
+    Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, rebase},
-    sync::{connection::phase::EndReason, copies, load::retry_state, publish::witness},
+    storage::{FirstSchema, Sql, known_migrations, rebase},
+    sync::{connection::phase::EndReason, copies, load::retry_state, publish::witness, restart},
 };
 
 /// Whether a roster is already past this change, as after a connection that was cut short.
@@ -23,6 +23,15 @@ pub(in crate::sync) fn is_known(rosters: &Rosters, position: Position, entry: &E
         .roster()
         .and_then(|roster| rosters.chain(roster.audience))
         .is_some_and(|chain| position <= chain.last())
+}
+
+/// Fails if an admin has raised the store to a format that this library does not read. The
+/// transaction is then undone, so nothing after the raise is ever judged by the old rules.
+pub(in crate::sync) fn require_readable(rosters: &Rosters) -> Result<()> {
+    if rosters.store().format() > StoreFormat::NEWEST {
+        return Err(Error::UpdateNeeded);
+    }
+    Ok(())
 }
 
 pub(in crate::sync) fn read_rosters(
@@ -35,19 +44,29 @@ pub(in crate::sync) fn read_rosters(
     for (position, entry) in entries {
         if !is_known(&batch.sync_state.rosters, position, &entry) {
             read_change(batch, position, &entry)?;
+            require_readable(&batch.sync_state.rosters)?;
         }
     }
-    wraps.iter().try_for_each(|wrap| read_wrap(batch, wrap))
+    wraps.iter().try_for_each(|wrap| read_wrap(batch, wrap))?;
+    for audience in restart::rewind::adopt_former_keys(batch)? {
+        follow_new_keys(batch, audience)?;
+    }
+    Ok(())
 }
 
 /// The relay has sent every roster change and wrap up to `through`.
 pub(in crate::sync) fn complete_rosters(batch: &mut ReceiveBatch<'_>, through: Mark) -> Result<()> {
+    require_readable(&batch.sync_state.rosters)?;
     let progress = batch.database.progress_mut();
     if through.position >= progress.roster.position {
         progress.roster = through;
+        if batch.session.are_rosters_incomplete() {
+            snapshots::settle_snapshots(batch)?;
+        }
         batch.session.note_rosters_complete();
     }
-    Ok(())
+    let sync_state = &mut *batch.sync_state;
+    (sync_state.recovery).note_restarts(batch.database, &sync_state.rosters)
 }
 
 fn read_change(
@@ -71,7 +90,7 @@ fn read_change(
     }
     let revoked = match change {
         Change::Store(change) => batch.sync_state.rosters.store().revoked_by(change),
-        Change::Circle(_) | Change::Key(_) => BTreeSet::new(),
+        Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => BTreeSet::new(),
     };
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     batch
@@ -79,8 +98,21 @@ fn read_change(
         .rosters
         .extend(rows.map_err(|denial| Tampering::Entry(position, denial))?);
     batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(position));
+    // Each opening of the store looks at every device, so a run of those would decode them all each time.
+    if *audience != Audience::Store {
+        batch.sync_state.rosters.release_decoded();
+    }
     note_revoked(batch, &revoked);
     note_for_directory(batch, entry, *audience, change);
+    // Any change confirms a circle's heir. One that is read behind the store's roster may confirm
+    // someone who is no longer the heir there, and so has not been listed as a manager.
+    let store = batch.sync_state.rosters.chain(Audience::Store);
+    if store.is_some_and(|chain| chain.last() > position) {
+        batch.unsaved.members.extend(audience.circle());
+    }
+    restart::keeping::note_change(batch, position, entry)?;
+    let sync_state = &mut *batch.sync_state;
+    (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, entry)?;
 
     if entry.author == batch.identity.id() {
         batch.note_own(EntryReceipt {
@@ -96,6 +128,11 @@ fn read_change(
             destruction::note_emptied(batch.database.connection(), entry.stamp.id, emptied)?;
         }
         batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
+    }
+    if entry.actor() == batch.identity.id()
+        && batch.database.outbox().item(entry.first_id()).is_some()
+    {
+        batch.finish_item(entry.first_id(), ItemState::Applied, None)?;
     } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, entry.author)
         && batch.database.outbox().index_of(entry.stamp.id).is_some()
     {
@@ -127,22 +164,23 @@ fn read_change(
             has_rows: *has_rows,
         }),
         Change::Store(StoreChange::Join { invite, .. }) => {
-            read_join(batch, position, entry.author, *invite)
+            read_join(batch, position, entry.actor(), *invite)
         }
         Change::Circle(CircleChange::Create { .. }) => audience.circle().map_or(Ok(()), |circle| {
             circles::hold_if_created_here(batch, circle, position)
         }),
         Change::Store(StoreChange::Copy { original, .. }) => {
-            read_copy(batch, position, entry.author, *original);
+            read_copy(batch, position, entry.actor(), *original);
             Ok(())
         }
         Change::Key(KeyChange::Open(opening)) => give_up_epochs(batch, *audience, &opening.void),
+        Change::Snapshot(_) => snapshots::follow_snapshot(batch, *audience),
         Change::Store(StoreChange::Invite {
             keys,
             invitee: Invitee::PaperKey,
             ..
         }) => {
-            read_paper_key(batch, position, entry.author, keys);
+            read_paper_key(batch, position, entry.actor(), keys);
             Ok(())
         }
         Change::Store(
@@ -152,14 +190,16 @@ fn read_change(
             | StoreChange::Grant { .. }
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
-            | StoreChange::Retract(_),
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_),
         )
         | Change::Circle(
             CircleChange::Add { .. }
             | CircleChange::Remove { .. }
             | CircleChange::Confirm { .. }
             | CircleChange::Rename { .. }
-            | CircleChange::Close { .. },
+            | CircleChange::Close { .. }
+            | CircleChange::Enter { .. },
         )
         | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..)) => Ok(()),
     }
@@ -277,7 +317,7 @@ fn note_for_directory(
         // Which members it may list depends on whose device it is, so those read before this
         // were not listed.
         Change::Store(StoreChange::Found { .. } | StoreChange::Join { .. })
-            if entry.author == me =>
+            if entry.actor() == me =>
         {
             unsaved.users.extend(store.users().map(|(user, _)| user));
             unsaved.codes.extend(
@@ -290,7 +330,7 @@ fn note_for_directory(
             unsaved.has_settings = true;
         }
         Change::Store(StoreChange::Join { invite, .. }) => {
-            unsaved.users.extend(user_of(entry.author));
+            unsaved.users.extend(user_of(entry.actor()));
             unsaved.codes.insert(*invite);
             if let Some(code) = store
                 .principal(*invite)
@@ -301,7 +341,7 @@ fn note_for_directory(
             }
         }
         Change::Store(StoreChange::Found { .. } | StoreChange::Copy { .. }) => {
-            unsaved.users.extend(user_of(entry.author))
+            unsaved.users.extend(user_of(entry.actor()))
         }
         Change::Store(StoreChange::Invite { keys, invitee, .. }) => {
             unsaved.codes.insert(keys.id());
@@ -317,14 +357,18 @@ fn note_for_directory(
                 unsaved.members.extend(all_circles());
             }
         }
-        Change::Store(StoreChange::Set(_) | StoreChange::Propose(_) | StoreChange::Retract(_)) => {
-            unsaved.has_settings = true
-        }
+        Change::Store(
+            StoreChange::Set(_)
+            | StoreChange::Propose(_)
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_),
+        ) => unsaved.has_settings = true,
         Change::Circle(
             CircleChange::Create { .. }
             | CircleChange::Add { .. }
             | CircleChange::Remove { .. }
-            | CircleChange::Confirm { .. },
+            | CircleChange::Confirm { .. }
+            | CircleChange::Enter { .. },
         ) => unsaved.members.extend(audience.circle()),
         Change::Circle(CircleChange::Rename { .. } | CircleChange::Close { .. }) => {
             let held = audience
@@ -332,8 +376,9 @@ fn note_for_directory(
                 .filter(|circle| batch.sync_state.held.contains_key(circle));
             unsaved.held.extend(held);
         }
-        Change::Store(StoreChange::Revoke { .. } | StoreChange::Keeper { .. }) | Change::Key(_) => {
-        }
+        Change::Store(StoreChange::Revoke { .. } | StoreChange::Keeper { .. })
+        | Change::Key(_)
+        | Change::Snapshot(_) => {}
     }
 }
 
@@ -351,6 +396,10 @@ fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
     {
         batch.database.keys().keep_key(audience, epoch, key)?;
     }
+    follow_new_keys(batch, audience)
+}
+
+fn follow_new_keys(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
     match audience {
         Audience::Store => {
             batch
@@ -369,19 +418,41 @@ fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
 
 /// A reset. A device that had one of the keys, or a checkpoint from one that did, may hold what
 /// the others now count as lost, so it replays.
-fn give_up_epochs(batch: &mut ReceiveBatch<'_>, audience: Audience, void: &[Epoch]) -> Result<()> {
+pub(super) fn give_up_epochs(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+    void: &[Epoch],
+) -> Result<()> {
     let had_key = void
         .iter()
         .any(|epoch| batch.sync_state.keyring.get(audience, *epoch).is_some());
     if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
         match audience {
-            Audience::Store => writes::replay_store(batch)?,
+            Audience::Store => {
+                expect_unchanged_migrations(batch, void)?;
+                writes::replay_store(batch)?
+            }
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,
         }
     }
     resume(batch, audience)?;
     // A reset that had to spare the missing key is a plain opening.
     retry_state::look_past_missing_key(batch, audience)
+}
+
+/// A reset changes nothing before the first epoch that it gives up, so the store must come back with the
+/// migrations that it had until then.
+fn expect_unchanged_migrations(batch: &ReceiveBatch<'_>, void: &[Epoch]) -> Result<()> {
+    let epochs = batch.sync_state.rosters.epochs(Audience::Store);
+    let starts = void
+        .iter()
+        .filter_map(|it| Some(epochs?.get(*it)?.span.from));
+    let (schema, end) = (
+        batch.database.rows().schema(),
+        starts.min().unwrap_or_default(),
+    );
+    let known = known_migrations::before(schema, end, batch.random.bytes());
+    known_migrations::expect(batch.database, known)
 }
 
 /// Goes on with an audience that was waiting for a key, if it no longer has to.
@@ -447,9 +518,7 @@ pub(in crate::sync) fn save_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> 
         return Ok(());
     };
     if batch.database.progress().device_number.0 != me.span.from {
-        let principals = rosters.store().principals();
-        let earlier = principals.filter(|(_, it)| it.is_device() && it.span.from < me.span.from);
-        batch.database.progress_mut().device_number = (me.span.from, earlier.count() as u16);
+        batch.database.progress_mut().device_number = (me.span.from, me.ordinal as u16);
     }
     batch.unsaved.members.iter().try_for_each(|circle| {
         batch

@@ -4,33 +4,78 @@
 //! Every audience has its own numbers, which its checkpoints carry. They stop a repeat, by whatever
 //! route the audience came. Live writes are also held in order across audiences.
 
-use circlestore_protocol::{Audience, Denial, Position, SequenceNumbers, VerifiedEntry, Write};
+use circlestore_protocol::{
+    Audience, Denial, Epoch, OtherCopies, Part, Position, SequenceNumbers, VerifiedEntry, Write,
+    WriteKind,
+};
+use circlestore_rows::MadeAt;
 
 use crate::{
     Result, Tampering,
-    storage::{Database, Sql},
+    storage::{Database, IdCipher, Sql, identity},
     sync::sync_state::SyncState,
 };
 
-/// Takes a write into an audience, unless that has had it, or a later one of its author's.
+/// Takes a write into an audience, unless that has had it, or a later one of its author's, or may
+/// have had it from another copy of its device.
 pub(in crate::sync) fn count_write(
     database: &Database,
     sync_state: &SyncState,
-    audience: Audience,
+    part: &Part,
     position: Position,
     entry: &VerifiedEntry,
 ) -> Result<()> {
+    let audience = part.audience;
+    if let Some(others) = OtherCopies::of_entry(&sync_state.rosters, entry, position) {
+        OtherCopies::check(part, identity::hashes_of(database, &others, audience)?)
+            .map_err(|denial| Tampering::Entry(position, denial))?;
+    }
     let author = sync_state.rosters.enrolment(entry.author);
-    let is_later = database.rows().sequences().count_write(
+    let made = made_at(database, sync_state, entry);
+    let mut is_later = database.rows().sequences().count_write(
         audience,
         author,
         SequenceNumbers::of(entry),
+        if entry.sequence_proof().is_some() {
+            made
+        } else {
+            MadeAt::default()
+        },
         position,
     )?;
+    let kind = entry.write().map(|write| &write.kind);
+    for (author, given) in kind
+        .into_iter()
+        .flat_map(SequenceNumbers::authors_given_back)
+    {
+        let author = sync_state.rosters.enrolment(author);
+        is_later &= database
+            .rows()
+            .sequences()
+            .take_back(audience, author, given, made, position)?;
+    }
     if is_later {
         Ok(())
     } else {
         Err(Tampering::Entry(position, Denial::OutOfOrder).into())
+    }
+}
+
+fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> MadeAt {
+    let may_apply =
+        |it: &Write| it.kind == WriteKind::Changes || it.returned().is_some_and(|it| !it.withdrawn);
+    if !entry.write().is_some_and(may_apply) {
+        return MadeAt::default();
+    }
+    let first_id = sync_state.rosters.store().first_id(entry.actor());
+    let key = sync_state.keyring.get(Audience::Store, Epoch(0));
+    MadeAt {
+        time: key.map_or(u64::MAX, |key| {
+            IdCipher::of(key, first_id).time(entry.first_id())
+        }),
+        // A staging copy's outbox lacks what the app has written since the copy was made.
+        is_not_queued: sync_state.staged.is_none()
+            && database.outbox().index_of(entry.first_id()).is_none(),
     }
 }
 
@@ -43,7 +88,7 @@ pub(in crate::sync) fn check_order(
     entry: &VerifiedEntry,
     write: &Write,
 ) -> Result<()> {
-    if !write.has_changes() {
+    if !write.has_sequence() {
         return Ok(());
     }
     let next = SequenceNumbers::of(entry);

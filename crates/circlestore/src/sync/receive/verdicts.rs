@@ -21,6 +21,7 @@ pub(in crate::sync) fn learn_loaded_verdicts(
         ))
     });
     for (id, position, losses_seen) in passed.collect::<Vec<_>>() {
+        crate::sync::restart::keeping::note_own_unread(batch, id, position, Some(target))?;
         let (ready, hidden): (Vec<_>, Vec<_>) = losses_seen.into_iter().partition(|(it, _)| {
             it.circle().is_none_or(|circle| {
                 shows_past(batch.sync_state, &batch.identity, circle, position)

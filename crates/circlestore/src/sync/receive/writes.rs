@@ -17,6 +17,7 @@ use crate::{
         copies,
         load::{loader, transfer},
         publish::witness,
+        restart::keeping,
         revocation,
         sync_state::SyncState,
     },
@@ -89,6 +90,7 @@ pub(in crate::sync) fn read_block(
     }
     batch.database.progress_mut().data = through;
     batch.report_progress(Audience::Store, through.position);
+    keeping::forget_old(batch)?;
     copies::finish_identity_change(batch)?;
     circles::settle_circles(batch)
 }
@@ -180,6 +182,7 @@ fn fold(
         });
     }
     if opened.is_empty()
+        && write.has_sequence()
         && copies::is_own(
             batch.database,
             &batch.identity,
@@ -187,6 +190,7 @@ fn fold(
             entry.stamp.id,
         )
     {
+        keeping::note_own_unread(batch, entry.stamp.id, position, None)?;
         return verdicts::await_verdict(
             batch,
             entry.stamp.id,
@@ -206,29 +210,9 @@ fn fold(
         write,
         &opened,
     );
-    let is_own = entry.author == batch.identity.id();
+    let is_own = entry.author == batch.identity.id() && entry.sequence_proof().is_some();
     let verdicts = rebase::fold(batch.database, position, &write, is_own)?;
-    if !is_own {
-        report_folding(batch, position, entry);
-    }
     decided(batch, position, entry, &verdicts)
-}
-
-/// Reports what another device's write has just cost, where the relay would believe this one.
-fn report_folding(batch: &mut ReceiveBatch<'_>, position: Position, entry: &VerifiedEntry) {
-    let may_keep = || {
-        let user = batch.sync_state.user_of(batch.identity.id());
-        let user = user.and_then(|user| batch.sync_state.rosters.store().user(user));
-        user.is_some_and(|user| user.may_keep(position))
-    };
-    for (audience, examined) in batch.database.rows_mut().take_examined_rows() {
-        let part = entry.write().and_then(|write| write.part(audience));
-        if let Some(part) = part.filter(|_| audience != Audience::Store || may_keep()) {
-            let costs = &mut batch.session.folding_costs;
-            let report = costs.note(position, entry.author, part, examined);
-            batch.session.outgoing.extend(report);
-        }
-    }
 }
 
 fn open_ready_parts(
@@ -246,14 +230,10 @@ fn open_ready_parts(
                     entry,
                     part,
                     &batch.database.progress().chain,
+                    batch.database.rows().schema(),
                 )?;
-                sequences::count_write(
-                    batch.database,
-                    batch.sync_state,
-                    Audience::Store,
-                    position,
-                    entry,
-                )?;
+                keeping::note_write(batch, position, entry, part, &body)?;
+                sequences::count_write(batch.database, batch.sync_state, part, position, entry)?;
                 batch
                     .database
                     .progress_mut()
@@ -284,11 +264,20 @@ fn may_migrate(
     migration: &Migration,
 ) -> bool {
     // Another signer might be known only to the readers whose rosters are further on.
-    let author = sync_state.user_of(entry.author).unwrap_or_default();
-    let by_admin = migration.author == entry.author
-        && sync_state.rosters.store().is_admin_at(author, position)
+    let store = sync_state.rosters.store();
+    // A revoked device counts for nothing, although its user may still be an admin.
+    let is_admins = |device| {
+        (store.acting_user(device, position)).is_ok_and(|user| store.is_admin_at(user, position))
+    };
+    // After a restart an admin can also give back, or restate, the migration of one who has since left.
+    let is_restated = matches!(write.kind, WriteKind::Restated(_))
+        && store
+            .principal(migration.author)
+            .is_some_and(|it| it.span.from < position);
+    let by_admin = (migration.author == entry.actor() || is_restated)
+        && (is_admins(entry.author) || is_admins(entry.actor()))
         && migration.is_signed_by_an_admin(&sync_state.rosters);
-    by_admin && !write.is_spanning() && write.kind == WriteKind::Changes
+    by_admin && !write.is_spanning() && !write.is_withdrawn()
 }
 
 fn migrate(
@@ -352,7 +341,7 @@ fn conclude(
     verdicts: Vec<(Audience, Option<&'static str>)>,
     error: Option<&'static str>,
 ) -> Result<()> {
-    let (author, id) = (entry.author, entry.stamp.id);
+    let (author, id) = (entry.actor(), entry.first_id());
     let state = if error.is_some() {
         ItemState::Lost
     } else {
@@ -366,7 +355,10 @@ fn conclude(
             verdicts,
         });
     }
-    if copies::is_own(batch.database, &batch.identity, author, id)
+    // A queued write that another device gives back may have parts that are yet to come.
+    if entry.sequence_proof().is_none() && batch.database.outbox().item(id).is_some() {
+        Ok(())
+    } else if copies::is_own(batch.database, &batch.identity, author, id)
         || copies::is_successors(batch.database, batch.session, author, id)
     {
         batch.finish_item(id, state, error)

@@ -1,9 +1,11 @@
-//! Roster changes that a device makes unasked: asking for a key, giving one again, and cancelling
-//! expired codes.
+//! Roster changes that a device makes unasked: asking for a key, giving one again, cancelling
+//! expired codes, and signing snapshots.
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters};
+use circlestore_protocol::{
+    Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters, SnapshotTerms,
+};
 
 use super::{pipeline::Pipeline, sender::SendContext};
 use crate::sync::sync_state::SyncState;
@@ -30,6 +32,8 @@ pub(super) struct UpkeepMoment {
     pub is_hurried: bool,
     /// The outbox has something to send.
     pub outbox_waits: bool,
+    /// The store's first rows must be in the log before any further change.
+    pub owes_first_rows: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +47,8 @@ pub(in crate::sync) struct KeyUpkeep {
     /// How often each key has been asked for in this session, and when it may be again.
     asked: BTreeMap<(Audience, Epoch), (u32, u64)>,
     rotation: Option<Audience>,
+    /// The snapshots that the relay has asked for. Each is tried once.
+    snapshots: BTreeMap<Audience, SnapshotTerms>,
     /// Whether an upkeep task has gone out since the outbox last had a turn.
     went_last: bool,
 }
@@ -54,6 +60,15 @@ impl KeyUpkeep {
 
     pub fn rotate(&mut self, audience: Audience) {
         self.rotation = Some(audience);
+    }
+
+    pub fn sign_snapshots(&mut self, due: Vec<(Audience, SnapshotTerms)>) {
+        self.snapshots = due.into_iter().collect();
+    }
+
+    /// Another device has signed one.
+    pub fn note_snapshot(&mut self, audience: Audience) {
+        self.snapshots.remove(&audience);
     }
 
     fn note_ask(&mut self, key: (Audience, Epoch), now_ms: u64) {
@@ -121,8 +136,16 @@ impl KeyUpkeep {
             self.note_ask((audience, epoch), now_ms);
         }
         self.list = Some(list);
+        let upkeep_task = upkeep_task.or_else(|| self.next_snapshot(pipeline, moment));
         self.went_last = upkeep_task.is_some();
         upkeep_task
+    }
+
+    /// Nothing depends on a snapshot, so it waits until the device has nothing else to send.
+    fn next_snapshot(&mut self, pipeline: &Pipeline, moment: UpkeepMoment) -> Option<Intent> {
+        let is_idle = !moment.outbox_waits && !moment.owes_first_rows && pipeline.is_empty();
+        let (audience, terms) = is_idle.then(|| self.snapshots.pop_first())??;
+        Some(Intent::Snapshot { audience, terms })
     }
 
     fn list_tasks(

@@ -8,3 +8,4 @@ pub(super) mod outbound;
 pub(super) mod pipeline;
 pub(super) mod plan;
 pub(super) mod sender;
+pub(super) mod shared_writes;

@@ -1,7 +1,9 @@
 //! The order of sending. A refusal never reaches the app: the item is built again, and stays
 //! `pending` meanwhile.
 
-use circlestore_protocol::{Audience, Denial, Rejection, Rosters, Unready, WriteId, WriteKind};
+use circlestore_protocol::{
+    Audience, Denial, Intent, Rejection, Rosters, Setting, StoreFormat, Unready, WriteId, WriteKind,
+};
 
 use super::{
     key_upkeep::UpkeepMoment,
@@ -11,11 +13,17 @@ use super::{
 use crate::{
     Device, Error, ItemState, Result,
     storage::{Durability, outbox},
-    sync::{Syncer, publish::export},
+    sync::{
+        Syncer,
+        publish::export,
+        restart::giving::{self, NextToSend},
+    },
 };
 
 pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
-    while send_planned(syncer, now_ms)? {}
+    if giving::give_back(syncer, now_ms)? == NextToSend::Outbox {
+        while send_planned(syncer, now_ms)? {}
+    }
 
     let current = syncer.session.delivered() >= syncer.session.head();
     let deadline = syncer.session.sender.pipeline.deadline(now_ms, current);
@@ -45,6 +53,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     let (identity, session, sync_state) =
         (&*syncer.identity, &mut syncer.session, &syncer.sync_state);
     let mut has_unsigned = false;
+    let mut wanted_format = StoreFormat::FIRST;
     let planned = syncer.device.lock().read(|database| {
         let basis = Basis {
             now_ms,
@@ -53,7 +62,10 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             queued: false,
         };
         session.note_work(database, sync_state);
-        if !sync_state.is_changing_identity {
+        wanted_format = database.progress().wanted_format;
+        // Until it is welcomed, the device may yet turn out to be a copy, and could not take along a
+        // write that counts as signed.
+        if session.is_welcome() && !sync_state.is_changing_identity {
             database.watch_sender(session.sender.start_signing());
         }
         session.sender.observe_outbox(
@@ -91,6 +103,9 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     };
 
     if send_upkeep_task(syncer, basis, !plans.is_empty()) {
+        return Ok(false);
+    }
+    if send_raise(syncer, basis, wanted_format) {
         return Ok(false);
     }
     if plans.is_empty() && syncer.session.sender.pipeline.over_budget().is_none() {
@@ -154,6 +169,37 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     Ok(false)
 }
 
+/// For a device whose outbox waits until it has caught up: it still asks for what it needs to get there.
+pub(in crate::sync) fn send_only_upkeep(syncer: &mut Syncer, basis: Basis) -> Result<()> {
+    if !send_upkeep_task(syncer, basis, false)
+        && syncer.sync_state.in_need_of_a_full_checkpoint().is_some()
+    {
+        send_notice(syncer, basis)?;
+    }
+    Ok(())
+}
+
+/// Sends the raise of the store's format that an admin has asked for, if it is due. Returns whether
+/// it did.
+fn send_raise(syncer: &mut Syncer, basis: Basis, wanted: StoreFormat) -> bool {
+    let (sync_state, session) = (&syncer.sync_state, &mut syncer.session);
+    // A relay that speaks only version 5 knows no later format.
+    if wanted <= sync_state.rosters.store().format()
+        || syncer.greeting.versions().wire < 6
+        || sync_state.is_changing_identity
+        || session.owes_first_rows()
+    {
+        return false;
+    }
+    if let Err(at) = session.sender.pipeline.take_turn_to_raise(basis.now_ms) {
+        session.wake_by(at);
+        return false;
+    }
+    let (sender, mut context) = sender_of(syncer);
+    let (id, raise) = (context.new_id(), Intent::Set(Setting::Format(wanted)));
+    sender.send_change(&mut context, basis, id, &raise).is_ok()
+}
+
 /// Returns whether another may follow it at once.
 fn send_notice(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
     // A copy must read on to take its new id, so it still asks for a checkpoint that lets it.
@@ -200,7 +246,7 @@ fn send_notice(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
     Ok(false)
 }
 
-fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result<()> {
+pub(in crate::sync) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result<()> {
     syncer.session.sender.note_rejected(id);
     if denial == Denial::Unchanged {
         // What the user asked for is so, and no relay would log the change.
@@ -225,6 +271,7 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
         relay_unix_ms: syncer.greeting.relay_unix_ms(basis.now_ms),
         is_hurried: syncer.session.is_awaited(),
         outbox_waits,
+        owes_first_rows: syncer.session.owes_first_rows(),
     };
     let (sender, mut context) = sender_of(syncer);
     while let Some(task) = sender
@@ -239,7 +286,7 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
     false
 }
 
-fn sender_of(syncer: &mut Syncer) -> (&mut Sender, SendContext<'_>) {
+pub(in crate::sync) fn sender_of(syncer: &mut Syncer) -> (&mut Sender, SendContext<'_>) {
     let context = SendContext {
         device: &syncer.device,
         identity: &syncer.identity,

@@ -20,10 +20,20 @@ const LONGEST_PAUSE_MS: u64 = 30_000;
 const OVER_BUDGET_RETRY_MS: u64 = 10_000;
 /// The same for a revocation. Each try wraps the store's next key for every device.
 const REVOCATION_RETRY_MS: u64 = 60_000;
+/// The outbox has this long to itself between two tries to raise the store's format, and the longer
+/// time if the relays have yet to be upgraded.
+const RAISE_RETRY_MS: u64 = 500;
+const OUTDATED_RELAYS_RETRY_MS: u64 = 10_000;
 const OVER_BUDGET_PAUSE_MS: u64 = 20;
 /// So many openings, stale entries and refused turns, with no item saved between them, are
 /// somebody's doing.
 const DELAYS_OF_A_STALL: u32 = 16;
+/// How often the pause doubles while refusals come with nothing new to read.
+const MOST_DOUBLINGS: u32 = 8;
+/// How many entries may be in flight just after a guard has failed. All those behind a failed guard are
+/// refused too, and count against the user's rate. A full pipeline of them would use it up for half a second,
+/// in which the next guard goes stale.
+const FLIGHTS_AFTER_A_FAILED_GUARD: usize = 32;
 
 struct Flight {
     stamp: Stamp,
@@ -59,6 +69,10 @@ pub(in crate::sync) struct Pipeline {
     reservation: Reservation,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     refused_reset: Option<(WriteId, Position)>,
+    /// Where the log ended when a guard last failed.
+    guard_failed_at: Position,
+    /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
+    withheld_flights: usize,
     /// Whether this connection has saved an entry.
     has_saved: bool,
     /// How often the epochs have held it up since an outbox item was last saved.
@@ -78,11 +92,14 @@ pub(in crate::sync) struct Pipeline {
     no_asks_until: Option<u64>,
     /// So have the revocations of a user who is no admin.
     no_revocations_until: Option<u64>,
+    no_raise_until: u64,
     /// Own entries known to be in the log, by number, while an earlier one is not yet known.
     ahead: BTreeMap<u64, Stamp>,
     /// The ids of the own entries heard of before `Welcome`.
     listed: BTreeSet<WriteId>,
     listing_ended: bool,
+    /// An own entry that the device has not heard of may lie before its data cursor.
+    lacks_receipts: bool,
 }
 
 impl Pipeline {
@@ -90,6 +107,7 @@ impl Pipeline {
     pub fn for_next_session(&self) -> Self {
         Self {
             delays: self.delays,
+            lacks_receipts: self.lacks_receipts,
             ..Self::default()
         }
     }
@@ -101,6 +119,11 @@ impl Pipeline {
 
     pub fn sent_seq(&self) -> i64 {
         self.sent_seq
+    }
+
+    /// Until the device has folded this far, a guard that it makes may fail as the last one did.
+    pub fn guard_failed_at(&self) -> Position {
+        self.guard_failed_at
     }
 
     pub fn has_saved(&self) -> bool {
@@ -140,6 +163,15 @@ impl Pipeline {
         false
     }
 
+    /// Lets a raise of the store's format go out, or says when one may.
+    pub fn take_turn_to_raise(&mut self, now_ms: u64) -> Result<(), u64> {
+        if now_ms < self.no_raise_until {
+            return Err(self.no_raise_until);
+        }
+        self.no_raise_until = now_ms + RAISE_RETRY_MS;
+        Ok(())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.flights.is_empty()
     }
@@ -168,6 +200,11 @@ impl Pipeline {
     /// Whether epochs keep ending before anything can be sent in them.
     pub fn is_stalled(&self) -> bool {
         self.delays >= DELAYS_OF_A_STALL
+    }
+
+    /// Whether entries keep being refused, although the device had read all that the relay judged by.
+    pub fn is_refused_in_vain(&self) -> bool {
+        self.fruitless == MOST_DOUBLINGS
     }
 
     /// Lets a waiting removal go ahead of its turn, as in a stall.
@@ -212,7 +249,7 @@ impl Pipeline {
             if bytes == 0 {
                 0
             } else {
-                limits::IN_FLIGHT_ENTRIES.saturating_sub(self.flights.len())
+                limits::IN_FLIGHT_ENTRIES.saturating_sub(self.flights.len() + self.withheld_flights)
             },
             bytes,
         )
@@ -248,14 +285,25 @@ impl Pipeline {
         if !self.listing_ended {
             self.listed.insert(stamp.id);
         }
+        // An earlier try, from an old connection, may get in after the refusal.
+        self.over_budget.take_if(|(id, _)| *id == stamp.id);
         if stamp.number > last.number {
             self.ahead.insert(stamp.number, stamp);
         }
-        while let Some(next) = self.ahead.remove(&last.number.saturating_add(1)) {
-            *last = next;
+        // After a restart, a roster change may skip numbers.
+        let follows = |last: Stamp, next: &Stamp| {
+            next.number == last.number.saturating_add(1) || next.previous == last.id
+        };
+        while let Some(next) = self
+            .ahead
+            .first_entry()
+            .filter(|it| follows(*last, it.get()))
+        {
+            *last = next.remove();
         }
         if let Some(flight) = self.flights.pop_front_if(|flight| flight.stamp == stamp) {
             self.bytes -= flight.bytes;
+            self.withheld_flights = self.withheld_flights.saturating_sub(1);
             (self.waiting_since, self.fruitless, self.has_saved) = (None, 0, true);
             if flight.kind == FlightKind::RosterChange {
                 self.hold.0 = self.hold.0.max(position);
@@ -289,7 +337,17 @@ impl Pipeline {
         self.listing_ended
     }
 
+    /// Makes greetings ask for all receipts, until one has brought them.
+    pub fn note_lack_of_receipts(&mut self) {
+        self.lacks_receipts = true;
+    }
+
+    pub fn lacks_receipts(&self) -> bool {
+        self.lacks_receipts
+    }
+
     pub fn end_listing(&mut self) {
+        self.lacks_receipts = false;
         (self.listed, self.listing_ended) = (BTreeSet::new(), true);
     }
 
@@ -309,6 +367,10 @@ impl Pipeline {
         self.delays = self
             .delays
             .saturating_add((refusal == Denial::Stale.into()).into());
+        if refusal == Denial::GuardFailed.into() {
+            self.guard_failed_at = at;
+            self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
+        }
         let pause = match refusal {
             Refusal::Busy { retry_ms } => u64::from(retry_ms).clamp(1, LONGEST_PAUSE_MS),
             Refusal::OverBudget(budget) => {
@@ -318,18 +380,21 @@ impl Pipeline {
                         self.no_revocations_until = Some(now_ms + REVOCATION_RETRY_MS)
                     }
                     Budget::AskBytes => self.no_asks_until = Some(until),
-                    Budget::RosterBytes
-                    | Budget::Wraps
-                    | Budget::WriteBytes
-                    | Budget::FoldedRows => self.over_budget = Some((id, until)),
+                    Budget::RosterBytes | Budget::Wraps | Budget::WriteBytes => {
+                        self.over_budget = Some((id, until))
+                    }
                 }
                 // Not no pause at all, since a dishonest relay could refuse the removals too.
+                OVER_BUDGET_PAUSE_MS
+            }
+            Refusal::RelaysOutdated => {
+                self.no_raise_until = now_ms + OUTDATED_RELAYS_RETRY_MS;
                 OVER_BUDGET_PAUSE_MS
             }
             _ if at > self.built_at => 0,
             // There is nothing new to build on, so trying again at once would spin.
             _ => {
-                self.fruitless = (self.fruitless + 1).min(8);
+                self.fruitless = (self.fruitless + 1).min(MOST_DOUBLINGS);
                 5 << self.fruitless
             }
         };
@@ -367,5 +432,24 @@ impl Pipeline {
         self.attempt = self.attempt.wrapping_add(1);
         self.flights.clear();
         (self.bytes, self.sent_seq, self.waiting_since) = (0, 0, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_entries_follow_a_failed_guard_until_some_have_been_saved() {
+        let (mut pipeline, mut last) = (Pipeline::default(), Stamp::default());
+        let (id, position) = (WriteId([1; 8]), Position(1));
+        pipeline.refused(0, 0, id, Denial::GuardFailed.into(), position);
+        for saved in 0..limits::IN_FLIGHT_ENTRIES {
+            let room = (FLIGHTS_AFTER_A_FAILED_GUARD + saved).min(limits::IN_FLIGHT_ENTRIES);
+            assert_eq!(pipeline.room().0, room);
+            let stamp = pipeline.next_stamp(last, id);
+            pipeline.sent(stamp, 1, FlightKind::Write, position);
+            pipeline.saved(EntryReceipt { stamp, position }, &mut last);
+        }
     }
 }

@@ -1,18 +1,22 @@
 //! Which items of the outbox may go out now, and in what form. This is where spanning writes are
 //! made all or nothing.
 
-use circlestore_protocol::{
-    Audience, Chain, DeviceId, Epoch, Head, Identity, Intent, Migration, Position, Rejection, Role,
-    Rosters, UnsealedPart, UserId, Waiting, WriteId,
-};
-use circlestore_rows::{Draft, Loss, OpenedPart};
+use std::collections::BTreeMap;
 
-use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline};
+use circlestore_protocol::{
+    Audience, Chain, DeviceId, Epoch, Guard, Head, Identity, Intent, Migration, OtherCopies,
+    Position, Rejection, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
+};
+use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
+
+use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, shared_writes};
 use crate::{
     Result,
     storage::{Database, Item, NewCode, QueuedMigration, QueuedWrite, Task, outbox},
     sync::{body::PartBody, sync_state::SyncState},
 };
+
+type Guards = BTreeMap<Audience, Guard<Subject>>;
 
 /// What to do with one item.
 pub(in crate::sync) enum SendPlan {
@@ -279,6 +283,37 @@ impl SendPlanner<'_> {
 
     /// `first` says that all of the device's earlier writes are decided.
     fn plan_item(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Result<Option<SendPlan>> {
+        let mut plan = self.plan_task(item, first, pipeline)?;
+        let Some(SendPlan::Write {
+            write_sequence,
+            withdrawn: false,
+            parts,
+        }) = &mut plan
+        else {
+            return Ok(plan);
+        };
+        let (rosters, me) = (&self.sync_state.rosters, self.identity.id());
+        let Some(others) = OtherCopies::of(rosters, me, *write_sequence, Rosters::NOW) else {
+            return Ok(plan);
+        };
+        let audiences: Vec<_> = parts.iter().map(|part| part.audience).collect();
+        if !self.is_level_with(&audiences) {
+            return Ok(None);
+        }
+        if !shared_writes::may_be_logged(self.database, self.sync_state, &others, item, &audiences)?
+        {
+            shared_writes::name_their_writes(self.database, &others, parts)?;
+            return Ok(plan);
+        }
+        // A migration cannot be withdrawn.
+        if matches!(item.task, Task::Migrate(_)) {
+            return Ok(self.reject(Rejection::Superseded));
+        }
+        let losses = Vec::from_iter(audiences.iter().map(|it| (*it, Loss::DeviceCopied)));
+        first.then(|| self.withdrawn(item, &losses)).transpose()
+    }
+
+    fn plan_task(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Result<Option<SendPlan>> {
         Ok(match &item.task {
             Task::Change(Intent::Open { audience, void }) => {
                 Some(self.plan_reset(*audience, void, pipeline.must_spare(item.id)))
@@ -301,7 +336,7 @@ impl SendPlanner<'_> {
                 let parts = vec![self.plain(Audience::Store, PartBody::of_migration(&migration))];
                 Some(SendPlan::as_it_is(item, parts))
             }
-            Task::Write(write) => self.plan_write(item, write, first)?,
+            Task::Write(write) => self.plan_write(item, write, first, pipeline)?,
         })
     }
 
@@ -311,13 +346,14 @@ impl SendPlanner<'_> {
         item: &Item,
         write: &QueuedWrite,
         first: bool,
+        pipeline: &Pipeline,
     ) -> Result<Option<SendPlan>> {
         let audiences = write.audiences();
         if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
             return Ok(self.reject(Rejection::AccessLost));
         }
-        // Of the causes for which a write is rejected and then passed, only its circle's being closed
-        // and its author's being read-only can have ended since.
+        // Of the causes for which a write is rejected and then passed, three can have ended since:
+        // its circle was closed, its author was read-only, or the circle's creation was rejected.
         let closed_at = if outbox::is_passed(self.database, item) {
             item.made_at
         } else {
@@ -335,8 +371,18 @@ impl SendPlanner<'_> {
                 .rosters
                 .is_read_only(self.identity.id(), *audience)
         };
-        if audiences.iter().any(is_read_only) || outbox::is_passed(self.database, item) {
+        if audiences.iter().any(is_read_only) {
             return Ok(self.reject(Rejection::NotPermitted));
+        }
+        if outbox::is_passed(self.database, item) {
+            let user = self.database.progress().user.unwrap_or_default();
+            let was_demoted = (audiences.iter())
+                .filter_map(|it| self.sync_state.rosters.circle(it.circle()?))
+                .any(|circle| circle.demoted_since(user, item.made_at));
+            return Ok(self.reject(match was_demoted {
+                true => Rejection::NotPermitted,
+                false => Rejection::AccessLost,
+            }));
         }
 
         if write.is_doomed() {
@@ -354,7 +400,7 @@ impl SendPlanner<'_> {
             let parts = self.parts(&outbox::draft_of(self.database, item)?);
             return Ok(Some(SendPlan::as_it_is(item, parts)));
         }
-        self.plan_spanning(item, audiences, first)
+        self.plan_spanning(item, audiences, first, pipeline)
     }
 
     /// Whether a change would give something to a user who has used a replacement code since it was
@@ -433,7 +479,8 @@ impl SendPlanner<'_> {
             .is_none_or(|schema| age > schema.loss_window() / 2);
         // A guard would not keep the store from forgetting a loss, which could make a circle's part
         // lose alone.
-        let could_apply_in_part = first && write.audiences().len() > 1 && item.showing.is_shown();
+        let could_apply_in_part =
+            first && write.audiences().len() > 1 && self.is_known_to_hold(item);
         (is_old || could_apply_in_part)
             && self
                 .database
@@ -441,6 +488,17 @@ impl SendPlanner<'_> {
                 .dependencies_of(write)
                 .next()
                 .is_some()
+    }
+
+    /// Whether every part of a write has been tried on the rows in view, and holds.
+    fn is_known_to_hold(&self, item: &Item) -> bool {
+        let is_reloading = |audience: &Audience| {
+            let held = audience
+                .circle()
+                .and_then(|it| self.sync_state.held.get(&it));
+            held.is_some_and(|held| held.load.is_some())
+        };
+        item.showing.is_shown() && !item.task.written().iter().any(is_reloading)
     }
 
     /// Whether the device is current, and so is each of the write's circles that can be loaded.
@@ -463,48 +521,75 @@ impl SendPlanner<'_> {
         item: &Item,
         audiences: &[Audience],
         first: bool,
+        pipeline: &Pipeline,
     ) -> Result<Option<SendPlan>> {
-        if !self.is_level_with(audiences) {
-            return self.plan_early(item);
-        }
-        if !item.showing.is_shown() {
-            return first
+        let is_level = self.is_level_with(audiences);
+        if !self.is_known_to_hold(item) {
+            return (is_level && first)
                 .then(|| self.withdrawn(item, item.showing.losses()))
                 .transpose();
         }
-        let draft = &outbox::draft_of(self.database, item)?;
-        let mut parts = self.parts(draft);
-        for part in &mut parts {
-            if part
-                .audience
-                .circle()
-                .is_some_and(|circle| self.database.rows().guard_rules().can_lose(draft, circle))
-            {
-                // The device's own cursor is only a relay's word, and a guard that far ahead might
-                // never fail.
-                part.guard = Some(
-                    self.chain(part.audience)
-                        .map_or(Position::START, Chain::last),
-                );
+        let draft = outbox::draft_of(self.database, item)?;
+        if is_level {
+            let rules = self.database.rows().guard_rules();
+            let guard = |&audience: &Audience| {
+                let guard = rules.guard(&draft, audience.circle()?, self.last_folded(audience))?;
+                Some((audience, guard))
+            };
+            let guards: Guards = audiences.iter().filter_map(guard).collect();
+            if first || guards.is_empty() {
+                return Ok(Some(self.guarded(item, &draft, guards)));
             }
         }
-        let may_go = first || parts.iter().all(|part| part.guard.is_none());
-        Ok(may_go.then(|| SendPlan::as_it_is(item, parts)))
+        Ok(self.plan_early(item, draft, pipeline))
     }
 
-    /// A device that is behind cannot tell whether a spanning write still holds. It sends one only if
-    /// nothing that it has missed could make it apply in part.
-    fn plan_early(&self, item: &Item) -> Result<Option<SendPlan>> {
-        if !item.showing.is_shown() {
-            return Ok(None);
+    /// A device that is behind, or has earlier writes without a verdict, cannot tell whether a spanning
+    /// write still holds. It sends one only if nothing that it has missed could make it apply in part,
+    /// or with guards by which the relay refuses it in that case.
+    fn plan_early(&self, item: &Item, mut draft: Draft, pipeline: &Pipeline) -> Option<SendPlan> {
+        let rules = self.database.rows().guard_rules();
+        let guards = rules.adapt_to_go_early(&mut draft, |it| self.last_folded(it))?;
+        let folded = self.database.progress().data.position;
+        let is_enough = |(audience, guard): (&Audience, &Guard<Subject>)| {
+            !self.sync_state.is_voided(*audience, folded)
+                && (guard.tags.is_some() || !self.may_have_lost_a_right(*audience))
+        };
+        // The write may hold only because an earlier delete has freed a value, and that may yet lose.
+        let follows_a_delete = || {
+            let items = self.database.outbox().items().iter();
+            let mut earlier = items.take_while(|it| it.seq < item.seq);
+            earlier.any(|it| it.task.may_delete_in_store())
+        };
+        let may_go = guards.is_empty()
+            || folded >= pipeline.guard_failed_at()
+                && guards.iter().all(is_enough)
+                && !follows_a_delete();
+        may_go.then(|| self.guarded(item, &draft, guards))
+    }
+
+    /// Whether roles have changed since the rows in view were judged by the write rules.
+    fn may_have_lost_a_right(&self, audience: Audience) -> bool {
+        let folded = self.database.progress().data.position;
+        let has_changed =
+            |it| (self.sync_state.rosters.chain(it)).is_none_or(|chain| chain.last() > folded);
+        let schema = self.database.rows().schema();
+        schema.is_none_or(Schema::has_write_rules)
+            && (has_changed(audience) || has_changed(Audience::Store))
+    }
+
+    /// The device's own cursor is only a relay's word, and a guard that far ahead might never fail.
+    fn last_folded(&self, audience: Audience) -> Position {
+        let last = self.chain(audience).map_or(Position::START, Chain::last);
+        last.min(self.database.progress().data.position)
+    }
+
+    fn guarded(&self, item: &Item, draft: &Draft, mut guards: Guards) -> SendPlan {
+        let mut parts = self.parts(draft);
+        for part in &mut parts {
+            part.guard = guards.remove(&part.audience);
         }
-        let mut draft = outbox::draft_of(self.database, item)?;
-        let may_go = self
-            .database
-            .rows()
-            .guard_rules()
-            .adapt_to_go_early(&mut draft);
-        Ok(may_go.then(|| SendPlan::as_it_is(item, self.parts(&draft))))
+        SendPlan::as_it_is(item, parts)
     }
 
     fn withdrawn(&self, item: &Item, losses: &[(Audience, Loss)]) -> Result<SendPlan> {
@@ -515,10 +600,7 @@ impl SendPlanner<'_> {
                 .find(|(lost, _)| lost == audience)
                 .map(|(_, loss)| *loss)
                 .or(part.withdrawn_for);
-            self.plain(
-                *audience,
-                PartBody::of_changes(&part.withdrawn(withdrawn_for)),
-            )
+            self.summarised(*audience, &part.withdrawn(withdrawn_for))
         };
         Ok(SendPlan::Write {
             write_sequence: item.write_sequence.unwrap_or(0),
@@ -531,17 +613,23 @@ impl SendPlanner<'_> {
         draft
             .parts
             .iter()
-            .map(|(audience, part)| self.plain(*audience, PartBody::of_changes(part)))
+            .map(|(audience, part)| self.summarised(*audience, part))
             .collect()
+    }
+
+    fn summarised(&self, audience: Audience, part: &OpenedPart) -> UnsealedPart {
+        let schema = self.database.rows().schema();
+        UnsealedPart {
+            summary: schema.and_then(|schema| schema.summarise(audience, part)),
+            ..self.plain(audience, PartBody::of_changes(part))
+        }
     }
 
     pub fn plain(&self, audience: Audience, body: Vec<u8>) -> UnsealedPart {
         let seen = self.chain(audience).map_or(Head::default(), Chain::head);
         UnsealedPart {
-            audience,
-            guard: None,
             seen,
-            body,
+            ..UnsealedPart::new(audience, body)
         }
     }
 

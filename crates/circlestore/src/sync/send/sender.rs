@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// What sending may use of the rest of the syncer.
-pub(super) struct SendContext<'a> {
+pub(in crate::sync) struct SendContext<'a> {
     pub device: &'a Device,
     pub identity: &'a Identity,
     pub sync_state: &'a SyncState,
@@ -56,7 +56,7 @@ struct Exposure {
 
 /// What entries are built on.
 #[derive(Clone, Copy)]
-pub(super) struct Basis {
+pub(in crate::sync) struct Basis {
     pub now_ms: u64,
     pub last: Stamp,
     pub cursor: Position,
@@ -118,7 +118,7 @@ impl Sender {
     }
 
     /// Asks for a second admin's consent. Returns false if that is done already, or cannot be.
-    pub(super) fn propose(
+    pub(in crate::sync) fn propose(
         &mut self,
         context: &mut SendContext<'_>,
         basis: Basis,
@@ -133,7 +133,7 @@ impl Sender {
         })
     }
 
-    pub(super) fn send_change(
+    pub(in crate::sync) fn send_change(
         &mut self,
         context: &mut SendContext<'_>,
         basis: Basis,
@@ -155,7 +155,7 @@ impl Sender {
         Ok(())
     }
 
-    pub(super) fn open_epoch(
+    pub(in crate::sync) fn open_epoch(
         &mut self,
         context: &mut SendContext<'_>,
         basis: Basis,
@@ -211,7 +211,7 @@ impl Sender {
         Ok(())
     }
 
-    pub(super) fn submit(
+    pub(in crate::sync) fn submit(
         &mut self,
         context: &mut SendContext<'_>,
         basis: Basis,
@@ -226,9 +226,13 @@ impl Sender {
         let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
         let kind = match entry.write().map(|write| &write.kind) {
             None => FlightKind::RosterChange,
-            Some(WriteKind::Changes | WriteKind::Withdrawn | WriteKind::AskFullCheckpoint) => {
-                FlightKind::Write
-            }
+            Some(
+                WriteKind::Changes
+                | WriteKind::Withdrawn
+                | WriteKind::AskFullCheckpoint
+                | WriteKind::Returned(_)
+                | WriteKind::Restated(_),
+            ) => FlightKind::Write,
             Some(WriteKind::Pin | WriteKind::Manifest(_) | WriteKind::Vouch(_)) => {
                 FlightKind::CheckpointStep
             }

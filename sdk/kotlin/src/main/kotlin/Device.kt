@@ -191,6 +191,30 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Stops all writes to a circle that this user manages. Its members go on reading it. */
     suspend fun closeCircle(circle: String): String = dispatched { core.closeCircle(circle) }
 
+    /**
+     * After a relay was restored from an old backup: has every device follow it and give back what it lacks.
+     * Only an admin may.
+     */
+    suspend fun restartStore(): String = dispatched { core.restartStore() }
+
+    /**
+     * Raises the store to this library's newest format, once every relay can follow. Older apps then stop
+     * syncing until they are updated. Only an admin may. Returns false if it has that format already.
+     */
+    suspend fun upgradeStore(): Boolean = dispatched { core.upgradeStore() }
+
+    /** Ends a restart, once the devices that had read further are back. Only an admin may. */
+    suspend fun endRestart(): String = dispatched { core.endRestart() }
+
+    /** The pass of an invited person whom this device adds to circles. Give it to her yourself. */
+    suspend fun passFor(user: String): String = dispatched { core.passFor(user) }
+
+    /**
+     * Enters the circles that a manager put this user in before she joined. Gives the id of the last outbox
+     * item.
+     */
+    suspend fun enterWith(pass: String): String = dispatched { core.enterWith(pass) }
+
     /** Lets a closed circle take writes again. */
     suspend fun reopenCircle(circle: String): String = dispatched { core.reopenCircle(circle) }
 

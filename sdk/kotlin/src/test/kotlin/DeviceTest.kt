@@ -120,6 +120,13 @@ class DeviceTest {
     }
 
     @Test
+    fun `an admin begins and ends a restart, and a pass that no circle awaits is refused`() = withDevice { ada ->
+        assertEquals("applied", ada.verdict(ada.restartStore()).state)
+        assertEquals("applied", ada.verdict(ada.endRestart()).state)
+        assertFailsWith<CirclestoreException.NotPermitted> { ada.enterWith(ada.passFor(ada.identity.user)) }
+    }
+
+    @Test
     fun `a live query that cannot run fails its flow by name`() = withDevice { ada ->
         assertEquals("InvalidSql", assertFailsWith<CirclestoreException> { ada.watch("SELEKT").first() }.name)
     }

@@ -1,0 +1,103 @@
+"""docs/reference/protocol-rows.md: parts, a circle's digest, and the chunks of a checkpoint."""
+
+import struct
+
+import zstandard
+from blake3 import blake3
+from grammar import Cursor, decode, encode
+from keys import derive, unseal
+
+LAYOUTS = ["0000-00-00", "0000-00-00 00:00:00", "0000-00-00T00:00:00Z", "0000-00-00T00:00:00.000Z"]
+
+
+def read_body(body):
+    cursor = Cursor(body)
+    kind, content = cursor.read("PartBody")
+    if kind == "Changes":
+        content |= cursor.read("Earlier") if cursor.has_more() else {"after": []}
+        if content["after"]:
+            content["losses_seen"] = cursor.read("LossesSeen")
+        if cursor.has_more():
+            content["terms"] = cursor.read("PartConditions")
+    assert not cursor.has_more()
+    return kind, content
+
+
+class Audience:
+    """The fold of one audience whose tables have their key first, and no other rule."""
+
+    def __init__(self, name):
+        self.name, self.rows, self.losses = name, {}, []
+
+    def fold(self, position, changes):
+        rows = dict(self.rows)
+        for kind, change in changes:
+            key = (change["table"], (change.get("key") or change["values"])[0])
+            if kind == "Insert" and key in rows:
+                self.losses.append((position, "DuplicateKey"))
+                return
+            if kind == "Insert":
+                rows[key] = change["values"]
+            elif kind == "Delete":
+                rows.pop(key, None)
+            else:
+                # In a circle's table the audience is column 0, and is not among the values.
+                updated = dict(change["values"])
+                first = int(self.name != "store")
+                rows[key] = [updated.get(column, value) for column, value in enumerate(rows[key], first)]
+        self.rows = rows
+
+    def digest_of_circle(self):
+        assert not self.losses
+        lanes = [0] * 1024
+        for (table, _), values in self.rows.items():
+            columns = [it for it in enumerate([("Text", self.name), *values]) if it[1][0] != "Null"]
+            element = b"r" + encode("TableId", table) + b"".join(encode("(ColumnId, Value)", it) for it in columns)
+            terms = struct.unpack("<1024H", blake3(key=blake3(element).digest()).digest(2048))
+            lanes = [(lane + term) % 65536 for lane, term in zip(lanes, terms)]
+        no_loss = encode("LossLink", {"last": {"position": 0, "length": 0}, "hash": bytes(32)})
+        return derive("circlestore 2027-01 digest of an audience", struct.pack("<1024H", *lanes) + no_loss)
+
+
+def read_column(tags, data, count):
+    integer, time, last_uuid = 0, 0, bytes(16)
+    for _ in range(count):
+        kind, tag = tags.read("ValueTag")
+        match kind:
+            case "Null":
+                yield kind, ()
+            case "Integer":
+                integer = (integer + tag["difference"] + 2**63) % 2**64 - 2**63
+                yield kind, integer
+            case "Real":
+                yield kind, data.read("real")
+            case "Text":
+                yield kind, data.take(tag["length"]).decode()
+            case "Blob":
+                yield kind, data.take(tag["length"])
+            case "Time":
+                time += tag["difference"]
+                layout = LAYOUTS[tag["layout"]]
+                yield "Text", layout.replace("0", "{}").format(*str(time).zfill(layout.count("0")))
+            case "Uuid":
+                last_uuid = last_uuid[: tag["shared"]] + data.take(16 - tag["shared"])
+                yield kind, last_uuid
+
+
+def read_run(key, chunks):
+    """Each record of a run, as its section, whether it is deleted, and its values."""
+    packed = b""
+    for chunk in chunks:
+        opened = unseal(key, "Chunk", decode("Sealed", chunk))
+        packed += opened[1:]
+        if opened[0] == 1:
+            continue
+        blocks = Cursor(zstandard.ZstdDecompressor().stream_reader(packed, read_across_frames=True).read())
+        packed = b""
+        while blocks.has_more():
+            header = blocks.read("BlockHeader")
+            deleted = blocks.take(header["records"])
+            streams = [(Cursor(blocks.take(tags)), Cursor(blocks.take(data))) for tags, data in header["columns"]]
+            columns = [read_column(tags, data, len(deleted)) for tags, data in streams]
+            for is_deleted, *values in zip(deleted, *columns):
+                yield header["section"], bool(is_deleted), values

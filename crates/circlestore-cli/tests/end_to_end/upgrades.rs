@@ -1,0 +1,166 @@
+//! What version 5 wrote, in the hands of this version.
+
+use std::{fs, path::Path, process::Command};
+
+use circlestore_relay::engine::Embedded;
+use rusqlite::Connection;
+use serde_json::Value;
+
+use crate::{
+    NOTES,
+    fixtures::{databases, digests},
+    item,
+    rig::{Process, Relay, Site, assert_agree, circlestore, copy_folder, eventually},
+};
+
+fn unpack() -> (Site, Value) {
+    let site = Site::new();
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-5/folders.tar.gz");
+    let mut tar = Command::new("tar");
+    assert!(
+        tar.arg("-xzf")
+            .arg(archive)
+            .current_dir(site.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let facts = serde_json::from_slice(&fs::read(site.path("facts.json")).unwrap());
+    (site, facts.unwrap())
+}
+
+fn ask(database: &Path, sql: &str) -> String {
+    let connection = Connection::open(database).unwrap();
+    connection.query_one(sql, [], |row| row.get(0)).unwrap()
+}
+
+/// Every pending write applies, the loads end, and all goes on in the newest format.
+fn carry_on(site: &Site, facts: &Value, relay: &Relay) {
+    let names = ["ada", "ben", "cleo"];
+    let [ada, ben, cleo] = &names.map(|name| site.device(name));
+    assert_eq!([ada, ben, cleo].map(databases), [1, 2, 2]);
+    for (name, device) in names.into_iter().zip([ada, ben, cleo]) {
+        assert_eq!(digests(device), facts["digests"][name]);
+        device.ok(&["relays", &relay.url]);
+    }
+    // Ben's and Cleo's writes were made in format 5, and go out in format 6.
+    assert_eq!(ben.error(&["upgrade"]), "NotPermitted");
+    assert_eq!(ada.ok(&["upgrade"])["done"], false);
+    assert_agree(&[ada, ben, cleo]);
+    assert_eq!(ada.ok(&["upgrade"])["done"], true);
+    for (name, device) in names.into_iter().zip([ada, ben, cleo]) {
+        for id in facts["pending"][name].as_array().unwrap() {
+            assert_eq!(device.outcome(id.as_str().unwrap()), "applied");
+        }
+        assert_eq!(
+            device.count("item") as u64,
+            facts["items"].as_u64().unwrap() + 6
+        );
+        assert_eq!(
+            device.rows("SELECT value FROM circlestore_settings WHERE name = 'format'"),
+            ["6"]
+        );
+        assert_eq!(databases(device), 1);
+        device.ok(&["doctor"]);
+    }
+    let spare = site.device("spare");
+    spare.ok(&[
+        "join",
+        facts["paper_key"].as_str().unwrap(),
+        "--relay",
+        &relay.url,
+    ]);
+    assert_agree(&[ada, &spare]);
+}
+
+#[test]
+fn old_devices_carry_on_with_an_old_relays_folder() {
+    let (site, facts) = unpack();
+    carry_on(&site, &facts, &site.relay());
+}
+
+#[test]
+fn old_devices_carry_on_with_an_old_backup() {
+    let (site, facts) = unpack();
+    let mut restore = circlestore(&["restore", "--json"]);
+    restore
+        .arg(site.path("backup"))
+        .arg("--data")
+        .arg(site.path("restored"));
+    Process::spawn(&mut restore).wait().ok();
+    carry_on(&site, &facts, &Relay::new(site.path("restored")).started());
+}
+
+#[test]
+fn a_converted_folder_has_the_tables_of_a_new_one() {
+    let (site, _) = unpack();
+    site.device("ada").status();
+    let fresh = Site::new();
+    let relay = fresh.relay();
+    let sql = "SELECT group_concat(sql, ';' ORDER BY name) FROM sqlite_schema WHERE tbl_name LIKE 'circlestore%'";
+    let [converted, new] = [site.device("ada"), fresh.store(&relay.url, NOTES)]
+        .map(|it| ask(&it.folder.join("circlestore.db"), sql));
+    assert_eq!(converted, new);
+}
+
+/// The conversion only appends to SQLite's write-ahead log, so a crash leaves some start of that.
+#[test]
+fn a_log_is_wholly_old_or_wholly_new_wherever_its_conversion_is_cut_short() {
+    let (site, _) = unpack();
+    let (converting, crashed) = (site.path("converting"), site.path("crashed"));
+    copy_folder(&site.path("backup"), &converting);
+    let _open = Embedded::open_existing(&converting).unwrap();
+    let written = fs::read(converting.join("log.sqlite-wal")).unwrap();
+    let records = "SELECT count(*) || ' ' || sum(length(record)) FROM records";
+    let expected = ask(&site.path("backup/log.sqlite"), records);
+    let (runtime, mut formats) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
+    for length in (0..written.len()).step_by(512).chain([written.len()]) {
+        copy_folder(&site.path("backup"), &crashed);
+        fs::write(crashed.join("log.sqlite-wal"), &written[..length]).unwrap();
+        let log = crashed.join("log.sqlite");
+        formats.push(ask(&log, "SELECT user_version || ' ' || count(name) FROM pragma_user_version LEFT JOIN sqlite_schema ON name = 'sizes'"));
+        runtime.block_on(Embedded::open_existing(&crashed).unwrap().close());
+        assert_eq!(ask(&log, records), expected);
+        assert_eq!(
+            ask(&log, "SELECT records || ' ' || bytes FROM sizes"),
+            expected
+        );
+    }
+    formats.dedup();
+    assert_eq!(formats, ["5 0", "6 1"]);
+}
+
+#[test]
+fn a_process_stops_by_name_when_a_newer_one_converts_its_folder_and_changes_nothing() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (ben, mut following) = (ada.invite("ben"), ada.follow());
+    let database = Connection::open(ada.folder.join("circlestore.db")).unwrap();
+    database.pragma_update(None, "user_version", 99).unwrap();
+    ben.write(&item("later"));
+    ben.sync();
+    eventually("it gives up the folder", || following.has_ended());
+    assert_eq!(ada.error(&["status"]), "NewerFormat");
+    let items = database.query_one("SELECT count(*) FROM item", [], |row| row.get(0));
+    assert_eq!(items, Ok(0));
+}
+
+#[test]
+fn a_paper_key_works_as_a_person_might_type_it_and_a_later_version_is_named() {
+    let site = Site::new();
+    let relay = site.relay();
+    let code = site.store(&relay.url, NOTES).field(&["paper-key"], "code");
+    let spare = site.device("spare");
+    assert_eq!(
+        spare.error(&["join", &code.replacen("cs2", "cs3", 1)]),
+        "UpdateNeeded"
+    );
+    let typed = code
+        .to_lowercase()
+        .replace('-', " ")
+        .replace('0', "O")
+        .replace('1', "l");
+    spare.ok(&["join", &typed]);
+}

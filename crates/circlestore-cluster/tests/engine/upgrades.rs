@@ -1,0 +1,166 @@
+//! A cluster whose etcd and PostgreSQL hold what version 5 wrote.
+
+use std::{net::SocketAddr, process::Command, time::Duration};
+
+use circlestore_cluster::{Clustered, ClusteredRelay, Peering};
+use circlestore_protocol::{Position, codec::encode};
+use circlestore_relay::{
+    Config,
+    engine::{Embedded, Engine},
+    transfer,
+};
+use data_encoding::HEXLOWER;
+use etcd_client::{Client, GetOptions};
+
+use crate::{
+    fixtures::{WRITES, backup, fixtures},
+    log::{Log, STORE},
+    nodes::Nodes,
+    outages::etcd,
+};
+
+const MARK: &str = "/circlestore/format";
+
+/// A value as a relay puts it in etcd.
+fn packed(value: &impl serde::Serialize) -> Vec<u8> {
+    let bytes = encode(value);
+    [&bytes, &blake3::hash(&bytes).as_bytes()[..8]].concat()
+}
+
+async fn load(nodes: &Nodes) -> Client {
+    let mut client = etcd(&nodes.storage()).await;
+    for line in std::fs::read_to_string(fixtures(5).join("etcd.txt"))
+        .unwrap()
+        .lines()
+    {
+        let (key, value) = line.split_once(' ').unwrap();
+        client
+            .put(key, HEXLOWER.decode(value.as_bytes()).unwrap(), None)
+            .await
+            .unwrap();
+    }
+    let dump = Command::new("zcat")
+        .arg(fixtures(5).join("archive.sql.gz"))
+        .output();
+    let script = nodes.folder().join("archive.sql");
+    std::fs::write(&script, dump.unwrap().stdout).unwrap();
+    let arguments = ["-v", "ON_ERROR_STOP=1", "-f", script.to_str().unwrap()];
+    nodes.run_client("psql", &nodes.leader("postgres"), &arguments);
+    client
+}
+
+async fn relay(nodes: &Nodes, convert_after: Duration) -> ClusteredRelay {
+    let config = Config::new("unused", SocketAddr::from(([127, 0, 0, 1], 0)));
+    let peering = Peering {
+        convert_after,
+        ..Peering::default()
+    };
+    ClusteredRelay::start(config, &nodes.storage(), &peering)
+        .await
+        .unwrap()
+}
+
+async fn marks(nodes: &Nodes, client: &mut Client) -> (i64, String) {
+    let mark = client.get(MARK, None).await.unwrap();
+    let in_etcd = (5..8).find(|format| mark.kvs()[0].value() == packed(format));
+    (
+        in_etcd.unwrap(),
+        nodes.sql(&nodes.leader("postgres"), "TABLE format"),
+    )
+}
+
+async fn await_conversion(nodes: &Nodes, client: &mut Client) {
+    let converted = async {
+        while marks(nodes, client).await != (6, "6".into()) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), converted)
+        .await
+        .unwrap();
+}
+
+/// Appends a batch of three, and returns whether etcd holds it in the form of format 6.
+async fn append(nodes: &Nodes, client: &mut Client, log: &mut Log) -> bool {
+    let engine = Clustered::connect_checked(&nodes.storage()).await.unwrap();
+    engine
+        .append(STORE, [(); 3].map(|()| log.write(10)).concat())
+        .await
+        .unwrap();
+    let count = log.count_after(&engine, 0).await.unwrap();
+    assert_eq!(Position(count as u64), log.tip.position);
+    let all = Some(GetOptions::new().with_prefix());
+    let batches = client
+        .get(format!("/circlestore/batch/{STORE}/"), all)
+        .await
+        .unwrap();
+    batches.kvs().last().unwrap().value()[0] == 0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_keeps_the_old_format_while_an_old_relay_holds_a_lease_and_then_converts() {
+    let nodes = Nodes::start();
+    let (mut client, mut log) = (load(&nodes).await, Log::default());
+    (0..2 * WRITES).for_each(|_| drop(log.write(10)));
+
+    // A lease as version 5 writes it: it reads format 5, is settled, and has nothing to add.
+    let (lease, mut renewing) = (packed(&(5i64, 2u8, 0u8, 0u8)), client.clone());
+    let mut renew = async move || {
+        renewing
+            .put("/circlestore/relay/old:1", lease.clone(), None)
+            .await
+            .map(drop)
+    };
+    renew().await.unwrap();
+    let old_relay = async {
+        loop {
+            let _ = renew().await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let watched = async {
+        let relay = relay(&nodes, Duration::from_secs(2)).await;
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        relay
+    };
+    let relay = tokio::select! { () = old_relay => unreachable!(), relay = watched => relay };
+    drop(relay);
+    assert_eq!(marks(&nodes, &mut client).await, (5, "5".into()));
+    assert!(!append(&nodes, &mut client, &mut log).await);
+
+    let relay = self::relay(&nodes, Duration::ZERO).await;
+    await_conversion(&nodes, &mut client).await;
+    assert!(append(&nodes, &mut client, &mut log).await);
+
+    // A copy checks every record and chunk of the real store, and must end as its backup does.
+    let engine = Clustered::connect_checked(&nodes.storage()).await.unwrap();
+    let (source, copy) = (
+        backup(5, nodes.folder()),
+        Embedded::open(&nodes.folder().join("copy")).unwrap(),
+    );
+    let store = source.stores().await.unwrap()[0];
+    let end = transfer(store, &engine, &copy).await.unwrap();
+    assert_eq!(end, source.head(store).await.unwrap());
+    let size = format!("SELECT records FROM sizes WHERE store = '{store}'");
+    assert_eq!(
+        nodes.sql(&nodes.leader("postgres"), &size),
+        end.position.to_string()
+    );
+
+    // Newer relays move on without this one.
+    client.put(MARK, packed(&7i64), None).await.unwrap();
+    let refusal = tokio::time::timeout(Duration::from_secs(120), relay.refusal());
+    assert_eq!(refusal.await.unwrap().name(), "UnknownFormat");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conversion_that_was_cut_short_between_its_two_steps_is_finished_by_the_next_relay() {
+    let nodes = Nodes::start();
+    let (mut client, mut log) = (load(&nodes).await, Log::default());
+    (0..2 * WRITES).for_each(|_| drop(log.write(10)));
+    client.put(MARK, packed(&6i64), None).await.unwrap();
+    assert!(append(&nodes, &mut client, &mut log).await);
+    let _relay = relay(&nodes, Duration::MAX).await;
+    await_conversion(&nodes, &mut client).await;
+    assert!(append(&nodes, &mut client, &mut log).await);
+}

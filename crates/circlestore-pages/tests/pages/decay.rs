@@ -1,0 +1,104 @@
+//! What is left when the disk damages one block.
+
+use circlestore_pages::{
+    Error, PageFile, Settings,
+    disk::{Fault, SimulatedDisk},
+};
+
+use crate::{bodies, insert, insert_random, key, start};
+
+const BLOCK: usize = 4096;
+/// The header, the pointer and the mark have a block each.
+const FIRST_BLOCK_OF_FRAMES: usize = 3;
+/// The blocks at the end that have no parity yet: less than a group of 16, and a partial one.
+const MOST_UNPROTECTED: usize = 17;
+
+/// A file with a base, a saved map, small commits and large ones, and its rows.
+fn used_file(small_commits: usize) -> (Vec<u8>, Vec<String>) {
+    let (disk, file, connection) = start(key());
+    insert_random(&connection, 1500, 200);
+    file.merge().unwrap();
+    insert_random(&connection, 500, 200);
+    (0..small_commits).for_each(|number| insert(&connection, &format!("pending write {number}")));
+    (disk.current_bytes(), bodies(&connection).unwrap())
+}
+
+fn read(disk: &SimulatedDisk) -> Result<Vec<String>, Error> {
+    let file = PageFile::open(disk.clone(), key(), Settings::default())?;
+    Ok(bodies(&file.connect(0)?)?)
+}
+
+#[test]
+fn any_one_block_but_the_header_and_the_last_few_can_be_damaged_and_no_row_is_lost() {
+    let (bytes, rows) = used_file(600);
+    let blocks = bytes.len().div_ceil(BLOCK);
+    assert!(blocks > 100);
+    for block in 1..blocks {
+        let start = block * BLOCK;
+        for damage in [start..start + BLOCK, start + 77..start + 78] {
+            let disk = SimulatedDisk::holding(2, bytes.clone());
+            disk.damage(damage);
+            match read(&disk) {
+                Ok(found) => assert!(found == rows, "block {block} changed the rows"),
+                Err(error) => assert!(block >= blocks - MOST_UNPROTECTED, "block {block}: {error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_block_that_the_disk_cannot_read_is_rebuilt() {
+    let (bytes, rows) = used_file(300);
+    for block in FIRST_BLOCK_OF_FRAMES..bytes.len() / BLOCK - MOST_UNPROTECTED {
+        let disk = SimulatedDisk::holding(2, bytes.clone());
+        disk.make_unreadable(block * BLOCK + 500);
+        assert!(read(&disk).unwrap() == rows, "block {block}");
+    }
+}
+
+#[test]
+fn a_damaged_map_of_a_large_database_is_rebuilt_straight_after_a_merge() {
+    let (disk, file, connection) = start(key());
+    // Pages of zeros compress well, so the map is a large share of this file.
+    let sql = "CREATE TABLE large (body); INSERT INTO large VALUES (zeroblob(150000000))";
+    connection.execute_batch(sql).unwrap();
+    insert(&connection, "a pending write");
+    file.merge().unwrap();
+    let (bytes, map) = (disk.current_bytes(), file.sizes().unwrap().base as usize);
+    assert!(bytes.len() - map > 2 * MOST_UNPROTECTED * BLOCK);
+    for offset in [map + 3, map + 20 * BLOCK] {
+        let disk = SimulatedDisk::holding(2, bytes.clone());
+        disk.damage(offset..offset + 1);
+        assert_eq!(read(&disk).unwrap(), ["a pending write"]);
+        assert!(disk.current_bytes()[map..] == bytes[map..]);
+    }
+}
+
+#[test]
+fn two_damaged_blocks_of_one_group_are_refused_and_left_as_they_are() {
+    let (bytes, _) = used_file(600);
+    let disk = SimulatedDisk::holding(2, bytes.clone());
+    let start = (bytes.len() / BLOCK - 30) * BLOCK;
+    // However the groups lie, two of three neighbours are in one.
+    disk.damage(start..start + 3 * BLOCK);
+    assert!(matches!(read(&disk), Err(Error::Damaged { .. })));
+    assert_eq!(disk.current_bytes().len(), bytes.len());
+}
+
+#[test]
+fn a_power_cut_during_a_repair_spoils_no_byte_that_was_sound() {
+    let (bytes, rows) = used_file(600);
+    let damaged = (bytes.len() / BLOCK - 30) * BLOCK + 1000;
+    for (seed, operations) in (0..40).zip((0..4).cycle()) {
+        let disk = SimulatedDisk::holding(seed, bytes.clone());
+        disk.damage(damaged..damaged + 500);
+        disk.fail_after(operations, Fault::Stop);
+        let _ = read(&disk);
+        disk.lose_power();
+        let left = disk.current_bytes();
+        for sound in [3 * BLOCK..damaged, damaged + 500..bytes.len()] {
+            assert!(left[sound.clone()] == bytes[sound], "seed {seed}");
+        }
+        assert!(read(&disk).unwrap() == rows);
+    }
+}

@@ -1,0 +1,84 @@
+//! The rule by which a write applies once, however many copies of its device hold it.
+//!
+//! Sequence numbers stop a repeat under one id. But a [copy](crate::StoreChange::Copy) of a device
+//! takes queued writes along to its new id, and a relay that lies to a third copy can have the same
+//! writes signed under the old one. So a write whose sequence number any copy has taken along must
+//! name, in each part, a hash of all that its device's other ids have written to that audience. The
+//! sequencer and every reader compare it with their own.
+//!
+//! Of two entries for one write, the second therefore passes only if its author knew of the first.
+//! An honest device that knows of it, or cannot rule it out, withdraws the write.
+
+use crate::{
+    Denial, DeviceId, Entry, MovedWrites, Part, Position, Rosters, WriteKind, WritesHash,
+    denial::require,
+};
+
+/// The other ids of a write's device, any of which may have logged the same write.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OtherCopies {
+    enrolments: Vec<Position>,
+    moved: Vec<MovedWrites>,
+}
+
+impl OtherCopies {
+    /// `None` unless some copy of `author` took a write with this sequence number along to its new
+    /// id before `position`.
+    pub fn of(
+        rosters: &Rosters,
+        author: DeviceId,
+        write_sequence: u64,
+        position: Position,
+    ) -> Option<Self> {
+        let store = rosters.store();
+        let first_id = store.first_id(author);
+        let principals = &store.user(store.principal(author)?.user)?.principals;
+        let ids = principals
+            .iter()
+            .copied()
+            .filter(|id| store.first_id(*id) == first_id && rosters.enrolment(*id) < position);
+        let moved: Vec<_> = (ids.clone())
+            .filter_map(|id| store.principal(id)?.origin.as_ref()?.moved)
+            .filter(|moved| (moved.first.0..=moved.last.0).contains(&write_sequence))
+            .collect();
+        if moved.is_empty() {
+            return None;
+        }
+        let others = ids.filter(|id| *id != author);
+        let mut enrolments: Vec<_> = others.map(|id| rosters.enrolment(id)).collect();
+        enrolments.sort_unstable();
+        Some(Self { enrolments, moved })
+    }
+
+    /// The same for an entry at `position`. `None` too if it is no write that could apply.
+    pub fn of_entry(rosters: &Rosters, entry: &Entry, position: Position) -> Option<Self> {
+        let write = entry.write().filter(|it| it.kind == WriteKind::Changes)?;
+        Self::of(rosters, entry.author, write.write_sequence, position)
+    }
+
+    /// Where each of them enrolled, which is its name among an audience's authors.
+    pub fn enrolments(&self) -> &[Position] {
+        &self.enrolments
+    }
+
+    /// The runs of writes that were taken along, and that have the write's sequence number.
+    pub fn moved(&self) -> &[MovedWrites] {
+        &self.moved
+    }
+
+    /// What a part must name, given the hash of each one's writes in the part's audience, in the
+    /// order of [`Self::enrolments`]. It is `None` if they have made none.
+    pub fn to_name(hashes: impl IntoIterator<Item = WritesHash>) -> Option<WritesHash> {
+        let none = WritesHash::default();
+        Some(hashes.into_iter().fold(none, WritesHash::followed_by)).filter(|all| *all != none)
+    }
+
+    /// Whether a part names what it must. An honest author can fail this in a race, as it can a
+    /// guard.
+    pub fn check(part: &Part, hashes: impl IntoIterator<Item = WritesHash>) -> Result<(), Denial> {
+        require(
+            part.other_copies == Self::to_name(hashes),
+            Denial::GuardFailed,
+        )
+    }
+}

@@ -1,0 +1,206 @@
+//! What the log holds after a relay has been restored from a backup that lacks its end.
+//!
+//! The restored log goes on. An admin's [restart](RestartStep) tells the devices that had read
+//! further to follow it, and they give back what it lacks:
+//!
+//! - A roster change comes back with its [first signature](FirstSigned), and is decided as if its
+//!   first author had made it now.
+//! - A write comes back inside a [new one](ReturnedWrite), and is folded as its first author's.
+//! - Where entries are missing, an admin or a manager restates the rows that her device had, and
+//!   says which writes those [cover](CoveredWrites).
+//!
+//! None of these can apply anything twice, since each raises its first author's sequence numbers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Audience, Body, Change, CircleChange, DeviceId, Entry, Fingerprint, Head, Invitee, Position,
+    RosterChange, SequenceProof, Signature, Stamp, StoreChange,
+};
+
+/// The steps of a restart, which admins log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestartStep {
+    /// Devices may leave the history that they followed for this one. Its author's device gives
+    /// back what it has, and the others wait, so that writes come back in their first order.
+    Begin,
+    /// That device has finished, and the others give back what is still missing.
+    Resume,
+    /// No device may give back another's entries or restate rows any more.
+    End,
+}
+
+impl RestartStep {
+    /// The step's public name.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Begin => "begin",
+            Self::Resume => "resume",
+            Self::End => "end",
+        }
+    }
+}
+
+/// A roster change as its first author signed it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstSigned {
+    /// The device that made it.
+    pub author: DeviceId,
+    /// Its place among that device's entries.
+    pub stamp: Stamp,
+    /// What it changed.
+    pub change: Change,
+    pub(crate) seen: Head,
+    store_seen: Position,
+    first_keys: Vec<Option<Fingerprint>>,
+    signature: Signature,
+}
+
+impl FirstSigned {
+    /// The change in an entry, or the one that the entry gives back. `None` for a write.
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let roster = entry.roster()?;
+        let own = || Self {
+            author: entry.author,
+            stamp: entry.stamp,
+            change: roster.change.clone(),
+            seen: roster.seen,
+            store_seen: roster.store_seen,
+            first_keys: roster.first_keys.clone(),
+            signature: entry.signature,
+        };
+        Some(roster.returned.as_deref().cloned().unwrap_or_else(own))
+    }
+
+    /// The entry that was signed, if it was for this audience.
+    pub(crate) fn entry(&self, audience: Audience) -> Entry {
+        let roster = RosterChange {
+            audience,
+            seen: self.seen,
+            store_seen: self.store_seen,
+            first_keys: self.first_keys.clone(),
+            change: self.change.clone(),
+            returned: None,
+        };
+        Entry {
+            author: self.author,
+            stamp: self.stamp,
+            body: Body::Roster(roster.into()),
+            signature: self.signature,
+        }
+    }
+
+    /// For the change that enrolled a device: the entry by which that device gives it back itself, to a
+    /// log that it cannot read yet.
+    pub fn enrol_again(
+        &self,
+        store: crate::StoreId,
+        identity: &crate::Identity,
+    ) -> crate::Submission {
+        let roster = RosterChange {
+            audience: Audience::Store,
+            seen: Head::default(),
+            store_seen: Position::START,
+            first_keys: Vec::new(),
+            change: self.change.clone(),
+            returned: Some(self.clone().into()),
+        };
+        let stamp = Stamp::first(self.stamp.id);
+        let entry = Entry::sign(store, identity, stamp, Body::Roster(roster.into()));
+        crate::Submission {
+            entry,
+            wraps: Vec::new(),
+        }
+    }
+
+    /// Whether `change` asks for the same. It may differ in what belonged to the lost log: positions,
+    /// the epoch that seals a name, and the devices of its own author.
+    pub(crate) fn means(&self, change: &Change) -> bool {
+        self.change.meaning().is_some() && self.change.meaning() == change.meaning()
+    }
+}
+
+impl Change {
+    /// Whether another device can give it back. Epochs and snapshots are made anew, and a retraction names
+    /// a position of the lost log.
+    pub fn can_be_returned(&self) -> bool {
+        self.meaning().is_some()
+    }
+
+    fn meaning(&self) -> Option<Self> {
+        let mut change = self.clone();
+        match &mut change {
+            Self::Key(_)
+            | Self::Snapshot(_)
+            | Self::Store(
+                StoreChange::Found { .. }
+                | StoreChange::Restart(_)
+                | StoreChange::Retract(_)
+                | StoreChange::Invite {
+                    invitee: Invitee::Custodian { .. },
+                    ..
+                },
+            ) => return None,
+            Self::Store(StoreChange::Invite {
+                invitee: Invitee::NewUser { epoch, name, .. },
+                ..
+            }) => (*epoch, *name) = Default::default(),
+            Self::Store(
+                StoreChange::Invite {
+                    invitee: Invitee::OwnDevice | Invitee::PaperKey | Invitee::Replacement { .. },
+                    ..
+                }
+                | StoreChange::Join { .. }
+                | StoreChange::Copy { .. }
+                | StoreChange::Revoke { .. }
+                | StoreChange::Keeper { .. }
+                | StoreChange::Grant { .. }
+                | StoreChange::Set(_)
+                | StoreChange::Propose(_),
+            ) => {}
+            Self::Circle(
+                CircleChange::Create { recipients, .. } | CircleChange::Enter { recipients, .. },
+            ) => *recipients = Default::default(),
+            // The `recipients` of these two stay. An admin could otherwise use a code again that the
+            // restore has brought back, and be let in as the person whom the manager meant.
+            Self::Circle(CircleChange::Add { decided_at, .. }) => *decided_at = Default::default(),
+            Self::Circle(CircleChange::Confirm {
+                keys_changed,
+                decided_at,
+                ..
+            }) => (*keys_changed, *decided_at) = Default::default(),
+            Self::Circle(CircleChange::Rename {
+                epoch,
+                name,
+                decided_at,
+            }) => (*epoch, *name, *decided_at) = Default::default(),
+            Self::Circle(
+                CircleChange::Remove { decided_at, .. } | CircleChange::Close { decided_at, .. },
+            ) => *decided_at = Default::default(),
+        }
+        Some(change)
+    }
+}
+
+/// The clear header of a write that gives another back. Each of its parts seals the first entry, with
+/// the key that opens that entry's part for the same audience.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReturnedWrite {
+    /// The device that made the write.
+    pub author: DeviceId,
+    /// Its signature, with the write's id and sequence number.
+    pub proof: SequenceProof,
+    /// Whether the write had lost. It then loses again.
+    pub withdrawn: bool,
+}
+
+/// How far one device had written to an audience, in a state whose rows have been restated.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoveredWrites {
+    /// The device.
+    pub author: DeviceId,
+    /// The sequence number of its latest write.
+    pub write_sequence: u64,
+    /// How many it had made.
+    pub count: u64,
+}

@@ -1,0 +1,130 @@
+//! What a circle's roster forgets at a snapshot, and the tags by which a snapshot names its members.
+
+use std::collections::BTreeSet;
+
+use super::{CircleRoster, Membership};
+use crate::{
+    Audience, MemberTag, Period, Position, Rosters, StoreRoster, UserId, roster::snapshot::NO_KEYS,
+};
+
+impl CircleRoster {
+    /// Whether this copy has only the circle's present state, as that of an admin who is not in it.
+    /// It then checks no write, and lets pass the changes that only history could refuse.
+    pub fn lacks_history(&self) -> bool {
+        self.lacks_history
+    }
+
+    /// The tags of everyone whom it lists at a position, in order.
+    pub(in crate::roster) fn tags(
+        &self,
+        store: &StoreRoster,
+        audience: Audience,
+        position: Position,
+    ) -> Vec<MemberTag> {
+        let users = self.members.keys();
+        let tags = users.filter_map(|user| self.tag_of(store, audience, *user, position));
+        BTreeSet::from_iter(tags.chain(self.pass_tags(audience)))
+            .into_iter()
+            .collect()
+    }
+
+    pub(in crate::roster) fn pass_tags(
+        &self,
+        audience: Audience,
+    ) -> impl Iterator<Item = MemberTag> {
+        let members = self.members.iter();
+        members.filter_map(move |(user, it)| {
+            Some(MemberTag::of_pass(audience, *user, &it.pass.as_ref()?.keys))
+        })
+    }
+
+    pub(in crate::roster) fn tag_of(
+        &self,
+        store: &StoreRoster,
+        audience: Audience,
+        user: UserId,
+        position: Position,
+    ) -> Option<MemberTag> {
+        let period = self.period_at(user, position)?;
+        // The store's roster may be further on, and know of her joining since.
+        let first_keys = store.user(user).and_then(|user| {
+            let start = period.from.max(user.first_joined());
+            user.first_keys_at(start).filter(|_| start <= position)
+        });
+        let first_keys = self
+            .is_barred(user, position)
+            .then_some(NO_KEYS)
+            .or(first_keys);
+        Some(MemberTag::new(audience, user, first_keys, period.from))
+    }
+
+    /// Forgets what had ended by `horizon`, for a snapshot at `position`.
+    pub(in crate::roster) fn forget(
+        &mut self,
+        store: &StoreRoster,
+        horizon: Position,
+        position: Position,
+    ) {
+        // An add must not stand in for the confirmation of someone who was removed with her old keys.
+        let awaits_confirming = |user: UserId, membership: &Membership| {
+            let span = store.user(user).and_then(|it| {
+                it.span_at(position)
+                    .filter(|span| span.from > it.first_joined())
+            });
+            let last = membership.periods.last();
+            span.zip(last)
+                .is_some_and(|(span, last)| last.from < span.from)
+        };
+        let mut latest = self.forgotten_removal;
+        self.members.retain(|user, membership| {
+            if !awaits_confirming(*user, membership) {
+                latest = latest.max(membership.forget(horizon));
+            }
+            *membership != Membership::default()
+        });
+        if !self.lacks_history {
+            self.forgotten_removal = latest;
+        }
+        self.forget_closings(horizon);
+        let name = self.name.iter().map(|(epoch, _)| *epoch).collect();
+        self.record.forget(horizon, &name);
+    }
+
+    /// Keeps only what is needed to list the members, and to follow the changes to come.
+    pub(in crate::roster) fn forget_all_history(&mut self) {
+        self.members.retain(|_, membership| {
+            membership.forget(Rosters::NOW);
+            *membership != Membership::default()
+        });
+        self.forget_closings(Rosters::NOW);
+        self.record.epochs.forget(Rosters::NOW, &BTreeSet::new());
+        self.lacks_history = true;
+    }
+
+    /// The last one stays, since a write that was made before it is rejected for it.
+    fn forget_closings(&mut self, horizon: Position) {
+        let last = self.closed.pop();
+        self.closed.retain(|period| !period.had_ended_by(horizon));
+        self.closed.extend(last);
+    }
+}
+
+impl Membership {
+    /// Returns the position of the latest removal or end of a period that it has forgotten.
+    fn forget(&mut self, horizon: Position) -> Position {
+        let ends = self.periods.iter().filter_map(|period| period.until);
+        let removals = self.removals.iter().map(|(_, at)| *at);
+        let latest = ends.chain(removals).filter(|at| *at <= horizon).max();
+        self.periods.retain(|period| !period.had_ended_by(horizon));
+        for periods in [&mut self.managing, &mut self.read_only] {
+            periods.retain(|period: &Period| !period.had_ended_by(horizon));
+            periods.shrink_to_fit();
+        }
+        self.removals.retain(|(_, at)| *at > horizon);
+        self.removals.shrink_to_fit();
+        let periods = &self.periods;
+        self.barred
+            .retain(|from| periods.iter().any(|period| period.from == *from));
+        latest.unwrap_or_default()
+    }
+}

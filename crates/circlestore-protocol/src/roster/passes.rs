@@ -1,0 +1,137 @@
+//! Who needs a [`Pass`] to enter a circle, and whether she has shown it.
+//!
+//! Someone who is added before she joins gets in by her invite alone only while its maker is a member,
+//! who has the key anyway. Otherwise her place is barred until she enters with the pass.
+
+use super::{CircleRoster, Rosters, StoreRoster};
+use crate::{
+    CircleId, Denial, DeviceId, Pass, PassRecord, Position, Rejection, Signature, UserId, Wrap,
+    denial::require,
+};
+
+impl CircleRoster {
+    /// The pass that a user must show to enter, if her place is barred.
+    pub fn awaited_pass(&self, user: UserId) -> Option<&PassRecord> {
+        let pass = self.members.get(&user)?.pass.as_deref();
+        pass.filter(|_| self.is_barred(user, Rosters::NOW))
+    }
+
+    /// Whether a user's place at a position is one that makes her no member.
+    pub(super) fn is_barred(&self, user: UserId, position: Position) -> bool {
+        let barred = self.members.get(&user).map_or(&[][..], |it| &it.barred);
+        !barred.is_empty()
+            && (self.period_at(user, position)).is_some_and(|it| barred.contains(&it.from))
+    }
+
+    fn has_maker_of_invite(&self, store: &StoreRoster, user: UserId, position: Position) -> bool {
+        let maker = store.invite_of(user).and_then(|code| store.maker_of(code));
+        maker.is_some_and(|maker| self.has_member(store, maker, position))
+    }
+
+    /// Follows an add, with its passes.
+    pub(super) fn note_passes(
+        &mut self,
+        store: &StoreRoster,
+        passes: &[PassRecord],
+        position: Position,
+    ) {
+        for pass in passes {
+            let is_new = self
+                .period_at(pass.user, position)
+                .is_some_and(|it| it.from == position);
+            let is_barred = is_new && !self.has_maker_of_invite(store, pass.user, position);
+            let membership = self.members.get_or_default(pass.user);
+            membership.barred.extend(is_barred.then_some(position));
+            membership.pass = Some(pass.clone().into());
+        }
+    }
+
+    /// Follows a removal. A member who leaves must not come back with an invite that she made.
+    pub(super) fn bar_invites_of_outsiders(&mut self, store: &StoreRoster, position: Position) {
+        let is_exposed = |user: &UserId| {
+            store.is_invited(*user, position)
+                && !self.is_barred(*user, position)
+                && !self.has_maker_of_invite(store, *user, position)
+        };
+        let with_passes = self.members.iter().filter(|(_, it)| it.pass.is_some());
+        let exposed: Vec<_> = with_passes
+            .map(|(user, _)| *user)
+            .filter(is_exposed)
+            .collect();
+        for user in exposed {
+            let from = self.period_at(user, position).map(|it| it.from);
+            self.members.get_or_default(user).barred.extend(from);
+            self.touched.push(user);
+        }
+    }
+}
+
+impl Rosters {
+    /// Whether a user holds an unused invite, and so cannot be added without a pass.
+    pub fn is_invited(&self, user: UserId) -> bool {
+        self.store.is_invited(user, Self::NOW)
+    }
+
+    /// Those of an add's users who get the circle's key with it.
+    pub(crate) fn let_in(
+        &self,
+        circle: CircleId,
+        users: &[UserId],
+        passes: &[PassRecord],
+        position: Position,
+    ) -> Vec<UserId> {
+        let Some(roster) = self.circle(circle) else {
+            return users.to_vec();
+        };
+        let will_be_barred = |user: UserId| match roster.period_at(user, position) {
+            Some(_) => roster.is_barred(user, position),
+            None => {
+                passes.iter().any(|it| it.user == user)
+                    && !roster.has_maker_of_invite(&self.store, user, position)
+            }
+        };
+        users
+            .iter()
+            .copied()
+            .filter(|it| !will_be_barred(*it))
+            .collect()
+    }
+
+    pub(super) fn check_passes(
+        &self,
+        users: &[UserId],
+        passes: &[PassRecord],
+        position: Position,
+    ) -> Result<(), Denial> {
+        let is_sound =
+            |it: &PassRecord| users.contains(&it.user) && it.wrap.bytes.len() <= Wrap::BYTES;
+        let is_in_order = passes.is_sorted_by(|a, b| a.user < b.user);
+        require(is_in_order && passes.iter().all(is_sound), Denial::Invalid)?;
+        let mut invited = users
+            .iter()
+            .filter(|it| self.store.is_invited(**it, position));
+        let has_pass = |user: &UserId| passes.binary_search_by_key(user, |it| it.user).is_ok();
+        require(invited.all(has_pass), Denial::Stale)
+    }
+
+    /// Decides whether a device's user may enter, and returns her.
+    pub(super) fn check_entering(
+        &self,
+        author: DeviceId,
+        circle: CircleId,
+        proof: Signature,
+        position: Position,
+    ) -> Result<UserId, Denial> {
+        let user = self.store.acting_user(author, position)?;
+        let roster = self.circle(circle).ok_or(Rejection::AccessLost)?;
+        require(
+            !roster.has_member(&self.store, user, position),
+            Denial::Unchanged,
+        )?;
+        let pass = roster.awaited_pass(user).ok_or(Rejection::AccessLost)?;
+        let is_shown = pass
+            .keys
+            .signed(Pass::proof(self.id, circle, author), proof);
+        require(is_shown, Rejection::NotPermitted).map(|()| user)
+    }
+}

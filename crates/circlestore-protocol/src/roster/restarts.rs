@@ -1,0 +1,273 @@
+//! A store's restarts, and who may give back what while one is open.
+
+use serde::{Deserialize, Serialize};
+
+use super::Rosters;
+use crate::{
+    Audience, Change, CircleChange, Denial, DeviceId, FirstSigned, KeyChange, Position, Rejection,
+    RestartStep, Role, RosterChange, StoreChange, StoreFormat, VerifiedEntry, WriteId, WriteKind,
+    denial::require, replay,
+};
+
+/// One time that an admin told devices to follow a restored log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restart {
+    /// The id of its entry. A device leaves its history only for a restart that is new to it.
+    pub id: WriteId,
+    /// The admin's device.
+    pub author: DeviceId,
+    /// Where it began.
+    pub position: Position,
+    /// Whether that device has given back what it had.
+    pub has_resumed: bool,
+    /// Where it ended.
+    pub until: Option<Position>,
+}
+
+/// All the restarts of a store, oldest first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restarts(Vec<Restart>);
+
+impl Restarts {
+    /// Each of them.
+    pub fn all(&self) -> &[Restart] {
+        &self.0
+    }
+
+    /// The latest.
+    pub fn latest(&self) -> Option<&Restart> {
+        self.0.last()
+    }
+
+    /// The one that had begun and not ended at a position.
+    pub fn open_at(&self, position: Position) -> Option<&Restart> {
+        let latest = self.0.iter().rfind(|it| it.position < position);
+        latest.filter(|it| it.until.is_none_or(|until| position < until))
+    }
+
+    pub(super) fn decide(&self, step: RestartStep) -> Result<(), Denial> {
+        let open = self.open_at(Rosters::NOW);
+        let changes_something = match step {
+            RestartStep::Begin => true,
+            RestartStep::Resume => open.is_some_and(|it| !it.has_resumed),
+            RestartStep::End => open.is_some(),
+        };
+        require(changes_something, Denial::Unchanged)
+    }
+
+    pub(super) fn enact(&mut self, entry: &VerifiedEntry, step: RestartStep, position: Position) {
+        match (step, self.0.last_mut()) {
+            (RestartStep::Begin, _) => self.0.push(Restart {
+                id: entry.stamp.id,
+                author: entry.author,
+                position,
+                has_resumed: false,
+                until: None,
+            }),
+            (RestartStep::Resume, Some(latest)) => latest.has_resumed = true,
+            (RestartStep::End, Some(latest)) => {
+                latest.has_resumed = true;
+                latest.until = Some(position);
+            }
+            (RestartStep::Resume | RestartStep::End, None) => {}
+        }
+    }
+}
+
+impl Rosters {
+    /// The store's restarts.
+    pub fn restarts(&self) -> &Restarts {
+        &self.store.restarts
+    }
+
+    /// The sequence number of a device's latest change to a roster. After a restart it can be higher
+    /// than that of the device's latest entry, and the device's next change then skips past it.
+    pub fn last_number(&self, audience: Audience, device: DeviceId) -> u64 {
+        let number = self.record(audience).and_then(|it| it.numbers.get(&device));
+        number.copied().unwrap_or(0)
+    }
+
+    /// The device and the sequence number by which a change is kept from being played twice.
+    ///
+    /// A restart and the openings that follow it have none. They come before their author's lost
+    /// changes, and would otherwise take those changes' numbers. The one has a unique id, and the others
+    /// a unique epoch.
+    pub(super) fn numbered_as(&self, entry: &VerifiedEntry) -> Option<(DeviceId, u64)> {
+        let roster = entry.roster()?;
+        let is_opening = matches!(roster.change, Change::Key(KeyChange::Open(_)));
+        let is_spared = roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin))
+            || (is_opening && self.restarts().open_at(Self::NOW).is_some());
+        (!is_spared).then(|| (entry.actor(), entry.first_stamp().number))
+    }
+
+    /// What [`Self::check_change`] checks of a restart, or of a change that is given back, beyond the
+    /// rules for any change.
+    pub(super) fn check_restart(
+        &self,
+        entry: &VerifiedEntry,
+        roster: &RosterChange,
+        position: Position,
+    ) -> Result<(), Denial> {
+        if let Change::Store(StoreChange::Restart(_)) = roster.change {
+            let mut restarts = self.restarts().all().iter();
+            require(
+                restarts.all(|it| it.id != entry.stamp.id),
+                Denial::OutOfOrder,
+            )?;
+        }
+        let Some(first) = &roster.returned else {
+            return Ok(());
+        };
+        let signer = (first.change.enrolling_keys())
+            .or_else(|| Some(self.store.principal(first.author)?.keys))
+            .ok_or(Denial::BadSignature)?;
+        first.entry(roster.audience).verify(self.id, signer)?;
+        self.check_carrier(entry.author, roster, first, position)
+    }
+
+    /// Whether `carrier` may give a change back in this form.
+    pub(crate) fn check_carrier(
+        &self,
+        carrier: DeviceId,
+        roster: &RosterChange,
+        first: &FirstSigned,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let restart = self.restarts().open_at(position);
+        let restart = restart.ok_or(Rejection::NotPermitted)?;
+        require(first.means(&roster.change), Denial::Invalid)?;
+        // Nobody could tell any more whether the log already has an older one.
+        let numbered_since = self
+            .record(roster.audience)
+            .map_or(0, |it| it.numbered_since);
+        require(first.seen.length >= numbered_since, Denial::OutOfOrder)?;
+        if roster
+            .change
+            .enrolling_keys()
+            .is_some_and(|it| it.id() == carrier)
+        {
+            return Ok(());
+        }
+        let user = self.store.acting_user(carrier, position)?;
+        if self.role(user, roster.audience, position).is_some() {
+            return Ok(());
+        }
+        // A member could hand over the key anyway. An outsider must not revive an add that a removal
+        // has superseded, so for her every removal since the restart counts, and she names no circle.
+        let may = match &roster.change {
+            Change::Circle(
+                CircleChange::Add { decided_at, .. } | CircleChange::Confirm { decided_at, .. },
+            ) => matches!(
+                &first.change,
+                Change::Circle(
+                    CircleChange::Add { decided_at: was, .. } | CircleChange::Confirm { decided_at: was, .. }
+                ) if *decided_at <= restart.position.min(*was)
+            ),
+            Change::Circle(CircleChange::Rename { .. }) => false,
+            Change::Circle(
+                CircleChange::Create { .. }
+                | CircleChange::Remove { .. }
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
+            )
+            | Change::Store(_)
+            | Change::Key(_)
+            | Change::Snapshot(_) => true,
+        };
+        require(may, Rejection::NotPermitted)
+    }
+
+    /// Whether `giver` is trusted with the writes of `author`. A device that was revoked before the latest
+    /// restart can sign anything at any time, so its writes need the word of someone who could restate them.
+    pub fn may_give_back(
+        &self,
+        giver: DeviceId,
+        author: DeviceId,
+        audience: Audience,
+        position: Position,
+    ) -> bool {
+        let began = self.restarts().open_at(position).map(|it| it.position);
+        let revoked = self.store.principal(author).and_then(|it| it.span.until);
+        let was_revoked = revoked.zip(began).is_some_and(|(at, began)| at < began);
+        !was_revoked || self.runs(giver, audience, position)
+    }
+
+    /// Whether a circle takes nothing that `giver` gives back, because it is closed.
+    ///
+    /// A lost write may have been made before the closing, so anyone can give it back while a restart is open.
+    /// Nothing tells it from a new one, so afterwards only a manager can, who could reopen the circle anyway.
+    /// This goes by the store's format, since a dishonest member chooses her write's.
+    pub fn is_closed_to_giver(
+        &self,
+        giver: DeviceId,
+        audience: Audience,
+        position: Position,
+    ) -> bool {
+        self.is_closed(audience, position)
+            && self.store.format_at(position) >= StoreFormat::SIX
+            && self.restarts().open_at(position).is_none()
+            && !self.runs(giver, audience, position)
+    }
+
+    /// Whether a device is an admin's in the store, or a manager's in a circle.
+    fn runs(&self, device: DeviceId, audience: Audience, position: Position) -> bool {
+        let user = self.store.acting_user(device, position).ok();
+        let role = user.and_then(|user| self.role(user, audience, position));
+        matches!(role, Some(Role::Admin | Role::Manager))
+    }
+
+    /// Whether a write of this kind may give writes back to an audience, or restate its rows.
+    pub(super) fn check_giver(
+        &self,
+        giver: DeviceId,
+        kind: &WriteKind,
+        audience: Audience,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let is_open = self.restarts().open_at(position).is_some();
+        let enrolled = |device| {
+            let principal = self.store.principal(device);
+            let principal = principal.filter(|it| it.is_device() && it.span.from < position);
+            principal.ok_or(Denial::BadSignature)
+        };
+        match kind {
+            WriteKind::Returned(write) => {
+                // Its author can still finish a write of which only some parts have come back.
+                let has_restarted = self
+                    .restarts()
+                    .all()
+                    .iter()
+                    .any(|it| it.position < position);
+                let is_own = write.author == giver && has_restarted;
+                let may = is_open && self.may_give_back(giver, write.author, audience, position);
+                require(may || is_own, Rejection::NotPermitted)?;
+                require(
+                    write.proof.write_sequence <= replay::HIGHEST,
+                    Denial::Invalid,
+                )?;
+                let keys = &enrolled(write.author)?.keys;
+                require(
+                    write.proof.is_signed_by(self.id, keys),
+                    Denial::BadSignature,
+                )
+            }
+            WriteKind::Restated(covered) => {
+                let runs_it = self.runs(giver, audience, position);
+                require(is_open && runs_it, Rejection::NotPermitted)?;
+                covered.iter().try_for_each(|it| {
+                    enrolled(it.author)?;
+                    require(
+                        it.write_sequence.max(it.count) <= replay::HIGHEST,
+                        Denial::Invalid,
+                    )
+                })
+            }
+            WriteKind::Changes
+            | WriteKind::Withdrawn
+            | WriteKind::Pin
+            | WriteKind::Manifest(_)
+            | WriteKind::Vouch(_)
+            | WriteKind::AskFullCheckpoint => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! What a relay keeps so that it can delete the changes before a snapshot: the roster as the
+//! snapshot states it, and the line of signers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{passes_in, users_named};
+use crate::{
+    Audience, Change, CircleChange, CircleId, Denial, DeviceId, Entry, FirstSigned, Invitee,
+    MemberTag, Period, Position, Principal, PrincipalKind, PublicKeys, RosterChange, Rosters,
+    SignerLink, SnapshotCopy, StoreChange, UserId, VerifiedEntry,
+    codec::{decode, encode},
+    limits,
+};
+
+/// The latest snapshot of each roster. It follows from the log alone.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct SnapshotArchive {
+    /// A clone shares each one until either changes it.
+    audiences: BTreeMap<Audience, Arc<Archived>>,
+    /// The devices that the store's roster has forgotten. One that is switched on again must still
+    /// be told that it was revoked.
+    forgotten: BTreeSet<DeviceId>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Archived {
+    /// The line up to the latest snapshot, and then the entries since that have let someone in.
+    links: Vec<KeptLink>,
+    roster: Option<Bytes>,
+}
+
+/// A [`SignerLink`], whose entry takes less room as bytes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct KeptLink {
+    position: Position,
+    since: Position,
+    /// With the user whom it was made for.
+    pass: Option<Box<(UserId, PublicKeys)>>,
+    author: DeviceId,
+    is_snapshot: bool,
+    entry: Box<[u8]>,
+}
+
+impl SnapshotArchive {
+    /// Applies a change to the rosters, and keeps what later devices will need of it.
+    pub fn apply(
+        &mut self,
+        rosters: &mut Rosters,
+        entry: &VerifiedEntry,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let roster = entry.roster().ok_or(Denial::Invalid)?;
+        let audience = roster.audience;
+        let link = KeptLink::of(rosters, entry, roster, position);
+        let Change::Snapshot(snapshot) = &roster.change else {
+            rosters.apply(entry, position)?;
+            if let Some(link) = link {
+                let links = &mut self.archived_mut(audience).links;
+                links.reserve_exact(1);
+                links.push(link);
+            }
+            return Ok(());
+        };
+        let stated = rosters
+            .roster_stated_by(audience, snapshot, position)?
+            .encode();
+        let is_device =
+            |id: &&DeviceId| (rosters.store.principal(**id)).is_some_and(Principal::is_device);
+        let devices: Vec<_> = snapshot.terms.forgets.iter().filter(is_device).collect();
+        rosters.apply(entry, position)?;
+
+        self.forgotten.extend(devices);
+        let archived = self.archived_mut(audience);
+        archived.roster = Some(stated.into_boxed_slice().into());
+        if audience == Audience::Store {
+            archived.links.retain(|link| !link.is_snapshot);
+            archived.links.extend(link);
+        } else {
+            archived.links.extend(link);
+            archived.keep_only_the_line(audience);
+        }
+        archived.links.shrink_to_fit();
+        Ok(())
+    }
+
+    /// Lets go of its own copy of an audience's roster and snapshot, and shares that of another
+    /// follower of the same log. It does so only if both have had the same changes, and says whether
+    /// they have. No answer of either is any different afterwards.
+    pub fn share(
+        &mut self,
+        rosters: &mut Rosters,
+        (other, other_rosters): (&Self, &Rosters),
+        audience: Audience,
+    ) -> bool {
+        // Its hash covers every change, with its position.
+        if rosters.chain(audience) != other_rosters.chain(audience) {
+            return false;
+        }
+        if let Some(archived) = other.audiences.get(&audience) {
+            self.audiences.insert(audience, archived.clone());
+        }
+        let (store, other_store) = (&mut rosters.store, &other_rosters.store);
+        if let Some(id) = audience.circle() {
+            let circle = other_rosters.circles.get(&id);
+            rosters.circles.extend(circle.map(|it| (id, it.clone())));
+        } else {
+            store.users.share(&other_store.users);
+            store.principals.share(&other_store.principals);
+        }
+        true
+    }
+
+    fn archived_mut(&mut self, audience: Audience) -> &mut Archived {
+        Arc::make_mut(self.audiences.entry(audience).or_default())
+    }
+
+    /// An audience's latest snapshot, with its roster.
+    pub fn copy(&self, audience: Audience) -> Option<SnapshotCopy> {
+        let archived = self.audiences.get(&audience)?;
+        let end = archived.links.iter().rposition(|link| link.is_snapshot)?;
+        let link = |kept: &KeptLink| {
+            Some(SignerLink {
+                position: kept.position,
+                since: kept.since,
+                pass: kept.pass.as_ref().map(|pass| pass.1.into()),
+                entry: decode(&kept.entry).ok()?,
+            })
+        };
+        Some(SnapshotCopy {
+            line: archived.links[..=end]
+                .iter()
+                .map(link)
+                .collect::<Option<_>>()?,
+            roster: archived.roster.clone(),
+        })
+    }
+
+    /// Whether a device was once in the store, whose roster no longer says so.
+    pub fn is_forgotten(&self, device: DeviceId) -> bool {
+        self.forgotten.contains(&device)
+    }
+
+    /// The devices and codes that the store's roster can forget with this horizon, because no
+    /// circle's history needs them. `last_write` gives the position of a circle's latest write.
+    ///
+    /// A circle whose managers never sign keeps only the devices that its members had while
+    /// something happened in it, and so holds up nothing else.
+    pub fn forgettable(
+        &self,
+        rosters: &Rosters,
+        horizon: Position,
+        last_write: impl Fn(CircleId) -> Position,
+    ) -> Vec<DeviceId> {
+        let links = self.audiences.values().flat_map(|archived| &archived.links);
+        let signers: BTreeSet<_> = links.map(|link| link.author).collect();
+        let is_needed_by = |circle: CircleId, span: Period| {
+            let record = &rosters.circles[&circle].record;
+            let oldest = record.horizon.max(record.first_entry.0);
+            let latest = record.chain.last().max(last_write(circle));
+            span.from <= latest && span.until.is_none_or(|until| until > oldest)
+        };
+        // A write that several copies of a device hold must name what each of them has written.
+        let live = (rosters.store.principals()).filter(|(_, it)| it.span.until.is_none());
+        let first_id = |it: &Principal| Some(it.origin.as_ref()?.first_id);
+        let copied: BTreeSet<_> = live.filter_map(|(_, it)| first_id(it)).collect();
+        let is_needed = |id: DeviceId, principal: &Principal| {
+            let mut circles = rosters
+                .circles_of
+                .get(&principal.user)
+                .into_iter()
+                .flat_map(|circles| circles.iter());
+            signers.contains(&id)
+                || first_id(principal).is_some_and(|it| copied.contains(&it))
+                || circles.any(|circle| is_needed_by(circle, principal.span))
+        };
+        (rosters.store).forgettable(horizon, limits::FORGOTTEN, is_needed)
+    }
+}
+
+impl Archived {
+    /// Keeps only the shortest line that leads to the last link.
+    ///
+    /// Each signer in it is named by an entry of the same membership period as the one in which she
+    /// signed. So a device that has followed the roster up to any position finds one of the members
+    /// that it knows there.
+    fn keep_only_the_line(&mut self, audience: Audience) {
+        let mut line = Vec::new();
+        while let Some(link) = self.links.pop() {
+            let names_its_author = |earlier: &KeptLink| {
+                earlier.position == link.since
+                    || earlier.is_snapshot && earlier.position > link.since
+            };
+            let index = match &link.pass {
+                None => self.links.iter().position(names_its_author),
+                Some(pass) => {
+                    let tag = MemberTag::of_pass(audience, pass.0, &pass.1);
+                    self.links.iter().rposition(|earlier| earlier.names(tag))
+                }
+            };
+            self.links.truncate(index.map_or(0, |index| index + 1));
+            line.push(link);
+        }
+        line.reverse();
+        self.links = line;
+    }
+}
+
+impl KeptLink {
+    /// The link that an entry would be, if it can be in a line. The rosters are from before it.
+    fn of(
+        rosters: &Rosters,
+        entry: &Entry,
+        roster: &RosterChange,
+        position: Position,
+    ) -> Option<Self> {
+        let store = &rosters.store;
+        let makes_an_admin = |invitee: &Invitee| match invitee {
+            Invitee::NewUser { admin, .. } => *admin,
+            Invitee::Replacement { user } => store.is_admin(*user),
+            Invitee::OwnDevice | Invitee::PaperKey | Invitee::Custodian { .. } => false,
+        };
+        let change = &roster.change;
+        let is_snapshot = matches!(change, Change::Snapshot(_));
+        let is_entering = matches!(change, Change::Circle(CircleChange::Enter { .. }));
+        let names_a_signer = if let Change::Store(StoreChange::Invite { invitee, .. }) = change {
+            makes_an_admin(invitee)
+        } else if let Change::Store(StoreChange::Join { invite, .. }) = change {
+            let code = &store.principal(*invite)?.kind;
+            matches!(code, PrincipalKind::Invite { invitee, .. } if makes_an_admin(invitee))
+        } else {
+            is_entering
+                || !users_named(change).is_empty()
+                || matches!(
+                    change,
+                    Change::Store(StoreChange::Found { .. })
+                        | Change::Circle(CircleChange::Create { .. })
+                )
+        };
+        if !is_snapshot && !names_a_signer {
+            return None;
+        }
+        let (author, audience) = (entry.actor(), roster.audience);
+        let circle = audience.circle().and_then(|circle| rosters.circle(circle));
+        let member = circle.zip(store.principal(author).map(|it| it.user));
+        let period = member.and_then(|(circle, user)| circle.period_at(user, position));
+        let pass = member.and_then(|(circle, user)| Some((user, circle.awaited_pass(user)?.keys)));
+        let first_signed = FirstSigned::of(entry)?.entry(audience);
+        Some(Self {
+            position,
+            since: period.map_or(Position::START, |period| period.from),
+            pass: pass.filter(|_| is_entering).map(Box::new),
+            author,
+            is_snapshot,
+            entry: encode(&first_signed).into(),
+        })
+    }
+
+    /// Whether it lists a pass.
+    fn names(&self, pass: MemberTag) -> bool {
+        let entry = decode::<Entry>(&self.entry).ok();
+        entry
+            .as_ref()
+            .and_then(Entry::roster)
+            .is_some_and(|roster| {
+                matches!(&roster.change, Change::Snapshot(it) if it.members.contains(&pass))
+                    || passes_in(roster).any(|tag| tag == pass)
+            })
+    }
+}

@@ -1,0 +1,218 @@
+//! Checking a snapshot's line of signers.
+//!
+//! A device that has not followed a roster cannot check what its snapshot says. It checks instead
+//! that the signer was let in by someone who was let in, and so on back to someone whom it knows.
+//! A newcomer knows only the founder or the circle's creator. A device that has had the roster
+//! starts from those who were in it when it last looked, and counts no entry that it has already
+//! passed. So someone whose removal it has seen can never sign for it again.
+//!
+//! People are named by [tags](MemberTag), which cover the keys of their first devices. An admin
+//! therefore gains nothing by what she says of them in the store's snapshot.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{passes_in, users_named};
+use crate::{
+    Audience, Change, CircleChange, CircleId, Denial, DeviceId, Invitee, MemberTag, Pass, Position,
+    PrincipalKind, PublicKeys, Rejection, RosterChange, Rosters, SignerLink, StoreChange, StoreId,
+    StoreRoster, UserId, VerifiedEntry, denial::require, roster::RosterCore,
+};
+
+/// Whose entries count, at some point in a line.
+pub(super) struct Signers<'a> {
+    id: StoreId,
+    audience: Audience,
+    /// Where authors' devices are looked up. Its users' chains of devices have been checked.
+    store: &'a StoreRoster,
+    /// The roster as this device has had it, and the position up to which it knows that to be whole.
+    known: Option<(&'a RosterCore, Position)>,
+    tags: BTreeSet<MemberTag>,
+    admins: BTreeSet<UserId>,
+    /// The codes whose holders become admins, with the users that they enrol.
+    codes: BTreeMap<DeviceId, (PublicKeys, UserId)>,
+}
+
+impl<'a> Signers<'a> {
+    /// Starts from what `rosters` know of an audience, which they have followed up to `followed`.
+    pub fn new(
+        rosters: &'a Rosters,
+        store: &'a StoreRoster,
+        audience: Audience,
+        followed: Position,
+    ) -> Self {
+        let record = rosters.record(audience);
+        let known = record.filter(|record| record.chain.head().length > 0);
+        let mut signers = Self {
+            id: rosters.id,
+            audience,
+            store,
+            known: known.map(|record| (record, record.chain.last().max(followed))),
+            tags: BTreeSet::new(),
+            admins: BTreeSet::new(),
+            codes: BTreeMap::new(),
+        };
+        match (audience.circle(), signers.known) {
+            (_, None) => {}
+            (None, Some(_)) => signers.start_from_admins(&rosters.store),
+            (Some(circle), Some((_, at))) => {
+                let roster = &rosters.circles[&circle];
+                let is_in = |user: &UserId| {
+                    roster.has_member(store, *user, at)
+                        || store.user(*user).is_some_and(|it| it.first_joined() > at)
+                };
+                let members = roster.listed(at).filter(is_in);
+                signers.tags = members
+                    .filter_map(|user| roster.tag_of(store, audience, user, at))
+                    .chain(roster.pass_tags(audience))
+                    .collect();
+            }
+        }
+        signers
+    }
+
+    fn start_from_admins(&mut self, known: &StoreRoster) {
+        for admin in known.current_admins() {
+            let first_keys = known
+                .user(admin)
+                .and_then(|it| it.first_keys_at(Rosters::NOW));
+            self.name(admin, first_keys, Position::START);
+        }
+        for (_, code) in known.unused_invites() {
+            if let PrincipalKind::Invite { invitee, .. } = &code.kind {
+                self.note_code(code.keys, invitee);
+            }
+        }
+    }
+
+    /// Returns the line's last entry, if its author had her right from the others.
+    pub fn follow(mut self, line: &[SignerLink]) -> Result<VerifiedEntry, Denial> {
+        require(
+            line.is_sorted_by(|a, b| a.position < b.position),
+            Denial::OutOfOrder,
+        )?;
+        let (last, earlier) = line.split_last().ok_or(Denial::Invalid)?;
+        for link in earlier {
+            // The store's line has every appointment, and not only those that lead to this signer.
+            // One that cannot be followed names nobody.
+            let _ = self.take(link);
+        }
+        self.take(last)
+    }
+
+    fn take(&mut self, link: &SignerLink) -> Result<VerifiedEntry, Denial> {
+        let roster = link.entry.roster().ok_or(Denial::Invalid)?;
+        require(
+            roster.audience == self.audience && roster.returned.is_none(),
+            Denial::Invalid,
+        )?;
+        require(self.is_news(link, roster), Denial::OutOfOrder)?;
+        let author = link.entry.author;
+        let keys = roster.change.enrolling_keys();
+        let keys = keys.or_else(|| Some(self.store.principal(author)?.keys));
+        let entry = (link.entry.clone()).verify(self.id, keys.ok_or(Denial::BadSignature)?)?;
+
+        if let Change::Store(StoreChange::Found { keys, .. }) = &roster.change {
+            require(
+                self.known.is_none() && keys.store() == self.id,
+                Denial::Invalid,
+            )?;
+            let founder = UserId::enrolled_by(keys.id());
+            self.name(founder, Some(keys.fingerprint()), Position::START);
+        } else if let Change::Store(StoreChange::Join { invite, keys, .. }) = &roster.change {
+            let (code, user) = self.codes.remove(invite).ok_or(Rejection::InviteEnded)?;
+            require(entry.is_vouched_for(self.id, &code), Denial::BadSignature)?;
+            self.name(user, Some(keys.fingerprint()), Position::START);
+        } else if let Change::Circle(CircleChange::Create { .. }) = &roster.change {
+            let id = CircleId::created_by(self.store.first_id(author), entry.stamp.id);
+            require(
+                self.known.is_none() && self.audience == id.into(),
+                Denial::Invalid,
+            )?;
+            let creator = self.store.acting_user(author, link.position)?;
+            let users = self.store.first_members(creator, link.position);
+            self.name_all(&users, roster, link.position);
+        } else if let Change::Circle(CircleChange::Enter { proof, .. }) = &roster.change {
+            let user = self.store.acting_user(author, link.position)?;
+            let (pass, circle) = (link.pass.as_deref())
+                .zip(self.audience.circle())
+                .ok_or(Denial::Invalid)?;
+            require(
+                self.tags
+                    .contains(&MemberTag::of_pass(self.audience, user, pass))
+                    && pass.signed(Pass::proof(self.id, circle, author), *proof),
+                Rejection::NotPermitted,
+            )?;
+            self.name_all(&[user], roster, link.position);
+        } else {
+            self.check_author(link)?;
+            self.tags.extend(passes_in(roster));
+            self.name_all(users_named(&roster.change), roster, link.position);
+            if let Change::Store(StoreChange::Invite { keys, invitee, .. }) = &roster.change {
+                self.note_code(*keys, invitee);
+            } else if let Change::Snapshot(snapshot) = &roster.change {
+                self.tags.extend(&snapshot.members);
+            }
+        }
+        Ok(entry)
+    }
+
+    /// Whether the known roster could take this entry as one of its next. Its position is only a
+    /// relay's word, but its sequence number and what it has seen are signed.
+    fn is_news(&self, link: &SignerLink, roster: &RosterChange) -> bool {
+        self.known.is_none_or(|(record, followed)| {
+            let last = record.numbers.get(&link.entry.author);
+            link.position > followed
+                && roster.seen.length >= record.numbered_since
+                && last.is_none_or(|last| *last < link.entry.stamp.number)
+        })
+    }
+
+    fn check_author(&self, link: &SignerLink) -> Result<(), Denial> {
+        let id = self.store.acting_user(link.entry.author, link.position)?;
+        let user = self.store.user(id).ok_or(Rejection::UnknownUser)?;
+        let is_named = |first_keys| {
+            let tag = MemberTag::new(self.audience, id, first_keys, link.since);
+            self.tags.contains(&tag)
+        };
+        // Whoever lets in an invited person without a pass cannot name her keys. That holds only for
+        // the keys with which she then joins, and not for those of a replacement code.
+        let has_joined_once = user
+            .spans()
+            .next()
+            .is_some_and(|it| it.holds(link.position));
+        let was_invited = self.audience != Audience::Store && has_joined_once && is_named(None);
+        let first_keys = user.first_keys_at(link.position);
+        require(
+            first_keys.is_some() && is_named(first_keys) || was_invited,
+            Rejection::NotPermitted,
+        )
+    }
+
+    fn name_all(&mut self, users: &[UserId], roster: &RosterChange, position: Position) {
+        let since = self.audience.circle().map_or(Position::START, |_| position);
+        for (user, first_keys) in users.iter().zip(&roster.first_keys) {
+            self.name(*user, *first_keys, since);
+        }
+    }
+
+    fn name(&mut self, user: UserId, first_keys: Option<crate::Fingerprint>, since: Position) {
+        let tag = MemberTag::new(self.audience, user, first_keys, since);
+        self.tags.insert(tag);
+        if self.audience == Audience::Store {
+            self.admins.insert(user);
+        }
+    }
+
+    fn note_code(&mut self, keys: PublicKeys, invitee: &Invitee) {
+        let user = match invitee {
+            Invitee::NewUser { admin: true, .. } => UserId::enrolled_by(keys.id()),
+            Invitee::Replacement { user } if self.admins.contains(user) => *user,
+            Invitee::NewUser { .. }
+            | Invitee::Replacement { .. }
+            | Invitee::OwnDevice
+            | Invitee::PaperKey
+            | Invitee::Custodian { .. } => return,
+        };
+        self.codes.insert(keys.id(), (keys, user));
+    }
+}

@@ -1,0 +1,319 @@
+//! Making a [`Snapshot`], and deciding one as a follower does.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `adoption` | A device starts a roster from a snapshot, or replaces an outdated one. |
+//! | `line` | It checks that the snapshot's signer got her right from someone who had it. |
+//! | `archive` | A relay keeps what it hands out for that. |
+//! | `outsiders` | A device keeps less of the circles that its user is not in. |
+
+mod adoption;
+mod archive;
+mod line;
+mod outsiders;
+
+use std::{collections::BTreeSet, io::BufWriter};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{adoption::Adopted, archive::SnapshotArchive};
+use super::{CircleRoster, Epochs, RosterCore, Rosters, StoreRoster};
+use crate::{
+    Audience, Change, CircleChange, Denial, DeviceId, Fingerprint, Hash, KeyLink, MemberTag,
+    Position, Rejection, Right, Role, RosterChange, SignerLink, Snapshot, SnapshotTerms,
+    StoreChange, UserId, codec::encode, denial::require, limits,
+};
+
+/// Every follower hashes the whole roster at a snapshot, so a large one waits for more changes: one
+/// for every so many of the store's devices, or of a circle's members.
+const DEVICES_A_CHANGE: usize = 64;
+const MEMBERS_A_CHANGE: usize = 2;
+
+const HASH_CONTEXT: &str = "circlestore 1 roster snapshot";
+
+/// What stands for the first keys of someone who needs a pass. No keys of hers count until she has
+/// shown it.
+pub(super) const NO_KEYS: Fingerprint = Fingerprint([0; 16]);
+
+/// A roster's latest snapshot.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SnapshotMark {
+    /// The log's start if there is none.
+    pub position: Position,
+    /// The length of the roster's chain, the snapshot included.
+    pub length: u64,
+    /// The entry's signed digest.
+    pub entry: Hash,
+}
+
+/// One roster, as a snapshot leaves it.
+enum Pruned {
+    Store(Box<StoreRoster>),
+    Circle(Box<CircleRoster>),
+}
+
+impl Pruned {
+    fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Store(store) => encode(store),
+            Self::Circle(circle) => encode(circle),
+        }
+    }
+
+    /// The same as [`hash_of`] its encoding, which it never holds: the store's has megabytes.
+    fn hash(&self) -> Hash {
+        let mut hasher = blake3::Hasher::new_derive_key(HASH_CONTEXT);
+        let mut writer = BufWriter::new(&mut hasher);
+        let written = match self {
+            Self::Store(store) => postcard::to_io(store, &mut writer),
+            Self::Circle(circle) => postcard::to_io(circle, &mut writer),
+        };
+        written.expect("a hasher takes any bytes");
+        drop(writer);
+        Hash(*hasher.finalize().as_bytes())
+    }
+
+    fn epochs_mut(&mut self) -> &mut Epochs {
+        match self {
+            Self::Store(store) => &mut store.record.epochs,
+            Self::Circle(circle) => &mut circle.record.epochs,
+        }
+    }
+}
+
+fn hash_of(roster: &[u8]) -> Hash {
+    Hash(blake3::derive_key(HASH_CONTEXT, roster))
+}
+
+impl Rosters {
+    /// No write to an audience at or before this position can be checked, because its roster has
+    /// forgotten who could make one.
+    pub fn horizon(&self, audience: Audience) -> Position {
+        self.record(audience)
+            .map_or(Position::START, |record| record.horizon)
+    }
+
+    /// The position of a roster's latest snapshot.
+    pub fn latest_snapshot(&self, audience: Audience) -> Option<Position> {
+        let mark = self.record(audience)?.snapshot;
+        (mark.length > 0).then_some(mark.position)
+    }
+
+    /// Whether a roster has had `least` changes since its latest snapshot, and enough for its size.
+    /// Relays go by this, and no reader's verdict depends on it.
+    pub fn has_changed_enough(&self, audience: Audience, least: u64) -> bool {
+        let changes = self.changes_since_snapshot(audience);
+        let for_its_size = || match audience.circle().and_then(|it| self.circle(it)) {
+            Some(circle) => circle.listed(Self::NOW).count() / MEMBERS_A_CHANGE,
+            None => self.store.recipient_count() / DEVICES_A_CHANGE,
+        };
+        changes >= least && changes >= for_its_size() as u64
+    }
+
+    fn changes_since_snapshot(&self, audience: Audience) -> u64 {
+        self.record(audience).map_or(0, |record| {
+            record.chain.head().length - record.snapshot.length
+        })
+    }
+
+    /// The position of a roster's first entry.
+    pub fn created_at(&self, audience: Audience) -> Option<Position> {
+        Some(self.record(audience)?.first_entry.0)
+    }
+
+    /// Whether a user may sign an audience's snapshot: whether she could add a member anyway.
+    pub fn may_sign_snapshot(&self, user: UserId, audience: Audience, position: Position) -> bool {
+        let role = self.role(user, audience, position);
+        matches!(role, Some(Role::Admin | Role::Manager))
+    }
+
+    /// The user who made an entry of a line of signers, if a circle's snapshot lists her.
+    pub fn author_named_by(
+        &self,
+        audience: Audience,
+        snapshot: &Snapshot,
+        link: &SignerLink,
+    ) -> Option<UserId> {
+        let user = self.store.principal(link.entry.author)?.user;
+        // It has no keys for someone who had yet to use her invite.
+        let keys = [self.store.user(user)?.first_keys_at(link.position), None];
+        let tags = keys.map(|keys| MemberTag::new(audience, user, keys, link.since));
+        (tags.iter().any(|tag| snapshot.members.contains(tag))).then_some(user)
+    }
+
+    /// What a change must state as its [first keys](RosterChange::first_keys).
+    pub fn first_keys(
+        &self,
+        author: DeviceId,
+        audience: Audience,
+        change: &Change,
+        position: Position,
+    ) -> Vec<Option<Fingerprint>> {
+        let keys_of = |user: &UserId| self.store.user(*user)?.first_keys_at(position);
+        let actor = self.store.acting_user(author, position).ok();
+        if let Change::Circle(CircleChange::Create { .. }) = change {
+            let members = actor.map(|it| self.store.first_members(it, position));
+            members.iter().flatten().map(keys_of).collect()
+        } else if let Change::Circle(CircleChange::Enter { .. }) = change {
+            actor.iter().map(keys_of).collect()
+        } else if let Change::Circle(CircleChange::Add { users, passes, .. }) = change {
+            let circle = audience.circle().unwrap_or_default();
+            let let_in = BTreeSet::from_iter(self.let_in(circle, users, passes, position));
+            let keys_of = |user| {
+                if let_in.contains(user) {
+                    keys_of(user)
+                } else {
+                    Some(NO_KEYS)
+                }
+            };
+            users.iter().map(keys_of).collect()
+        } else {
+            users_named(change).iter().map(keys_of).collect()
+        }
+    }
+
+    /// The snapshot that these terms lead to. `mend` is given the epochs that are left, and returns
+    /// the links that their back chain needs.
+    pub(crate) fn draft_snapshot(
+        &self,
+        audience: Audience,
+        terms: SnapshotTerms,
+        mend: impl FnOnce(&Epochs) -> Vec<KeyLink>,
+    ) -> Result<Snapshot, Denial> {
+        let mut pruned = self.pruned(audience, &terms, Self::NOW)?;
+        let key_links = mend(pruned.epochs_mut());
+        pruned.epochs_mut().link(&key_links);
+        let circle = audience.circle().and_then(|circle| self.circle(circle));
+        Ok(Snapshot {
+            members: circle.map_or(Vec::new(), |it| it.tags(&self.store, audience, Self::NOW)),
+            roster: pruned.hash(),
+            terms,
+            key_links,
+        })
+    }
+
+    pub(super) fn decide_snapshot(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        snapshot: &Snapshot,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let audience = roster.audience;
+        let user = self.store.acting_user(author, position)?;
+        require(
+            self.may_sign_snapshot(user, audience, position),
+            Rejection::NotPermitted,
+        )?;
+        let record = self.record(audience).ok_or(Rejection::AccessLost)?;
+        require(roster.seen == record.chain.head(), Denial::Stale)?;
+        require(self.changes_since_snapshot(audience) > 0, Denial::Unchanged)?;
+        let horizon = snapshot.terms.horizon;
+        require(record.horizon <= horizon, Denial::Stale)?;
+        require(horizon < position, Denial::Invalid)?;
+
+        let circle = audience.circle().and_then(|circle| self.circle(circle));
+        let tags = circle.map_or(Vec::new(), |it| it.tags(&self.store, audience, position));
+        // An invited member may have joined since, which changes her tag and not the circle's chain.
+        require(snapshot.members == tags, Denial::Stale)?;
+        if circle.is_some_and(CircleRoster::lacks_history) {
+            return Ok(());
+        }
+        let stated = self.roster_stated_by(audience, snapshot, position)?;
+        require(stated.hash() == snapshot.roster, Denial::Stale)
+    }
+
+    /// A roster as a snapshot at `position` would leave it.
+    fn roster_stated_by(
+        &self,
+        audience: Audience,
+        snapshot: &Snapshot,
+        position: Position,
+    ) -> Result<Pruned, Denial> {
+        let mut pruned = self.pruned(audience, &snapshot.terms, position)?;
+        pruned.epochs_mut().check_links(&snapshot.key_links)?;
+        pruned.epochs_mut().link(&snapshot.key_links);
+        Ok(pruned)
+    }
+
+    fn pruned(
+        &self,
+        audience: Audience,
+        terms: &SnapshotTerms,
+        position: Position,
+    ) -> Result<Pruned, Denial> {
+        require(terms.forgets.len() <= limits::FORGOTTEN, Denial::Invalid)?;
+        let Some(circle) = audience.circle() else {
+            self.store.check_forgets(terms)?;
+            let mut store = self.store.clone();
+            store.forget(terms);
+            self.forget_numbers(position)(&mut store.record);
+            return Ok(Pruned::Store(store.into()));
+        };
+        require(terms.forgets.is_empty(), Denial::Invalid)?;
+        let mut circle = self.circle(circle).ok_or(Rejection::AccessLost)?.clone();
+        circle.forget(&self.store, terms.horizon, position);
+        self.forget_numbers(position)(&mut circle.record);
+        Ok(Pruned::Circle(circle.into()))
+    }
+
+    /// What a snapshot at `position` does to a roster's sequence numbers. During a restart they stay,
+    /// since they say which of the changes that are given back the log has already.
+    fn forget_numbers(&self, position: Position) -> fn(&mut RosterCore) {
+        match self.restarts().open_at(position) {
+            Some(_) => |_| {},
+            None => RosterCore::forget_numbers,
+        }
+    }
+
+    /// Forgets what a snapshot that has been decided says.
+    pub(super) fn enact_snapshot(
+        &mut self,
+        audience: Audience,
+        snapshot: &Snapshot,
+        position: Position,
+    ) {
+        let forget_numbers = self.forget_numbers(position);
+        let Some(id) = audience.circle() else {
+            self.store.forget(&snapshot.terms);
+            forget_numbers(&mut self.store.record);
+            self.store.users.repack();
+            self.store.principals.repack();
+            return self.store.record.epochs.link(&snapshot.key_links);
+        };
+        self.edit_circle(id, |circle, store| {
+            circle.forget(store, snapshot.terms.horizon, position);
+            forget_numbers(&mut circle.record);
+            if !circle.lacks_history() {
+                circle.record.epochs.link(&snapshot.key_links);
+            }
+        });
+    }
+}
+
+/// The users whom a change other than a circle's first lets in, or makes admins.
+fn users_named(change: &Change) -> &[UserId] {
+    if let Change::Circle(CircleChange::Add { users, .. }) = change {
+        users
+    } else if let Change::Circle(CircleChange::Confirm { user, .. })
+    | Change::Store(StoreChange::Grant {
+        user,
+        right: Right::Admin,
+        granted: true,
+    }) = change
+    {
+        std::slice::from_ref(user)
+    } else {
+        &[]
+    }
+}
+
+/// The tags of the passes that a change makes.
+fn passes_in(roster: &RosterChange) -> impl Iterator<Item = MemberTag> {
+    let passes = if let Change::Circle(CircleChange::Add { passes, .. }) = &roster.change {
+        &passes[..]
+    } else {
+        &[]
+    };
+    (passes.iter()).map(|pass| MemberTag::of_pass(roster.audience, pass.user, &pass.keys))
+}

@@ -1,0 +1,372 @@
+//! Whether a change to the store's roster may stand.
+
+use std::collections::BTreeSet;
+
+use super::{StoreRoster, is_name};
+use crate::{
+    Change, CircleChange, Denial, DeviceId, Epoch, Invitee, KeyChange, Motion, Position,
+    PublicKeys, Rejection, Right, Rosters, Setting, StoreChange, StoreId, UserId, denial::require,
+    limits,
+};
+
+impl StoreRoster {
+    /// Whether a change that was built after `seen` could have been refused between then and
+    /// `position` for a reason that has since gone.
+    ///
+    /// Its author may then have shown it as rejected, so a copy from an old connection must stay
+    /// out of the log. One that is still wanted is built again.
+    pub(in crate::roster) fn has_outdated(
+        &self,
+        author: DeviceId,
+        change: &Change,
+        seen: Position,
+        position: Position,
+    ) -> bool {
+        let has_gained = |user: &UserId| {
+            self.user(*user)
+                .is_some_and(|user| user.has_gained_since(seen, position))
+        };
+        let has_author_gained = || {
+            self.principal(author)
+                .is_some_and(|it| has_gained(&it.user))
+        };
+        match change {
+            Change::Store(
+                StoreChange::Found { .. } | StoreChange::Join { .. } | StoreChange::Copy { .. },
+            )
+            | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..))
+            | Change::Snapshot(_) => false,
+            Change::Key(KeyChange::Open(opening)) => {
+                !opening.void.is_empty() && has_author_gained()
+            }
+            Change::Store(
+                StoreChange::Keeper { user, .. }
+                | StoreChange::Grant {
+                    user,
+                    granted: true,
+                    ..
+                }
+                | StoreChange::Propose(Motion::Admin {
+                    user,
+                    granted: true,
+                }),
+            ) => has_author_gained() || has_gained(user),
+            Change::Circle(CircleChange::Create { .. }) => {
+                let mut lifted = self
+                    .creators_limited
+                    .iter()
+                    .filter_map(|period| period.until);
+                has_author_gained() || lifted.any(|at| seen < at && at < position)
+            }
+            Change::Store(
+                StoreChange::Invite { .. }
+                | StoreChange::Revoke { .. }
+                | StoreChange::Grant { granted: false, .. }
+                | StoreChange::Set(_)
+                | StoreChange::Propose(_)
+                | StoreChange::Retract(_)
+                | StoreChange::Restart(_),
+            )
+            | Change::Circle(
+                CircleChange::Add { .. }
+                | CircleChange::Remove { .. }
+                | CircleChange::Confirm { .. }
+                | CircleChange::Rename { .. }
+                | CircleChange::Close { .. }
+                | CircleChange::Enter { .. },
+            ) => has_author_gained(),
+        }
+    }
+
+    pub(in crate::roster) fn decide(
+        &self,
+        store: StoreId,
+        author: DeviceId,
+        change: &StoreChange,
+    ) -> Result<(), Denial> {
+        self.check_right(store, author, change)?;
+        let Ok(admin) = self.acting_user(author, Rosters::NOW) else {
+            return Ok(());
+        };
+        let is_seconded = || {
+            Motion::of(change).is_some_and(|motion| self.consent.seconder(admin, &motion).is_some())
+        };
+        require(
+            !self.needs_consent(admin, change) || is_seconded(),
+            Rejection::NeedsConsent,
+        )
+    }
+
+    /// Decides a change as a store that requires no consent would.
+    fn check_right(
+        &self,
+        store: StoreId,
+        author: DeviceId,
+        change: &StoreChange,
+    ) -> Result<(), Denial> {
+        let acting_user = || self.acting_user(author, Rosters::NOW);
+        let acting_admin = || {
+            let user = acting_user()?;
+            require(self.is_admin(user), Rejection::NotPermitted).map(|()| user)
+        };
+        let is_new = |keys: &PublicKeys| self.principal(keys.id()).is_none();
+        let present = |user: &UserId| {
+            self.user(*user)
+                .filter(|user| user.span.until.is_none())
+                .ok_or(Rejection::UnknownUser)
+        };
+        match change {
+            StoreChange::Found { keys, name, .. } => {
+                let is_founder = keys.store() == store && keys.id() == author;
+                require(
+                    self.principals.is_empty() && is_founder && is_name(name),
+                    Denial::Invalid,
+                )
+            }
+            StoreChange::Invite { keys, invitee, .. } => {
+                let user = acting_user()?;
+                require(is_new(keys), Denial::Invalid)?;
+                self.check_invitee(user, invitee)
+            }
+            StoreChange::Join { invite, keys, .. } => {
+                require(self.unused.contains(invite), Rejection::InviteEnded)?;
+                require(keys.id() == author && is_new(keys), Denial::Invalid)
+            }
+            StoreChange::Copy { original, keys, .. } => {
+                let user = self.acting_user(*original, Rosters::NOW)?;
+                require(keys.id() == author && is_new(keys), Denial::Invalid)?;
+                require(
+                    self.live_principals(user) < limits::USER_PRINCIPALS,
+                    Rejection::TooManyDevices,
+                )
+            }
+            StoreChange::Revoke { users, devices } => {
+                self.decide_revocation(acting_user()?, users, devices)
+            }
+            StoreChange::Keeper { user, trusted } => {
+                acting_admin()?;
+                require(
+                    present(user)?.is_keeper(Rosters::NOW) != *trusted,
+                    Denial::Unchanged,
+                )
+            }
+            StoreChange::Grant {
+                user,
+                right,
+                granted,
+            } => {
+                acting_admin()?;
+                require(
+                    present(user)?.has(*right, Rosters::NOW) != *granted,
+                    Denial::Unchanged,
+                )?;
+                require(self.custodian != Some(*user), Rejection::NotPermitted)?;
+                require(
+                    *right != Right::Admin || *granted || self.has_admin_beside(*user),
+                    Rejection::LastAdmin,
+                )
+            }
+            StoreChange::Set(setting) => {
+                acting_admin()?;
+                let is_so = match setting {
+                    Setting::LimitCreators(limited) => {
+                        self.limits_creators(Rosters::NOW) == *limited
+                    }
+                    Setting::Consent(threshold) => self.consent.threshold() == *threshold,
+                    Setting::Format(format) => *format <= self.format(),
+                };
+                require(!is_so, Denial::Unchanged)
+            }
+            StoreChange::Propose(motion) => {
+                let (admin, change) = (acting_admin()?, motion.change());
+                require(
+                    Motion::of(&change).as_ref() == Some(motion),
+                    Denial::Invalid,
+                )?;
+                self.check_right(store, author, &change)?;
+                require(self.needs_consent(admin, &change), Denial::Stale)?;
+                let own = || self.consent.proposals_of(admin);
+                require(own().all(|it| it.motion != *motion), Denial::Unchanged)?;
+                require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
+            }
+            StoreChange::Restart(step) => {
+                acting_admin()?;
+                self.restarts.decide(*step)
+            }
+            // If any admin could end a proposal, the one whom it would remove would always do so.
+            StoreChange::Retract(position) => {
+                let user = acting_user()?;
+                let proposal = self
+                    .consent
+                    .proposals()
+                    .iter()
+                    .find(|it| it.position == *position);
+                require(
+                    proposal.ok_or(Denial::Unchanged)?.user == user,
+                    Rejection::NotPermitted,
+                )
+            }
+        }
+    }
+
+    fn check_invitee(&self, maker: UserId, invitee: &Invitee) -> Result<(), Denial> {
+        let check_name = |epoch: &Epoch, name| {
+            require(is_name(name), Denial::Invalid)?;
+            let epoch = self.record.epochs.get(*epoch);
+            require(
+                epoch.is_some_and(|it| it.span.until.is_none()),
+                Denial::Stale,
+            )
+        };
+        match invitee {
+            Invitee::OwnDevice | Invitee::PaperKey => require(
+                self.live_principals(maker) < limits::USER_PRINCIPALS,
+                Rejection::TooManyDevices,
+            ),
+            Invitee::NewUser { epoch, name, .. } => {
+                require(self.is_admin(maker), Rejection::NotPermitted)?;
+                check_name(epoch, name)
+            }
+            // New circles are wrapped for the custodian unasked, so her keys are never an admin's
+            // to choose again.
+            Invitee::Replacement { user } => {
+                require(
+                    self.is_admin(maker) && *user != maker && self.custodian != Some(*user),
+                    Rejection::NotPermitted,
+                )?;
+                require(self.user(*user).is_some(), Rejection::UnknownUser)
+            }
+            // Everyone else must be able to see, before she joins, who will read her circles.
+            Invitee::Custodian { epoch, name } => {
+                require(
+                    self.is_admin(maker) && self.principals().all(|(_, it)| it.user == maker),
+                    Rejection::NotPermitted,
+                )?;
+                check_name(epoch, name)
+            }
+        }
+    }
+
+    fn decide_revocation(
+        &self,
+        author: UserId,
+        users: &[UserId],
+        devices: &[DeviceId],
+    ) -> Result<(), Denial> {
+        let owner = |id: DeviceId| self.principal(id).map(|principal| principal.user);
+        let named = users
+            .iter()
+            .map(|user| self.user(*user).map(|_| *user).or(owner(DeviceId(user.0))))
+            .chain(devices.iter().map(|id| owner(*id)));
+        for user in named {
+            require(
+                user.ok_or(Rejection::UnknownUser)? == author || self.is_admin(author),
+                Rejection::NotPermitted,
+            )?;
+        }
+        let ending = self.ended_by(users, devices);
+        require(!ending.is_empty(), Denial::Unchanged)?;
+        let remains = |id: &DeviceId| self.is_live_and_lasting(*id) && !ending.contains(id);
+        let mut admins = self.current_admins().filter_map(|admin| self.user(admin));
+        require(
+            admins.any(|admin| admin.principals.iter().any(remains)),
+            Rejection::LastAdmin,
+        )
+    }
+
+    pub(in crate::roster) fn current_admins(&self) -> impl Iterator<Item = UserId> {
+        self.admins
+            .iter()
+            .copied()
+            .filter(|user| self.is_admin(*user))
+    }
+
+    fn has_admin_beside(&self, user: UserId) -> bool {
+        self.current_admins().any(|admin| admin != user)
+    }
+
+    pub(super) fn requires_consent(&self) -> bool {
+        self.consent.threshold().is_some()
+    }
+
+    /// Whether an admin's valid change needs another's consent. The only admin needs none.
+    fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
+        if !self.requires_consent() || !self.has_admin_beside(admin) {
+            return false;
+        }
+        match change {
+            // Whoever makes a code can use it herself, so no consent lets a code make an admin.
+            StoreChange::Invite {
+                invitee: Invitee::NewUser { admin: true, .. },
+                ..
+            } => true,
+            StoreChange::Invite { .. } | StoreChange::Revoke { .. } => {
+                let losers = self.others_losing_devices(admin, change);
+                let is_protected =
+                    |user: &UserId| self.is_admin(*user) || self.custodian == Some(*user);
+                losers.iter().any(is_protected) || !self.consent.has_room(admin, losers.len())
+            }
+            StoreChange::Grant {
+                user,
+                right: Right::Admin,
+                ..
+            } => *user != admin,
+            StoreChange::Set(Setting::Consent(threshold)) => {
+                threshold.is_none() || *threshold > self.consent.threshold()
+            }
+            StoreChange::Found { .. }
+            | StoreChange::Join { .. }
+            | StoreChange::Keeper { .. }
+            | StoreChange::Copy { .. }
+            | StoreChange::Grant {
+                right: Right::CreateCircles,
+                ..
+            }
+            | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))
+            | StoreChange::Propose(_)
+            | StoreChange::Retract(_)
+            | StoreChange::Restart(_) => false,
+        }
+    }
+
+    /// The users beside its author from whom a change takes any device or paper key, or lets a
+    /// replacement code take them.
+    pub(super) fn others_losing_devices(
+        &self,
+        author: UserId,
+        change: &StoreChange,
+    ) -> BTreeSet<UserId> {
+        if let StoreChange::Invite {
+            invitee: Invitee::Replacement { user },
+            ..
+        } = change
+        {
+            return self
+                .has_user(*user, Rosters::NOW)
+                .then_some(*user)
+                .into_iter()
+                .collect();
+        }
+        let revoked = self
+            .revoked_by(change)
+            .into_iter()
+            .filter_map(|id| self.principal(id));
+        revoked
+            .filter(|it| it.is_lasting() && it.user != author)
+            .map(|it| it.user)
+            .collect()
+    }
+
+    fn live_principals(&self, user: UserId) -> usize {
+        let principals = self
+            .user(user)
+            .into_iter()
+            .flat_map(|user| &user.principals);
+        principals
+            .filter(|id| {
+                self.principal(**id)
+                    .is_some_and(|it| it.span.until.is_none())
+            })
+            .count()
+    }
+}

@@ -1,0 +1,278 @@
+//! What a change that has been decided does to the store's roster.
+
+use super::StoreRoster;
+use crate::{
+    Change, CodeKind, CodeSignature, DeviceId, Endorsement, Entry, Epoch, Invitee, Motion,
+    Position, PublicKeys, Right, RosterChange, Setting, StoreChange, UserId,
+    roster::{Origin, Period, Principal, PrincipalKind, Proposal, Rosters, User},
+};
+
+impl StoreRoster {
+    pub(in crate::roster) fn enact(
+        &mut self,
+        author: DeviceId,
+        change: &StoreChange,
+        position: Position,
+    ) {
+        let actor = self.acting_user(author, Rosters::NOW);
+        if let Ok(actor) = actor
+            && self.requires_consent()
+        {
+            let losers = self.others_losing_devices(actor, change).len();
+            self.consent
+                .count(actor, Motion::of(change).as_ref(), losers);
+        }
+        for principal in self.revoked_by(change) {
+            self.revoke(principal, position);
+        }
+        let actor = || actor.expect("the decision found the author");
+        match change {
+            StoreChange::Found {
+                keys,
+                name,
+                commitment,
+                ..
+            } => {
+                self.record.epochs.open(*commitment, Vec::new(), position);
+                let user = UserId::enrolled_by(author);
+                self.users
+                    .insert(user, User::new((Epoch(0), name.clone()), keys, position));
+                self.grant(user, Right::Admin, position);
+                self.enrol_principal(*keys, user, PrincipalKind::Device, position);
+            }
+            StoreChange::Invite {
+                keys,
+                expires,
+                invitee,
+            } => {
+                let user = match invitee {
+                    Invitee::OwnDevice | Invitee::PaperKey => actor(),
+                    Invitee::NewUser { .. } => UserId::enrolled_by(keys.id()),
+                    Invitee::Replacement { user } => *user,
+                    Invitee::Custodian { epoch, name } => {
+                        let user = *self.custodian.insert(UserId::enrolled_by(keys.id()));
+                        self.users
+                            .insert(user, User::new((*epoch, name.clone()), keys, position));
+                        user
+                    }
+                };
+                let kind = PrincipalKind::Invite {
+                    maker: author,
+                    expires: *expires,
+                    invitee: invitee.clone().into(),
+                };
+                self.enrol_principal(*keys, user, kind, position);
+                self.unused.insert(keys.id());
+            }
+            StoreChange::Join { invite, keys, .. } => {
+                let Principal { user, kind, .. } = self.end_principal(*invite, position).clone();
+                if let PrincipalKind::Invite { invitee, .. } = kind {
+                    self.admit(user, *invitee, keys, position);
+                }
+                self.enrol_principal(*keys, user, PrincipalKind::Device, position);
+            }
+            StoreChange::Copy {
+                original,
+                keys,
+                moved,
+                ..
+            } => {
+                let user = self
+                    .principal(*original)
+                    .expect("the decision found the original")
+                    .user;
+                let origin = Origin {
+                    original: *original,
+                    first_id: self.first_id(*original),
+                    moved: *moved,
+                };
+                self.enrol_principal(*keys, user, PrincipalKind::Device, position);
+                self.principals
+                    .get_mut(author)
+                    .expect("it has just been enrolled")
+                    .origin = Some(origin.into());
+            }
+            StoreChange::Revoke { .. } | StoreChange::Restart(_) => {}
+            StoreChange::Keeper { user, trusted } => {
+                self.keepers.insert(*user);
+                self.user_mut(*user).keeper.push((position, *trusted));
+            }
+            StoreChange::Grant {
+                user,
+                right,
+                granted: true,
+            } => self.grant(*user, *right, position),
+            StoreChange::Grant {
+                user,
+                right,
+                granted: false,
+            } => self.take_away(*user, *right, position),
+            StoreChange::Set(Setting::LimitCreators(true)) => {
+                self.creators_limited.push(Period::starting(position))
+            }
+            StoreChange::Set(Setting::LimitCreators(false)) => {
+                if let Some(period) = self.creators_limited.last_mut() {
+                    period.until = Some(position);
+                }
+            }
+            StoreChange::Set(Setting::Consent(threshold)) => self.consent.set_threshold(*threshold),
+            StoreChange::Set(Setting::Format(format)) => self.formats.push((position, *format)),
+            StoreChange::Propose(motion) => self.consent.propose(Proposal {
+                position,
+                user: actor(),
+                device: author,
+                motion: motion.clone(),
+            }),
+            StoreChange::Retract(proposal) => {
+                self.consent.end_proposals(|it| it.position == *proposal)
+            }
+        }
+    }
+
+    /// Keeps the signature by which a change that has just been enacted brought in new keys.
+    pub(in crate::roster) fn keep_endorsement(&mut self, entry: &Entry, roster: &RosterChange) {
+        let Change::Store(change) = &roster.change else {
+            return;
+        };
+        let (keys, endorsement) = if let StoreChange::Invite { keys, .. } = change {
+            let first = roster.returned.as_ref().map(|it| it.entry(roster.audience));
+            let Some(made) = CodeSignature::of(first.as_ref().unwrap_or(entry), first.is_some())
+            else {
+                return;
+            };
+            (keys, Endorsement::Made(made.into()))
+        } else if let StoreChange::Copy { keys, proof, .. } = change {
+            (keys, Endorsement::Copied((*proof).into()))
+        } else if let StoreChange::Join {
+            invite,
+            keys,
+            proof,
+        } = change
+            && let Some(code) = self.principal(*invite)
+        {
+            match code.code_kind() {
+                Some(CodeKind::Invite) => (keys, Endorsement::Invited((code.keys, *proof).into())),
+                // Any admin can make one for anybody, so its signature proves nothing.
+                Some(CodeKind::Replacement) => return,
+                _ => (keys, Endorsement::Joined(*invite, (*proof).into())),
+            }
+        } else {
+            return;
+        };
+        if let Some(principal) = self.principals.get_mut(keys.id()) {
+            principal.endorsement = Some(endorsement);
+        }
+    }
+
+    /// Makes a user of whoever has used a code.
+    fn admit(&mut self, user: UserId, invitee: Invitee, keys: &PublicKeys, position: Position) {
+        match invitee {
+            Invitee::NewUser { admin, epoch, name } => {
+                self.users
+                    .insert(user, User::new((epoch, name), keys, position));
+                if admin {
+                    self.grant(user, Right::Admin, position);
+                }
+            }
+            Invitee::Replacement { .. } => {
+                self.user_mut(user).come_back(keys, position);
+                // Whoever proposed her as an admin meant the holder of her old keys.
+                self.consent.end_proposals(|it| {
+                    it.motion
+                        == Motion::Admin {
+                            user,
+                            granted: true,
+                        }
+                });
+            }
+            Invitee::OwnDevice | Invitee::PaperKey | Invitee::Custodian { .. } => {}
+        }
+    }
+
+    fn grant(&mut self, user: UserId, right: Right, position: Position) {
+        self.user_mut(user).grant(right, position);
+        if right == Right::Admin {
+            self.admins.insert(user);
+        }
+    }
+
+    fn take_away(&mut self, user: UserId, right: Right, position: Position) {
+        self.user_mut(user).take_away(right, position);
+        if right == Right::Admin {
+            self.consent.end_proposals(|it| it.user == user);
+            // A spanning write that is on its way may need her right for one part alone. Closing
+            // her epochs sends it back to be judged again, so that it cannot apply in part.
+            self.close_epochs_of(user, position);
+        }
+    }
+
+    fn user_mut(&mut self, user: UserId) -> &mut User {
+        self.users
+            .get_mut(user)
+            .expect("the decision found the user")
+    }
+
+    fn enrol_principal(
+        &mut self,
+        keys: PublicKeys,
+        user: UserId,
+        kind: PrincipalKind,
+        position: Position,
+    ) {
+        let mut principal = Principal {
+            keys,
+            user,
+            span: Period::starting(position),
+            kind,
+            origin: None,
+            keys_since: Position::START,
+            ordinal: self.devices_enrolled,
+            endorsement: None,
+        };
+        self.devices_enrolled = self
+            .devices_enrolled
+            .wrapping_add(principal.is_device().into());
+        if principal.code_kind() == Some(CodeKind::Replacement) {
+            principal.keys_since = Rosters::NOW;
+        } else if let Some(user) = self.users.get_mut(user) {
+            principal.keys_since = user.keys_changed().unwrap_or_default();
+            user.principals.push(keys.id());
+        }
+        self.live += 1;
+        self.principals.insert(keys.id(), principal);
+    }
+
+    fn end_principal(&mut self, id: DeviceId, position: Position) -> &Principal {
+        self.unused.remove(&id);
+        self.live = self.live.saturating_sub(1);
+        let principal = self
+            .principals
+            .get_mut(id)
+            .expect("the decision found the holder");
+        principal.span.until = Some(position);
+        principal
+    }
+
+    fn revoke(&mut self, id: DeviceId, position: Position) {
+        let principal = self.end_principal(id, position);
+        let (user, is_for_another) = (principal.user, principal.is_for_another());
+        self.consent.end_proposals(|it| it.device == id);
+        if is_for_another {
+            self.record.epochs.close(position);
+            self.last_loss = position;
+            return;
+        }
+        self.close_epochs_of(user, position);
+        let principals = self.user(user).map_or(&[][..], |user| &user.principals);
+        if !principals.iter().any(|id| self.is_live_and_lasting(*id)) {
+            self.user_mut(user).leave(position);
+        }
+    }
+
+    /// Closes the store's epoch, and lets each of the user's circles find that its own has closed.
+    fn close_epochs_of(&mut self, user: UserId, position: Position) {
+        self.record.epochs.close(position);
+        self.last_loss = position;
+        self.user_mut(user).losses.push(position);
+    }
+}

@@ -1,0 +1,282 @@
+//! The store's roster: users, their devices, and unused codes.
+
+mod decide;
+mod device_chains;
+mod enact;
+mod forgetting;
+mod revocation;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
+};
+use crate::{
+    CodeKind, DeviceId, MovedWrites, Position, PublicKeys, Rejection, Right, Sealed, StoreFormat,
+    UserId, limits,
+};
+
+/// Everyone who is or was in the store.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRoster {
+    pub(super) record: RosterCore,
+    pub(super) users: PackedMap<UserId, User>,
+    pub(super) principals: PackedMap<DeviceId, Principal>,
+    pub(super) unused: BTreeSet<DeviceId>,
+    /// How many of the holders have not ended.
+    pub(super) live: usize,
+    /// The users who have ever been named keepers, so that finding them does not take a pass over
+    /// all users.
+    pub(super) keepers: BTreeSet<UserId>,
+    /// How many devices there have ever been.
+    pub(super) devices_enrolled: u32,
+    pub(super) last_loss: Position,
+    /// The users who have ever been admins, for the same reason.
+    pub(super) admins: BTreeSet<UserId>,
+    pub(super) custodian: Option<UserId>,
+    /// The periods in which not everyone could create circles.
+    pub(super) creators_limited: Vec<Period>,
+    pub(super) consent: Consent,
+    /// Where its format was raised, and to what.
+    pub(super) formats: Vec<(Position, StoreFormat)>,
+    pub(super) restarts: super::Restarts,
+}
+
+impl StoreRoster {
+    /// A user who has joined.
+    pub fn user(&self, user: UserId) -> Option<&User> {
+        self.users.get(user)
+    }
+
+    /// Every user who has ever joined.
+    pub fn users(&self) -> impl Iterator<Item = (UserId, &User)> {
+        self.users.iter()
+    }
+
+    /// A device or a code.
+    pub fn principal(&self, principal: DeviceId) -> Option<&Principal> {
+        self.principals.get(principal)
+    }
+
+    /// Every device and code that it remembers, in the order of their ids.
+    pub fn principals(&self) -> impl Iterator<Item = (DeviceId, &Principal)> {
+        self.principals.iter()
+    }
+
+    /// Every device that a device's user has or is remembered to have had, that one included.
+    pub fn siblings(&self, device: DeviceId) -> Vec<DeviceId> {
+        let user = self
+            .principal(device)
+            .and_then(|principal| self.user(principal.user));
+        let principals = user.into_iter().flat_map(|user| &user.principals).copied();
+        principals
+            .filter(|id| self.principal(*id).is_some_and(Principal::is_device))
+            .collect()
+    }
+
+    /// How many devices and unused codes there are now: the wraps that opening the store's next
+    /// epoch takes.
+    pub fn recipient_count(&self) -> usize {
+        self.live
+    }
+
+    /// The id under which a device joined, before any copy of it took new keys.
+    pub fn first_id(&self, device: DeviceId) -> DeviceId {
+        self.principal(device)
+            .and_then(|principal| principal.origin.as_ref())
+            .map_or(device, |origin| origin.first_id)
+    }
+
+    /// The writes that other copies of the same original had taken along when `copy` enrolled.
+    pub fn moved_before(&self, copy: DeviceId) -> Vec<MovedWrites> {
+        let Some(Principal {
+            user,
+            span,
+            origin: Some(own),
+            ..
+        }) = self.principal(copy)
+        else {
+            return Vec::new();
+        };
+        let principals = self
+            .user(*user)
+            .into_iter()
+            .flat_map(|user| &user.principals);
+        let earlier = principals
+            .filter_map(|id| self.principal(*id))
+            .filter(|principal| principal.span.from < span.from);
+        let origins = earlier.filter_map(|principal| principal.origin.as_ref());
+        origins
+            .filter(|origin| origin.original == own.original)
+            .filter_map(|origin| origin.moved)
+            .collect()
+    }
+
+    /// The codes that have not ended.
+    pub fn unused_invites(&self) -> impl Iterator<Item = (DeviceId, &Principal)> {
+        self.unused
+            .iter()
+            .filter_map(|id| Some((*id, self.principal(*id)?)))
+    }
+
+    /// The code with which a device joined, the device that it is a copy of, or the maker of a code.
+    pub fn sponsor_of(&self, id: DeviceId) -> Option<DeviceId> {
+        let principal = self.principal(id)?;
+        let original = principal.origin.as_ref().map(|it| it.original);
+        let is_its_code = |(_, it): &(DeviceId, &Principal)| {
+            !it.is_device()
+                && it.user == principal.user
+                && it.span.until == Some(principal.span.from)
+        };
+        let code = || self.principals().find(is_its_code).map(|(id, _)| id);
+        principal.maker().or(original).or_else(code)
+    }
+
+    /// The device that made the link with which a device joined, or that it is a copy of. A user's
+    /// first device has none.
+    pub fn linked_by(&self, device: DeviceId) -> Option<DeviceId> {
+        let device = self.principal(device)?;
+        if let Some(origin) = &device.origin {
+            return Some(origin.original);
+        }
+        let user = self
+            .user(device.user)
+            .filter(|_| device.keys_since != device.span.from)?;
+        // A join that is no replacement ends its code, and nothing else, where the device begins.
+        user.principals
+            .iter()
+            .find_map(|id| match self.principal(*id)? {
+                Principal {
+                    kind: PrincipalKind::Invite { maker, .. },
+                    span,
+                    ..
+                } => (span.until == Some(device.span.from)).then_some(*maker),
+                Principal {
+                    kind: PrincipalKind::Device,
+                    ..
+                } => None,
+            })
+    }
+
+    /// The user whose device made a code.
+    pub fn maker_of(&self, code: &Principal) -> Option<UserId> {
+        Some(self.principal(code.maker()?)?.user)
+    }
+
+    /// The user for whom a device acts at `position`, unless it has been revoked.
+    pub fn acting_user(&self, device: DeviceId, position: Position) -> Result<UserId, Rejection> {
+        let principal = self
+            .principal(device)
+            .filter(|principal| principal.is_device() && principal.span.holds(position));
+        principal
+            .map(|principal| principal.user)
+            .ok_or(Rejection::AccessLost)
+    }
+
+    /// Whether a user is an admin after the store's latest change.
+    pub fn is_admin(&self, user: UserId) -> bool {
+        self.is_admin_at(user, Rosters::NOW)
+    }
+
+    /// Whether a user was an admin at a position.
+    pub fn is_admin_at(&self, user: UserId, position: Position) -> bool {
+        self.was_ever_admin(user)
+            && self
+                .user(user)
+                .is_some_and(|user| user.has(Right::Admin, position))
+    }
+
+    /// Whether a user is, or was, an admin.
+    pub fn was_ever_admin(&self, user: UserId) -> bool {
+        self.admins.contains(&user)
+    }
+
+    /// The user who is put in every circle, if the store has named one. She may have been revoked.
+    pub fn custodian(&self) -> Option<UserId> {
+        self.custodian
+    }
+
+    /// The custodian or the lack of one, unless the founder is still alone and could name one.
+    pub fn settled_custodian(&self) -> Option<Option<UserId>> {
+        (self.users().nth(1).is_some()).then(|| self.custodian())
+    }
+
+    /// Whether only some users could create circles at a position.
+    pub fn limits_creators(&self, position: Position) -> bool {
+        self.creators_limited
+            .iter()
+            .any(|period| period.holds(position))
+    }
+
+    /// The store's format after its latest change.
+    pub fn format(&self) -> StoreFormat {
+        self.format_at(Rosters::NOW)
+    }
+
+    /// The store's format once the entry at `position` had been applied.
+    pub fn format_at(&self, position: Position) -> StoreFormat {
+        let raised = self.formats.iter().rfind(|(at, _)| *at <= position);
+        raised.map_or(StoreFormat::FIRST, |(_, format)| *format)
+    }
+
+    /// What the store requires of its admins, and their open proposals.
+    pub fn consent(&self) -> &Consent {
+        &self.consent
+    }
+
+    /// The keys with which a user last came back, if she has ever used a replacement code.
+    pub(super) fn replacement_keys(&self, user: UserId) -> Option<PublicKeys> {
+        let user = self.user(user)?;
+        let position = user.keys_changed()?;
+        let mut principals = user.principals.iter().filter_map(|id| self.principal(*id));
+        principals
+            .find(|it| it.span.from == position)
+            .map(|it| it.keys)
+    }
+
+    pub(super) fn may_create_circles(&self, user: UserId, position: Position) -> bool {
+        let has = |right| {
+            self.user(user)
+                .is_some_and(|user| user.has(right, position))
+        };
+        self.custodian != Some(user)
+            && (!self.limits_creators(position) || has(Right::Admin) || has(Right::CreateCircles))
+    }
+
+    /// Whom a circle begins with: its creator, and the custodian if there is one.
+    pub(crate) fn first_members(&self, creator: UserId, position: Position) -> Vec<UserId> {
+        let custodian = self.custodian.filter(|user| self.has_user(*user, position));
+        [creator].into_iter().chain(custodian).collect()
+    }
+
+    pub(super) fn has_user(&self, user: UserId, position: Position) -> bool {
+        self.user(user)
+            .is_some_and(|user| user.span_at(position).is_some())
+    }
+
+    /// The invite that will enrol, or has enrolled, a user.
+    pub(super) fn invite_of(&self, user: UserId) -> Option<&Principal> {
+        self.principal(DeviceId(user.0))
+            .filter(|code| code.code_kind() == Some(CodeKind::Invite))
+    }
+
+    /// Whether someone had joined, or been invited, before a position.
+    pub(super) fn knew_of(&self, user: UserId, position: Position) -> bool {
+        let joined = self.user(user).map(User::first_joined);
+        let invited = self.invite_of(user).map(|code| code.span.from);
+        joined.into_iter().chain(invited).any(|at| at < position)
+    }
+
+    /// Whether someone held an unused invite at a position, and so was no user yet.
+    pub(super) fn is_invited(&self, user: UserId, position: Position) -> bool {
+        self.invite_of(user)
+            .is_some_and(|code| code.span.holds(position))
+    }
+}
+
+/// Rosters keep names for ever, so their size is a rule.
+pub(super) fn is_name(name: &Sealed) -> bool {
+    name.bytes.len() <= limits::NAME_BYTES + Sealed::TAG_BYTES
+}

@@ -1,0 +1,77 @@
+//! The versions of what devices and relays exchange. `docs/reference/protocol.md` gives the rules.
+//!
+//! Two things have versions, because they change at different moments. The **wire version** says
+//! which messages a connection may carry, and is agreed anew on each. The **store format** says how
+//! a store's entries, rosters and checkpoints are written and judged. Every reader must agree on
+//! that, so it is in the store's roster, and only an admin [raises it](crate::Setting::Format).
+
+use serde::{Deserialize, Serialize};
+
+/// The newest wire version.
+pub const VERSION: u32 = 6;
+
+/// The oldest wire version that relays serve and devices speak.
+pub const OLDEST_VERSION: u32 = 5;
+
+/// A version of the rules by which a store's entries, rosters and checkpoints are written and
+/// judged. Each includes all the earlier ones, for ever.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StoreFormat(pub u32);
+
+impl StoreFormat {
+    /// The format in which every store starts.
+    pub const FIRST: Self = Self(5);
+    /// Parts and names are padded, and checkpoints hold times as numbers.
+    pub const SIX: Self = Self(6);
+    /// The newest that this library reads.
+    pub const NEWEST: Self = Self(6);
+}
+
+impl Default for StoreFormat {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl std::fmt::Display for StoreFormat {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The newest versions that one end of a connection knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// Of messages.
+    pub wire: u32,
+    /// Of what a store's log holds.
+    pub store: StoreFormat,
+}
+
+impl Versions {
+    /// This library's.
+    pub const NEWEST: Self = Self {
+        wire: VERSION,
+        store: StoreFormat::NEWEST,
+    };
+
+    /// These, on a connection whose other end knows wire versions up to `theirs`. There is no
+    /// answer if the two have none in common.
+    ///
+    /// ```
+    /// use circlestore_protocol::{Versions, message::VERSION};
+    ///
+    /// assert_eq!(Versions::NEWEST.agreed_with(VERSION + 1), Some(Versions::NEWEST));
+    /// assert_eq!(Versions::NEWEST.agreed_with(4), None);
+    /// ```
+    pub fn agreed_with(self, theirs: u32) -> Option<Self> {
+        let wire = self.wire.min(theirs);
+        (wire >= OLDEST_VERSION).then_some(Self { wire, ..self })
+    }
+}
+
+impl Default for Versions {
+    fn default() -> Self {
+        Self::NEWEST
+    }
+}

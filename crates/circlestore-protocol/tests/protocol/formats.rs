@@ -1,0 +1,151 @@
+//! No format changes without a new version.
+//!
+//! `compatibility/formats/NAME-VERSION.txt` lists the definition of every type and table that a
+//! format is made of. This test finds those in the source, and compares. The golden vectors and the
+//! fixtures catch what a definition does not show, such as a hash's domain.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
+
+struct Format {
+    name: &'static str,
+    /// The file that has its version, and the text just before the number.
+    version: (&'static str, &'static str),
+    /// Where its definitions are: the start of a path after `circlestore`, or a file and a type.
+    places: &'static [&'static str],
+}
+
+const VERSIONS: &str = "circlestore-protocol/src/versions.rs";
+
+/// A definition belongs to the format that names its place most exactly.
+#[rustfmt::skip]
+const FORMATS: [Format; 7] = [
+    Format {
+        name: "wire",
+        version: (VERSIONS, "const VERSION: u32 = "),
+        places: &["-protocol/src/message", "-protocol/src/chunk_grant", "-protocol/src/denial", "-protocol/src/checkpoint.rs:Offer",
+            "-protocol/src/versions.rs:Versions"],
+    },
+    Format {
+        name: "store",
+        version: (VERSIONS, "const NEWEST: Self = Self("),
+        places: &["-protocol/", "-rows/src/part", "-rows/src/verdict", "-rows/src/value", "-rows/src/key", "-rows/src/order",
+            "-rows/src/checkpoint/block", "-rows/src/checkpoint/section", "-rows/src/state/reference_history", "-rows/src/state/lost",
+            "-rows/src/state/versions.rs:Version", "-rows/src/schema/model.rs:TableId", "-rows/src/schema/model.rs:ReferenceId",
+            "-rows/src/schema/model.rs:KeyColumn", "-rows/src/schema/model.rs:Collation", "/src/storage/checkpoint_state.rs:Reach",
+            "/src/storage/checkpoint_state.rs:Schedule", "/src/storage/checkpoint_state.rs:SealedManifest"],
+    },
+    Format { name: "code", version: ("circlestore-protocol/src/code.rs", "const VERSION: u32 = "), places: &["-protocol/src/code"] },
+    Format {
+        name: "folder",
+        version: ("circlestore/src/storage/mod.rs", "const FORMAT: u32 = "),
+        places: &["/", "-rows/", "-protocol/src/compose", "-protocol/src/roster/rows"],
+    },
+    Format { name: "page-file", version: ("circlestore-pages/src/format/header.rs", "b\"circlestore pg"), places: &["-pages/"] },
+    Format {
+        name: "peer",
+        version: ("circlestore-cluster/src/sequencing/link.rs", "RangeInclusive<u32> = 5..="),
+        places: &["-cluster/src/sequencing/link", "-relay/src/routing", "-relay/src/limits/backlog.rs:RelayLoad"],
+    },
+    Format { name: "log", version: ("circlestore-relay/src/engine/mod.rs", "const FORMAT: i64 = "), places: &["-relay/", "-cluster/"] },
+];
+
+/// A type that is encoded, or a table, on one line and without its comments.
+struct Definition {
+    /// Its file and its name.
+    place: String,
+    text: String,
+}
+
+fn crates() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| !it.is_alphanumeric() && it != '_')
+        .filter(|word| !word.is_empty())
+}
+
+fn definitions_under(path: &str, found: &mut Vec<Definition>) {
+    if let Ok(entries) = fs::read_dir(crates().join(path)) {
+        for name in entries.map(|entry| entry.unwrap().file_name()) {
+            definitions_under(&format!("{path}/{}", name.display()), found);
+        }
+        return;
+    }
+    let source = fs::read_to_string(crates().join(path)).unwrap_or_default();
+    let source = source.split("#[cfg(test)]\nmod ").next().unwrap();
+    let code = source.lines().map(|line| line.split("//").next().unwrap());
+    let code: Vec<_> = code.map(|line| line.split("-- ").next().unwrap()).collect();
+    let code = code.join("\n");
+    let mut add = |name: &str, text: &str| {
+        let is_kept = |word: &&str| *word != "pub" && !word.starts_with("pub(");
+        let text: Vec<_> = text.split_whitespace().filter(is_kept).collect();
+        found.push(Definition {
+            place: format!("{}:{name}", &path["circlestore".len()..]),
+            text: text.join(" ").replace(", }", " }"),
+        });
+    };
+    for after in code.split("#[derive(").skip(1) {
+        let (derives, item) = after.split_once(")]").unwrap();
+        if derives.contains("Serialize") {
+            let is_braced = item.find('{').is_some_and(|at| !item[..at].contains(';'));
+            let end = item.find(if is_braced { "\n}" } else { ";\n" });
+            let item = &item[..end.map_or(item.len(), |end| end + 2)];
+            let mut words = words(item).skip_while(|word| !["struct", "enum"].contains(word));
+            add(words.nth(1).unwrap(), item);
+        }
+    }
+    if path.ends_with(".sql") || path.contains("/engine/embedded/") {
+        for (start, _) in code.match_indices("CREATE ") {
+            add("", code[start..].split(';').next().unwrap());
+        }
+    }
+}
+
+/// The definitions of each format, in the order of [`FORMATS`].
+fn definitions() -> Vec<BTreeSet<String>> {
+    let mut found = Vec::new();
+    for name in ["", "-cluster", "-pages", "-protocol", "-relay", "-rows"] {
+        definitions_under(&format!("circlestore{name}/src"), &mut found);
+    }
+    let mut formats = vec![BTreeSet::new(); FORMATS.len()];
+    for Definition { place, text } in found {
+        let exactness = |index: &usize| {
+            let starts = FORMATS[*index]
+                .places
+                .iter()
+                .filter(|it| place.starts_with(**it));
+            starts.map(|start| start.len()).max()
+        };
+        formats[(0..FORMATS.len()).max_by_key(exactness).unwrap()].insert(text);
+    }
+    formats
+}
+
+#[test]
+fn each_format_is_as_it_was_when_it_got_its_version() {
+    for (format, now) in FORMATS.iter().zip(definitions()) {
+        let (file, before) = format.version;
+        let source = fs::read_to_string(crates().join(file)).unwrap();
+        let after = source.split_once(before).expect(file).1;
+        let version: String = after.chars().take_while(char::is_ascii_digit).collect();
+        let name = format!("compatibility/formats/{}-{version}.txt", format.name);
+        let path = crates().join("..").join(&name);
+        if !path.exists() && std::env::var_os("UPDATE_GOLDEN").is_some() {
+            fs::write(&path, Vec::from_iter(now.clone()).join("\n") + "\n").unwrap();
+        }
+        let listed = fs::read_to_string(&path).expect("UPDATE_GOLDEN=1 lists a new version");
+        let listed: BTreeSet<_> = listed.lines().map(String::from).collect();
+        assert!(
+            now == listed,
+            "{name} has {:#?}\nand the source has {:#?}\nRaise the version in {file}, and see \
+             'Changing a format' in CONTRIBUTING.md.",
+            Vec::from_iter(listed.difference(&now)),
+            Vec::from_iter(now.difference(&listed)),
+        );
+    }
+}

@@ -1,0 +1,418 @@
+//! Snapshots by a dishonest signer, with and without a relay that helps her.
+//!
+//! A relay's help is a fork of the log in which it admits whatever she likes. The victim is then shown
+//! only that fork's snapshots.
+
+use circlestore_protocol::{codec::*, *};
+
+use crate::{log::*, recovery::enter, snapshots::*};
+
+fn snapshot_of(log: &mut Log, who: usize, audience: Audience) -> Submission {
+    let terms = log.terms(audience, log.head());
+    log.compose(who, Intent::Snapshot { audience, terms })
+        .unwrap()
+}
+
+/// The change that `victim` could make, with a signature that is not hers.
+fn in_the_name_of(log: &mut Log, victim: usize, intent: Intent) {
+    let mut forged = log.compose(victim, intent).unwrap();
+    forged.entry.signature = Signature::default();
+    log.admit_unsigned(forged).unwrap();
+}
+
+#[test]
+fn followers_refuse_a_snapshot_of_any_other_roster_than_theirs() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    churn(&mut log, circle, bob, cy);
+    for (signer, audience) in [(bob, circle.into()), (ADA, STORE)] {
+        let mut fork = log.clone();
+        fork.change(bob, fork.add(circle, dee, true)).unwrap();
+        fork.link(cy);
+        let Change::Snapshot(other) = snapshot_of(&mut fork, signer, audience)
+            .entry
+            .roster()
+            .unwrap()
+            .change
+            .clone()
+        else {
+            unreachable!()
+        };
+        let lies: [&dyn Fn(&mut Snapshot); 3] = [
+            &|it| it.roster = other.roster,
+            &|it| it.members.push(decode(&[7; 16]).unwrap()),
+            &|it| it.terms.horizon = Position(1),
+        ];
+        for lie in lies {
+            let honest = snapshot_of(&mut log, signer, audience);
+            let forged = log.forge(signer, &honest, |roster| {
+                if let Change::Snapshot(snapshot) = &mut roster.change {
+                    lie(snapshot)
+                }
+            });
+            assert_eq!(log.admit(forged), Err(Denial::Stale));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_cannot_forget_a_device_that_is_in_use() {
+    let (mut log, [_, _, dee], _) = Log::with_circle();
+    let terms = SnapshotTerms {
+        horizon: log.head(),
+        forgets: vec![log.id(dee)],
+    };
+    assert_eq!(
+        log.change(
+            ADA,
+            Intent::Snapshot {
+                audience: STORE,
+                terms
+            }
+        ),
+        Err(Denial::Stale)
+    );
+}
+
+#[test]
+fn a_relay_cannot_play_a_change_again_once_its_number_is_forgotten() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(bob, log.add(circle, dee, true)).unwrap();
+    log.change(dee, log.remove(circle, cy)).unwrap();
+    let removal = log.entries.last().unwrap().clone();
+    log.change(bob, log.add(circle, cy, false)).unwrap();
+    log.snapshot(bob, circle).unwrap();
+    assert_eq!(log.admit(removal), Err(Denial::Stale));
+}
+
+#[test]
+fn a_relay_cannot_alter_the_roster_of_a_true_snapshot() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let mut fork = log.clone();
+    fork.change(bob, fork.add(circle, dee, false)).unwrap();
+    fork.snapshot(bob, circle).unwrap();
+    let mut victim = log.rosters.clone();
+    log.snapshot(bob, circle).unwrap();
+    let copy = SnapshotCopy {
+        roster: fork.archive.copy(circle.into()).unwrap().roster,
+        ..log.archive.copy(circle.into()).unwrap()
+    };
+    assert_eq!(
+        victim.adopt(&copy, log.id(cy), Position::START).err(),
+        Some(Denial::BadSignature)
+    );
+}
+
+#[test]
+fn an_admin_and_a_relay_cannot_add_a_device_to_a_user() {
+    let (log, [bob, cy, _], _) = Log::with_circle();
+    let mut fork = log.clone();
+    let code = fork.party();
+    let link = Intent::Link {
+        keys: fork.keys(code),
+        expires: 9,
+    };
+    in_the_name_of(&mut fork, cy, link);
+    fork.join(code).unwrap();
+    fork.snapshot(ADA, STORE).unwrap();
+    assert_eq!(fork.newcomer(bob), Err(Denial::BadSignature));
+    assert_eq!(
+        fork.catch_up(bob, &mut log.rosters.clone()),
+        Err(Denial::BadSignature)
+    );
+}
+
+/// She made the invite, so she knows its secret, and can sign for a first device of her own.
+#[test]
+fn an_admin_and_a_relay_who_use_a_members_invite_again_are_not_in_her_circle() {
+    let (mut log, [bob, ..], circle) = Log::with_circle();
+    let code = log.invite(ADA, false).unwrap();
+    let mut fork = log.clone();
+    let eve = log.join(code).unwrap();
+    log.change(bob, log.add(circle, eve, false)).unwrap();
+    let known = log.rosters.clone();
+    fork.party();
+    fork.join(code).unwrap();
+    fork.link(ADA);
+    fork.snapshot(ADA, STORE).unwrap();
+    let false_store = fork.archive.copy(STORE).unwrap();
+    let adopt =
+        |rosters: &mut Rosters, copy| rosters.adopt(copy, log.id(bob), Position::START).map(drop);
+    assert_eq!(adopt(&mut known.clone(), &false_store), Err(Denial::Forked));
+
+    // A newcomer cannot tell that this store is false, but no true state of the circle fits it.
+    let mut newcomer = Rosters::new(log.rosters.id());
+    adopt(&mut newcomer, &false_store).unwrap();
+    assert_eq!(log.catch_up(bob, &mut newcomer.clone()), Err(Denial::Stale));
+    let mut later = log.clone();
+    later.snapshot(bob, circle).unwrap();
+    assert_eq!(
+        adopt(&mut newcomer, &later.archive.copy(circle.into()).unwrap()),
+        Err(Denial::Invalid)
+    );
+}
+
+#[test]
+fn a_keeper_and_a_relay_cannot_sign_the_stores_snapshot() {
+    let (mut log, [bob, _, dee], _) = Log::with_circle();
+    let grant = log.set_admin(dee, true);
+    in_the_name_of(&mut log, ADA, grant);
+    log.snapshot(dee, STORE).unwrap();
+    assert_eq!(log.newcomer(bob), rejected(Rejection::NotPermitted));
+}
+
+#[test]
+fn an_admin_outside_and_a_relay_cannot_sign_a_circles_snapshot() {
+    let (log, [bob, cy, _], circle) = Log::with_circle();
+    let mut fork = log.clone();
+    let add = fork.add(circle, ADA, true);
+    in_the_name_of(&mut fork, bob, add);
+    fork.snapshot(ADA, circle).unwrap();
+    assert_eq!(fork.newcomer(cy), rejected(Rejection::NotPermitted));
+    assert_eq!(
+        fork.catch_up(cy, &mut log.rosters.clone()),
+        rejected(Rejection::NotPermitted)
+    );
+}
+
+#[test]
+fn an_admin_who_takes_a_managers_place_by_a_replacement_code_cannot_sign_for_her_circle() {
+    let (log, [bob, cy, dee], circle) = Log::with_circle();
+    let mut fork = log.clone();
+    fork.change(bob, fork.add(circle, dee, true)).unwrap();
+    let (user, code) = (fork.user(bob), fork.replacement(ADA, bob).unwrap());
+    let impostor = fork.join(code).unwrap();
+    let (keys_changed, decided_at) = (fork.head(), fork.head());
+    in_the_name_of(
+        &mut fork,
+        dee,
+        Intent::Confirm {
+            circle,
+            user,
+            keys_changed,
+            decided_at,
+        },
+    );
+    fork.snapshot(impostor, circle).unwrap();
+    assert_eq!(fork.newcomer(cy), rejected(Rejection::NotPermitted));
+}
+
+#[test]
+fn an_admin_who_uses_an_invite_herself_cannot_sign_for_a_circle_without_the_pass() {
+    for is_in_a_snapshot in [false, true] {
+        let (mut log, [bob, cy, _], circle) = Log::with_circle();
+        let code = log.invite(ADA, false).unwrap();
+        log.change(bob, log.add(circle, code, true)).unwrap();
+        let since = log.head();
+        if is_in_a_snapshot {
+            log.snapshot(bob, circle).unwrap();
+        }
+        let impostor = log.join(code).unwrap();
+        let known = log.rosters.clone();
+        // She has no pass, so she leaves the entry that shows one out of the line.
+        log.change(impostor, enter(&log, circle, bob, impostor))
+            .unwrap();
+        log.snapshot(impostor, circle).unwrap();
+        let mut copy = log.archive.copy(circle.into()).unwrap();
+        copy.line.retain(|link| link.pass.is_none());
+        copy.line.last_mut().unwrap().since = since;
+        let mut newcomer = Rosters::new(log.rosters.id());
+        log.snapshot(ADA, STORE).unwrap();
+        (newcomer.adopt(
+            &log.archive.copy(STORE).unwrap(),
+            log.id(cy),
+            Position::START,
+        ))
+        .unwrap();
+        for mut rosters in [known, newcomer] {
+            let adopted = rosters.adopt(&copy, log.id(cy), Position::START);
+            assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
+        }
+    }
+}
+
+#[test]
+fn someone_whose_removal_a_device_has_seen_cannot_sign_for_it_again() {
+    for is_store in [false, true] {
+        let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+        let (audience, boss, appointment, removal) = match is_store {
+            true => (
+                STORE,
+                ADA,
+                log.set_admin(dee, true),
+                log.set_admin(dee, false),
+            ),
+            false => (
+                circle.into(),
+                bob,
+                log.add(circle, dee, true),
+                log.remove(circle, dee),
+            ),
+        };
+        // In the fork her appointment comes later, as if it were news to the victim.
+        let mut fork = log.clone();
+        log.change(boss, appointment).unwrap();
+        let appointment = log.entries.last().unwrap().clone();
+        log.change(boss, removal).unwrap();
+        for _ in 0..3 {
+            fork.change(cy, open(audience)).unwrap();
+        }
+        let appointment = Submission {
+            wraps: appointment
+                .wraps
+                .into_iter()
+                .map(|it| Wrap {
+                    epoch: Epoch(3),
+                    ..it
+                })
+                .collect(),
+            ..appointment
+        };
+        fork.admit(appointment).unwrap();
+        fork.snapshot(dee, audience).unwrap();
+        fork.newcomer(cy).unwrap();
+        let copy = fork.archive.copy(audience).unwrap();
+        assert!(
+            log.rosters
+                .adopt(&copy, fork.id(cy), Position::START)
+                .is_err(),
+            "{audience}"
+        );
+    }
+}
+
+#[test]
+fn a_relay_cannot_pass_off_a_snapshot_that_lists_a_member_as_her_removal() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(bob, log.add(circle, dee, false)).unwrap();
+    let known = log.rosters.clone();
+    log.change(bob, log.remove(circle, dee)).unwrap();
+    log.snapshot(bob, circle).unwrap();
+    let copy = SnapshotCopy {
+        roster: None,
+        ..log.archive.copy(circle.into()).unwrap()
+    };
+    let (mut stays, mut goes) = (known.clone(), known);
+    assert_eq!(
+        stays.adopt(&copy, log.id(cy), Position::START).err(),
+        Some(Denial::Invalid)
+    );
+    goes.adopt(&copy, log.id(dee), Position::START).unwrap();
+    assert!(goes.circle(circle).is_none() && stays.circle(circle).is_some());
+}
+
+#[test]
+fn a_relay_cannot_take_a_roster_back_to_an_older_snapshot() {
+    let (mut log, [bob, cy, _], circle) = Log::with_circle();
+    log.snapshot(bob, circle).unwrap();
+    let mut old = log.archive.copy(circle.into()).unwrap();
+    log.change(bob, log.remove(circle, cy)).unwrap();
+    let mut victim = log.rosters.clone();
+    assert!(
+        victim
+            .adopt(&old, log.id(bob), Position::START)
+            .unwrap()
+            .is_none()
+    );
+    old.line.last_mut().unwrap().position = log.head().next();
+    assert_eq!(
+        victim.adopt(&old, log.id(bob), Position::START).err(),
+        Some(Denial::OutOfOrder)
+    );
+    assert_eq!(victim, log.rosters);
+}
+
+#[test]
+fn no_damage_to_a_snapshots_bytes_makes_a_device_panic_or_take_another_roster() {
+    let (mut log, [bob, cy, _], circle) = Log::with_circle();
+    let cy = change_phones(&mut log, cy);
+    log.snapshot(bob, circle).unwrap();
+    log.snapshot(ADA, STORE).unwrap();
+    let bytes = encode(&log.archive.copy(STORE).unwrap());
+    for index in (0..bytes.len()).step_by(3) {
+        let mut damaged = bytes.clone();
+        damaged[index] ^= 1 << (index % 8);
+        let mut rosters = Rosters::new(log.rosters.id());
+        if let Ok(copy) = decode::<SnapshotCopy>(&damaged)
+            && let Ok(Some(_)) = rosters.adopt(&copy, log.id(cy), Position::START)
+        {
+            assert!(
+                rosters
+                    .store()
+                    .principals()
+                    .eq(log.rosters.store().principals())
+            );
+        }
+    }
+}
+
+/// Has the relay take one set of keys for another, wherever the rosters hold them.
+fn swap_keys(log: &mut Log, from: PublicKeys, to: PublicKeys) {
+    let (mut rosters, from, to) = (encode(&log.rosters), encode(&from), encode(&to));
+    for bytes in log.rows.values_mut().chain([&mut rosters]) {
+        while let Some(at) = bytes.windows(from.len()).position(|it| it == from) {
+            bytes[at..at + to.len()].copy_from_slice(&to);
+        }
+    }
+    log.rosters = decode(&rosters).unwrap();
+}
+
+/// Ada is in the circle, so her invite leads into it without a pass. Dee has never seen that invite.
+#[test]
+fn another_admin_and_a_relay_cannot_claim_to_have_used_an_invite_that_leads_into_a_circle() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(ADA, log.set_admin(dee, true)).unwrap();
+    log.change(bob, log.add(circle, ADA, false)).unwrap();
+    let code = log.invite(ADA, false).unwrap();
+    log.change(bob, log.add(circle, code, false)).unwrap();
+
+    let mut fork = log.clone();
+    let (own_code, impostor) = (fork.party(), fork.party());
+    let (real, own) = (fork.keys(code), fork.keys(own_code));
+    let proof = Change::join_proof(fork.rosters.id(), &fork.keys(impostor));
+    let proof = fork.parties[own_code].identity.sign(proof);
+    swap_keys(&mut fork, real, own);
+    let invite = real.id();
+    fork.change(impostor, Intent::Join { invite, proof })
+        .unwrap();
+    swap_keys(&mut fork, own, real);
+    fork.snapshot(dee, STORE).unwrap();
+
+    for mut rosters in [log.rosters.clone(), Rosters::new(log.rosters.id())] {
+        let _ = fork.catch_up(cy, &mut rosters);
+        let readers = rosters.recipients(circle.into(), Rosters::NOW);
+        assert!(!readers.contains(&fork.id(impostor)));
+    }
+}
+
+/// The store's snapshot has forgotten the first device, so nothing in it shows who used the invite.
+#[test]
+fn another_admin_and_a_relay_cannot_take_an_invited_persons_place_by_a_replacement_code() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(ADA, log.set_admin(dee, true)).unwrap();
+    log.change(bob, log.add(circle, ADA, false)).unwrap();
+    let code = log.invite(ADA, false).unwrap();
+    let mut fork = log.clone();
+    for _ in 0..3 {
+        log.invite(ADA, false).unwrap();
+    }
+    log.change(bob, log.add(circle, code, false)).unwrap();
+    log.snapshot(bob, circle).unwrap();
+
+    // They claim that she had joined and left before the add, and has come back since.
+    let first = fork.join(code).unwrap();
+    fork.change(dee, fork.revoke(first)).unwrap();
+    fork.change(dee, open(STORE)).unwrap();
+    for _ in 0..3 {
+        fork.invite(dee, false).unwrap();
+    }
+    let replacement = fork.replacement(dee, first).unwrap();
+    let impostor = fork.join(replacement).unwrap();
+    fork.snapshot(dee, STORE).unwrap();
+
+    let mut newcomer = Rosters::new(log.rosters.id());
+    for copy in [fork.archive.copy(STORE), log.archive.copy(circle.into())] {
+        let _ = newcomer.adopt(&copy.unwrap(), log.id(cy), Position::START);
+    }
+    let readers = newcomer.recipients(circle.into(), Rosters::NOW);
+    assert!(!readers.contains(&fork.id(impostor)));
+}

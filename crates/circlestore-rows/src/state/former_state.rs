@@ -1,0 +1,249 @@
+//! The rows that a device had before it left a history that a restored relay lacks.
+//!
+//! They are kept until the log has again all the writes that they held, so that they can be
+//! [restated](crate::Restater) if no device has those writes. Meanwhile they follow each write that is
+//! new to them. The difference from the rows in the tables is then just what is still missing.
+//!
+//! None of this is state: it is in no digest and no checkpoint.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position};
+use rusqlite::OptionalExtension;
+
+use super::{edit::RowEdit, sql, tables::Tables};
+use crate::{
+    Error, Result, Value,
+    order::SortKey,
+    schema::{LATEST, Table},
+    value::{Row, pack},
+};
+
+const TABLES: [&str; 3] = [
+    "circlestore__former_rows",
+    "circlestore__former_authors",
+    "circlestore__former_news",
+];
+
+/// The former rows of each audience that has any, and the writes that they hold.
+pub struct FormerState<'a> {
+    tables: Tables<'a>,
+}
+
+impl<'a> FormerState<'a> {
+    pub(crate) fn new(tables: Tables<'a>) -> Self {
+        Self { tables }
+    }
+
+    /// Copies an audience's rows, which hold the writes of these authors. Tentative writes must be
+    /// undone. Rows that were kept earlier stay in their place, since they have followed all that came.
+    pub fn keep(&self, audience: Audience, authors: &[CoveredWrites]) -> Result<()> {
+        self.delete_from("circlestore__former_news", audience)?;
+        if authors.is_empty() || !self.authors(audience)?.is_empty() {
+            return Ok(());
+        }
+        authors
+            .iter()
+            .try_for_each(|it| self.put_author(audience, *it))?;
+        let tables = self.tables.catalog().schema().tables.iter();
+        for table in tables.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
+            let put = |row: &Row| self.put(audience, table, row).map(|()| true);
+            self.tables.scan_in_order(table, audience, None, put)?;
+        }
+        Ok(())
+    }
+
+    /// Erases an audience's former rows.
+    pub fn forget(&self, audience: Audience) -> Result<()> {
+        TABLES
+            .iter()
+            .try_for_each(|table| self.delete_from(table, audience))
+    }
+
+    /// The audiences that have former rows.
+    pub fn audiences(&self) -> Result<Vec<Audience>> {
+        let select = "SELECT DISTINCT audience FROM circlestore__former_authors";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        let read = |row: &rusqlite::Row<'_>| row.get::<_, String>(0)?.parse().or(Err(DAMAGED));
+        select.query_and_then([], read)?.collect()
+    }
+
+    /// How far each device had written to the audience, in its former rows.
+    pub fn authors(&self, audience: Audience) -> Result<BTreeMap<DeviceId, CoveredWrites>> {
+        let select = "SELECT device, write_sequence, writes FROM circlestore__former_authors WHERE audience = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        let authors = select.query_map([audience.to_string()], read_author)?;
+        authors
+            .map(|it| Ok(it.map(|it| (it.author, it))?))
+            .collect()
+    }
+
+    /// Says that the write at `position` is about to be folded, and has the former rows follow it if
+    /// they lack it. `previous` is the sequence number of its author's write before it in the audience.
+    pub fn expect_write(
+        &self,
+        (audience, position): (Audience, Position),
+        author: DeviceId,
+        (previous, write_sequence): (u64, u64),
+    ) -> Result<()> {
+        let select = "SELECT device, write_sequence, writes FROM circlestore__former_authors \
+                      WHERE audience = ? AND device = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        let held = select
+            .query_row((audience.to_string(), author.0), read_author)
+            .optional()?;
+        let (reached, count) = held.map_or((0, 0), |it| (it.write_sequence, it.count));
+        // If a load has passed over a write that they lack, they stay behind, which shows later.
+        if write_sequence <= reached || previous > reached {
+            return Ok(());
+        }
+        self.put_author(
+            audience,
+            CoveredWrites {
+                author,
+                write_sequence,
+                count: count + 1,
+            },
+        )?;
+        let insert = "INSERT OR IGNORE INTO circlestore__former_news VALUES (?, ?)";
+        self.tables
+            .connection()
+            .prepare_cached(insert)?
+            .execute((sql(position), audience.to_string()))?;
+        Ok(())
+    }
+
+    /// Makes the edits of a write in the former rows too, if they [expect](Self::expect_write) it.
+    pub(crate) fn follow(
+        &self,
+        audience: Audience,
+        position: Position,
+        edits: &[RowEdit],
+    ) -> Result<()> {
+        let connection = self.tables.connection();
+        let any = "SELECT 1 FROM circlestore__former_news WHERE position = ?";
+        if !connection.prepare_cached(any)?.exists([sql(position)])? {
+            return Ok(());
+        }
+        let take = "DELETE FROM circlestore__former_news WHERE position = ? AND audience = ?";
+        if connection
+            .prepare_cached(take)?
+            .execute((sql(position), audience.to_string()))?
+            == 0
+        {
+            return Ok(());
+        }
+        for edit in edits {
+            let table = &self.tables.catalog().schema()[edit.table];
+            match (&edit.old, &edit.new) {
+                (None, Some(new)) => self.put(audience, table, new)?,
+                (Some(old), Some(new)) => {
+                    if let Some(former) = self.row(audience, table, old)? {
+                        self.put(audience, table, &updated(table, former, old, new))?;
+                    }
+                }
+                (Some(old), None) => {
+                    let delete = "DELETE FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+                    connection
+                        .prepare_cached(delete)?
+                        .execute(place(audience, table, old))?;
+                }
+                (None, None) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The former row that has the same key as `like`.
+    pub(crate) fn row(&self, audience: Audience, table: &Table, like: &Row) -> Result<Option<Row>> {
+        let select = "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        select
+            .query_and_then(place(audience, table, like), read_row)?
+            .next()
+            .transpose()
+    }
+
+    /// Visits the audience's former rows of a table.
+    pub(crate) fn scan(
+        &self,
+        audience: Audience,
+        table: &Table,
+        mut visit: impl FnMut(Row) -> Result<()>,
+    ) -> Result<()> {
+        let select = "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ?";
+        let mut select = self.tables.connection().prepare(select)?;
+        let mut rows = select.query_and_then((audience.to_string(), table.id.0), read_row)?;
+        rows.try_for_each(|row| visit(row?))
+    }
+
+    fn put(&self, audience: Audience, table: &Table, row: &Row) -> Result<()> {
+        let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, ?)";
+        let (audience, table, key) = place(audience, table, row);
+        let values = (audience, table, key, pack(Vec::new(), row));
+        self.tables
+            .connection()
+            .prepare_cached(insert)?
+            .execute(values)?;
+        Ok(())
+    }
+
+    fn put_author(&self, audience: Audience, it: CoveredWrites) -> Result<()> {
+        let insert = "REPLACE INTO circlestore__former_authors VALUES (?, ?, ?, ?)";
+        let numbers = [it.write_sequence, it.count].map(u64::cast_signed);
+        let values = (audience.to_string(), it.author.0, numbers[0], numbers[1]);
+        self.tables
+            .connection()
+            .prepare_cached(insert)?
+            .execute(values)?;
+        Ok(())
+    }
+
+    fn delete_from(&self, table: &str, audience: Audience) -> Result<()> {
+        let delete = format!("DELETE FROM {table} WHERE audience = ?");
+        self.tables
+            .connection()
+            .execute(&delete, [audience.to_string()])?;
+        Ok(())
+    }
+}
+
+const DAMAGED: Error = Error::Damaged("copy of former rows");
+
+fn place(audience: Audience, table: &Table, row: &Row) -> (String, i64, Vec<u8>) {
+    let key = pack(Vec::new(), &SortKey::new(table.sort_columns(), row));
+    (audience.to_string(), table.id.0.into(), key)
+}
+
+fn read_row(row: &rusqlite::Row<'_>) -> Result<Row> {
+    postcard::from_bytes(&row.get::<_, Vec<u8>>(0)?).or(Err(DAMAGED))
+}
+
+fn read_author(row: &rusqlite::Row<'_>) -> rusqlite::Result<CoveredWrites> {
+    Ok(CoveredWrites {
+        author: DeviceId(row.get(0)?),
+        write_sequence: row.get::<_, i64>(1)?.cast_unsigned(),
+        count: row.get::<_, i64>(2)?.cast_unsigned(),
+    })
+}
+
+/// A former row after an update that was made to another version of it. A sum moves by as much.
+fn updated(table: &Table, mut former: Row, old: &Row, new: &Row) -> Row {
+    for id in table
+        .changeable_columns(LATEST)
+        .filter(|&id| old[id] != new[id])
+    {
+        let Some(value) = former.get_mut(id) else {
+            continue;
+        };
+        *value = match (&*value, &old[id], &new[id]) {
+            (Value::Integer(was), Value::Integer(old), Value::Integer(new))
+                if table.columns[id].merge.is_kept_as_amount() =>
+            {
+                Value::Integer(was.saturating_add(new.saturating_sub(*old)))
+            }
+            _ => new[id].clone(),
+        };
+    }
+    former
+}

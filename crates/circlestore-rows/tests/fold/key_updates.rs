@@ -1,0 +1,112 @@
+//! Updating a primary key, and ON UPDATE actions.
+
+use circlestore_protocol::Audience;
+use circlestore_rows::Loss;
+
+use crate::{
+    device::{A, Device},
+    plain_sqlite::assert_transactions_agree,
+};
+
+/// The references are those that Prisma generates, and then each other kind.
+const SCHEMA: &str = "
+    CREATE TABLE tag (id TEXT PRIMARY KEY, n INTEGER);
+    CREATE TABLE post (id INTEGER PRIMARY KEY, n INTEGER, tag TEXT REFERENCES tag ON DELETE SET NULL ON UPDATE CASCADE,
+                       above INTEGER REFERENCES post ON DELETE CASCADE ON UPDATE CASCADE);
+    CREATE TABLE pair (post INTEGER REFERENCES post ON DELETE CASCADE ON UPDATE CASCADE,
+                       tag TEXT REFERENCES tag ON DELETE CASCADE ON UPDATE CASCADE, PRIMARY KEY (post, tag));
+    CREATE TABLE vote (id INTEGER PRIMARY KEY, post INTEGER, tag TEXT,
+                       nulled TEXT REFERENCES tag ON DELETE CASCADE ON UPDATE SET NULL,
+                       reset INTEGER DEFAULT NULL REFERENCES post ON DELETE SET NULL ON UPDATE SET DEFAULT,
+                       FOREIGN KEY (post, tag) REFERENCES pair ON DELETE CASCADE ON UPDATE CASCADE);
+    CREATE TABLE pin (id INTEGER PRIMARY KEY, tag TEXT REFERENCES tag ON DELETE CASCADE);
+    CREATE TABLE moved (id INTEGER PRIMARY KEY, n INTEGER);
+    CREATE TRIGGER counted AFTER UPDATE OF post ON pair BEGIN
+      INSERT INTO moved VALUES (old.post, 1) ON CONFLICT DO UPDATE SET n = n + 1;
+    END;";
+const EVERYTHING: &str = "
+    SELECT json_array('tag', id, n) FROM tag UNION ALL SELECT json_array('post', id, n, tag, above) FROM post
+    UNION ALL SELECT json_array('pair', post, tag) FROM pair UNION ALL SELECT json_array('moved', id, n) FROM moved
+    UNION ALL SELECT json_array('vote', id, post, tag, nulled, reset) FROM vote ORDER BY 1";
+
+fn statement(rng: &mut fastrand::Rng) -> String {
+    let (id, other, n) = (rng.u8(1..6), rng.u8(1..6), rng.u8(..9));
+    let mut any = |table| format!("(SELECT id FROM {table} WHERE id = {})", rng.u8(1..6));
+    let (tag, post, table) = (any("tag"), any("post"), ["tag", "post"][rng.usize(..2)]);
+    let pair = "FROM pair ORDER BY post, tag LIMIT 1";
+    match rng.u8(..13) {
+        0..2 => format!("INSERT OR IGNORE INTO tag VALUES ({id}, {n})"),
+        2..4 => format!("INSERT OR IGNORE INTO post VALUES ({id}, {n}, {tag}, {post})"),
+        4..6 => format!(
+            "INSERT OR IGNORE INTO pair SELECT {post} AS p, {tag} AS t WHERE p || t NOT NULL"
+        ),
+        6 => format!("INSERT OR IGNORE INTO vote SELECT {id}, post, tag, {tag}, {post} {pair}"),
+        7..10 => format!("UPDATE OR IGNORE {table} SET id = {other} WHERE id = {id}"),
+        10 => format!("UPDATE {table} SET id = id + 10; UPDATE {table} SET id = 16 - id"),
+        11 => format!("SAVEPOINT s; UPDATE {table} SET id = id + 10; ROLLBACK TO s; RELEASE s"),
+        _ => format!("DELETE FROM {table} WHERE id = {id}"),
+    }
+}
+
+#[test]
+fn a_transaction_and_every_reader_see_what_sqlite_with_foreign_keys_shows() {
+    assert_transactions_agree(SCHEMA, EVERYTHING, (15, 8), statement);
+}
+
+#[test]
+fn a_key_update_loses_to_a_change_or_a_child_that_its_author_had_not_seen() {
+    for (meanwhile, loss) in [
+        ("UPDATE tag SET n = 2", Some(Loss::ChangedSinceRead)),
+        (
+            "INSERT INTO pair VALUES (1, 'a')",
+            Some(Loss::ChangedSinceRead),
+        ),
+        ("UPDATE tag SET id = 'c'", Some(Loss::ChangedSinceRead)),
+        ("INSERT INTO tag VALUES ('b', 0)", Some(Loss::DuplicateKey)),
+        ("UPDATE post SET n = 2", None),
+    ] {
+        let mut device = Device::new(SCHEMA, &[]);
+        device.write("INSERT INTO tag VALUES ('a', 1); INSERT INTO post (id) VALUES (1)");
+        let late = device.make("UPDATE tag SET id = 'b'");
+        device.write(meanwhile);
+        assert_eq!(device.loss(&late), loss, "{meanwhile}");
+    }
+}
+
+#[test]
+fn a_child_with_no_update_action_stops_the_write_and_is_not_deleted() {
+    let mut device = Device::new(SCHEMA, &[]);
+    device.write("INSERT INTO tag VALUES ('a', 1); INSERT INTO pin VALUES (1, 'a')");
+    assert_eq!(
+        device.refusal("UPDATE tag SET id = 'b'"),
+        "RowStillReferenced"
+    );
+    device.write("UPDATE tag SET id = 'b'; UPDATE pin SET tag = 'b'");
+    assert_eq!(device.read("SELECT * FROM pin"), ["1|b"]);
+}
+
+#[test]
+fn a_key_changes_within_a_circle_but_not_where_circles_may_reference_it() {
+    let schema = "
+        CREATE TABLE client (id TEXT PRIMARY KEY, n);
+        CREATE TABLE plan (circle TEXT REFERENCES circlestore_circles, id TEXT, PRIMARY KEY (circle, id));
+        CREATE TABLE step (circle TEXT REFERENCES circlestore_circles, plan TEXT,
+          client TEXT REFERENCES client ON DELETE CASCADE ON UPDATE CASCADE,
+          FOREIGN KEY (circle, plan) REFERENCES plan ON UPDATE CASCADE)";
+    let (mut member, mut outsider) = (Device::new(schema, &[A]), Device::new(schema, &[]));
+    outsider.fold(&member.write(
+        "INSERT INTO client VALUES ('c', 1), ('d', 2); INSERT INTO plan VALUES ($A, 'p'); INSERT INTO step VALUES ($A, 'p', 'c')",
+    ));
+    let exchange = "UPDATE client SET id = 'x' WHERE n = 1; UPDATE client SET id = 'c' WHERE n = 2;
+                    UPDATE client SET id = 'd' WHERE n = 1";
+    for device in [&mut member, &mut outsider] {
+        assert_eq!(
+            device.refusal("UPDATE client SET id = id || 'x'"),
+            "KeyIsImmutable"
+        );
+        assert_eq!(device.refusal(exchange), "KeyIsImmutable");
+    }
+    outsider.fold(&member.write("UPDATE plan SET id = 'q'"));
+    assert_eq!(member.read("SELECT plan, client FROM step"), ["q|c"]);
+    member.assert_agrees(&outsider, Audience::Store);
+}

@@ -1,0 +1,70 @@
+//! When a change may be rejected as `KeysChanged`: it would trust keys of a user's that its author
+//! has not vouched for.
+//!
+//! A device judges by its rosters, which may be anywhere from where it made the change to the head
+//! of the log. So each reason is kept with the position at which it last held.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore::{CircleId, DeviceId, UserId};
+
+use super::{
+    goals::Goal,
+    members::{Members, STILL},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Waiter {
+    /// It has kept the user's place, or an admin from outside has removed her.
+    Circle(CircleId),
+    /// It can confirm her in some circle that has kept her place.
+    Manager(DeviceId),
+}
+
+/// Who has been waiting to confirm whose new keys, and until where.
+#[derive(Default)]
+pub(super) struct UnconfirmedKeys(BTreeMap<(Waiter, UserId), u64>);
+
+impl UnconfirmedKeys {
+    /// Call it after each roster change.
+    pub fn follow(&mut self, position: u64, members: &Members) {
+        let has_new_keys =
+            |(_, user): &&(CircleId, UserId)| members.keys_changed.contains_key(user);
+        let mut waiting = BTreeSet::new();
+        for &(circle, user) in members.absent.keys().filter(has_new_keys) {
+            waiting.insert((Waiter::Circle(circle), user));
+            let managers = members
+                .devices
+                .keys()
+                .filter(|it| members.manages(**it, circle));
+            waiting.extend(managers.map(|it| (Waiter::Manager(*it), user)));
+        }
+        let removed = members.removed_from_outside.iter().filter(has_new_keys);
+        waiting.extend(removed.map(|(circle, user)| (Waiter::Circle(*circle), *user)));
+        for until in self.0.values_mut().filter(|until| **until == STILL) {
+            *until = position;
+        }
+        self.0.extend(waiting.into_iter().map(|it| (it, STILL)));
+    }
+
+    /// Whether there is a reason to reject a change that `author` made at `made_at`.
+    pub fn explain(&self, members: &Members, author: DeviceId, goal: &Goal, made_at: u64) -> bool {
+        goal.trusted_users().iter().any(|&user| {
+            let Some(&changed) = members.keys_changed.get(&user) else {
+                return false;
+            };
+            let &Goal::Added { circle, .. } = goal else {
+                return changed > made_at;
+            };
+            let has_waited = |waiter| self.0.get(&(waiter, user)) > Some(&made_at);
+            // Someone who has left a circle goes by its roster as it was then. Her add must be
+            // rejected in any case, and the user's new keys are a true reason too.
+            let has_old_roster = !members.reads(author, circle.into())
+                || members.lost_since(author, circle.into(), made_at);
+            changed > made_at
+                || has_waited(Waiter::Circle(circle))
+                || has_waited(Waiter::Manager(author))
+                || has_old_roster && members.ever_listed.contains(&(circle, user))
+        })
+    }
+}

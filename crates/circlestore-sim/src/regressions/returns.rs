@@ -1,0 +1,152 @@
+//! Devices that come back after the rosters have forgotten all that they last saw.
+
+use circlestore::{Audience::Store, CircleId, Invitation, SyncStatus};
+use circlestore_protocol::message::ToDevice;
+
+use super::{
+    NURSE,
+    scene::{FOUNDER, SOON, stage_with_checkpoints},
+};
+use crate::{actions::membership::link_from, catalog::select, violation::Checked, world::World};
+
+const COLLEAGUE: usize = 2;
+const LEAVER: usize = 3;
+
+impl World {
+    /// Both rosters change, and both audiences are written to, until each has forgotten the present.
+    fn pass_both_horizons(&mut self, circle: CircleId) -> Checked {
+        let (present, colleague) = (self.checker.head(), self.user(COLLEAGUE));
+        for _ in 0..40 {
+            let horizons = [Store, circle.into()].map(|it| self.checker.latest_snapshot(it).1);
+            if horizons.iter().all(|horizon| *horizon > present + 30) {
+                return self.let_pass(1_000);
+            }
+            self.change(FOUNDER, |it| it.remove_members(circle, &[colleague]))?;
+            self.settle()?;
+            self.change(FOUNDER, |it| it.add_members(circle, &[colleague], false))?;
+            link_from(self, FOUNDER, Invitation::WEEK)?;
+            self.settle()?;
+            let code = circlestore_protocol::Identity::from_seed(self.codes.remove(0).seed).id();
+            self.change(FOUNDER, |it| it.revoke(&[], &[code]))?;
+            for writer in [FOUNDER, COLLEAGUE].repeat(3) {
+                self.insert(writer, &[Store, circle.into()])?;
+                self.settle()?;
+            }
+            self.let_pass(500)?;
+        }
+        panic!("the rosters forget nothing");
+    }
+
+    /// The nurse goes away with a write to each audience in her outbox.
+    fn go_away(&mut self, circle: CircleId) -> Checked {
+        self.take_offline(NURSE);
+        self.insert(NURSE, &[Store])?;
+        self.insert(NURSE, &[circle.into()])?;
+        // Changes are trimmed an epoch at a time, and this closes the store's.
+        let leaver = self.user(LEAVER);
+        self.change(FOUNDER, |it| it.revoke(&[leaver], &[]))
+    }
+
+    /// What has become of her two writes.
+    fn come_back(&mut self) -> Checked<Vec<[String; 1]>> {
+        self.phones[NURSE].offline_until = 0;
+        self.settle()?;
+        assert!(self.has_counted("sent a snapshot: of the store, on returning"));
+        let sql = "SELECT concat_ws(' ', state, error) FROM circlestore_outbox WHERE kind = 'write' ORDER BY seq";
+        select(self.phones[NURSE].device(), sql, &[])
+    }
+}
+
+#[test]
+fn a_member_comes_back_from_behind_both_snapshots_and_her_old_writes_apply() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.go_away(circle)?;
+        world.pass_both_horizons(circle)?;
+        assert_eq!(world.come_back()?, [["applied"], ["applied"]]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_whose_removal_has_been_forgotten_still_purges_the_circle() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.go_away(circle)?;
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+        world.pass_both_horizons(circle)?;
+        assert_eq!(world.come_back()?, [["applied"], ["rejected AccessLost"]]);
+        assert!(world.has_counted("sent a snapshot: as the proof of a removal"));
+        let status = world.phones[NURSE].device().status()?;
+        assert!(!status.audiences.contains_key(&circle.into()));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_from_before_a_forgotten_removal_is_rejected_although_its_author_is_back_in() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.go_away(circle)?;
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+        world.pass_both_horizons(circle)?;
+        world.change(FOUNDER, |it| it.add_members(circle, &[nurse], false))?;
+        world.settle()?;
+        assert_eq!(world.come_back()?, [["applied"], ["rejected AccessLost"]]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_revoked_device_that_the_store_has_forgotten_still_erases_itself() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.go_away(circle)?;
+        let (nurse, device) = (world.user(NURSE), world.phones[NURSE].device().id());
+        world.change(FOUNDER, |it| it.revoke(&[nurse], &[]))?;
+        world.pass_both_horizons(circle)?;
+        // The store's roster forgets a device only after her circle's has.
+        world.pass_both_horizons(circle)?;
+        assert!(world.checker.has_forgotten(device));
+        assert_eq!(
+            world.come_back()?,
+            [["rejected AccessLost"], ["rejected AccessLost"]]
+        );
+        assert_eq!(world.phones[NURSE].standing(), SyncStatus::Revoked);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_forgotten_device_does_not_show_as_rejected_the_writes_that_were_saved_without_its_knowing() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.go_away(circle)?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.take_offline(NURSE);
+        crate::actions::faults::restore(world)?;
+        let (nurse, device) = (world.user(NURSE), world.phones[NURSE].device().id());
+        world.change(FOUNDER, |it| it.revoke(&[nurse], &[]))?;
+        (0..2).try_for_each(|_| world.pass_both_horizons(circle))?;
+        assert!(world.checker.has_forgotten(device));
+        assert_eq!(world.come_back()?, [["saved NoVerdict"]; 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_forgotten_device_with_a_saved_write_that_it_has_not_read_erases_itself() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.settle()?;
+        world.insert(NURSE, &[Store])?;
+        world.intercept(NURSE, |it| matches!(it, ToDevice::Block(_)))?;
+        world.deliver_only(NURSE, |it| matches!(it, ToDevice::Saved(_)))?;
+        world.go_away(circle)?;
+        let (nurse, device) = (world.user(NURSE), world.phones[NURSE].device().id());
+        world.change(FOUNDER, |it| it.revoke(&[nurse], &[]))?;
+        (0..2).try_for_each(|_| world.pass_both_horizons(circle))?;
+        assert!(world.checker.has_forgotten(device));
+        assert_eq!(world.come_back()?[0], ["saved NoVerdict"]);
+        assert_eq!(world.phones[NURSE].standing(), SyncStatus::Revoked);
+        Ok(())
+    });
+}

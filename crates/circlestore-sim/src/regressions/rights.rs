@@ -1,0 +1,107 @@
+//! A user gains or loses a right while her device has a roster change under way.
+
+use circlestore::{Device, Invitation, ItemState, UserId, WriteId};
+use circlestore_protocol::Identity;
+
+use super::{
+    NURSE,
+    scene::{FOUNDER, stage},
+};
+use crate::{actions::membership::join_with, violation::Checked, world::World};
+
+impl World {
+    fn queue(
+        &mut self,
+        phone: usize,
+        change: impl FnOnce(&Device) -> circlestore::Result<WriteId>,
+    ) -> Checked<WriteId> {
+        let id = change(self.phones[phone].device())?;
+        self.change(phone, |_| Ok(id)).map(|()| id)
+    }
+
+    fn state_of(&self, phone: usize, id: WriteId) -> ItemState {
+        let item = self.phones[phone].device().outbox_item(id);
+        item.unwrap().unwrap().state
+    }
+}
+
+#[test]
+fn an_outside_admins_removal_ends_as_applied_although_she_is_stood_down_before_she_reads_it() {
+    stage(3, |world, circle| {
+        let (nurse, other) = (world.user(NURSE), world.user(2));
+        world.change(FOUNDER, |device| device.set_admin(nurse, true))?;
+        world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
+        world.settle()?;
+        let head = world.checker.head();
+        let removal = world.queue(NURSE, |device| device.remove_members(circle, &[other]))?;
+        world.connection_of(NURSE).unwrap().down.stalled_until = u64::MAX;
+        world.until(|world| world.checker.head() > head)?;
+        world.take_offline(NURSE);
+        world.change(FOUNDER, |device| device.set_admin(nurse, false))?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.state_of(NURSE, removal), ItemState::Applied);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_returning_managers_add_applies_if_she_was_confirmed_just_before_she_heard_of_it() {
+    stage(2, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.add_members(circle, &[nurse], true))?;
+        let hired = world.hire()?;
+        let hired = world.user(hired);
+        let invitation =
+            (world.phones[FOUNDER].device()).invite_replacement(nurse, Invitation::WEEK)?;
+        world.checker.knows_code(FOUNDER, &invitation.code);
+        world.change(FOUNDER, |_| Ok(invitation.id))?;
+        world.settle()?;
+        join_with(world, &invitation.code)?;
+        world.settle()?;
+        let returned = world.phones.len() - 1;
+
+        world.take_offline(returned);
+        world.change(
+            FOUNDER,
+            |device| Ok(device.confirm_user(nurse, None)?[0].id),
+        )?;
+        world.settle()?;
+        let add = world.queue(returned, |device| {
+            device.add_members(circle, &[hired], false)
+        })?;
+        world.phones[returned].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.state_of(returned, add), ItemState::Applied);
+        Ok(())
+    });
+}
+
+/// A debug build checks that each id's time is later than the one before. Random ones would pass that
+/// check in one of 720 runs at most.
+#[test]
+fn a_pass_for_several_circles_queues_each_entry_under_an_id_that_follows_the_last() {
+    stage(2, |world, _| {
+        let code = world.code()?;
+        let invited = UserId(Identity::from_seed(code.seed).id().0);
+        for _ in 0..6 {
+            let circle = world.phones[NURSE].device().create_circle("Team")?;
+            world.change(NURSE, |it| it.add_members(circle, &[invited], false))?;
+        }
+        world.settle()?;
+        join_with(world, &code)?;
+        world.settle()?;
+        let (newcomer, pass) = (2, world.phones[NURSE].device().pass_for(invited));
+        let entered = world.phones[newcomer].device().enter_with(&pass)?;
+        assert_eq!(entered.len(), 6);
+        for &(_, id) in &entered {
+            world.change(newcomer, |_| Ok(id))?;
+        }
+        world.settle()?;
+        for (_, id) in entered {
+            assert_eq!(world.state_of(newcomer, id), ItemState::Applied);
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,310 @@
+//! A relay that can be put back to a backup, and the devices around it.
+
+use std::{sync::Arc, time::Duration};
+
+use circlestore::{CheckpointRules, Device, Entropy, Error, Storage, StoreId, SyncStatus, Syncer};
+use circlestore_protocol::codec::{decode, encode};
+use circlestore_relay::{
+    Limits,
+    engine::Batch,
+    testing::{ConnectionId, Memory, Stepped},
+};
+use fastrand::Rng;
+
+use crate::{
+    diary::Diary,
+    trace::{describe_reply, describe_request},
+    violation::{Checked, ensure, violation},
+    world::{
+        disk::{Disk, Image},
+        entropy::{Clock, DAWN_UNIX_MS, Dice},
+    },
+};
+
+const STEP_MS: u64 = 20;
+/// How long devices may take to become current, in steps.
+const PATIENCE: usize = 4_000;
+
+pub struct Player {
+    pub device: Device,
+    pub is_online: bool,
+    /// It never connects again.
+    pub is_gone: bool,
+    /// Its latest connection ended in `RelayRolledBack`.
+    pub is_turned_away: bool,
+    disk: Disk,
+    dice: Arc<Dice>,
+    rules: CheckpointRules,
+    syncer: Syncer,
+    connection: Option<ConnectionId>,
+    dial_at: u64,
+}
+
+pub struct Stage {
+    pub rng: Rng,
+    pub diary: Diary,
+    pub players: Vec<Player>,
+    /// Whether a device may find that the relay lacks what it has read.
+    pub is_restored: bool,
+    /// One in so many steps of a device ends in an accident. None do with 0.
+    pub accident_odds: u32,
+    pub publishes: bool,
+    engine: Memory,
+    relay: Stepped,
+    now: u64,
+    /// What devices' clocks are ahead by.
+    skipped_ms: u64,
+    clock: Clock,
+}
+
+impl Stage {
+    pub fn new(mut rng: Rng, diary: Diary) -> Self {
+        let engine = Memory::default();
+        Self {
+            relay: relay_on(&engine, &mut rng, 0),
+            publishes: rng.bool(),
+            rng,
+            diary,
+            players: Vec::new(),
+            is_restored: false,
+            accident_odds: 0,
+            engine,
+            now: 0,
+            skipped_ms: 0,
+            clock: Clock::default(),
+        }
+    }
+
+    pub fn add(
+        &mut self,
+        make: impl FnOnce(Storage, Arc<dyn Entropy>) -> circlestore::Result<Device>,
+    ) -> Checked<usize> {
+        let disk = Disk::holding(Image::blank(None));
+        let dice = Arc::new(Dice::new(&mut self.rng, self.clock.clone()));
+        let device = make(disk.storage(), dice.clone())?;
+        let index = self.players.len();
+        self.diary.name(device.id(), format!("r{index}"));
+        let rules = match self.publishes {
+            true => CheckpointRules {
+                first_weight: 4,
+                delta_weight: 4,
+                spread_ms: 1,
+                keeper: index == 0,
+                ..Default::default()
+            },
+            false => CheckpointRules {
+                first_weight: u64::MAX,
+                ..Default::default()
+            },
+        };
+        self.players.push(Player {
+            syncer: Syncer::new(&device)?,
+            device,
+            is_online: true,
+            is_gone: false,
+            is_turned_away: false,
+            disk,
+            dice,
+            rules,
+            connection: None,
+            dial_at: 0,
+        });
+        Ok(index)
+    }
+
+    pub fn device(&self, player: usize) -> Device {
+        self.players[player].device.clone()
+    }
+
+    pub fn store(&self) -> StoreId {
+        self.players[0].device.store()
+    }
+
+    pub fn log(&self) -> Batch {
+        self.engine.full_records(self.store())
+    }
+
+    pub fn backup(&self) -> Memory {
+        self.engine.backup()
+    }
+
+    /// Replaces all that the relay has.
+    pub fn put_back(&mut self, backup: &Memory) {
+        (0..self.players.len()).for_each(|player| self.hang_up(player));
+        self.engine = backup.backup();
+        self.relay = relay_on(&self.engine, &mut self.rng, self.now);
+        self.is_restored = true;
+    }
+
+    /// Moves the devices' clocks on by more than the retention.
+    pub fn skip_a_fortnight(&mut self) {
+        self.skipped_ms += 14 * 24 * 60 * 60 * 1000;
+    }
+
+    pub fn set_online(&mut self, player: usize, is_online: bool) {
+        self.players[player].is_online = is_online;
+        if !is_online {
+            self.hang_up(player);
+        }
+    }
+
+    pub fn let_pass(&mut self, steps: usize) -> Checked {
+        (0..steps).try_for_each(|_| self.step())
+    }
+
+    /// Runs until every device that is online is current, twice over, since one may have sent
+    /// something after another had looked.
+    pub fn settle(&mut self) -> Checked {
+        let odds = std::mem::take(&mut self.accident_odds);
+        let mut length = usize::MAX;
+        while std::mem::replace(&mut length, self.log().len()) != length {
+            self.players.iter_mut().for_each(|it| it.syncer.confirm());
+            self.wait_until_current()?;
+        }
+        self.accident_odds = odds;
+        Ok(())
+    }
+
+    fn wait_until_current(&mut self) -> Checked {
+        let is_behind = |it: &Player| {
+            let is_current = it.connection.is_some() && it.syncer.standing() == SyncStatus::Current;
+            it.is_online && !it.is_gone && !is_current
+        };
+        for _ in 0..PATIENCE {
+            self.step()?;
+            if !self.players.iter().any(is_behind) {
+                return Ok(());
+            }
+        }
+        let behind = self
+            .players
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| is_behind(it));
+        let behind: Vec<_> = behind
+            .map(|(index, it)| (index, it.syncer.standing(), it.is_turned_away))
+            .collect();
+        Err(violation!(
+            Liveness,
+            "around a restore, these devices are stranded: {behind:?}"
+        ))
+    }
+
+    fn step(&mut self) -> Checked {
+        self.now += STEP_MS;
+        self.clock.set(self.now + self.skipped_ms);
+        self.diary.set_time(self.now);
+        self.relay.advance(Duration::from_millis(STEP_MS));
+        for index in 0..self.players.len() {
+            let player = &self.players[index];
+            // A device that sits a step out lets others get ahead of it.
+            if player.is_online
+                && !player.is_gone
+                && player.dial_at <= self.now
+                && self.rng.u8(..4) > 0
+            {
+                self.drive(index)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn drive(&mut self, index: usize) -> Checked {
+        if self.accident_odds > 0 && self.rng.u32(..self.accident_odds) == 0 {
+            return self.have_an_accident(index);
+        }
+        match self.exchange(index) {
+            Ok(SyncStatus::Reconnect) | Err(Error::RelayUnreachable(_)) => self.hang_up(index),
+            Ok(SyncStatus::Revoked) => {
+                self.hang_up(index);
+                self.players[index].is_gone = true;
+            }
+            Ok(SyncStatus::Greeting) => {}
+            Ok(_) => self.players[index].is_turned_away = false,
+            Err(Error::RelayRolledBack) if self.is_restored => {
+                self.hang_up(index);
+                self.players[index].is_turned_away = true;
+                self.players[index].dial_at = self.now + 10 * STEP_MS;
+            }
+            Err(error) => {
+                let is_accusation =
+                    matches!(error, Error::RelayTampered(_) | Error::RelayRolledBack);
+                ensure!(
+                    !is_accusation,
+                    Detection,
+                    "r{index} accuses an honest relay: {error}"
+                );
+                return Err(violation!(
+                    Soundness,
+                    "r{index} cannot sync: {}: {error}",
+                    error.name()
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn exchange(&mut self, index: usize) -> circlestore::Result<SyncStatus> {
+        let player = &mut self.players[index];
+        if player.connection.is_none() {
+            player.syncer.set_checkpoint_rules(player.rules);
+            player.syncer.connected("")?;
+        }
+        let connection = *player
+            .connection
+            .get_or_insert_with(|| self.relay.connect());
+        let frames: Vec<_> = std::iter::from_fn(|| self.relay.receive(connection)).collect();
+        frames.iter().for_each(|frame| self.diary.witness(frame));
+        let messages: Vec<_> = frames
+            .iter()
+            .map(|frame| decode(frame))
+            .collect::<Result<_, _>>()?;
+        for message in &messages {
+            self.diary
+                .note(|| format!("r{index} gets {}", describe_reply(message)));
+        }
+        player.syncer.handle(self.now, messages)?;
+        for message in player.syncer.poll(self.now)? {
+            self.diary
+                .note(|| format!("r{index} sends {}", describe_request(&message)));
+            self.relay.send(connection, encode(&message));
+        }
+        let is_dropped = frames.is_empty() && !self.relay.is_open(connection);
+        Ok(if is_dropped {
+            SyncStatus::Reconnect
+        } else {
+            player.syncer.standing()
+        })
+    }
+
+    fn have_an_accident(&mut self, index: usize) -> Checked {
+        self.hang_up(index);
+        if self.rng.bool() {
+            self.diary.note(|| format!("r{index} crashes"));
+            let player = &mut self.players[index];
+            player.disk = Disk::holding(player.disk.halt());
+            player.device = Device::open_in(player.disk.storage(), player.dice.clone())?;
+            player.syncer = Syncer::new(&player.device)?;
+        }
+        Ok(())
+    }
+
+    fn hang_up(&mut self, index: usize) {
+        if let Some(connection) = self.players[index].connection.take() {
+            self.relay.disconnect(connection);
+            self.players[index].syncer.disconnected();
+        }
+    }
+}
+
+fn relay_on(engine: &Memory, rng: &mut Rng, now: u64) -> Stepped {
+    // Any checkpoint is worth loading, so that devices come to lack some of the writes that they hold.
+    let limits = Limits {
+        write_cost_bytes: 1 << 20,
+        least_saving_bytes: 0,
+        ..Limits::default()
+    };
+    let mut relay = Stepped::new(engine.clone(), limits, rng.u64(..));
+    relay.set_unix_ms(DAWN_UNIX_MS + now);
+    relay
+}

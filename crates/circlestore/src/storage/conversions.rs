@@ -1,0 +1,43 @@
+//! Bringing a database that an older library wrote to the present format.
+//!
+//! All the steps run in one durable transaction with the change of `user_version`, so a crash leaves
+//! the database wholly old or wholly new. A step is SQL, and never uses the library's types, which
+//! will have moved on by the time that some phone runs it.
+
+use rusqlite::{Connection, Transaction, TransactionBehavior};
+
+use crate::Result;
+
+/// The first stable format.
+const OLDEST: u32 = 5;
+
+/// The first leads from the oldest format to the next, and so on.
+const STEPS: [&str; 1] = ["
+    CREATE INDEX circlestore__members_by_user ON circlestore__members (user);
+    INSERT INTO circlestore_settings SELECT 'format', 5 FROM circlestore_settings LIMIT 1;
+    -- The record of progress ends with one more field, the wanted format.
+    UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
+
+/// Does nothing to a database that is too old, or not older than `newest`.
+pub(super) fn convert(connection: &Connection, newest: u32) -> Result<()> {
+    let steps_due = || -> Result<_> {
+        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let done = format.checked_sub(OLDEST);
+        Ok(done
+            .and_then(|done| STEPS.get(done as usize..))
+            .unwrap_or_default())
+    };
+    if steps_due()?.is_empty() {
+        return Ok(());
+    }
+    connection.pragma_update(None, "synchronous", "FULL")?;
+    let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
+    // Another process may have had the lock first.
+    let steps = steps_due()?;
+    if !steps.is_empty() {
+        transaction.execute_batch(&steps.concat())?;
+        transaction.pragma_update(None, "user_version", newest)?;
+        tracing::info!(format = newest, "converting the database");
+    }
+    Ok(transaction.commit()?)
+}

@@ -1,0 +1,359 @@
+//! The signed entries that a device keeps for the store's retention, so that it can give them back to a
+//! relay that is restored from an older backup.
+//!
+//! Every device keeps roster changes, its user's writes, and the writes to its circles. Only keepers
+//! and admins keep the rest of the store's, which would wear out a phone, and only a keeper has room
+//! for any number of writes. When a device leaves its
+//! history for a restored log, what it has kept becomes **owed**.
+
+use circlestore_protocol::{
+    Audience, AudienceKey, Entry, Epoch, FirstSigned, Position, Sealed, WriteId,
+    codec::{decode, encode},
+};
+use circlestore_rows::Loss;
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Sql, parsed};
+use crate::Result;
+
+/// A load adds to these in its staging copy, while nothing adds to them in the database in use.
+pub(super) const KEPT_WRITES: [&str; 2] = [
+    "circlestore__kept_store_writes",
+    "circlestore__kept_circle_writes",
+];
+const KEPT_CHANGES: &str = "circlestore__kept_changes";
+const OWED_WRITES: &str = "circlestore__owed_writes";
+const OWED_CHANGES: &str = "circlestore__owed_changes";
+const FORMER_KEYS: &str = "circlestore__former_keys";
+/// How many bytes of old entries one transaction forgets at most, so that it stays short.
+const FORGOTTEN_AT_ONCE: i64 = 4 << 20;
+/// Each table of writes may take this share of the database, or else so many bytes. That is about a week of
+/// a caregiver's own writes, and of her circles'.
+const ROOM_SHARE: i64 = 32;
+const LEAST_ROOM_BYTES: i64 = 512 << 10;
+/// Entries are forgotten once they are older by this share of the retention, many at a time, so that few
+/// commits pay for it.
+const GRACE_SHARE: i64 = 64;
+
+/// One audience's part of a write as its author signed it, with the key that opens it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SignedPart {
+    pub entry: Entry,
+    pub key: [u8; 32],
+}
+
+/// A part that can be given back.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct KeptWrite {
+    pub signed: SignedPart,
+    /// The sequence number of its author's write before it in the audience. It must come back after that one.
+    pub previous: u64,
+    /// The positions whose conflicts it resolves, each with its write if that is known. They will have
+    /// other positions in a restored log.
+    pub resolves: Vec<(Position, Option<WriteId>)>,
+    /// Set once it is owed, if it had lost.
+    pub loss: Option<Loss>,
+}
+
+/// A roster change that can be given back.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct KeptChange {
+    pub first: FirstSigned,
+    /// The name in it, as the log had it sealed.
+    pub name: Option<(Epoch, Sealed)>,
+}
+
+/// Where an owed entry stands among the others. They are given back in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct OwedPlace {
+    era: i64,
+    position: i64,
+}
+
+impl OwedPlace {
+    pub const START: Self = Self {
+        era: i64::MIN,
+        position: 0,
+    };
+}
+
+pub(crate) struct Owed<T> {
+    pub place: OwedPlace,
+    pub audience: Audience,
+    pub kept: T,
+}
+
+/// The tables of kept and owed entries, and of former keys.
+pub(crate) struct KeptEntries<'a>(&'a Connection);
+
+impl<'a> KeptEntries<'a> {
+    pub(super) fn of(connection: &'a Connection) -> Self {
+        Self(connection)
+    }
+
+    pub fn keep_write(
+        &self,
+        audience: Audience,
+        position: Position,
+        unix_ms: u64,
+        write: &KeptWrite,
+    ) -> Result<()> {
+        let table = KEPT_WRITES[usize::from(audience != Audience::Store)];
+        self.keep(table, (audience, position, unix_ms), write)
+    }
+
+    pub fn keep_change(
+        &self,
+        audience: Audience,
+        position: Position,
+        unix_ms: u64,
+        change: &KeptChange,
+    ) -> Result<()> {
+        self.keep(KEPT_CHANGES, (audience, position, unix_ms), change)
+    }
+
+    fn keep(
+        &self,
+        table: &str,
+        (audience, position, unix_ms): (Audience, Position, u64),
+        body: &impl Serialize,
+    ) -> Result<()> {
+        let insert = format!(
+            "INSERT INTO {table} VALUES ((SELECT coalesce(max(reached), 0) FROM {table}) + length(?4), ?1, ?2, ?3, ?4)"
+        );
+        let row = (
+            audience.to_string(),
+            position.0.cast_signed(),
+            unix_ms.cast_signed(),
+            encode(body),
+        );
+        self.0.run(&insert, row).map(drop)
+    }
+
+    /// The first kept change for which `is_wanted` holds.
+    pub fn find_change(
+        &self,
+        is_wanted: impl Fn(&FirstSigned) -> bool,
+    ) -> Result<Option<FirstSigned>> {
+        let select = format!("SELECT body FROM {KEPT_CHANGES} WHERE audience = 'store'");
+        let changes = self.0.decode_all::<KeptChange>(&select, [])?;
+        Ok(changes.into_iter().map(|it| it.first).find(is_wanted))
+    }
+
+    /// Whether a part of this write is kept for the audience.
+    pub fn has_write(&self, audience: Audience, id: WriteId) -> Result<bool> {
+        let table = KEPT_WRITES[usize::from(audience != Audience::Store)];
+        let select = format!("SELECT body FROM {table} WHERE audience = ? AND instr(body, ?)");
+        let found = self
+            .0
+            .decode_all::<KeptWrite>(&select, (audience.to_string(), id.0))?;
+        Ok(found.iter().any(|it| it.signed.entry.stamp.id == id))
+    }
+
+    /// Forgets some of the entries that are older than the retention.
+    pub fn forget_old(&self, unix_ms: u64, retention_ms: i64) -> Result<()> {
+        let now = unix_ms.cast_signed();
+        // An entry from a day on which the clock was far ahead must not hold up the others.
+        let (oldest, newest) = (now - retention_ms, now + retention_ms);
+        for table in KEPT_WRITES.into_iter().chain([KEPT_CHANGES]) {
+            let first = format!("SELECT rowid, noted_at FROM {table} ORDER BY rowid LIMIT 1");
+            let first = self
+                .0
+                .select(&first, [], |row| <(i64, i64)>::try_from(row))?
+                .pop();
+            let is_due =
+                |it: &(i64, i64)| !(oldest - retention_ms / GRACE_SHARE..=newest).contains(&it.1);
+            if let Some((rowid, _)) = first.filter(is_due) {
+                let delete =
+                    format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?");
+                self.0
+                    .run(&delete, (rowid + FORGOTTEN_AT_ONCE, oldest, newest))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the oldest writes where they take more than their room. The rows that they made can still
+    /// be restated.
+    pub fn forget_excess(&self) -> Result<()> {
+        for table in KEPT_WRITES {
+            let ends = format!(
+                "SELECT (SELECT min(reached) FROM {table}), (SELECT max(reached) FROM {table})"
+            );
+            let ends = self
+                .0
+                .select(&ends, [], |row| <(Option<i64>, Option<i64>)>::try_from(row))?;
+            let [(Some(first), Some(last))] = ends[..] else {
+                continue;
+            };
+            if last - first <= LEAST_ROOM_BYTES {
+                continue;
+            }
+            let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+            let size: i64 = self
+                .0
+                .select(size, [], |row| row.get(0))?
+                .pop()
+                .unwrap_or(0);
+            let room = LEAST_ROOM_BYTES.max((size - (last - first)) / ROOM_SHARE);
+            if last - first > room {
+                // A little more goes, so that few commits pay for this.
+                let delete = format!("DELETE FROM {table} WHERE reached <= ?");
+                self.0.run(&delete, [last - room + room / 8])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Erases all that is kept or owed of a circle's writes, with its former keys.
+    pub fn forget_circle(&self, circle: Audience) -> Result<()> {
+        for table in [KEPT_WRITES[1], OWED_WRITES, FORMER_KEYS] {
+            self.0.run(
+                &format!("DELETE FROM {table} WHERE audience = ?"),
+                [circle.to_string()],
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Erases everything. Returns the tables that held keys.
+    pub fn forget_all(&self) -> Result<Vec<String>> {
+        self.forget_owed()?;
+        self.empty(KEPT_WRITES.into_iter().chain([KEPT_CHANGES]))?;
+        Ok(KEPT_WRITES.map(String::from).into())
+    }
+
+    /// Erases what is owed, and the former keys.
+    pub fn forget_owed(&self) -> Result<()> {
+        self.empty([OWED_WRITES, OWED_CHANGES, FORMER_KEYS])
+    }
+
+    fn empty<'t>(&self, tables: impl IntoIterator<Item = &'t str>) -> Result<()> {
+        (tables.into_iter())
+            .try_for_each(|it| self.0.run(&format!("DELETE FROM {it}"), []).map(drop))
+    }
+
+    /// Makes all that is kept owed, and the keys former ones. `rewinds` counts this time too, and what it
+    /// adds goes before what is still owed, which may build on it.
+    pub fn owe_all(
+        &self,
+        rewinds: u32,
+        loss_of: impl Fn(Audience, &Entry) -> Result<Option<Loss>>,
+    ) -> Result<()> {
+        let era = -i64::from(rewinds);
+        for table in KEPT_WRITES {
+            let select = format!("SELECT audience, position, body FROM {table} ORDER BY rowid");
+            let mut select = self.0.prepare(&select)?;
+            let mut rows = select.query([])?;
+            while let Some(row) = rows.next()? {
+                let (audience, position): (Audience, i64) = (parsed(row, 0)?, row.get(1)?);
+                let mut write: KeptWrite = decode(&row.get::<_, Vec<u8>>(2)?)?;
+                write.loss = loss_of(audience, &write.signed.entry)?;
+                // A device's own write has taken those conflicts away by the time that it is read back.
+                for (position, id) in write.resolves.iter_mut().filter(|it| it.1.is_none()) {
+                    let select = format!(
+                        "SELECT body FROM {OWED_WRITES} WHERE era = ? AND position = ? LIMIT 1"
+                    );
+                    let found = self
+                        .0
+                        .decode_all::<KeptWrite>(&select, (era, position.0.cast_signed()))?;
+                    *id = found.first().map(|it| it.signed.entry.stamp.id);
+                }
+                let row = (era, position, audience.to_string(), encode(&write));
+                self.0.run(
+                    &format!("INSERT OR IGNORE INTO {OWED_WRITES} VALUES (?, ?, ?, ?)"),
+                    row,
+                )?;
+            }
+        }
+        let changes = format!(
+            "INSERT OR IGNORE INTO {OWED_CHANGES} SELECT ?, position, audience, body FROM {KEPT_CHANGES}"
+        );
+        self.0.run(&changes, [era])?;
+        self.0.run(
+            &format!("INSERT OR IGNORE INTO {FORMER_KEYS} SELECT * FROM circlestore__keys"),
+            [],
+        )?;
+        self.empty(KEPT_WRITES.into_iter().chain([KEPT_CHANGES]))
+    }
+
+    /// The next owed parts after a place. Those of one write have the same place.
+    pub fn owed_writes(&self, after: OwedPlace, limit: usize) -> Result<Vec<Owed<KeptWrite>>> {
+        let mut owed: Vec<Owed<KeptWrite>> = self.owed(OWED_WRITES, after, limit)?;
+        // The limit may have cut a write in two.
+        let last = owed
+            .last()
+            .map(|it| it.place)
+            .filter(|_| owed.len() == limit);
+        owed.retain(|it| Some(it.place) != last);
+        Ok(owed)
+    }
+
+    pub fn owed_changes(&self, after: OwedPlace, limit: usize) -> Result<Vec<Owed<KeptChange>>> {
+        self.owed(OWED_CHANGES, after, limit)
+    }
+
+    fn owed<T: DeserializeOwned>(
+        &self,
+        table: &str,
+        after: OwedPlace,
+        limit: usize,
+    ) -> Result<Vec<Owed<T>>> {
+        let select = format!(
+            "SELECT era, position, audience, body FROM {table} WHERE (era, position) > (?, ?) ORDER BY era, position LIMIT ?"
+        );
+        let read = |row: &rusqlite::Row<'_>| {
+            let place = OwedPlace {
+                era: row.get(0)?,
+                position: row.get(1)?,
+            };
+            Ok((place, parsed(row, 2)?, decode(row.get_ref(3)?.as_blob()?)))
+        };
+        let rows = self
+            .0
+            .select(&select, (after.era, after.position, limit as i64), read)?;
+        (rows.into_iter())
+            .map(|(place, audience, kept)| {
+                Ok(Owed {
+                    place,
+                    audience,
+                    kept: kept?,
+                })
+            })
+            .collect()
+    }
+
+    /// Forgets an owed part, which the log has.
+    pub fn settle_write(&self, owed: &Owed<KeptWrite>) -> Result<()> {
+        let delete =
+            format!("DELETE FROM {OWED_WRITES} WHERE era = ? AND position = ? AND audience = ?");
+        let row = (
+            owed.place.era,
+            owed.place.position,
+            owed.audience.to_string(),
+        );
+        self.0.run(&delete, row).map(drop)
+    }
+
+    /// The audiences of which writes or keys are left from before a restart.
+    pub fn former_audiences(&self) -> Result<Vec<Audience>> {
+        let select = format!("SELECT DISTINCT audience FROM {FORMER_KEYS}");
+        self.0.select(&select, [], |row| parsed(row, 0))
+    }
+
+    /// The former keys. There can be two for one epoch, from two histories.
+    pub fn former_keys(&self) -> Result<Vec<(Audience, Epoch, AudienceKey)>> {
+        let read = |row: &rusqlite::Row<'_>| {
+            let (audience, epoch) = (parsed(row, 0)?, Epoch(row.get(1)?));
+            Ok(AudienceKey::from_slice(row.get_ref(2)?.as_blob()?)
+                .map(|key| (audience, epoch, key)))
+        };
+        let keys = self.0.select(
+            &format!("SELECT audience, epoch, key FROM {FORMER_KEYS}"),
+            [],
+            read,
+        )?;
+        Ok(keys.into_iter().flatten().collect())
+    }
+}

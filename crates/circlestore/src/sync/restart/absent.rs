@@ -1,0 +1,282 @@
+//! The devices and members that were out in the history which a device has left, and that a restored log
+//! may have in.
+//!
+//! Giving roster changes back puts them out again. This is for when that fails, as when the entry is
+//! older than the retention, and for whomever they have let in meanwhile. A device that has seen a removal
+//! must never seal anything for the one who was removed, so it removes her itself or, if it may not, sends
+//! nothing until someone has.
+//!
+//! A relay need not go on with the log that it showed before the rewind. So all this is judged by the
+//! rosters as they are now, for as long as the device remembers the rewind.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+};
+
+use circlestore_protocol::{
+    Audience, Change, CircleChange, CircleId, CircleRoster, DeviceId, Entry, Fingerprint, Intent,
+    Position, Rosters, SignerLink, Snapshot, UserId,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Absent {
+    /// The devices and codes that had ended.
+    devices: BTreeSet<DeviceId>,
+    /// Those that had not.
+    live_devices: BTreeSet<DeviceId>,
+    /// Each with a position in the restored log. A removal after that settles the matter, since she may
+    /// then be added again.
+    members: Vec<(CircleId, UserId, Position)>,
+    /// Those who had yet to show a pass. The restored log may let them in by their invites alone.
+    barred: Vec<(CircleId, UserId, Position)>,
+    circles: BTreeMap<CircleId, Welcome>,
+    /// The store's custodian or its lack of one, unless it could still name one.
+    custodian: Option<Option<UserId>>,
+    /// Set if nobody has to be put out, and no roster has changed since that was found.
+    #[serde(skip)]
+    found_clear: OnceLock<()>,
+}
+
+/// Who has reason to be in a circle.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Welcome {
+    /// Those whom it had, each with the first keys under which she was let in.
+    former: BTreeMap<UserId, Option<Fingerprint>>,
+    /// Those whom someone who is welcome has let in, on the restored log.
+    added: BTreeSet<UserId>,
+}
+
+impl Welcome {
+    fn has(&self, rosters: &Rosters, circle: &CircleRoster, user: UserId) -> bool {
+        let has_same_keys = |was: &Option<Fingerprint>| {
+            (was.zip(keys_let_in(rosters, circle, user))).is_none_or(|(was, is)| was == is)
+        };
+        self.added.contains(&user) || self.former.get(&user).is_some_and(has_same_keys)
+    }
+}
+
+impl Absent {
+    /// Adds those who are out in `former`, which `reader` has followed. `restored` ends at `head`.
+    pub fn extend(
+        &mut self,
+        former: &Rosters,
+        restored: &Rosters,
+        head: Position,
+        reader: DeviceId,
+    ) {
+        let was = former.store();
+        // After an earlier rewind, `former` may itself have some who are yet to be put out.
+        self.devices.extend(self.unwelcome_devices(former));
+        for (id, principal) in was.principals() {
+            match principal.span.until {
+                Some(_) => self.devices.insert(id),
+                None => self.live_devices.insert(id),
+            };
+        }
+        // Only a device that had been revoked can have been forgotten.
+        let forgotten = restored.store().principals().filter(|(id, it)| {
+            was.principal(*id).is_none() && it.span.from <= former.horizon(Audience::Store)
+        });
+        self.devices.extend(forgotten.map(|(id, _)| id));
+        self.custodian = self.custodian.or(former.store().settled_custodian());
+
+        for (id, circle) in former.circles() {
+            let barred = circle
+                .listed(Rosters::NOW)
+                .filter(|it| circle.awaited_pass(*it).is_some());
+            self.barred.extend(barred.map(|user| (id, user, head)));
+            for user in circle.former_members() {
+                let last = circle.periods(user).last();
+                let now = restored.circle(id).map_or(&[][..], |it| it.periods(user));
+                if !last.is_some_and(|last| now.contains(last)) {
+                    self.members.push((id, user, head));
+                }
+            }
+            // The backup may be so old that the removal has been forgotten.
+            if let Some(now) = restored.circle(id) {
+                let is_forgotten = |user: &UserId| {
+                    let since = now.periods(*user).last().map(|period| period.from);
+                    circle.periods(*user).is_empty() && since <= Some(former.horizon(id.into()))
+                };
+                let forgotten = now.listed(Rosters::NOW).filter(is_forgotten);
+                self.members.extend(forgotten.map(|user| (id, user, head)));
+            }
+            if is_concerned(former, id, reader) {
+                let earlier = self.circles.get(&id);
+                let listed = (circle.listed(Rosters::NOW))
+                    .filter(|user| earlier.is_none_or(|it| it.has(former, circle, *user)));
+                let listed = listed.map(|user| (user, keys_let_in(former, circle, user)));
+                let listed: Vec<_> = listed.collect();
+                self.circles.entry(id).or_default().former.extend(listed);
+            }
+        }
+        self.found_clear.take();
+    }
+
+    /// Whether the rosters have no custodian but the one that the store had. She gets the key of each circle
+    /// as soon as its creation is given back, so it would be too late to put another out.
+    pub fn allows_custodian(&self, rosters: &Rosters) -> bool {
+        let custodian = rosters.store().custodian();
+        custodian.is_none() || self.custodian.is_none_or(|it| it == custodian)
+    }
+
+    /// Follows a change that the rosters have just taken. Returns whether this must be stored again.
+    pub fn follow_change(&mut self, rosters: &Rosters, entry: &Entry) -> bool {
+        self.found_clear.take();
+        let Some((id, Change::Circle(change))) =
+            (entry.roster()).and_then(|it| Some((it.audience.circle()?, &it.change)))
+        else {
+            return false;
+        };
+        let is_trusted = self.is_welcome_device(rosters, id, entry.actor());
+        let Some((welcome, circle)) = self.circles.get_mut(&id).zip(rosters.circle(id)) else {
+            return false;
+        };
+        let let_in = match change {
+            CircleChange::Add { users, .. } if is_trusted => &users[..],
+            CircleChange::Confirm { user, .. } if is_trusted => std::slice::from_ref(user),
+            CircleChange::Remove { users, .. } => {
+                return users.iter().filter(|it| welcome.added.remove(it)).count() > 0;
+            }
+            CircleChange::Confirm { user, .. } => return welcome.added.remove(user),
+            CircleChange::Add { .. }
+            | CircleChange::Create { .. }
+            | CircleChange::Enter { .. }
+            | CircleChange::Rename { .. }
+            | CircleChange::Close { .. } => &[],
+        };
+        let new = let_in.iter().copied();
+        let new: Vec<_> = new
+            .filter(|it| !welcome.has(rosters, circle, *it))
+            .collect();
+        welcome.added.extend(&new);
+        !new.is_empty()
+    }
+
+    /// Follows a snapshot that the rosters have just started from, by its line of signers.
+    pub fn follow_snapshot(&mut self, rosters: &Rosters, audience: Audience, line: &[SignerLink]) {
+        self.found_clear.take();
+        let Some(id) = audience.circle().filter(|it| self.circles.contains_key(it)) else {
+            return;
+        };
+        // The line's latest entry, if it is a snapshot by someone who is welcome.
+        let mut trusted: Option<&Snapshot> = None;
+        // Adopting it may have passed over entries that do not verify.
+        for link in (line.iter()).filter(|it| rosters.verify(it.entry.clone()).is_ok()) {
+            let named = trusted.and_then(|it| rosters.author_named_by(audience, it, link));
+            let welcome = self.circles.entry(id).or_default();
+            welcome.added.extend(named);
+            self.follow_change(rosters, &link.entry);
+            let change = link.entry.roster().filter(|it| it.audience == audience);
+            trusted = None;
+            if let Some(Change::Snapshot(snapshot)) = change.map(|it| &it.change)
+                && self.is_welcome_device(rosters, id, link.entry.author)
+            {
+                trusted = Some(snapshot);
+            }
+        }
+        if let Some(circle) = trusted.and(rosters.circle(id)) {
+            let welcome = self.circles.entry(id).or_default();
+            welcome.added = circle.listed(Rosters::NOW).collect();
+        }
+    }
+
+    /// The changes that would put out those who can read anything that `reader` can.
+    pub fn removals(&self, rosters: &Rosters, reader: DeviceId) -> Vec<Intent> {
+        if self.found_clear.get().is_some() {
+            return Vec::new();
+        }
+        let devices = self.unwelcome_devices(rosters);
+        let revocation = (!devices.is_empty()).then_some(Intent::Revoke {
+            users: Vec::new(),
+            devices,
+        });
+        let barred = (self.barred.iter())
+            .filter(|it| rosters.role(it.1, it.0.into(), Rosters::NOW).is_some());
+        let back_in = (self.members.iter().chain(barred))
+            .filter(|it| is_still_in(rosters, it))
+            .map(|&(circle, user, _)| (circle, user));
+        let circles = (self.circles.iter())
+            .filter_map(|(id, welcome)| Some((*id, welcome, rosters.circle(*id)?)));
+        let let_in = circles.flat_map(|(id, welcome, circle)| {
+            let listed = circle.listed(Rosters::NOW);
+            let unwelcome = listed.filter(|user| !welcome.has(rosters, circle, *user));
+            unwelcome.map(move |user| (id, user))
+        });
+        let removal = |(circle, user): (CircleId, UserId)| {
+            let decided_at = rosters.chain(circle.into())?.last();
+            is_concerned(rosters, circle, reader).then(|| Intent::Remove {
+                circle,
+                users: vec![user],
+                decided_at,
+                destroy: true,
+            })
+        };
+        let members = BTreeSet::from_iter(back_in.chain(let_in));
+        let members = members.into_iter().filter_map(removal);
+        let removals = Vec::from_iter(revocation.into_iter().chain(members));
+        if removals.is_empty() {
+            self.found_clear.get_or_init(|| ());
+        }
+        removals
+    }
+
+    fn unwelcome_devices(&self, rosters: &Rosters) -> Vec<DeviceId> {
+        if self.devices.is_empty() {
+            return Vec::new();
+        }
+        let live = (rosters.store().principals()).filter(|(_, it)| it.span.until.is_none());
+        let live = live.map(|(id, _)| id);
+        live.filter(|id| self.stems_from_the_ended(rosters, *id))
+            .collect()
+    }
+
+    /// Whether a device or a code had ended, or has since been enrolled by way of one that had.
+    fn stems_from_the_ended(&self, rosters: &Rosters, id: DeviceId) -> bool {
+        let is_known = |it: &DeviceId| self.devices.contains(it) || self.live_devices.contains(it);
+        let sponsor = |it: &DeviceId| match is_known(it) {
+            true => None,
+            false => rosters.store().sponsor_of(*it),
+        };
+        // A false snapshot can have codes that made each other.
+        let mut passed = BTreeSet::new();
+        let chain = std::iter::successors(Some(id), sponsor).take_while(|it| passed.insert(*it));
+        chain.last().is_some_and(|it| self.devices.contains(&it))
+    }
+
+    fn is_welcome_device(&self, rosters: &Rosters, id: CircleId, device: DeviceId) -> bool {
+        let user = rosters.store().principal(device).map(|it| it.user);
+        let (Some(user), Some(welcome), Some(circle)) =
+            (user, self.circles.get(&id), rosters.circle(id))
+        else {
+            return false;
+        };
+        let mut removed = self.members.iter().filter(|it| (it.0, it.1) == (id, user));
+        welcome.has(rosters, circle, user)
+            && !removed.any(|it| is_still_in(rosters, it))
+            && !self.stems_from_the_ended(rosters, device)
+    }
+}
+
+/// Whether a user is in a circle, and has not been removed since a position.
+fn is_still_in(rosters: &Rosters, &(circle, user, since): &(CircleId, UserId, Position)) -> bool {
+    rosters.circle(circle).is_some_and(|roster| {
+        roster.listed(Rosters::NOW).any(|it| it == user) && !roster.left_since(user, since)
+    })
+}
+
+/// Whether a device follows a circle's roster, as a member's or an admin's does.
+fn is_concerned(rosters: &Rosters, circle: CircleId, device: DeviceId) -> bool {
+    rosters.store().principal(device).is_some_and(|it| {
+        rosters.store().is_admin(it.user)
+            || rosters.role(it.user, circle.into(), Rosters::NOW).is_some()
+    })
+}
+
+/// The first keys that a user had when she was last let into a circle. An invited person has none.
+fn keys_let_in(rosters: &Rosters, circle: &CircleRoster, id: UserId) -> Option<Fingerprint> {
+    let (user, period) = (rosters.store().user(id)?, circle.periods(id).last()?);
+    user.first_keys_at(period.from.max(user.first_joined()))
+}

@@ -1,0 +1,149 @@
+//! Giving back roster changes, one at a time and in their first order.
+
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{
+    Audience, Change, CircleChange, Denial, LostChange, Rejection, Role, Rosters, SealPurpose,
+    Unready,
+};
+
+use super::giving::GivingStep;
+use crate::{
+    Result, Syncer,
+    storage::kept_entries::{KeptChange, Owed, OwedPlace},
+    sync::send::{outbound, sender::Basis},
+};
+
+/// How many owed changes are read from the disk at once.
+const AT_ONCE: usize = 256;
+
+pub(super) struct ChangeGiver {
+    /// The log has the changes up to here, or will not take them.
+    after: OwedPlace,
+    /// The circles in which the changes so far include a removal.
+    had_a_removal: BTreeSet<Audience>,
+    /// The circles whose next change only a member may give back. The later ones must not pass it.
+    left_to_members: BTreeSet<Audience>,
+}
+
+impl Default for ChangeGiver {
+    fn default() -> Self {
+        Self {
+            after: OwedPlace::START,
+            had_a_removal: BTreeSet::new(),
+            left_to_members: BTreeSet::new(),
+        }
+    }
+}
+
+impl ChangeGiver {
+    /// Sends the first owed change that the rosters would admit.
+    pub fn give(&mut self, syncer: &mut Syncer, basis: Basis) -> Result<GivingStep> {
+        while syncer
+            .sync_state
+            .rosters
+            .restarts()
+            .open_at(Rosters::NOW)
+            .is_some()
+        {
+            let owed = syncer
+                .device
+                .lock()
+                .read(|it| it.kept_entries().owed_changes(self.after, AT_ONCE))?;
+            if owed.is_empty() {
+                break;
+            }
+            for change in owed {
+                if !self.left_to_members.contains(&change.audience)
+                    && let GivingStep::UnderWay = self.send(syncer, basis, &change)?
+                {
+                    return Ok(GivingStep::UnderWay);
+                }
+                self.after = change.place;
+                if let Change::Circle(
+                    CircleChange::Remove { .. }
+                    | CircleChange::Add {
+                        role: Role::ReadOnly,
+                        ..
+                    },
+                ) = change.kept.first.change
+                {
+                    self.had_a_removal.insert(change.audience);
+                }
+            }
+        }
+        Ok(GivingStep::Nothing)
+    }
+
+    fn send(
+        &mut self,
+        syncer: &mut Syncer,
+        basis: Basis,
+        owed: &Owed<KeptChange>,
+    ) -> Result<GivingStep> {
+        let (audience, first, rosters) =
+            (owed.audience, &owed.kept.first, &syncer.sync_state.rosters);
+        if first.stamp.number <= rosters.last_number(audience, first.author) {
+            return Ok(GivingStep::Nothing);
+        }
+        let is_member = rosters
+            .access(syncer.identity.id(), audience, Rosters::NOW)
+            .is_some();
+        // Of a circle that it is not in, only an admin's device is shown what the log has.
+        let user = syncer
+            .sync_state
+            .user_of(syncer.identity.id())
+            .unwrap_or_default();
+        let is_own_creation = syncer.sync_state.user_of(first.author) == Some(user)
+            && matches!(first.change, Change::Circle(CircleChange::Create { .. }));
+        if !is_member && !rosters.store().is_admin(user) && !is_own_creation {
+            return Ok(GivingStep::Nothing);
+        }
+        let name = name_of(syncer, owed)?;
+        let follows_a_removal = is_member && self.had_a_removal.contains(&audience);
+        let lost = LostChange {
+            audience,
+            first,
+            name: name.as_deref(),
+            follows_a_removal,
+        };
+        let (sender, mut context) = outbound::sender_of(syncer);
+        let stamp = sender.pipeline.next_stamp(basis.last, context.new_id());
+        match context
+            .composer()
+            .give_back(stamp, lost, &mut context.random())
+        {
+            Ok(submission) => sender.submit(&mut context, basis, submission),
+            Err(Unready::NeedsEpoch(audience)) => sender.open_epoch(&mut context, basis, audience),
+            Err(Unready::Denied(denial)) => {
+                tracing::info!(%audience, %denial, "a roster change is not given back");
+                let is_for_members = matches!(
+                    denial,
+                    Denial::Rejected(
+                        Rejection::NotPermitted | Rejection::Superseded | Rejection::AccessLost
+                    )
+                );
+                if is_for_members && !is_member {
+                    self.left_to_members.insert(audience);
+                }
+                return Ok(GivingStep::Nothing);
+            }
+        }
+        Ok(GivingStep::UnderWay)
+    }
+}
+
+/// The name in a change, which a key of the lost history may have sealed.
+fn name_of(syncer: &Syncer, owed: &Owed<KeptChange>) -> Result<Option<String>> {
+    let Some((epoch, sealed)) = &owed.kept.name else {
+        return Ok(None);
+    };
+    let keys = syncer
+        .device
+        .lock()
+        .read(|it| it.kept_entries().former_keys())?;
+    let mut keys = keys
+        .iter()
+        .filter(|it| (it.0, it.1) == (owed.audience, *epoch));
+    Ok(keys.find_map(|(.., key)| key.open_text(SealPurpose::Name, sealed)))
+}

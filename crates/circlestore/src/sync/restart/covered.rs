@@ -1,0 +1,127 @@
+//! Queued writes that had reached the lost log, and that another device has given back, whole or in part.
+//! A relay refuses them as they are, so each is dealt with when it gets to the front of the outbox.
+
+use circlestore_protocol::{Audience, Rejection, WriteId};
+
+use super::{
+    giving::{self, GivingStep, UnsealedWrite},
+    keeping, writes,
+};
+use crate::{
+    ItemState, OutboxItem, Result, Syncer,
+    storage::kept_entries::KeptWrite,
+    sync::{
+        receive::batch::ReceiveBatch,
+        send::{outbound, sender::Basis},
+    },
+};
+
+/// Finishes the outbox's first pending write if the log has it, or gives back its other parts.
+pub(super) fn finish_first(syncer: &mut Syncer, basis: Basis) -> Result<GivingStep> {
+    let (sync_state, me) = (&syncer.sync_state, syncer.identity.id());
+    let author = sync_state.rosters.enrolment(me);
+    let first = syncer.device.lock().read(|database| {
+        let item = database
+            .outbox()
+            .items()
+            .iter()
+            .find(|it| it.saved.is_none());
+        let Some((item, sequence)) = item.and_then(|it| Some((it, it.write_sequence?))) else {
+            return Ok(None);
+        };
+        for audience in item.task.written().into_iter().chain([Audience::Store]) {
+            if database
+                .rows()
+                .sequences()
+                .sequence_numbers(audience, author)?
+                .write
+                >= sequence
+            {
+                return Ok(Some(item.id));
+            }
+        }
+        Ok(None)
+    })?;
+    // The numbers can also be those of another copy of this device, which has its own remedy.
+    let Some(id) = first.filter(|_| !sync_state.is_changing_identity) else {
+        return Ok(GivingStep::Nothing);
+    };
+    if !giving::is_level(syncer, basis)? {
+        return Ok(GivingStep::Nothing);
+    }
+    let mut rest = None;
+    syncer.transact(|batch| finish_or_plan(batch, id).map(|it| rest = it))?;
+    match rest {
+        Some(write) => {
+            let (sender, mut context) = outbound::sender_of(syncer);
+            giving::send(sender, &mut context, basis, vec![write]);
+        }
+        None => syncer.session.wake_by(basis.now_ms),
+    }
+    Ok(GivingStep::UnderWay)
+}
+
+/// Returns the write that gives back the parts which the log lacks, if there are any.
+fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<UnsealedWrite>> {
+    let Some(item) = batch.database.outbox().item(id).cloned() else {
+        return Ok(None);
+    };
+    let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+    let (mut logged, mut lacking) = (Vec::new(), Vec::new());
+    for audience in item.task.written() {
+        let reached = batch
+            .database
+            .rows()
+            .sequences()
+            .sequence_numbers(audience, author)?
+            .write;
+        match Some(reached) >= item.write_sequence {
+            true => logged.push(audience),
+            false => lacking.extend(giving::may_write(batch, audience).then_some(audience)),
+        }
+    }
+    // Nobody can have given back what this device never signed. Its number has been claimed falsely.
+    if (!logged.is_empty() && !item.may_be_signed) || (logged.is_empty() && lacking.is_empty()) {
+        let rejection = if logged.is_empty() {
+            Rejection::AccessLost
+        } else {
+            Rejection::Superseded
+        };
+        return batch.reject(id, rejection).map(|()| None);
+    }
+    let loss = keeping::loss_of_own(batch, &item, batch.database.progress().data.position)?;
+    let signed = keeping::sign_again(batch, &item, loss)?.into_iter();
+    let kept = signed
+        .filter(|(audience, _)| lacking.contains(audience))
+        .map(|(audience, signed)| {
+            (
+                audience,
+                KeptWrite {
+                    signed,
+                    previous: 0,
+                    resolves: Vec::new(),
+                    loss,
+                },
+            )
+        });
+    let kept: Vec<_> = kept.collect();
+    let store = batch.sync_state.rosters.id();
+    if let Some(proof) = kept
+        .first()
+        .and_then(|(_, it)| it.signed.entry.prove_sequence(store))
+    {
+        let parts: Vec<_> = kept.iter().map(|(audience, it)| (*audience, it)).collect();
+        return writes::returning(batch, proof, &parts).map(Some);
+    }
+    // Restated rows say nothing of a write that had lost, so only one that was folded here has a verdict.
+    let mut was_folded = false;
+    for audience in logged {
+        was_folded |= batch.database.kept_entries().has_write(audience, id)?;
+    }
+    let (state, error) = match loss {
+        Some(loss) => (ItemState::Lost, Some(loss.name())),
+        None if was_folded => (ItemState::Applied, None),
+        None => (ItemState::Saved, Some(OutboxItem::NO_VERDICT)),
+    };
+    batch.finish_item(id, state, error).map(|()| None)
+}

@@ -1,0 +1,422 @@
+//! The order in which a device gives back what a restored log lacks.
+//!
+//! Each step sends only while nothing is in flight, and plans from what the device has then read. So a
+//! refusal, a lost connection or another device's getting there first needs no handling of its own.
+
+use circlestore_protocol::{
+    Audience, Chain, Head, Intent, RestartStep, Rosters, Unready, UnsealedPart, WriteId, WriteKind,
+};
+
+use super::{
+    changes::ChangeGiver,
+    covered,
+    restating::{self, Restating},
+    rewind::queued_restart,
+    waiting,
+    writes::WriteGiver,
+};
+use crate::{
+    Result, Syncer, Tampering,
+    storage::Database,
+    sync::{
+        receive::{batch::ReceiveBatch, circles},
+        send::{
+            outbound,
+            sender::{Basis, SendContext, Sender},
+        },
+        sync_state::SyncState,
+    },
+};
+
+/// Who may send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::sync) enum NextToSend {
+    Outbox,
+    /// The outbox waits, and so does all that gives a key to anyone.
+    Giving,
+}
+
+/// How far a session has come with giving back. The next starts again, and finds little left to do.
+#[derive(Default)]
+pub(in crate::sync) struct Giving {
+    phase: GivingPhase,
+    /// How many circles the device held when it began to go through its owed writes.
+    held_for_writes: usize,
+    is_busy: bool,
+}
+
+enum GivingPhase {
+    Changes(ChangeGiver),
+    /// Circles' rows may reference the store's, so those come first.
+    StoreRows(Restating),
+    Writes(WriteGiver),
+    CircleRows(Vec<Restating>),
+    /// With how many circles the device held then. One that it gets later may be owed something too.
+    Done(usize),
+}
+
+impl GivingPhase {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Changes(_) => "roster changes",
+            Self::StoreRows(_) => "the store's rows",
+            Self::Writes(_) => "writes",
+            Self::CircleRows(_) => "circles' rows",
+            Self::Done(_) => "done",
+        }
+    }
+}
+
+impl Default for GivingPhase {
+    fn default() -> Self {
+        Self::Changes(ChangeGiver::default())
+    }
+}
+
+impl Giving {
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+}
+
+/// What a step has found to do.
+pub(super) enum GivingStep {
+    /// It has done all it can.
+    Nothing,
+    /// It has sent something, or must be tried again once the device has read more.
+    UnderWay,
+}
+
+/// A write that is about to be sealed.
+pub(super) struct UnsealedWrite {
+    pub kind: WriteKind,
+    pub parts: Vec<UnsealedPart>,
+}
+
+/// Takes the next step, if the store has ever been restarted.
+pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<NextToSend> {
+    let (sync_state, me) = (&syncer.sync_state, syncer.identity.id());
+    let (restart, rewind) = (
+        sync_state.rosters.restarts().latest().copied(),
+        sync_state.recovery.latest(),
+    );
+    let is_in = sync_state
+        .rosters
+        .access(me, Audience::Store, Rosters::NOW)
+        .is_some();
+    if (restart.is_none() && rewind.is_none()) || !is_in {
+        syncer.session.giving.is_busy = false;
+        return Ok(NextToSend::Outbox);
+    }
+    let is_owing = rewind.is_some_and(|it| !it.has_given);
+    let is_done = matches!(syncer.session.giving.phase, GivingPhase::Done(held) if held == sync_state.held.len());
+    let must_resume = restart.is_some_and(|it| it.author == me && !it.has_resumed);
+    let has_absent =
+        rewind.is_some_and(|it| !it.absent.removals(&sync_state.rosters, me).is_empty());
+    let waits = if is_owing || has_absent {
+        NextToSend::Giving
+    } else {
+        NextToSend::Outbox
+    };
+    syncer.session.giving.is_busy =
+        waits == NextToSend::Giving || must_resume || (rewind.is_some() && !is_done);
+    let (basis, asked) = syncer.device.lock().read(|database| {
+        if rewind.is_some_and(|it| it.has_another_circle_table(database)) {
+            return Err(Tampering::Fork.into());
+        }
+        syncer.session.note_work(database, sync_state);
+        Ok((
+            basis_of(database, now_ms),
+            queued_restart(database).map(|it| it.id),
+        ))
+    })?;
+    let pipeline = &mut syncer.session.sender.pipeline;
+    if !pipeline.is_open(now_ms, basis.cursor)
+        || !pipeline.is_empty()
+        || syncer.session.are_rosters_incomplete()
+    {
+        return Ok(waits);
+    }
+    if let Some(id) = asked.filter(|_| is_owing) {
+        return send_restart(syncer, basis, id).map(|()| waits);
+    }
+    // The device that began the restart goes first, alone.
+    let is_another_first = restart.is_some_and(|it| it.author != me && !it.has_resumed);
+    if is_another_first && (is_owing || has_absent) {
+        return Ok(waits);
+    }
+    let is_over_budget = syncer.session.sender.pipeline.over_budget().is_some();
+    if syncer.session.giving.is_busy && !is_another_first {
+        if is_over_budget {
+            return Ok(waits);
+        }
+        if let GivingStep::UnderWay = take_steps(syncer, basis)? {
+            return Ok(waits);
+        }
+        if must_resume {
+            let (sender, mut context) = outbound::sender_of(syncer);
+            let (id, resume) = (context.new_id(), Intent::Restart(RestartStep::Resume));
+            if sender.send_change(&mut context, basis, id, &resume).is_ok() {
+                return Ok(NextToSend::Giving);
+            }
+        }
+        if syncer
+            .sync_state
+            .recovery
+            .latest()
+            .is_some_and(|it| !it.has_given)
+        {
+            return outbound::send_only_upkeep(syncer, basis).map(|()| NextToSend::Giving);
+        }
+        syncer.session.giving.is_busy = false;
+    }
+    Ok(match covered::finish_first(syncer, basis)? {
+        GivingStep::Nothing => NextToSend::Outbox,
+        GivingStep::UnderWay => NextToSend::Giving,
+    })
+}
+
+fn basis_of(database: &Database, now_ms: u64) -> Basis {
+    let progress = database.progress();
+    Basis {
+        now_ms,
+        last: progress.last,
+        cursor: progress.roster.position,
+        queued: false,
+    }
+}
+
+/// The restart goes ahead of the outbox, which waits for all that follows from it.
+fn send_restart(syncer: &mut Syncer, basis: Basis, id: WriteId) -> Result<()> {
+    let (sender, mut context) = outbound::sender_of(syncer);
+    match sender.send_change(
+        &mut context,
+        basis,
+        id,
+        &Intent::Restart(RestartStep::Begin),
+    ) {
+        Err(Unready::Denied(denial)) => outbound::reject(syncer, id, denial),
+        Ok(()) | Err(Unready::NeedsEpoch(_)) => Ok(()),
+    }
+}
+
+/// Goes through the phases until one has something under way.
+fn take_steps(syncer: &mut Syncer, basis: Basis) -> Result<GivingStep> {
+    loop {
+        let mut phase = std::mem::take(&mut syncer.session.giving.phase);
+        let before = phase.name();
+        let step = take_step(syncer, basis, &mut phase)?;
+        if phase.name() != before {
+            tracing::info!(
+                phase = phase.name(),
+                "giving back to a restored log moves on"
+            );
+        }
+        let is_done = matches!(phase, GivingPhase::Done(_));
+        syncer.session.giving.phase = phase;
+        if is_done || matches!(step, GivingStep::UnderWay) {
+            return Ok(step);
+        }
+    }
+}
+
+/// Moves on to the next phase if this one has nothing left to do.
+fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Result<GivingStep> {
+    if let GivingPhase::Changes(giver) = phase {
+        let step = giver.give(syncer, basis)?;
+        if let GivingStep::Nothing = step {
+            *phase = GivingPhase::StoreRows(Restating::new(Audience::Store));
+        }
+        return Ok(step);
+    }
+    if let GivingStep::UnderWay = put_out_the_absent(syncer, basis) {
+        return Ok(GivingStep::UnderWay);
+    }
+    if !is_level(syncer, basis)? {
+        // The device may need a key, or a checkpoint, in order to get there.
+        outbound::send_only_upkeep(syncer, basis)?;
+        return Ok(GivingStep::UnderWay);
+    }
+    let held = syncer.sync_state.held.len();
+    // The writes of a circle that has only now come back were passed over, and must go before later ones.
+    let has_other_circles = syncer.session.giving.held_for_writes != held;
+    match phase {
+        GivingPhase::StoreRows(restating) => {
+            if let GivingStep::UnderWay = restating.give(syncer, basis)? {
+                return Ok(GivingStep::UnderWay);
+            }
+            syncer.session.giving.held_for_writes = held;
+            *phase = GivingPhase::Writes(WriteGiver::new(restating::circles_to_restate(syncer)?));
+        }
+        GivingPhase::Writes(_) if has_other_circles => *phase = GivingPhase::default(),
+        GivingPhase::Writes(giver) => {
+            if let GivingStep::UnderWay = giver.give(syncer, basis)? {
+                return Ok(GivingStep::UnderWay);
+            }
+            let former = syncer.sync_state.recovery.with_former_rows();
+            *phase = GivingPhase::CircleRows(former.into_iter().map(Restating::new).collect());
+        }
+        GivingPhase::CircleRows(left) => match left.last_mut() {
+            Some(restating) => match restating.give(syncer, basis)? {
+                GivingStep::UnderWay => return Ok(GivingStep::UnderWay),
+                GivingStep::Nothing => drop(left.pop()),
+            },
+            None if has_other_circles => *phase = GivingPhase::default(),
+            None => {
+                finish_or_wait(syncer, basis)?;
+                *phase = GivingPhase::Done(held);
+            }
+        },
+        GivingPhase::Done(then) if *then == held => finish_or_wait(syncer, basis)?,
+        GivingPhase::Done(_) | GivingPhase::Changes(_) => *phase = GivingPhase::default(),
+    }
+    Ok(GivingStep::Nothing)
+}
+
+fn put_out_the_absent(syncer: &mut Syncer, basis: Basis) -> GivingStep {
+    let (rosters, rewind) = (
+        &syncer.sync_state.rosters,
+        syncer.sync_state.recovery.latest(),
+    );
+    let removals = rewind
+        .map(|it| it.absent.removals(rosters, syncer.identity.id()))
+        .unwrap_or_default();
+    let (sender, mut context) = outbound::sender_of(syncer);
+    for removal in &removals {
+        let id = context.new_id();
+        if sender.send_change(&mut context, basis, id, removal).is_ok()
+            || sender.propose(&mut context, basis, removal)
+        {
+            return GivingStep::UnderWay;
+        }
+    }
+    if removals.is_empty() {
+        return GivingStep::Nothing;
+    }
+    tracing::warn!(
+        ?removals,
+        "this device sends nothing until an admin or a manager has made these removals again"
+    );
+    GivingStep::UnderWay
+}
+
+/// Whether the device has folded all that it has been told of, in every audience that it can.
+pub(super) fn is_level(syncer: &Syncer, basis: Basis) -> Result<bool> {
+    let (session, sync_state) = (&syncer.session, &syncer.sync_state);
+    let folded = syncer
+        .device
+        .lock()
+        .read(|it| Ok(it.progress().data.position))?;
+    Ok(session.has_reached_head()
+        && folded == basis.cursor
+        && !session.is_passing_over(sync_state)
+        && !sync_state.is_loading()
+        && sync_state.staged.is_none())
+}
+
+/// Finishes, unless a pending write would go ahead of a migration that it may have been made after.
+fn finish_or_wait(syncer: &mut Syncer, basis: Basis) -> Result<()> {
+    let mut wait_ms = 0;
+    syncer.transact(|batch| {
+        wait_ms = waiting::outbox_wait_ms(batch)?;
+        if wait_ms == 0 { finish(batch) } else { Ok(()) }
+    })?;
+    if wait_ms > 0 {
+        syncer.session.wake_by(basis.now_ms + wait_ms);
+    }
+    Ok(())
+}
+
+/// Purges the circles that the user has turned out to be out of, and lets the outbox go on. That waits if
+/// it has a write for a circle in which her place may yet be given back, since that would be rejected.
+fn finish(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let (user, mut is_awaited) = (batch.database.user()?, false);
+    for audience in batch.database.kept_entries().former_audiences()? {
+        let Some(circle) = audience
+            .circle()
+            .filter(|it| !batch.sync_state.held.contains_key(it))
+        else {
+            continue;
+        };
+        let roster = batch.sync_state.rosters.circle(circle);
+        if roster.is_some_and(|it| it.former_members().any(|left| left == user)) {
+            circles::purge(batch, circle)?;
+        } else {
+            let mut items = batch.database.outbox().items().iter();
+            is_awaited |= items.any(|it| it.task.written().contains(&audience));
+        }
+    }
+    let is_open = batch
+        .sync_state
+        .rosters
+        .restarts()
+        .open_at(Rosters::NOW)
+        .is_some();
+    if is_awaited && is_open && !super::keeping::has_rewind_expired(batch)? {
+        return Ok(());
+    }
+    batch.sync_state.recovery.note_given(batch.database)
+}
+
+/// Whether the device has an audience in view.
+pub(super) fn is_ready(sync_state: &SyncState, audience: Audience) -> bool {
+    (audience.circle()).is_none_or(|it| {
+        sync_state
+            .held
+            .get(&it)
+            .is_some_and(|held| held.load.is_none())
+    })
+}
+
+/// The chain of writes of an audience that is in view.
+pub(super) fn chain_of<'a>(batch: &'a ReceiveBatch<'_>, audience: Audience) -> Option<&'a Chain> {
+    match audience {
+        Audience::Store => Some(&batch.database.progress().chain),
+        Audience::Circle(circle) => batch.sync_state.held.get(&circle).map(|it| &it.chain),
+    }
+}
+
+pub(super) fn part(batch: &ReceiveBatch<'_>, audience: Audience, body: Vec<u8>) -> UnsealedPart {
+    let seen = chain_of(batch, audience).map_or(Head::default(), Chain::head);
+    UnsealedPart {
+        seen,
+        ..UnsealedPart::new(audience, body)
+    }
+}
+
+/// Seals and sends as many of the writes as the pipeline has room for, and returns how many. It stops at
+/// one that needs a new epoch, and opens that.
+pub(super) fn send(
+    sender: &mut Sender,
+    context: &mut SendContext<'_>,
+    basis: Basis,
+    writes: Vec<UnsealedWrite>,
+) -> usize {
+    let mut sent = 0;
+    for UnsealedWrite { kind, parts } in writes {
+        if sender.pipeline.room().0 == 0 {
+            break;
+        }
+        let stamp = sender.pipeline.next_stamp(basis.last, context.new_id());
+        match context.composer().write_as(stamp, kind, &parts) {
+            Ok(submission) => sender.submit(context, basis, submission),
+            Err(Unready::NeedsEpoch(audience)) => {
+                sender.open_epoch(context, basis, audience);
+                break;
+            }
+            // Its callers have checked that the device may write there.
+            Err(Unready::Denied(_)) => break,
+        }
+        sent += 1;
+    }
+    sent
+}
+
+/// Whether the device has an audience in view, and may write to it.
+pub(super) fn may_write(batch: &ReceiveBatch<'_>, audience: Audience) -> bool {
+    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+    is_ready(batch.sync_state, audience)
+        && rosters.access(me, audience, Rosters::NOW).is_some()
+        && !rosters.is_read_only(me, audience)
+        && !rosters.is_closed_to_giver(me, audience, Rosters::NOW)
+}

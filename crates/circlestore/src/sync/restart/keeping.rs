@@ -1,0 +1,313 @@
+//! Keeping entries as they are read, so that they can be given back.
+
+use circlestore_protocol::{
+    Audience, Body, Change, CircleChange, CircleId, Entry, FirstSigned, Head, Invitee, Migration,
+    Part, PartSlot, Position, Stamp, StoreChange, VerifiedEntry, Write, WriteId, WriteKind,
+};
+use circlestore_rows::Loss;
+
+use super::waiting;
+use crate::{
+    Result,
+    storage::{
+        Item, QueuedMigration, Task,
+        kept_entries::{KeptChange, KeptWrite, SignedPart},
+        outbox, traces,
+    },
+    sync::{
+        body::{PartBody, ReturnedPart},
+        receive::batch::ReceiveBatch,
+    },
+};
+
+/// Follows the opening of a part, before it is counted and folded.
+pub(in crate::sync) fn note_write(
+    batch: &ReceiveBatch<'_>,
+    position: Position,
+    entry: &VerifiedEntry,
+    part: &Part,
+    body: &PartBody,
+) -> Result<()> {
+    let (sync_state, database, audience) = (&*batch.sync_state, &*batch.database, part.audience);
+    let Some(write) = entry.write() else {
+        return Ok(());
+    };
+    waiting::note_write(batch, entry, audience)?;
+    let Some(proof) = write
+        .returned()
+        .map(|it| it.proof)
+        .or(entry.sequence_proof())
+    else {
+        return Ok(());
+    };
+    let user = database.progress().user;
+    let may_keep = user
+        .and_then(|it| sync_state.rosters.store().user(it))
+        .is_some_and(|it| it.may_keep(position));
+    let is_kept = may_keep
+        || write.parts().any(|it| it.audience != Audience::Store)
+        || sync_state.user_of(entry.actor()) == user;
+    let has_former_rows = sync_state.recovery.has_former_rows(audience);
+    if !is_kept && !has_former_rows {
+        return Ok(());
+    }
+    let (rows, author) = (database.rows(), sync_state.rosters.enrolment(entry.actor()));
+    let previous = rows.sequences().sequence_numbers(audience, author)?.write;
+    if has_former_rows {
+        rows.former_state().expect_write(
+            (audience, position),
+            entry.actor(),
+            (previous, proof.write_sequence),
+        )?;
+    }
+    let key = sync_state
+        .keyring
+        .get(audience, part.epoch)
+        .filter(|_| is_kept);
+    let signed = key.and_then(|key| match write.returned() {
+        Some(_) => Some(ReturnedPart::decode(&entry.open(part, key)?)?.signed),
+        None => Some(SignedPart {
+            entry: entry.showing(|it| it == audience),
+            key: *key.as_bytes(),
+        }),
+    });
+    // What a dishonest member has put in the place of another's write must not pass for it later.
+    let Some(signed) =
+        signed.filter(|it| it.entry.prove_sequence(sync_state.rosters.id()) == Some(proof))
+    else {
+        return Ok(());
+    };
+    let resolved = body
+        .changes()
+        .map(|it| it.terms.purpose.resolved())
+        .unwrap_or_default();
+    let resolves = resolved
+        .into_iter()
+        .map(|at| Ok((at, rows.write_with_conflicts_at(audience, at)?)));
+    let resolves = resolves.collect::<Result<_>>()?;
+    let kept = KeptWrite {
+        signed,
+        previous,
+        resolves,
+        loss: None,
+    };
+    database
+        .kept_entries()
+        .keep_write(audience, position, database.unix_ms(), &kept)
+}
+
+/// Keeps a saved write of this device that it will not read from the log, since a load has passed over it
+/// or its circles are out of view. `loaded_to` is how far the rows have been loaded, if they have.
+pub(in crate::sync) fn note_own_unread(
+    batch: &ReceiveBatch<'_>,
+    id: WriteId,
+    position: Position,
+    loaded_to: Option<Position>,
+) -> Result<()> {
+    let database = &*batch.database;
+    let Some(item) = database
+        .outbox()
+        .item(id)
+        .filter(|_| !batch.session.began_revoked())
+    else {
+        return Ok(());
+    };
+    let loss = loss_of_own(batch, item, loaded_to.unwrap_or_default())?;
+    for (audience, signed) in sign_again(batch, item, loss)? {
+        let kept = KeptWrite {
+            signed,
+            previous: 0,
+            resolves: Vec::new(),
+            loss: None,
+        };
+        database
+            .kept_entries()
+            .keep_write(audience, position, database.unix_ms(), &kept)?;
+    }
+    Ok(())
+}
+
+/// Why a queued write has lost in the rows that the device has up to `reached`, if it has.
+pub(super) fn loss_of_own(
+    batch: &ReceiveBatch<'_>,
+    item: &Item,
+    reached: Position,
+) -> Result<Option<Loss>> {
+    let (losses, mut found) = (batch.database.rows().losses(), Vec::new());
+    for audience in item.task.written() {
+        found.extend(losses.loss_of(
+            audience,
+            batch.identity.id(),
+            item.id,
+            Position::START..=reached,
+        )?);
+    }
+    Ok(found
+        .into_iter()
+        .min_by_key(|it| *it == Loss::AnotherPartLost))
+}
+
+/// A queued write's parts under a new signature, for each audience that this device has a key of. Its
+/// stamp follows no entry, so it can enter a log only inside a write that gives it back.
+pub(super) fn sign_again(
+    batch: &ReceiveBatch<'_>,
+    item: &Item,
+    loss: Option<Loss>,
+) -> Result<Vec<(Audience, SignedPart)>> {
+    let (store, identity) = (batch.sync_state.rosters.id(), &*batch.identity);
+    let (mut bodies, mut is_withdrawn) = (Vec::new(), loss.is_some());
+    match &item.task {
+        Task::Write(write) => {
+            is_withdrawn |= write.is_doomed();
+            for (audience, part) in outbox::draft_of(batch.database, item)?.parts {
+                let part = if is_withdrawn {
+                    part.withdrawn(loss.or(part.withdrawn_for))
+                } else {
+                    part
+                };
+                bodies.push((audience, PartBody::of_changes(&part)));
+            }
+        }
+        Task::Migrate(QueuedMigration { ddl, destroy }) => {
+            let migration = Migration::sign_with(store, identity, ddl, *destroy);
+            bodies.push((Audience::Store, PartBody::of_migration(&migration)));
+        }
+        Task::Change(_) | Task::Code(_) => {}
+    }
+    let (mut slots, mut keys) = (Vec::new(), Vec::new());
+    for (audience, body) in bodies {
+        if let Some((epoch, key)) = batch.sync_state.keyring.latest(audience) {
+            let sealed = key.seal_part((identity.id(), item.id), &body);
+            slots.push(PartSlot::Shown(Part {
+                audience,
+                epoch,
+                guard: None,
+                summary: None,
+                other_copies: None,
+                seen: Head::default(),
+                sealed,
+            }));
+            keys.push((audience, *key.as_bytes()));
+        }
+    }
+    let write = Write {
+        // It is padded with the write that carries it.
+        format: circlestore_protocol::StoreFormat::FIRST,
+        kind: if is_withdrawn {
+            WriteKind::Withdrawn
+        } else {
+            WriteKind::Changes
+        },
+        write_sequence: item.write_sequence.unwrap_or(0),
+        in_store: keys.first().is_some_and(|it| it.0 == Audience::Store),
+        slots,
+    };
+    let entry = Entry::sign(
+        store,
+        identity,
+        Stamp {
+            id: item.id,
+            ..Stamp::default()
+        },
+        Body::Write(write),
+    );
+    let part = |(audience, key)| {
+        (
+            audience,
+            SignedPart {
+                entry: entry.showing(|it| it == audience),
+                key,
+            },
+        )
+    };
+    Ok(keys.into_iter().map(part).collect())
+}
+
+pub(in crate::sync) fn note_change(
+    batch: &ReceiveBatch<'_>,
+    position: Position,
+    entry: &Entry,
+) -> Result<()> {
+    let roster = entry.roster().filter(|it| it.change.can_be_returned());
+    let Some((roster, first)) = roster.zip(FirstSigned::of(entry)) else {
+        return Ok(());
+    };
+    let name = match &roster.change {
+        Change::Store(StoreChange::Invite {
+            invitee: Invitee::NewUser { epoch, name, .. },
+            ..
+        })
+        | Change::Circle(CircleChange::Rename { epoch, name, .. }) => Some((*epoch, name.clone())),
+        Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => None,
+    };
+    let (database, kept) = (&*batch.database, KeptChange { first, name });
+    database
+        .kept_entries()
+        .keep_change(roster.audience, position, database.unix_ms(), &kept)
+}
+
+/// Forgets what has been kept, or owed, for longer than the retention.
+pub(in crate::sync) fn forget_old(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let (now, retention_ms) = (
+        batch.database.unix_ms(),
+        batch.database.rows().retention_ms()?,
+    );
+    batch
+        .database
+        .kept_entries()
+        .forget_old(now, retention_ms)?;
+    let user = batch
+        .database
+        .progress()
+        .user
+        .and_then(|it| batch.sync_state.rosters.store().user(it));
+    if !user.is_some_and(|it| it.is_keeper(circlestore_protocol::Rosters::NOW)) {
+        batch.database.kept_entries().forget_excess()?;
+    }
+    let rewind = batch.sync_state.recovery.latest().filter(|it| it.has_given);
+    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+    if rewind.is_some_and(|it| it.absent.removals(rosters, me).is_empty())
+        && has_rewind_expired(batch)?
+        && rewind.is_some_and(|it| !it.has_another_circle_table(batch.database))
+    {
+        for audience in batch.database.kept_entries().former_audiences()? {
+            if let Some(circle) = audience
+                .circle()
+                .filter(|it| !batch.sync_state.held.contains_key(it))
+            {
+                batch.database.directory().hide_circle(circle)?;
+            }
+        }
+        batch.sync_state.recovery.forget_rewind(batch.database)?;
+        batch.unsaved.has_strays = true;
+    }
+    Ok(())
+}
+
+/// Whether the device last rewound longer ago than the retention.
+pub(super) fn has_rewind_expired(batch: &ReceiveBatch<'_>) -> Result<bool> {
+    let since = batch
+        .sync_state
+        .recovery
+        .latest()
+        .map_or(0, |it| it.unix_ms);
+    let age = batch.database.unix_ms().saturating_sub(since).cast_signed();
+    Ok(age > batch.database.rows().retention_ms()?)
+}
+
+/// Part of a purge.
+pub(in crate::sync) fn forget_circle(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
+    batch.database.kept_entries().forget_circle(circle.into())?;
+    waiting::forget(batch.database, |it| it == circle.into())?;
+    batch
+        .sync_state
+        .recovery
+        .forget_former_rows(batch.database, circle.into())
+}
+
+/// Part of a revoked device's end.
+pub(in crate::sync) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    batch.sync_state.recovery.forget_rewind(batch.database)?;
+    let tables = batch.database.kept_entries().forget_all()?;
+    traces::owe_scrubbing(batch.database, tables)
+}

@@ -1,0 +1,28 @@
+//! Going on after a relay has been restored from a backup that lacks the end of the log.
+//!
+//! 1. The relay says that it lacks what the device has read. The device reads that log's rosters, and
+//!    goes no further unless they hold a restart that is new to it, by someone whom it knows as an admin.
+//! 2. It **rewinds**: it sets aside what it has kept, and reads the restored log from the start.
+//! 3. It gives back what that log lacks, and only then goes on with its outbox.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `keeping` | keeps entries as they are read, in case they are ever needed |
+//! | `rewind` | the first two steps |
+//! | `recovery` | what the device remembers of restarts |
+//! | `absent` | makes sure that nobody who had been removed or revoked is back in |
+//! | `giving` | the order of the third step |
+//! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
+//! | `waiting` | holds back a write until its migration is in, and its circle is restated |
+//! | `covered` | finishes queued writes that another device has given back |
+
+mod absent;
+mod changes;
+mod covered;
+pub(super) mod giving;
+pub(super) mod keeping;
+pub(super) mod recovery;
+mod restating;
+pub(super) mod rewind;
+mod waiting;
+mod writes;

@@ -1,0 +1,276 @@
+//! Restating an audience's rows, where the device lacks some of the writes that the log has lost.
+//!
+//! It sends the difference between its former rows and the present ones, reads the outcome, and looks
+//! again. At the end it says which writes those rows cover, so that nobody gives them back as well.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use circlestore_protocol::{Audience, CoveredWrites, Guard, Position, Role, Rosters, WriteKind};
+use circlestore_rows::OpenedPart;
+
+use super::{
+    giving::{self, GivingStep, UnsealedWrite},
+    writes,
+};
+use crate::{
+    Result, Syncer,
+    sync::{
+        body::PartBody,
+        receive::batch::ReceiveBatch,
+        send::{outbound, sender::Basis},
+    },
+};
+
+/// The most rows in one write, round by round. A row that no longer fits makes its whole write lose, so
+/// each round tries what is left in smaller ones. The last keeps such rows as conflicts.
+const ROUNDS: [usize; 5] = [1 << 16, 1 << 16, 1 << 8, 1 << 4, 1];
+
+pub(super) struct Restating {
+    audience: Audience,
+    /// How many rounds have been planned. `None` until it has been found necessary.
+    rounds: Option<usize>,
+    /// What is left of the latest round.
+    parts: VecDeque<OpenedPart>,
+    /// How many migrations the schema had when one was last sent.
+    migrated_from: Option<usize>,
+    /// The pipeline's attempt when something was last sent. It changes with a refusal.
+    attempt: u32,
+    /// Whether the latest write that was planned says which writes the rows cover.
+    is_closing: bool,
+}
+
+/// What becomes of an audience's former rows.
+#[derive(PartialEq)]
+enum Need {
+    /// The log has all their writes, or they can no longer be compared with it.
+    None,
+    /// This device has the missing writes themselves, or may not restate rows.
+    NotNow,
+    Restating,
+    /// The log has all their writes, but some may have landed beside restated rows that held them too.
+    Comparing,
+}
+
+impl Restating {
+    pub fn new(audience: Audience) -> Self {
+        Self {
+            audience,
+            rounds: None,
+            parts: VecDeque::new(),
+            migrated_from: None,
+            attempt: 0,
+            is_closing: false,
+        }
+    }
+
+    pub fn give(&mut self, syncer: &mut Syncer, basis: Basis) -> Result<GivingStep> {
+        if !syncer.sync_state.recovery.has_former_rows(self.audience) {
+            return Ok(GivingStep::Nothing);
+        }
+        let attempt = syncer.session.sender.pipeline.attempt();
+        if std::mem::replace(&mut self.attempt, attempt) != attempt && self.rounds.is_some() {
+            // Something was refused, so the rows may have changed, and its round does not count.
+            self.rounds = self.rounds.map(|it| it.saturating_sub(1));
+            (self.parts, self.migrated_from) = (VecDeque::new(), None);
+            self.is_closing = false;
+        }
+        let mut writes = Vec::new();
+        syncer.transact(|batch| self.plan(batch).map(|it| writes = it))?;
+        if writes.is_empty() {
+            return Ok(GivingStep::Nothing);
+        }
+        let (sender, mut context) = outbound::sender_of(syncer);
+        match giving::send(sender, &mut context, basis, writes) {
+            0 => self.migrated_from = None,
+            sent => drop(self.parts.drain(..sent.min(self.parts.len()))),
+        }
+        Ok(GivingStep::UnderWay)
+    }
+
+    fn plan(&mut self, batch: &mut ReceiveBatch<'_>) -> Result<Vec<UnsealedWrite>> {
+        let audience = self.audience;
+        if self.parts.is_empty() {
+            match need(batch, audience, self.rounds.is_some())? {
+                Need::Comparing if self.is_closing => return forget(batch, audience),
+                Need::Restating | Need::Comparing => {}
+                Need::NotNow => return Ok(Vec::new()),
+                Need::None => return forget(batch, audience),
+            }
+            let round = *self.rounds.get_or_insert(0);
+            if let Some(writes) = self.plan_schema(batch)? {
+                return Ok(writes);
+            }
+            batch.take_writes_off()?;
+            if let Some(&most_rows) = ROUNDS.get(round) {
+                self.parts = batch
+                    .database
+                    .rows()
+                    .restater()
+                    .plan(audience, most_rows)?
+                    .into();
+            }
+            self.rounds = Some(round + 1);
+        }
+        // No other member's write may come between a comparison and what follows from it.
+        let guard = audience
+            .circle()
+            .and(giving::chain_of(batch, audience))
+            .map(|it| Guard::against_any_write(it.last()));
+        self.is_closing = self.parts.is_empty();
+        if self.is_closing {
+            let (missing, _) = missing_writes(batch, audience)?;
+            if missing.is_empty() {
+                return forget(batch, audience);
+            }
+            let mut write = restated(
+                batch,
+                audience,
+                missing,
+                PartBody::of_changes(&OpenedPart::default()),
+            );
+            write.parts[0].guard = guard;
+            return Ok(vec![write]);
+        }
+        let mut room = circlestore_protocol::limits::IN_FLIGHT_BYTES;
+        let bodies = self
+            .parts
+            .iter()
+            .map(PartBody::of_changes)
+            .take_while(|body| {
+                let has_room = room > 0;
+                room = room.saturating_sub(body.len());
+                has_room
+            });
+        let mut writes: Vec<_> = bodies
+            .map(|body| restated(batch, audience, Vec::new(), body))
+            .collect();
+        writes[0].parts[0].guard = guard;
+        Ok(writes)
+    }
+
+    /// `None` if the schema is one that the former rows fit. Otherwise the next of the migrations that they
+    /// have had, or nothing if this device cannot get it there.
+    fn plan_schema(&mut self, batch: &ReceiveBatch<'_>) -> Result<Option<Vec<UnsealedWrite>>> {
+        let Some(former) = batch.sync_state.recovery.latest().map(|it| &it.schema) else {
+            return Ok(Some(Vec::new()));
+        };
+        let originals = batch.database.rows().originals();
+        let present = originals.migrations()?;
+        let has_same_start = present
+            .iter()
+            .zip(&former.migrations)
+            .all(|(a, b)| a.ddl == b.ddl);
+        let is_new_try = self.migrated_from.replace(present.len()) != Some(present.len());
+        match former.migrations.get(present.len()) {
+            None if has_same_start && originals.rewrites() == former.rewrites => Ok(None),
+            Some(next) if has_same_start && is_new_try && self.audience == Audience::Store => {
+                Ok(Some(vec![restated(
+                    batch,
+                    Audience::Store,
+                    Vec::new(),
+                    PartBody::of_migration(next),
+                )]))
+            }
+            None | Some(_) => {
+                tracing::warn!(audience = %self.audience, "rows cannot be restated, since the schema has changed in another way");
+                Ok(Some(Vec::new()))
+            }
+        }
+    }
+}
+
+/// The circles whose rows this device will restate, so that it need not give back their writes.
+pub(super) fn circles_to_restate(syncer: &mut Syncer) -> Result<BTreeSet<Audience>> {
+    let mut circles = BTreeSet::new();
+    let former = syncer.sync_state.recovery.with_former_rows();
+    syncer.transact(|batch| {
+        for audience in former.into_iter().filter(|it| *it != Audience::Store) {
+            let fits = |batch: &_| {
+                Ok::<_, crate::Error>(Restating::new(audience).plan_schema(batch)?.is_none())
+            };
+            if need(batch, audience, false)? == Need::Restating && fits(batch)? {
+                circles.insert(audience);
+            }
+        }
+        Ok(())
+    })?;
+    Ok(circles)
+}
+
+fn forget(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<Vec<UnsealedWrite>> {
+    batch
+        .sync_state
+        .recovery
+        .forget_former_rows(batch.database, audience)?;
+    Ok(Vec::new())
+}
+
+fn restated(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    covered: Vec<CoveredWrites>,
+    body: Vec<u8>,
+) -> UnsealedWrite {
+    UnsealedWrite {
+        kind: WriteKind::Restated(covered),
+        parts: vec![giving::part(batch, audience, body)],
+    }
+}
+
+fn need(batch: &ReceiveBatch<'_>, audience: Audience, has_begun: bool) -> Result<Need> {
+    if !giving::is_ready(batch.sync_state, audience) {
+        return Ok(Need::NotNow);
+    }
+    let (rosters, user) = (&batch.sync_state.rosters, batch.database.user()?);
+    let former = batch.database.rows().former_state().authors(audience)?;
+    let numbers = batch
+        .database
+        .rows()
+        .sequences()
+        .author_sequences(audience)?;
+    let followed: std::collections::BTreeMap<_, _> = former
+        .values()
+        .map(|it| (rosters.enrolment(it.author), it.write_sequence))
+        .collect();
+    if numbers
+        .iter()
+        .any(|(author, it)| it.write > followed.get(&author).copied().unwrap_or(0))
+    {
+        tracing::info!(%audience, "former rows are given up, since the log has writes that they have not followed");
+        return Ok(Need::None);
+    }
+    let (_, count) = missing_writes(batch, audience)?;
+    let runs_it = matches!(
+        rosters.role(user, audience, Rosters::NOW),
+        Some(Role::Admin | Role::Manager)
+    );
+    let may = runs_it
+        && giving::may_write(batch, audience)
+        && rosters.restarts().open_at(Rosters::NOW).is_some();
+    Ok(match count {
+        0 if may && has_begun => Need::Comparing,
+        0 => Need::None,
+        _ if may && (has_begun || writes::count_lacking(batch, audience)? < count) => {
+            Need::Restating
+        }
+        _ => Need::NotNow,
+    })
+}
+
+/// The authors of whose writes the former rows hold more than the log, and how many more those are in all.
+fn missing_writes(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+) -> Result<(Vec<CoveredWrites>, u64)> {
+    let (rows, mut authors, mut count) = (batch.database.rows(), Vec::new(), 0);
+    for former in rows.former_state().authors(audience)?.into_values() {
+        // The log can count nothing for a device whose enrolment has not come back.
+        let enrolled = batch.sync_state.rosters.enrolment(former.author);
+        let logged = rows.sequences().sequence_numbers(audience, enrolled)?;
+        if enrolled != Position::START && former.count > logged.write_count {
+            count += former.count - logged.write_count;
+            authors.push(former);
+        }
+    }
+    Ok((authors, count))
+}

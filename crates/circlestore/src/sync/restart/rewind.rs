@@ -1,0 +1,284 @@
+//! Deciding whether to leave the history that the device has followed for a restored log, and leaving it.
+
+use circlestore_protocol::{
+    Audience, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters, WriteId,
+    message::{Mark, ToRelay},
+};
+
+use super::recovery::{FormerSchema, Rewind};
+use crate::{
+    AudienceState, Error, Event, Result, Syncer,
+    storage::{Database, Durability, Item, Sql, Task, known_migrations, outbox},
+    sync::{
+        connection::greeting::{ConnectionPurpose, Invited},
+        receive::{batch::ReceiveBatch, writes},
+    },
+};
+
+/// Follows a relay's word that it lacks what the device has read. If the device might be let follow that
+/// log, its next connection reads the rosters. `restart` is the latest that the relay claims to have.
+pub(in crate::sync) fn look_at_restored_log(
+    syncer: &mut Syncer,
+    restart: Option<WriteId>,
+) -> Result<()> {
+    let is_news = restart.is_some_and(|it| !syncer.sync_state.recovery.has_seen(it));
+    if !is_news
+        && !syncer
+            .device
+            .lock()
+            .read(|it| Ok(queued_restart(it).is_some()))?
+    {
+        return Err(Error::RelayRolledBack);
+    }
+    let shown = Invited::new(syncer.device.store(), (*syncer.identity).clone());
+    syncer
+        .greeting
+        .reconnect_as(&mut syncer.session, ConnectionPurpose::RestoredLog(shown));
+    Ok(())
+}
+
+/// The restart that this device's user has asked for, while it is not in the log.
+pub(super) fn queued_restart(database: &Database) -> Option<&Item> {
+    let begins = |it: &&Item| matches!(it.task, Task::Change(Intent::Restart(RestartStep::Begin)));
+    database
+        .outbox()
+        .items()
+        .iter()
+        .filter(|it| it.saved.is_none())
+        .find(begins)
+}
+
+/// For a device that joined after the backup was made, and whose enrolment nobody else has given back.
+pub(in crate::sync) fn enrol_again(syncer: &mut Syncer) -> Result<()> {
+    let (store, keys) = (syncer.device.store(), syncer.identity.keys());
+    let own = syncer.device.lock().read(|database| {
+        database
+            .kept_entries()
+            .find_change(|it| it.change.enrolling_keys() == Some(keys))
+    })?;
+    let submission = own
+        .ok_or(Error::RelayRolledBack)?
+        .enrol_again(store, &syncer.identity);
+    let message = ToRelay::Enrol {
+        store,
+        token: None,
+        submission,
+    };
+    syncer.greeting.reconnect_as(
+        &mut syncer.session,
+        ConnectionPurpose::EnrolAgain(message.into()),
+    );
+    Ok(())
+}
+
+/// Rewinds, if the verified rosters of the restored log allow that.
+pub(in crate::sync) fn follow_if_restarted(
+    syncer: &mut Syncer,
+    shown: &Invited,
+    head: Mark,
+) -> Result<()> {
+    syncer
+        .greeting
+        .reconnect_as(&mut syncer.session, ConnectionPurpose::Device);
+    let (former, restored, me) = (
+        &syncer.sync_state.rosters,
+        &shown.rosters,
+        syncer.identity.id(),
+    );
+    // Only the rosters that the device has already can tell a restore from an admin who has been revoked,
+    // and whom a relay has helped to a log from before that.
+    let is_trusted = |device| is_a_known_admins(former, restored, device);
+    // A restart that only a snapshot tells of is that snapshot's signer's word.
+    let is_signed = |id| shown.last_restart == Some(id) || shown.signer.is_some_and(is_trusted);
+    let is_restarted = restored.restarts().latest().is_some_and(|it| {
+        !syncer.sync_state.recovery.has_seen(it.id) && is_trusted(it.author) && is_signed(it.id)
+    });
+    let custodian = restored.store().custodian();
+    if custodian.is_some()
+        && former
+            .store()
+            .settled_custodian()
+            .is_some_and(|it| it != custodian)
+    {
+        return Err(Error::RelayRolledBack);
+    }
+    // A device that the restored log has revoked is shown nothing after that.
+    let user = restored.store().acting_user(me, Rosters::NOW);
+    let revoked_at = restored.store().principal(me).and_then(|it| it.span.until);
+    let is_revoked = revoked_at.is_some_and(|at| {
+        restored
+            .chain(Audience::Store)
+            .is_some_and(|it| it.last() == at)
+    }) && shown.last_actor.is_some_and(is_trusted);
+    let is_asked = syncer
+        .device
+        .lock()
+        .read(|it| Ok(queued_restart(it).is_some()))?;
+    if !(is_restarted
+        || is_revoked
+        || (is_asked && user.is_ok_and(|it| restored.store().is_admin(it))))
+    {
+        return Err(Error::RelayRolledBack);
+    }
+    tracing::warn!(head = %head.position, "the device leaves its history for a restored log");
+    // What it has kept is all that may be left of some writes.
+    syncer.transact_with(Durability::Durable, |batch| {
+        rewind(batch, restored, head.position)
+    })
+}
+
+/// Whether a device of `restored` is one that `former` has as an admin's, or was linked from one. A
+/// replacement code does not count: any admin of the restored log can make one for her.
+fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> bool {
+    let principal = |id| restored.store().principal(id);
+    // Each step leads to an earlier enrolment of the same user, so this ends.
+    let chain = std::iter::successors(principal(device), |it| principal(it.sponsor()?));
+    let known = chain
+        .take_while(|it| !it.is_for_another())
+        .find_map(|it| Some((it, former.store().principal(it.keys.id())?)));
+    known.is_some_and(|(is, was)| {
+        is.keys == was.keys && was.span.until.is_none() && former.store().is_admin(was.user)
+    })
+}
+
+fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
+    batch.take_writes_off()?;
+    set_aside(batch, restored, head)?;
+
+    let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
+    // `circle_tables` takes their place, and allows for migrations that have been lost.
+    known_migrations::forget_those_met(batch.database)?;
+    writes::replay_store(batch)?;
+    let shown = batch.database.directory().shown_circles()?;
+    batch.database.directory().clear()?;
+    // Each circle stays listed, so that the app is told to wait. One that the app has only just created has
+    // nothing to wait for.
+    for (audience, state, name) in shown {
+        if let Some(circle) = audience.circle() {
+            let state = if circles.contains(&circle) {
+                AudienceState::Reloading
+            } else {
+                state
+            };
+            batch
+                .database
+                .directory()
+                .show_circle(circle, name.as_deref(), state, None)?;
+        }
+    }
+    batch
+        .database
+        .clear(&["_rosters", "_keys", "_held", "_awaited"])?;
+    outbox::forget_receipts(batch.database, head)?;
+    batch.database.begin_reading_again(head)?;
+    let progress = batch.database.progress_mut();
+    (progress.roster, progress.last, progress.checkpoint_state) = Default::default();
+    let sync_state = &mut *batch.sync_state;
+    (sync_state.rosters, sync_state.keyring) = (Rosters::new(restored.id()), Keyring::default());
+    (
+        sync_state.held,
+        sync_state.loading,
+        sync_state.retry_states,
+        sync_state.unsettled,
+    ) = Default::default();
+    sync_state
+        .recovery
+        .note_restarts(batch.database, restored)?;
+    batch.events.push(Event::Progress {
+        audience: Audience::Store,
+        position: Position::START,
+        head,
+    });
+    Ok(())
+}
+
+/// Makes the kept entries owed, and copies the rows that this device might have to restate.
+fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
+    let (database, sync_state) = (&*batch.database, &mut *batch.sync_state);
+    let (rows, former) = (database.rows(), &sync_state.rosters);
+    let earlier = sync_state.recovery.latest();
+    let mut absent = earlier.map(|it| it.absent.clone()).unwrap_or_default();
+    absent.extend(former, restored, head, batch.identity.id());
+    let mut circle_tables = (earlier.map(|it| it.circle_tables.clone())).unwrap_or_default();
+    for (table, origin) in rows.originals().of_circle_tables() {
+        circle_tables.entry(table).or_insert(origin);
+    }
+    let schema = match earlier.filter(|_| !sync_state.recovery.with_former_rows().is_empty()) {
+        Some(earlier) => earlier.schema.clone(),
+        None => FormerSchema {
+            migrations: rows.originals().migrations()?,
+            rewrites: rows.originals().rewrites(),
+        },
+    };
+
+    let devices = former.store().principals().filter(|(_, it)| it.is_device());
+    let devices: std::collections::BTreeMap<_, _> =
+        devices.map(|(id, it)| (it.span.from, id)).collect();
+    let ready = sync_state
+        .held
+        .iter()
+        .filter(|(_, held)| held.load.is_none());
+    let store = queued_restart(database).map(|_| Audience::Store);
+    for audience in ready
+        .map(|(circle, _)| Audience::from(*circle))
+        .chain(store)
+    {
+        let numbers = rows.sequences().author_sequences(audience)?;
+        let writers = numbers.iter().filter(|(_, it)| it.write_count > 0);
+        let authors = writers.filter_map(|(enrolled, it)| {
+            Some(CoveredWrites {
+                author: *devices.get(&enrolled)?,
+                write_sequence: it.write,
+                count: it.write_count,
+            })
+        });
+        rows.former_state()
+            .keep(audience, &authors.collect::<Vec<_>>())?;
+    }
+
+    let rewind = Rewind {
+        unix_ms: database.unix_ms(),
+        has_given: false,
+        absent,
+        schema,
+        circle_tables,
+    };
+    let rewinds = sync_state.recovery.note_rewind(database, rewind)?;
+    let reached = database.progress().data.position;
+    database.kept_entries().owe_all(rewinds, |audience, entry| {
+        Ok(rows.losses().loss_of(
+            audience,
+            entry.author,
+            entry.stamp.id,
+            Position::START..=reached,
+        )?)
+    })
+}
+
+/// Takes up the former keys that the rosters now commit to, and returns their audiences. Whoever gives back
+/// this device's place in a circle may be an admin, who has no key to wrap for it.
+pub(in crate::sync) fn adopt_former_keys(batch: &mut ReceiveBatch<'_>) -> Result<Vec<Audience>> {
+    let (sync_state, mut gained) = (&mut *batch.sync_state, Vec::new());
+    if sync_state.recovery.latest().is_none() {
+        return Ok(gained);
+    }
+    for (audience, epoch, key) in batch.database.kept_entries().former_keys()? {
+        let record = sync_state
+            .rosters
+            .epochs(audience)
+            .and_then(|it| it.get(epoch));
+        if sync_state.keyring.get(audience, epoch).is_none()
+            && record.is_some_and(|it| it.commitment == key.commitment(audience, epoch))
+            && sync_state
+                .rosters
+                .access(batch.identity.id(), audience, Rosters::NOW)
+                .is_some()
+        {
+            batch.database.keys().keep_key(audience, epoch, &key)?;
+            sync_state.keyring.restore(audience, epoch, key);
+            gained.push(audience);
+        }
+    }
+    gained.dedup();
+    Ok(gained)
+}

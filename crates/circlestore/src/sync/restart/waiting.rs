@@ -1,0 +1,89 @@
+//! When a write that could be given back had better wait.
+//!
+//! It would lose, or count twice until the next comparison, on top of restated rows that hold it already. It
+//! would also lose ahead of a migration that it was made after. Both wait for another device, which may be
+//! gone, so neither waits long.
+
+use std::collections::BTreeMap;
+
+use circlestore_protocol::{Audience, Entry, Rosters, WriteKind};
+
+use crate::{
+    Result,
+    storage::{Database, Sql, Task},
+    sync::receive::batch::ReceiveBatch,
+};
+
+const PATIENCE_MS: u64 = 5 * 60 * 1000;
+const RECORD: &str = "restatings";
+
+/// The audiences in which another device has restated rows and not yet said which writes they cover, each
+/// with the time at which this device read the latest of them.
+type Restatings = BTreeMap<Audience, u64>;
+
+pub(super) fn note_write(
+    batch: &ReceiveBatch<'_>,
+    entry: &Entry,
+    audience: Audience,
+) -> Result<()> {
+    let Some(WriteKind::Restated(covered)) = entry.write().map(|it| &it.kind) else {
+        return Ok(());
+    };
+    let database = &*batch.database;
+    if !covered.is_empty() {
+        return forget(database, |it| it == audience);
+    }
+    if entry.author == batch.identity.id() || batch.sync_state.recovery.latest().is_none() {
+        return Ok(());
+    }
+    let mut restatings = load(database)?;
+    restatings.insert(audience, database.unix_ms());
+    database.put(RECORD, &restatings)
+}
+
+pub(super) fn forget(database: &Database, is_over: impl Fn(Audience) -> bool) -> Result<()> {
+    let mut restatings = load(database)?;
+    let before = restatings.len();
+    restatings.retain(|audience, _| !is_over(*audience));
+    if restatings.len() < before {
+        database.put(RECORD, &restatings)?;
+    }
+    Ok(())
+}
+
+/// How much longer a write to these audiences should wait. It is 0 if the write can go.
+pub(super) fn wait_ms(
+    batch: &ReceiveBatch<'_>,
+    audiences: impl Iterator<Item = Audience>,
+) -> Result<u64> {
+    let (rosters, database) = (&batch.sync_state.rosters, &*batch.database);
+    let is_open = rosters.restarts().open_at(Rosters::NOW).is_some();
+    let Some(rewind) = batch.sync_state.recovery.latest().filter(|_| is_open) else {
+        return Ok(0);
+    };
+    // An admin or a keeper may be the one who has the migration, and gives it back in its turn.
+    let user = rosters.store().user(database.user()?);
+    let awaits_migration = !user.is_some_and(|it| it.may_keep(Rosters::NOW))
+        && database.rows().originals().migrations()?.len() < rewind.schema.migrations.len();
+    let restatings = load(database)?;
+    let starts = audiences
+        .filter_map(|it| restatings.get(&it).copied())
+        .chain(awaits_migration.then_some(rewind.unix_ms));
+    let left = |since: u64| PATIENCE_MS.saturating_sub(database.unix_ms().abs_diff(since));
+    Ok(starts.map(left).max().unwrap_or(0))
+}
+
+/// How much longer the outbox should wait for a lost migration, once the device has given back all else.
+pub(super) fn outbox_wait_ms(batch: &ReceiveBatch<'_>) -> Result<u64> {
+    let is_owing = (batch.sync_state.recovery.latest()).is_some_and(|it| !it.has_given);
+    let mut items = batch.database.outbox().items().iter();
+    if is_owing && items.any(|it| it.saved.is_none() && matches!(it.task, Task::Write(_))) {
+        wait_ms(batch, std::iter::empty())
+    } else {
+        Ok(0)
+    }
+}
+
+fn load(database: &Database) -> Result<Restatings> {
+    Ok(database.get(RECORD)?.unwrap_or_default())
+}

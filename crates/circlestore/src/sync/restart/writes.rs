@@ -1,0 +1,272 @@
+//! Giving back writes, in their first order.
+//!
+//! A write goes with all the parts that this device has and the log lacks. Another device's part goes only
+//! right after that device's previous one, since nothing earlier can come back once it is in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{
+    Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
+    WriteKind, limits,
+};
+use circlestore_rows::Loss;
+
+use super::{
+    giving::{self, GivingStep, UnsealedWrite},
+    waiting,
+};
+use crate::{
+    Result, Syncer,
+    storage::kept_entries::{KeptWrite, Owed, OwedPlace},
+    sync::{
+        body::ReturnedPart,
+        receive::batch::ReceiveBatch,
+        send::{outbound, sender::Basis},
+    },
+};
+
+/// How many owed parts one step looks at. It is more than one write can have.
+const AT_ONCE: usize = 4 * limits::PARTS;
+
+pub(super) struct WriteGiver {
+    /// The log has the writes up to here, or this device cannot give them.
+    after: OwedPlace,
+    /// The circles whose rows are to be restated instead.
+    restated: BTreeSet<Audience>,
+}
+
+/// The sequence numbers that the planned writes bring their authors to.
+type Planned = BTreeMap<(Audience, DeviceId), u64>;
+
+impl WriteGiver {
+    pub fn new(restated: BTreeSet<Audience>) -> Self {
+        Self {
+            after: OwedPlace::START,
+            restated,
+        }
+    }
+
+    /// Sends the next of the owed writes that the log lacks.
+    pub fn give(&mut self, syncer: &mut Syncer, basis: Basis) -> Result<GivingStep> {
+        let (mut planned, mut wait_ms) = (None, 0);
+        syncer.transact(|batch| {
+            planned = self.plan(batch)?;
+            if let Some(writes) = planned.as_mut().filter(|it| !it.is_empty()) {
+                let parts = writes.iter().flat_map(|it| &it.parts);
+                wait_ms = waiting::wait_ms(batch, parts.map(|it| it.audience))?;
+                guard_circles(batch, writes);
+            }
+            Ok(())
+        })?;
+        let Some(writes) = planned else {
+            return Ok(GivingStep::Nothing);
+        };
+        if writes.is_empty() || wait_ms > 0 {
+            syncer.session.wake_by(basis.now_ms + wait_ms);
+            return Ok(GivingStep::UnderWay);
+        }
+        let (sender, mut context) = outbound::sender_of(syncer);
+        giving::send(sender, &mut context, basis, writes);
+        Ok(GivingStep::UnderWay)
+    }
+
+    /// `None` once there are no more to look at. The place moves on only as far as the first write that is
+    /// planned, so the next step finds out what became of those.
+    fn plan(&mut self, batch: &mut ReceiveBatch<'_>) -> Result<Option<Vec<UnsealedWrite>>> {
+        let owed = batch
+            .database
+            .kept_entries()
+            .owed_writes(self.after, AT_ONCE)?;
+        let (mut writes, mut planned, mut bytes) = (Vec::new(), Planned::new(), 0);
+        for parts in owed.chunk_by(|a, b| a.place == b.place) {
+            let lacking = self.lacking(batch, parts, &planned)?;
+            if let Some(&(first, proof)) = lacking.first() {
+                // It needs the verdicts on those before it.
+                let looks_back = lacking.iter().any(|(it, _)| !it.kept.resolves.is_empty());
+                if !writes.is_empty() && (looks_back || bytes >= limits::IN_FLIGHT_BYTES) {
+                    break;
+                }
+                let lacking: Vec<_> = lacking
+                    .iter()
+                    .filter(|it| it.1 == proof)
+                    .map(|it| it.0)
+                    .collect();
+                let author = first.kept.signed.entry.author;
+                planned.extend(
+                    lacking
+                        .iter()
+                        .map(|it| ((it.audience, author), proof.write_sequence)),
+                );
+                let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
+                let write = returning(batch, proof, &parts)?;
+                bytes += write.parts.iter().map(|it| it.body.len()).sum::<usize>();
+                writes.push(write);
+            } else if writes.is_empty() {
+                self.after = parts[0].place;
+            }
+        }
+        Ok((!owed.is_empty()).then_some(writes))
+    }
+
+    /// Those of one write's parts that can go now. It forgets those that the log has.
+    fn lacking<'o>(
+        &self,
+        batch: &ReceiveBatch<'_>,
+        parts: &'o [Owed<KeptWrite>],
+        planned: &Planned,
+    ) -> Result<Vec<(&'o Owed<KeptWrite>, SequenceProof)>> {
+        let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+        let mut lacking = Vec::new();
+        for part in parts
+            .iter()
+            .filter(|it| giving::is_ready(batch.sync_state, it.audience))
+        {
+            let (entry, audience) = (&part.kept.signed.entry, part.audience);
+            let author = rosters
+                .store()
+                .principal(entry.author)
+                .map(|it| it.span.from);
+            let Some((author, proof)) = author.zip(entry.prove_sequence(rosters.id())) else {
+                continue;
+            };
+            let logged = batch
+                .database
+                .rows()
+                .sequences()
+                .sequence_numbers(audience, author)?
+                .write;
+            // A copy of its device may have taken it along to another id, and logged it there since.
+            let is_shared =
+                OtherCopies::of(rosters, entry.author, proof.write_sequence, Rosters::NOW)
+                    .is_some();
+            if proof.write_sequence <= logged
+                || (is_shared
+                    && batch
+                        .database
+                        .kept_entries()
+                        .has_write(audience, proof.id)?)
+            {
+                batch.database.kept_entries().settle_write(part)?;
+                continue;
+            }
+            let reached = planned
+                .get(&(audience, entry.author))
+                .copied()
+                .unwrap_or(logged);
+            let is_next = entry.author == me
+                || (part.kept.previous <= reached
+                    && rosters.restarts().open_at(Rosters::NOW).is_some());
+            if is_next
+                && reached < proof.write_sequence
+                && giving::may_write(batch, audience)
+                && rosters.may_give_back(me, entry.author, audience, Rosters::NOW)
+                && !self.restated.contains(&audience)
+            {
+                lacking.push((part, proof));
+            }
+        }
+        lacking.sort_by_key(|(part, _)| part.audience);
+        // A circle's part must not apply ahead of the store's, which may yet lose.
+        if let Some((first, proof)) = lacking
+            .first()
+            .filter(|(it, _)| it.audience != Audience::Store)
+            && first
+                .kept
+                .signed
+                .entry
+                .write()
+                .is_some_and(|it| it.in_store)
+        {
+            let author = rosters.enrolment(first.kept.signed.entry.author);
+            if batch
+                .database
+                .rows()
+                .sequences()
+                .sequence_numbers(Audience::Store, author)?
+                .write
+                < proof.write_sequence
+            {
+                lacking.clear();
+            }
+        }
+        Ok(lacking)
+    }
+}
+
+/// Has the relay refuse the first write to each circle, and so all after it, if the circle has a write that
+/// this device has not read. That may be a manager's restated rows.
+fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
+    let mut guarded = BTreeSet::new();
+    for part in writes.iter_mut().flat_map(|it| &mut it.parts) {
+        if part.audience != Audience::Store && guarded.insert(part.audience) {
+            let chain = giving::chain_of(batch, part.audience);
+            part.guard = chain.map(|it| Guard::against_any_write(it.last()));
+        }
+    }
+}
+
+/// The write that gives back these parts of one write. It is withdrawn if that had lost, or if its store part
+/// has come back and lost.
+pub(super) fn returning(
+    batch: &ReceiveBatch<'_>,
+    proof: SequenceProof,
+    parts: &[(Audience, &KeptWrite)],
+) -> Result<UnsealedWrite> {
+    let (rows, entry) = (batch.database.rows(), &parts[0].1.signed.entry);
+    let folded = Position::START..=batch.database.progress().data.position;
+    let withdrawn = entry.write().is_some_and(|it| it.is_withdrawn())
+        || parts.iter().all(|(_, it)| it.loss.is_some())
+        || rows
+            .losses()
+            .loss_of(Audience::Store, entry.author, proof.id, folded)?
+            .is_some();
+    let mut unsealed = Vec::new();
+    for &(audience, kept) in parts {
+        let mut resolves = Vec::new();
+        for (_, write) in &kept.resolves {
+            let now = write
+                .map(|it| rows.position_of_conflicts(audience, it))
+                .transpose()?;
+            resolves.push(now.flatten().unwrap_or(Position::START));
+        }
+        let loss = kept.loss.filter(|it| *it != Loss::AnotherPartLost);
+        let body = ReturnedPart {
+            signed: kept.signed.clone(),
+            loss,
+            resolves,
+        };
+        unsealed.push(giving::part(batch, audience, body.encode()));
+    }
+    let header = ReturnedWrite {
+        author: entry.author,
+        proof,
+        withdrawn,
+    };
+    Ok(UnsealedWrite {
+        kind: WriteKind::Returned(header.into()),
+        parts: unsealed,
+    })
+}
+
+/// How many of an audience's writes that the log lacks are owed.
+pub(super) fn count_lacking(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<u64> {
+    let (rosters, sequences) = (&batch.sync_state.rosters, batch.database.rows().sequences());
+    let (mut after, mut lacking) = (OwedPlace::START, BTreeSet::new());
+    loop {
+        let owed = batch.database.kept_entries().owed_writes(after, AT_ONCE)?;
+        let Some(last) = owed.last() else {
+            return Ok(lacking.len() as u64);
+        };
+        after = last.place;
+        for part in owed.iter().filter(|it| it.audience == audience) {
+            let entry = &part.kept.signed.entry;
+            let author = rosters.enrolment(entry.author);
+            let sequence = entry.write().map_or(0, |it| it.write_sequence);
+            if author != Position::START
+                && sequences.sequence_numbers(audience, author)?.write < sequence
+            {
+                lacking.insert((author, sequence));
+            }
+        }
+    }
+}

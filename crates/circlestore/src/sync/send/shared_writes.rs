@@ -1,0 +1,72 @@
+//! Sending a write that another copy of the device may hold too, under another id.
+//!
+//! Readers take such a write only if it names all that the other ids have written: see
+//! [`OtherCopies`]. This device names that only if it can tell that the write is not among it.
+
+use circlestore_protocol::{Audience, DeviceId, OtherCopies, Rosters, UnsealedPart};
+
+use crate::{
+    Result,
+    storage::{Database, Item, Task, identity, outbox},
+    sync::sync_state::SyncState,
+};
+
+/// Whether the log, as far as this device has read it, may hold the item under another id.
+pub(super) fn may_be_logged(
+    database: &Database,
+    sync_state: &SyncState,
+    others: &OtherCopies,
+    item: &Item,
+    audiences: &[Audience],
+) -> Result<bool> {
+    let (sequence, time) = (item.write_sequence.unwrap_or(0), database.time_of(item));
+    let may_hold_it = |moved| identity::may_hold(database, moved, item.id, sequence);
+    let may_be_shared = others.moved().iter().any(may_hold_it);
+    for audience in audiences {
+        // Of a circle that cannot be loaded, the device can name nothing.
+        let is_hidden = |it| sync_state.loading.contains(&it) || !sync_state.held.contains_key(&it);
+        if audience.circle().is_some_and(is_hidden) {
+            return Ok(true);
+        }
+        for author in others.enrolments() {
+            let sequences = database.rows().sequences();
+            if may_be_shared && sequences.may_have(*audience, *author, sequence, time)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// The same for a migration, which cannot be withdrawn and so ends unsent. What cannot be read counts
+/// as doubt.
+pub(in crate::sync) fn is_migration_in_doubt(
+    database: &Database,
+    sync_state: &SyncState,
+    me: DeviceId,
+    item: &Item,
+) -> bool {
+    let sequence = item
+        .write_sequence
+        .filter(|_| matches!(item.task, Task::Migrate(_)));
+    let others = sequence.and_then(|it| OtherCopies::of(&sync_state.rosters, me, it, Rosters::NOW));
+    others.is_some_and(|others| {
+        // Another copy with this id passes such a migration when it gives it up.
+        outbox::is_passed(database, item)
+            || may_be_logged(database, sync_state, &others, item, &[Audience::Store])
+                .unwrap_or(true)
+    })
+}
+
+/// Has each part name what the other ids have written to its audience.
+pub(super) fn name_their_writes(
+    database: &Database,
+    others: &OtherCopies,
+    parts: &mut [UnsealedPart],
+) -> Result<()> {
+    for part in parts {
+        let hashes = identity::hashes_of(database, others, part.audience)?;
+        part.other_copies = OtherCopies::to_name(hashes);
+    }
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! Peers and entries of other versions.
+
+use circlestore::{Audience, Device, Position, SyncStatus, WriteId};
+use circlestore_protocol::{
+    Body, Denial, Intent, Setting, StoreFormat,
+    message::{OLDEST_VERSION, PositionedEntry, ToDevice, ToRelay, VERSION},
+};
+
+use crate::{
+    mallory::Mallory,
+    script::force,
+    stage::{Stage, column, run},
+};
+
+const FUTURE: StoreFormat = StoreFormat(StoreFormat::NEWEST.0 + 1);
+
+fn states(device: &Device) -> Vec<circlestore::Value> {
+    column(
+        device,
+        "SELECT state FROM circlestore_outbox WHERE kind = 'write'",
+    )
+}
+
+fn admin(stage: &mut Stage) -> Mallory {
+    let (mallory, ada) = (Mallory::hired(stage), stage.ada.clone());
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada]);
+    mallory
+}
+
+#[test]
+fn a_device_speaks_its_own_version_to_a_newer_relay() {
+    let mut stage = Stage::new();
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Challenge { version, .. } = message {
+            *version = VERSION + 1;
+        }
+    });
+    let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
+    stage.sync(&[&ada]);
+    assert_eq!(states(&ada), ["applied".into()]);
+}
+
+#[test]
+fn a_relay_tells_a_device_that_is_too_old_so_and_its_writes_stay_pending() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
+    for (wire, store) in [(OLDEST_VERSION - 1, 5), (VERSION, 4)] {
+        let outcome = stage.sync_with(&ada, |_, messages| {
+            if let [ToRelay::Hello(hello)] = &mut messages[..] {
+                (hello.versions.wire, hello.versions.store) = (wire, StoreFormat(store));
+            }
+        });
+        assert_eq!(outcome.unwrap_err().name(), "UpdateNeeded");
+        assert_eq!(states(&ada), ["pending".into()]);
+    }
+    stage.sync(&[&ada]);
+    assert_eq!(states(&ada), ["applied".into()]);
+}
+
+#[test]
+fn a_device_stops_at_a_raise_that_it_cannot_follow_even_if_the_relay_sends_it_on() {
+    let mut stage = Stage::new();
+    let (mut mallory, ada) = (admin(&mut stage), stage.ada.clone());
+    let entry = mallory
+        .change(&stage, &Intent::Set(Setting::Format(FUTURE)))
+        .entry;
+    let position = Position(stage.engine.full_records(ada.store()).len() as u64 + 1);
+    stage.lie = Box::new(move |message| {
+        if let ToDevice::Welcome { .. } = message {
+            let (entry, wraps) = (entry.clone(), Vec::new());
+            let entries = vec![PositionedEntry { position, entry }];
+            *message = ToDevice::Rosters { entries, wraps };
+        } else if let ToDevice::Block(_) = message {
+            *message = ToDevice::Wait;
+        }
+    });
+    run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
+    let outcome = stage.sync_with(&ada, |_, _| {});
+    assert_eq!(outcome.unwrap_err().name(), "UpdateNeeded");
+    assert_eq!(states(&ada), ["pending".into()]);
+    run(&ada, "INSERT INTO notice VALUES ('still', 'usable')");
+}
+
+#[test]
+fn a_relay_admits_no_raise_to_a_format_that_it_cannot_judge() {
+    let mut stage = Stage::new();
+    let mut mallory = admin(&mut stage);
+    let raise = mallory.change(&stage, &Intent::Set(Setting::Format(FUTURE)));
+    assert_eq!(
+        mallory.submit(&mut stage, raise),
+        Err(Denial::Invalid.into())
+    );
+    let ada = stage.ada.clone();
+    assert_eq!(
+        stage.sync_with(&ada, |_, _| {}).unwrap(),
+        SyncStatus::Current
+    );
+}
+
+#[test]
+fn a_write_in_a_newer_format_than_its_stores_gets_no_verdict_on_any_reader() {
+    let mut stage = Stage::new();
+    let (mut mallory, ada) = (Mallory::hired(&mut stage), stage.ada.clone());
+    let mut early = mallory.write(
+        &stage,
+        WriteId([1; 8]),
+        [(Audience::Store, vec![0, 0])].into(),
+    );
+    if let Body::Write(write) = &mut early.entry.body {
+        write.format = StoreFormat(StoreFormat::FIRST.0 + 1);
+    }
+    mallory.sign(&mut early.entry);
+    assert_eq!(
+        mallory.submit(&mut stage, early.clone()),
+        Err(Denial::Invalid.into())
+    );
+    force(&mut stage, early.entry);
+    let outcome = stage.sync_with(&ada, |_, _| {});
+    assert_eq!(outcome.unwrap_err().name(), "RelayTampered");
+}
