@@ -229,7 +229,13 @@ impl<'a> Rewriting<'a> {
     /// keeps it. `before` has the tables that they are in.
     fn convert_all(&mut self, before: &Catalog, index: usize, rewrite: &Rewrite) -> Result<()> {
         let source = Tables::new(self.tables.connection(), before);
-        if !rewrite.may_change_rows && self.tables.move_whole(source, rewrite, self.audience)? {
+        // SQLite no longer checks the NOT NULL of a column that has been dropped since.
+        let mut columns = self.table(rewrite.table).columns.iter();
+        let is_unchecked = columns.any(|it| it.not_null && it.past.dropped > Some(self.position));
+        if !rewrite.may_change_rows
+            && !is_unchecked
+            && self.tables.move_whole(source, rewrite, self.audience)?
+        {
             return Ok(());
         }
         let mut last = None;
@@ -292,9 +298,7 @@ impl<'a> Rewriting<'a> {
             let left_out = (0..new.len()).filter(|&id| table.columns[id].place.is_none());
             left_out.for_each(|id| new[id] = Value::Null);
             if is_kept && stored.as_ref() != Some(&new) {
-                let written = self
-                    .tables
-                    .write_one(&edit(stored.clone(), Some(new.clone())));
+                let written = self.write(&edit(stored.clone(), Some(new.clone())));
                 failure = verdict(written)?.err().map(|it| it.loss);
             }
         }
@@ -304,6 +308,12 @@ impl<'a> Rewriting<'a> {
         self.tables.write_one(&edit(stored, None))?;
         failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;
         self.note(edit(Some(old), None))
+    }
+
+    /// Makes one edit, if it keeps the rules that held at the migration's position.
+    fn write(&self, edit: &RowEdit) -> Result<()> {
+        self.confirmed.fold.check_not_null(edit)?;
+        self.tables.write_one(edit)
     }
 
     /// Follows an edit that has been written.
@@ -418,7 +428,7 @@ impl<'a> Rewriting<'a> {
                     old: Some(row.clone()),
                     new: Some(new),
                 };
-                match verdict(self.tables.write_one(&edit))? {
+                match verdict(self.write(&edit))? {
                     Ok(()) => {
                         self.confirmed
                             .revise(self.audience, std::slice::from_ref(&edit))?;

@@ -115,7 +115,9 @@ impl Schema {
     /// at.
     pub fn check(sql: &str) -> Result<Self, SchemaErrors> {
         let sql = edition::marked(&dump::cleaned(sql));
-        SchemaChecker::default().extend(&Self::default(), &sql, Position::START)
+        Ok(SchemaChecker::default()
+            .extend(&Self::default(), &sql, Position::START)?
+            .0)
     }
 
     /// A schema file as the other methods take it. If it is a plain SQLite file that alters or drops
@@ -238,13 +240,15 @@ impl Schema {
         ddl: &str,
         position: Position,
     ) -> Result<(Self, Vec<MigrationStep>), SchemaErrors> {
-        let next = checker.extend(self, ddl, position.max(self.latest_position().next()))?;
+        let (next, taken) =
+            checker.extend(self, ddl, position.max(self.latest_position().next()))?;
         let drops = self
-            .steps_not_in(&next)
+            .steps_not_in(&next, usize::MAX)
             .into_iter()
             .rev()
             .filter_map(|(_, kind)| kind.undo());
-        let added = next.steps_not_in(self).into_iter();
+        // An earlier library may have taken this schema through the same history in fewer steps.
+        let added = next.steps_not_in(self, taken).into_iter();
         let added = added.map(|(sql, kind)| (sql.clone(), kind.work()));
         let steps = drops.map(|sql| (sql, Work::Definition)).chain(added);
         let steps = steps
@@ -253,14 +257,9 @@ impl Schema {
         Ok((next, steps))
     }
 
-    /// Both start with the storage steps that they share. A lookup is the same under any names of
+    /// The first `done` are storage steps that have been taken. A lookup is the same under any names of
     /// its columns.
-    fn steps_not_in(&self, other: &Self) -> Vec<(&String, &StepKind)> {
-        let done = other
-            .installs
-            .iter()
-            .take_while(|kind| kind.is_history())
-            .count();
+    fn steps_not_in(&self, other: &Self, done: usize) -> Vec<(&String, &StepKind)> {
         let shared: BTreeSet<_> = other
             .installs
             .iter()

@@ -105,9 +105,23 @@ impl Schema {
 }
 
 impl Schema {
-    /// The schema in which circles are replayed up to the rebuild at `position`. Each table that has
-    /// been rebuilt since then stands for the one that keeps its definition of that time.
-    pub(crate) fn before_rebuild(&self, position: Position) -> Self {
+    /// The migrations that changed a rule of a circle table in a way that the rule itself does not
+    /// date: they rebuilt the table, or began or ended a reference to it.
+    pub(crate) fn changes_of_circle_rules(&self) -> BTreeSet<Position> {
+        let rebuilds = self.rewrites.iter().filter(|it| it.former.is_some());
+        let references = self.tables.iter().flat_map(|it| &it.references);
+        let references = references.filter(|it| self[it.parent].audience.is_some());
+        (references
+            .flat_map(|it| [Some(it.since), it.dropped])
+            .flatten())
+        .chain(rebuilds.map(|it| it.position))
+        .filter(|&position| position > Position::START)
+        .collect()
+    }
+
+    /// The schema by which circles are replayed up to the migration at `position`. Each table that
+    /// has been rebuilt since then stands for the one that keeps its definition of that time.
+    pub(crate) fn before(&self, position: Position) -> Self {
         let mut schema = Self {
             tables: self.tables.clone(),
             rewrites: self.rewrites.clone(),
@@ -118,36 +132,49 @@ impl Schema {
         for (id, former) in later.rev().filter_map(|it| Some((it.table, it.former?))) {
             schema.tables[usize::from(id.0)] = self[id].stored_in(&self[former]);
         }
+        for table in self.tables.iter().filter(|it| it.audience.is_some()) {
+            let fixing = self.children(table);
+            let fixing = fixing.filter(|(child, it)| it.fixes_at(child, Position(position.0 - 1)));
+            let keys = fixing.flat_map(|(_, it)| &it.parent_columns);
+            let fixed: BTreeSet<_> = keys.chain(&table.primary_key).map(|it| it.column).collect();
+            let columns = schema.tables[usize::from(table.id.0)].columns.iter_mut();
+            (columns.enumerate()).for_each(|(id, column)| column.immutable = fixed.contains(&id));
+        }
         schema
     }
 }
 
 impl Table {
-    /// It with the names and the columns that SQLite knows in `former`. What it was called at each
-    /// position stays the same.
+    /// It with the definition that `former` keeps. What it was called at each position stays the same.
+    ///
+    /// Every field is listed, here and for a column, so that a new one does not compile until somebody
+    /// has decided what a replay is to see of it.
     fn stored_in(&self, former: &Self) -> Self {
-        let mut table = self.clone();
-        table.rowid = former.rowid;
-        table
-            .past
-            .rename(&mut table.name, former.name.clone(), LATEST);
-        for (id, column) in table.columns.iter_mut().enumerate() {
-            let old = former.columns.get(id);
-            if old.is_none() {
-                column.earlier_value = Some(Value::Null);
-            }
-            let Some(old) = old.filter(|it| it.place.is_some()) else {
-                (column.place, column.not_null) = (None, false);
-                continue;
-            };
-            if column.name != old.name {
-                column
-                    .past
-                    .rename(&mut column.name, old.name.clone(), LATEST);
-            }
-            (column.place, column.not_null) = (old.place, old.not_null);
-            (column.affinity, column.collation) = (old.affinity, old.collation);
-        }
+        let mut table = Self {
+            // No rebuild changes these.
+            id: self.id,
+            since: self.since,
+            primary_key: self.primary_key.clone(),
+            audience: self.audience,
+            // These say from when and until when they hold.
+            name: self.name.clone(),
+            past: self.past.clone(),
+            references: self.references.clone(),
+            referenced_by: self.referenced_by.clone(),
+            permissions: self.permissions.clone(),
+            versioned_since: self.versioned_since,
+            // These are as they were.
+            columns: (self.columns.iter().enumerate())
+                .map(|(id, column)| column.stored_in(former.columns.get(id)))
+                .collect(),
+            uniques: former.uniques.clone(),
+            strict: former.strict,
+            rowid: former.rowid,
+            fixed_column: former.fixed_column,
+            merges_inserts: former.merges_inserts,
+            is_rearranged: former.is_rearranged,
+        };
+        (table.past).rename(&mut table.name, former.name.clone(), LATEST);
         table
     }
 
@@ -178,6 +205,40 @@ impl Table {
 }
 
 impl Column {
+    /// It as a table's earlier definition has it, if that does.
+    fn stored_in(&self, former: Option<&Self>) -> Self {
+        let Some(old) = former.filter(|it| it.place.is_some()) else {
+            return Self {
+                place: None,
+                not_null: false,
+                earlier_value: former.map_or(Some(Value::Null), |_| self.earlier_value.clone()),
+                ..self.clone()
+            };
+        };
+        let mut column = Self {
+            // No rebuild changes these.
+            since: self.since,
+            generated: self.generated,
+            merge: self.merge,
+            earlier_value: self.earlier_value.clone(),
+            // These say from when and until when they hold.
+            name: self.name.clone(),
+            past: self.past.clone(),
+            // These are as they were. Which columns are immutable also depends on other tables.
+            place: old.place,
+            affinity: old.affinity,
+            collation: old.collation,
+            not_null: old.not_null,
+            default: old.default.clone(),
+            constrained: old.constrained,
+            immutable: old.immutable,
+        };
+        if column.name != old.name {
+            (column.past).rename(&mut column.name, old.name.clone(), LATEST);
+        }
+        column
+    }
+
     /// What it was called at `position`.
     pub fn name_at(&self, position: Position) -> Cow<'_, str> {
         self.past.name_at(&self.name, position)
@@ -188,5 +249,11 @@ impl Reference {
     /// Whether it is checked, and its delete action runs, for a write at `position`.
     pub fn holds_at(&self, position: Position) -> bool {
         self.since <= position && self.dropped.is_none_or(|dropped| position < dropped)
+    }
+
+    /// Whether it keeps its parent's columns from being updated at `position`. That of a circle table
+    /// does so for good, since a replay looks its older rows' parents up by those columns.
+    pub(super) fn fixes_at(&self, child: &Table, position: Position) -> bool {
+        self.holds_at(position) || child.audience.is_some() && self.since <= position
     }
 }

@@ -37,7 +37,7 @@ pub(crate) struct Catalog {
     installing: bool,
     history_hash: [u8; 32],
     tables: Vec<Derived>,
-    /// For each migration that rebuilt a table with an audience column, oldest first, the catalog in
+    /// For each migration that changed the rules of a circle table, oldest first, the catalog in
     /// which circles are replayed up to it. Most are never needed.
     earlier: Vec<(Position, OnceLock<Catalog>)>,
     /// The converters that were last used, each with the index of its rewrite.
@@ -84,9 +84,8 @@ impl Catalog {
             });
         };
         let schema: Schema = postcard::from_bytes(&body).map_err(|_| Error::Damaged("schema"))?;
-        let rebuilds = schema.rewrites().iter().filter(|it| it.former.is_some());
-        let mut earlier: Vec<_> = rebuilds.map(|it| (it.position, OnceLock::new())).collect();
-        earlier.dedup_by_key(|(position, _)| *position);
+        let changes = schema.changes_of_circle_rules().into_iter();
+        let earlier = changes.map(|it| (it, OnceLock::new())).collect();
         Ok(Self {
             installed: !installing,
             installing,
@@ -116,12 +115,13 @@ impl Catalog {
         self.history_hash
     }
 
-    /// The catalog whose tables hold a circle that stands at `position`.
+    /// The catalog whose tables hold a circle that stands at `position`, with the rules of that time.
+    /// The fold of an entry is given no other.
     pub(crate) fn at(&self, position: Position) -> &Self {
         let next = self.earlier.iter().find(|(until, _)| position < *until);
         next.map_or(self, |(until, catalog)| {
             catalog.get_or_init(|| {
-                let schema = self.schema.before_rebuild(*until);
+                let schema = self.schema.before(*until);
                 Self {
                     installed: self.installed,
                     tables: Derived::all(&schema, &self.schema),

@@ -28,6 +28,7 @@ mod padding;
 mod plain_sqlite;
 mod random_rebuilds;
 mod rebuilds;
+mod replays;
 mod resolving;
 mod routes;
 mod sandbox;

@@ -33,13 +33,13 @@ struct CheckedHistory {
 }
 
 impl SchemaChecker {
-    /// The schema after the text at `position`.
+    /// The schema after the text at `position`, and how many of its steps the history has taken.
     pub(in crate::schema) fn extend(
         &mut self,
         schema: &Schema,
         sql: &str,
         position: Position,
-    ) -> Result<Schema, SchemaErrors> {
+    ) -> Result<(Schema, usize), SchemaErrors> {
         let mut progress = self.take_progress(&schema.history);
         let source = SchemaSource::new(sql);
         let settled = progress.reader.draft.storage.len();
@@ -62,12 +62,12 @@ impl SchemaChecker {
         if report.is_clean() {
             row_costs::check(&draft, &mut report);
         }
-        let mut steps = Vec::new();
+        let (mut steps, mut taken) = (Vec::new(), 0);
         let mut confinement = Confinement::default();
         if report.is_clean() {
             steps = install::steps(&draft);
-            let settled = install::storage_steps(&draft, &draft.storage[..settled]).count();
-            let footprints = progress.rehearsal.run(&draft, &steps, settled, &mut report);
+            taken = install::storage_steps(&draft, &draft.storage[..settled]).count();
+            let footprints = progress.rehearsal.run(&draft, &steps, taken, &mut report);
             confinement = schema
                 .confinement
                 .check(&draft, footprints, position, &mut report);
@@ -93,7 +93,7 @@ impl SchemaChecker {
             ..checked(draft, steps)
         };
         next.key_history = schema.key_history.followed_by(&next, position);
-        Ok(next)
+        Ok((next, taken))
     }
 
     fn take_progress(&mut self, history: &[(Position, String)]) -> Box<CheckedHistory> {

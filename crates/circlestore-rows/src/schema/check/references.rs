@@ -6,7 +6,7 @@ use circlestore_protocol::Position;
 use sqlite3_parser::ast::RefAct;
 
 use crate::schema::{
-    ColumnId, KeyColumn, OnDelete, Reference, ReferenceId, ReferenceKind, Schema, Table,
+    ColumnId, KeyColumn, LATEST, OnDelete, Reference, ReferenceId, ReferenceKind, Schema, Table,
     draft::{DeclaredSchema, ForeignKey},
     problem::Problem,
     report::ProblemReport,
@@ -60,11 +60,11 @@ pub(in crate::schema) fn resolve(
             index: child.references.len(),
         };
         child.references.push(link.reference.clone());
-        let is_replayed = child.audience.is_some();
+        let is_fixing = link.reference.fixes_at(child, LATEST);
         let parent = &mut draft.tables[link.parent].table;
         parent.referenced_by.push(id);
         let columns = link.reference.parent_columns.iter();
-        for key in columns.filter(|_| is_replayed || link.reference.dropped.is_none()) {
+        for key in columns.filter(|_| is_fixing) {
             parent.columns[key.column].immutable = true;
         }
     }

@@ -27,6 +27,9 @@ use crate::schema::{
     scratch::SqliteRefusal,
 };
 
+/// Numbers the rows of a query in the order in which SQLite visits them.
+const ROW_NUMBER: &str = "row_number() OVER ()";
+
 impl StatementReader {
     pub(in crate::schema) fn read_row_statement(
         &mut self,
@@ -102,7 +105,8 @@ impl StatementReader {
         let sql = self.as_devices_run(parts, target)?;
         let is_one_pass = parts.visits_each_row_once() && is_light(SchemaSource::new(&sql).whole());
         // What any other is charged depends on the lengths of its rows, and so of their rowids.
-        if !is_one_pass || self.may_depend_on_order(parts, target, followed) {
+        let numbers_rows = sql.contains(ROW_NUMBER) && parts.rest.find(TK_SELECT).is_some();
+        if !is_one_pass || numbers_rows || self.may_depend_on_order(parts, target, followed) {
             self.sort_tables_of(statement);
         } else if parts.verb == RowVerb::Insert {
             // A copy numbers its rows in the order of the source's rowids.
@@ -394,6 +398,7 @@ impl StatementReader {
                     .position(|&id| table.rowid_column() == Some(id));
                 let key = key.and_then(|index| items.whole().items().get(index).copied());
                 let key = key.filter(|it| it.tokens.len() == it.skip_schema(0) + 1);
+                let key = key.filter(|it| !it.is(0, TK_NULL));
                 let key = key.and_then(|it| from.column_named(&it.name(it.skip_schema(0))));
                 has_its_key = key.is_some_and(|id| from.columns[id].not_null);
                 let mut items = match selection.items.iter().any(is_a_star) {
@@ -439,7 +444,7 @@ impl StatementReader {
                 (false, _) => continue,
                 // As SQLite would number the rows, but never at random.
                 (true, true) => format!(
-                    "(SELECT coalesce(max({}), 0) FROM {}) + row_number() OVER ()",
+                    "(SELECT coalesce(max({}), 0) FROM {}) + {ROW_NUMBER}",
                     quote(&column.name),
                     quote(&table.name)
                 ),
