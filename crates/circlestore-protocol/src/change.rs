@@ -257,6 +257,47 @@ pub enum Change {
     Snapshot(Box<Snapshot>),
 }
 
+/// How a store starts. Its founder signs this, so every device that trusts the store's id knows it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// In the first format, with no rows.
+    Empty,
+    /// In the first format, with rows.
+    WithRows,
+    /// In a later format.
+    InFormat {
+        /// Which.
+        format: StoreFormat,
+        /// Whether it starts with rows.
+        has_rows: bool,
+    },
+}
+
+impl Start {
+    /// The only way to say so that a roster accepts.
+    pub fn new(format: StoreFormat, has_rows: bool) -> Self {
+        match (format > StoreFormat::FIRST, has_rows) {
+            (true, _) => Self::InFormat { format, has_rows },
+            (false, true) => Self::WithRows,
+            (false, false) => Self::Empty,
+        }
+    }
+
+    /// The store's format until an admin raises it.
+    pub fn format(self) -> StoreFormat {
+        match self {
+            Self::Empty | Self::WithRows => StoreFormat::FIRST,
+            Self::InFormat { format, .. } => format,
+        }
+    }
+
+    /// Whether the store starts with the rows of an existing database. No write holds those, so
+    /// every other device starts from a checkpoint.
+    pub fn has_rows(self) -> bool {
+        matches!(self, Self::WithRows | Self::InFormat { has_rows: true, .. })
+    }
+}
+
 /// A change to the store's users and their devices.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StoreChange {
@@ -270,9 +311,8 @@ pub enum StoreChange {
         name: Sealed,
         /// The schema's DDL.
         schema: Sealed,
-        /// Whether the store starts with the rows of an existing database. No write holds those, so
-        /// every other device starts from a checkpoint.
-        has_rows: bool,
+        /// The store's first format, and whether it starts with rows.
+        start: Start,
     },
     /// Makes a one-time code, which receives wraps like a device until it ends.
     Invite {
@@ -423,6 +463,15 @@ pub enum KeyChange {
 }
 
 impl Change {
+    /// The format that the store has from this change on, if it sets one.
+    pub fn new_format(&self) -> Option<StoreFormat> {
+        match self {
+            Self::Store(StoreChange::Found { start, .. }) => Some(start.format()),
+            Self::Store(StoreChange::Set(Setting::Format(format))) => Some(*format),
+            Self::Store(_) | Self::Circle(_) | Self::Key(_) | Self::Snapshot(_) => None,
+        }
+    }
+
     /// What a code signs to hand its place to a device.
     pub fn join_proof(store: StoreId, device: &PublicKeys) -> Hash {
         digest("join", &(store, device))

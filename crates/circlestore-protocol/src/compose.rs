@@ -12,8 +12,8 @@ use crate::{
     Epoch, Guard, Head, Identity, Invitee, KeyChange, Keyring, LostChange, Motion, MovedWrites,
     Opening, Part, PartSlot, Pass, PassRecord, Position, PublicKeys, Rejection, RequiredWrap,
     RestartStep, Right, Role, RosterChange, Rosters, SealPurpose, Setting, Signature,
-    SnapshotTerms, Stamp, StoreChange, StoreFormat, Subject, Submission, Summary, UserId, Wrap,
-    Write, WriteId, WriteKind, WritesHash, limits, map_on_all_cores,
+    SnapshotTerms, Stamp, Start, StoreChange, StoreFormat, Subject, Submission, Summary, UserId,
+    Wrap, Write, WriteId, WriteKind, WritesHash, limits, map_on_all_cores,
 };
 
 /// A roster change as its author means it, with no key or epoch in it. The fields are those of
@@ -24,7 +24,7 @@ pub enum Intent {
     Found {
         name: String,
         schema: String,
-        has_rows: bool,
+        start: Start,
     },
     Invite {
         keys: PublicKeys,
@@ -520,9 +520,9 @@ impl Composer<'_> {
             Intent::Found {
                 name,
                 schema,
-                has_rows,
+                start,
             } => {
-                let name = minted.seal_name(self.rosters.store().format(), &name, rng);
+                let name = minted.seal_name(start.format(), &name, rng);
                 let schema = minted.seal(SealPurpose::Schema, schema.as_bytes(), rng);
                 let commitment = minted.commitment(store, Epoch(0));
                 (
@@ -532,7 +532,7 @@ impl Composer<'_> {
                         commitment,
                         name,
                         schema,
-                        has_rows,
+                        start,
                     }),
                 )
             }

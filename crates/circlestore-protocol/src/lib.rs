@@ -18,7 +18,7 @@
 //! let mut rosters = Rosters::new(founder.keys().store());
 //! let mut keyring = Keyring::default();
 //!
-//! let found = Intent::Found { name: "Ada".into(), schema: "CREATE TABLE t (id TEXT PRIMARY KEY)".into(), has_rows: false };
+//! let found = Intent::Found { name: "Ada".into(), schema: "CREATE TABLE t (id TEXT PRIMARY KEY)".into(), start: Start::Empty };
 //! let composer = Composer { identity: &founder, rosters: &rosters, keyring: &keyring };
 //! let submission = composer.change(Stamp::first(WriteId([1; 8])), &found, rng)?;
 //!
@@ -69,7 +69,7 @@ mod versions;
 pub use chain::{Chain, Head};
 pub use change::{
     Change, CircleChange, Invitee, KeyChange, Motion, MovedWrites, Opening, Right, Role,
-    RosterChange, Setting, StoreChange,
+    RosterChange, Setting, Start, StoreChange,
 };
 pub use checkpoint::{Chunk, Manifest, Offer, OfferTerms, Vouch};
 pub use chunk_grant::{ChunkGrant, ChunkPath};

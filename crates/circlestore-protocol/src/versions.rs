@@ -3,7 +3,8 @@
 //! Two things have versions, because they change at different moments. The **wire version** says
 //! which messages a connection may carry, and is agreed anew on each. The **store format** says how
 //! a store's entries, rosters and checkpoints are written and judged. Every reader must agree on
-//! that, so it is in the store's roster, and only an admin [raises it](crate::Setting::Format).
+//! that, so it is in the store's roster. The founder [names it](crate::Start), and only an admin
+//! [raises it](crate::Setting::Format).
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ pub const OLDEST_VERSION: u32 = 5;
 pub struct StoreFormat(pub u32);
 
 impl StoreFormat {
-    /// The format in which every store starts.
+    /// The first stable format.
     pub const FIRST: Self = Self(5);
     /// Parts and names are padded, and checkpoints hold times as numbers.
     pub const SIX: Self = Self(6);

@@ -94,7 +94,6 @@ fn capture() {
         .with(&["--write-cost-bytes=1048576", "--least-saving-bytes=0"])
         .started();
     let ada = site.store(&relay.url, SCHEMA);
-    ada.ok(&["upgrade"]);
     let (ben, cleo, dee) = (ada.invite("ben"), ada.invite("cleo"), ada.invite("dee"));
     cleo.encrypt();
     let circle = ada.circle("ward", &["ben", "cleo", "dee"]);

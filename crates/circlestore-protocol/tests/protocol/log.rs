@@ -74,7 +74,7 @@ impl Log {
             Intent::Found {
                 name: "Ada".into(),
                 schema: "CREATE TABLE t (id PRIMARY KEY)".into(),
-                has_rows: false,
+                start: circlestore_protocol::Start::Empty,
             },
         )
         .unwrap();

@@ -17,7 +17,7 @@ fn a_store_is_founded_once_and_only_by_the_owner_of_its_id() {
             Intent::Found {
                 name: "Eve".into(),
                 schema: String::new(),
-                has_rows: false,
+                start: circlestore_protocol::Start::Empty,
             }
         ),
         Err(Denial::Invalid)

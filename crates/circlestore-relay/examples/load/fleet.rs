@@ -144,7 +144,10 @@ impl Builder {
         builder.change(&Intent::Found {
             name: "Ada".into(),
             schema: String::new(),
-            has_rows: false,
+            start: circlestore_protocol::Start::new(
+                circlestore_protocol::StoreFormat::NEWEST,
+                false,
+            ),
         });
         let session = builder.relay.connect();
         let challenge = builder.relay.receive(session).unwrap();

@@ -83,7 +83,7 @@ impl Agency {
             commitment: Hash::default(),
             name: sealed(30),
             schema: sealed(4000),
-            has_rows: false,
+            start: circlestore_protocol::Start::Empty,
         };
         agency.change((ADMIN, 0), Audience::Store, Change::Store(found));
         (1..USERS).for_each(|person| agency.hire(person));

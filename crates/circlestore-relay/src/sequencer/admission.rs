@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use circlestore_protocol::{
     Audience, Change, Denial, DeviceId, KeyChange, OtherCopies, Part, Position, PublicKeys,
-    Rejection, RosterChange, Rosters, SequenceNumbers, Setting, StoreChange, StoreFormat,
-    Submission, UserId, VerifiedEntry, Wrap, Write, limits, message::Refusal,
+    Rejection, RosterChange, Rosters, SequenceNumbers, StoreChange, StoreFormat, Submission,
+    UserId, VerifiedEntry, Wrap, Write, limits, message::Refusal,
 };
 
 use super::{
@@ -299,7 +299,7 @@ impl Admission {
                 Denial::Stale,
             )?;
         }
-        if let Change::Store(StoreChange::Set(Setting::Format(format))) = roster.change {
+        if let Some(format) = roster.change.new_format() {
             require(format <= StoreFormat::NEWEST, Denial::Invalid)?;
         }
         // Deciding a snapshot takes a pass over its roster too, so the cheap checks come first.

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Change, Denial, DeviceId, Entry, PublicKeys, Rosters, Setting, StoreChange, StoreFormat,
-    StoreId, Submission, UserId, WriteId,
+    Change, Denial, DeviceId, Entry, PublicKeys, Rosters, StoreFormat, StoreId, Submission, UserId,
+    WriteId,
     codec::{decode, encode},
     limits,
     message::{CloseReason, Hello, Refusal, ToDevice, ToRelay},
@@ -21,6 +21,7 @@ use super::{
     resting::RestingDevice,
 };
 use crate::{
+    context::RelayContext,
     fanout::Downlink,
     host::millis,
     limits::Limit,
@@ -293,15 +294,8 @@ impl Requests {
 
     /// The refusal of a raise to a format that this relay knows, while another may not.
     fn refuse_early_raise(&self, entry: &Entry) -> Option<SequencerAnswer> {
-        let Change::Store(StoreChange::Set(Setting::Format(format))) = entry.roster()?.change
-        else {
-            return None;
-        };
-        let (log, refusal) = (&self.store.log, Refusal::RelaysOutdated);
-        if format <= log.context().router().versions().store || format > StoreFormat::NEWEST {
-            return None;
-        }
-        log.context().metrics().count_refusal(refusal);
+        let log = &self.store.log;
+        let refusal = refuse_early_format(log.context(), &entry.roster()?.change)?;
         let at = log.head().position;
         Some(SequencerAnswer::Refused { refusal, at })
     }
@@ -395,6 +389,16 @@ fn await_answer(ticket: PendingAnswer, attempt: u32, id: WriteId) -> AwaitedAnsw
     ticket
         .map(move |answer| answer.map(reply).or(Err(CloseReason::Unavailable.into())))
         .boxed()
+}
+
+/// The refusal of a change that gives a store a format which this relay knows, while another may not.
+pub(super) fn refuse_early_format(context: &RelayContext, change: &Change) -> Option<Refusal> {
+    let format = change.new_format()?;
+    if format <= context.router().versions().store || format > StoreFormat::NEWEST {
+        return None;
+    }
+    context.metrics().count_refusal(Refusal::RelaysOutdated);
+    Some(Refusal::RelaysOutdated)
 }
 
 pub(super) fn reply_to(answer: SequencerAnswer, attempt: u32, id: WriteId) -> ToDevice {

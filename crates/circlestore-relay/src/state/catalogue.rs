@@ -220,7 +220,9 @@ impl Catalogue {
     ) {
         let Some(write) = record.entry.write() else {
             let change = record.entry.roster().map(|roster| &roster.change);
-            if let Some(Change::Store(StoreChange::Found { has_rows: true, .. })) = change {
+            if let Some(Change::Store(StoreChange::Found { start, .. })) = change
+                && start.has_rows()
+            {
                 self.first_rows = FirstRows::Awaited;
             }
             return self.void(record, rosters);

@@ -51,7 +51,7 @@ impl Device {
         let found = device.change(Intent::Found {
             name: "Ada".into(),
             schema: String::new(),
-            has_rows: false,
+            start: circlestore_protocol::Start::Empty,
         });
         (device, found)
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use circlestore_protocol::{Audience, CircleId, Hash, Position, UserId, WriteId};
+use circlestore_protocol::{Audience, CircleId, Hash, Position, StoreFormat, UserId, WriteId};
 use rusqlite::Connection;
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
         changes::{self, Bookmark},
         deletions,
         digest::{self, Digests},
+        formats,
         index_edits::UnsortedEdits,
         reference_history,
         tables::Tables,
@@ -66,6 +67,23 @@ impl Rows {
     /// Says how long the store's relays keep every write.
     pub fn set_retention(&self, seconds: u32) -> Result<()> {
         deletions::set_retention(&self.connection, seconds)
+    }
+
+    /// The store's format at a position, as [`set_formats`](Self::set_formats) gave it. Until that
+    /// is called, it is the newest.
+    pub fn format_at(&self, position: Position) -> Result<StoreFormat> {
+        self.tables().format_at(position)
+    }
+
+    /// What [`set_formats`](Self::set_formats) was last given.
+    pub fn formats(&self) -> Result<Vec<(Position, StoreFormat)>> {
+        formats::recorded(&self.connection)
+    }
+
+    /// Says which format the store has from each position on, in order, beginning at
+    /// [`Position::START`]. Tentative writes must be undone, since they go by the last.
+    pub fn set_formats(&self, formats: &[(Position, StoreFormat)]) -> Result<()> {
+        formats::record(&self.connection, formats)
     }
 
     /// The write whose conflicts an audience has at a position.

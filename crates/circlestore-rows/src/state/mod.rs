@@ -9,6 +9,7 @@ pub(crate) mod deletions;
 pub(crate) mod digest;
 pub(crate) mod earlier_rows;
 pub(crate) mod edit;
+pub(crate) mod formats;
 pub(crate) mod former_state;
 pub(crate) mod imposters;
 pub(crate) mod index_edits;

@@ -4,6 +4,9 @@ CREATE TABLE IF NOT EXISTS circlestore__schema (body BLOB NOT NULL);
 -- Each of its migrations, as its author signed it.
 CREATE TABLE IF NOT EXISTS circlestore__originals (position INTEGER PRIMARY KEY, body BLOB);
 
+-- The store's format from each position on. See formats.rs.
+CREATE TABLE IF NOT EXISTS circlestore__formats (position INTEGER PRIMARY KEY, format INTEGER NOT NULL);
+
 -- What lost or was set aside, one row for each row concerned. The same on every reader of the audience.
 CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   audience   TEXT NOT NULL,

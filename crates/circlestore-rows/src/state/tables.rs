@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, CircleId};
+use circlestore_protocol::{Audience, CircleId, Position, StoreFormat};
 use rusqlite::{Connection, OptionalExtension, ToSql, config::DbConfig, params_from_iter};
 
 use super::{
@@ -36,6 +36,11 @@ impl<'a> Tables<'a> {
 
     pub(crate) fn catalog(&self) -> &'a Catalog {
         self.catalog
+    }
+
+    /// The store's format at a position. At `LATEST` it is the newest that the device has heard of.
+    pub(crate) fn format_at(&self, position: Position) -> Result<StoreFormat> {
+        super::formats::format_at(self.connection, position)
     }
 
     pub(crate) fn statements(&self, table: &Table) -> &'a Statements {

@@ -15,6 +15,8 @@ const OLDEST: u32 = 5;
 const STEPS: [&str; 1] = ["
     CREATE INDEX circlestore__members_by_user ON circlestore__members (user);
     INSERT INTO circlestore_settings SELECT 'format', 5 FROM circlestore_settings LIMIT 1;
+    CREATE TABLE circlestore__formats (position INTEGER PRIMARY KEY, format INTEGER NOT NULL);
+    INSERT INTO circlestore__formats VALUES (0, 5);
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 

@@ -54,7 +54,7 @@ pub(crate) use self::{
     code_seed::CodeSeed,
     descriptions::{describe, kind_of},
     directory::Directory,
-    enrolment::Enrolment,
+    enrolment::{Enrolment, FIRST_FORMAT},
     files::CommitNews,
     identity::Successor,
     item::{Item, QueuedMigration, QueuedWrite, Task},

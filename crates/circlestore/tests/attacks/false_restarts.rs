@@ -248,7 +248,6 @@ fn a_member_whose_removal_has_been_forgotten_is_still_put_out_again() {
 fn with_team_in_format_6() -> (Stage, [Device; 3], Mallory, CircleId) {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let mallory = Mallory::hired(&mut stage);
-    ada.upgrade_store().unwrap();
     ben.add_members(circle, &[mallory.device.user().unwrap()], false)
         .unwrap();
     stage.sync(&[&ada, &ben, &cleo]);

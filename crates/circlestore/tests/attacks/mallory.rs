@@ -161,7 +161,12 @@ impl Mallory {
     pub fn open(&self, entry: &Entry) -> Vec<u8> {
         let part = entry.write().unwrap().parts().next().unwrap();
         let key = self.keyring.get(part.audience, part.epoch).unwrap();
-        key.open_part((entry.author, entry.stamp.id), &part.sealed)
+        let padded = key.open_part((entry.author, entry.stamp.id), &part.sealed);
+        entry
+            .write()
+            .unwrap()
+            .format
+            .unpad(padded.unwrap())
             .unwrap()
     }
 
@@ -181,7 +186,7 @@ impl Mallory {
 
     /// Alters the sealed body of a write of hers.
     pub fn reseal(&self, entry: &mut Entry, alter: impl Fn(&mut Vec<u8>)) {
-        let (write, Body::Write(Write { slots, .. })) =
+        let (write, Body::Write(Write { slots, format, .. })) =
             ((entry.author, entry.stamp.id), &mut entry.body)
         else {
             return;
@@ -191,9 +196,11 @@ impl Mallory {
                 continue;
             };
             let key = self.keyring.get(part.audience, part.epoch).unwrap();
-            let mut body = key.open_part(write, &part.sealed).unwrap();
+            let mut body = format
+                .unpad(key.open_part(write, &part.sealed).unwrap())
+                .unwrap();
             alter(&mut body);
-            part.sealed = key.seal_part(write, &body);
+            part.sealed = key.seal_part(write, &format.pad(&body));
         }
     }
 

@@ -44,9 +44,13 @@ impl Stage {
     }
 
     pub fn with_schema(schema: &str) -> Self {
-        Self::founded_by(
-            Device::create_in(in_memory(), Arc::new(SystemEntropy), &new_store(schema)).unwrap(),
-        )
+        Self::founded_by(founder(schema))
+    }
+
+    pub fn in_format(format: circlestore_protocol::StoreFormat, schema: &str) -> Self {
+        let ada = founder(schema);
+        ada.found_in_format(format).unwrap();
+        Self::founded_by(ada)
     }
 
     /// The store starts with the tables and rows that `sql` leaves in a plain database.
@@ -176,6 +180,11 @@ pub fn eager() -> CheckpointRules {
         spread_ms: 1,
         ..CheckpointRules::default()
     }
+}
+
+/// The first device of a store that is yet to be founded.
+pub fn founder(schema: &str) -> Device {
+    Device::create_in(in_memory(), Arc::new(SystemEntropy), &new_store(schema)).unwrap()
 }
 
 fn new_store(schema: &str) -> NewStore {

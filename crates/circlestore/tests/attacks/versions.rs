@@ -1,15 +1,22 @@
 //! Peers and entries of other versions.
 
+use std::sync::Arc;
+
 use circlestore::{Audience, Device, Position, SyncStatus, WriteId};
 use circlestore_protocol::{
-    Body, Denial, Intent, Setting, StoreFormat,
+    Body, Denial, Intent, Setting, StoreFormat, StoreId, Versions,
     message::{OLDEST_VERSION, PositionedEntry, ToDevice, ToRelay, VERSION},
+};
+use circlestore_relay::{
+    Creation, Limits,
+    sequencer::{Router, Sequencer},
+    testing::Stepped,
 };
 
 use crate::{
     mallory::Mallory,
     script::force,
-    stage::{Stage, column, run},
+    stage::{SCHEMA, Stage, column, founder, run},
 };
 
 const FUTURE: StoreFormat = StoreFormat(StoreFormat::NEWEST.0 + 1);
@@ -26,6 +33,86 @@ fn admin(stage: &mut Stage) -> Mallory {
     ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
     stage.sync(&[&ada]);
     mallory
+}
+
+/// The format as the app sees it, and as the fold does.
+fn formats(device: &Device) -> [Vec<circlestore::Value>; 2] {
+    let shown = "SELECT value FROM circlestore_settings WHERE name = 'format'";
+    [
+        column(device, shown),
+        vec![i64::from(device.fold_format().unwrap().0).into()],
+    ]
+}
+
+fn is_in_format(device: &Device, format: StoreFormat) -> bool {
+    formats(device) == [[i64::from(format.0).into()], [i64::from(format.0).into()]]
+}
+
+#[test]
+fn a_new_or_imported_store_has_the_newest_format_from_its_first_entry() {
+    let imported = "CREATE TABLE t (id TEXT PRIMARY KEY); INSERT INTO t VALUES ('a')";
+    for mut stage in [Stage::new(), Stage::imported(imported)] {
+        let ben = stage.hire("Ben");
+        assert!(is_in_format(&stage.ada, StoreFormat::NEWEST));
+        assert!(is_in_format(&ben, StoreFormat::NEWEST));
+        assert!(!stage.ada.upgrade_store().unwrap());
+    }
+}
+
+#[test]
+fn the_fold_hears_of_a_raise_on_every_device() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    assert!(is_in_format(&ben, StoreFormat::FIRST));
+    assert!(ada.upgrade_store().unwrap());
+    run(&ben, "INSERT INTO notice VALUES ('a', 'b')");
+    stage.sync(&[&ada, &ben]);
+    let cleo = stage.hire("Cleo");
+    assert!(
+        [ada, ben, cleo]
+            .iter()
+            .all(|it| is_in_format(it, StoreFormat::SIX))
+    );
+}
+
+/// A new relay in a cluster that still has an old one.
+struct MixedCluster;
+
+impl Router for MixedCluster {
+    fn route(&self, _: StoreId, local: Arc<dyn Sequencer>) -> Arc<dyn Sequencer> {
+        local
+    }
+
+    fn versions(&self) -> Versions {
+        Versions {
+            store: StoreFormat::FIRST,
+            ..Versions::NEWEST
+        }
+    }
+}
+
+#[test]
+fn a_store_that_is_founded_while_a_relay_is_old_starts_in_the_format_that_it_knows() {
+    let (mut old_relay, mut mixed) = (Stage::new(), Stage::new());
+    old_relay.lie = Box::new(|message| {
+        if let ToDevice::Challenge { version, .. } = message {
+            *version = OLDEST_VERSION;
+        }
+    });
+    mixed.relay = Stepped::with_router(
+        mixed.engine.clone(),
+        Limits::default(),
+        1,
+        Creation::Anyone,
+        Arc::new(MixedCluster),
+    );
+    for mut stage in [old_relay, mixed] {
+        let ada = founder(SCHEMA);
+        run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
+        stage.sync(&[&ada]);
+        assert_eq!(states(&ada), ["applied".into()]);
+        assert!(is_in_format(&ada, StoreFormat::FIRST));
+    }
 }
 
 #[test]
@@ -110,7 +197,7 @@ fn a_write_in_a_newer_format_than_its_stores_gets_no_verdict_on_any_reader() {
         [(Audience::Store, vec![0, 0])].into(),
     );
     if let Body::Write(write) = &mut early.entry.body {
-        write.format = StoreFormat(StoreFormat::FIRST.0 + 1);
+        write.format = FUTURE;
     }
     mallory.sign(&mut early.entry);
     assert_eq!(

@@ -76,7 +76,10 @@ impl<'a> Founder<'a> {
         let found = Intent::Found {
             name: "founder".into(),
             schema: schema.into(),
-            has_rows: false,
+            start: circlestore_protocol::Start::new(
+                circlestore_protocol::StoreFormat::NEWEST,
+                false,
+            ),
         };
         let submission =
             founder

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::{StoreRoster, is_name};
 use crate::{
     Change, CircleChange, Denial, DeviceId, Epoch, Invitee, KeyChange, Motion, Position,
-    PublicKeys, Rejection, Right, Rosters, Setting, StoreChange, StoreId, UserId, denial::require,
-    limits,
+    PublicKeys, Rejection, Right, Rosters, Setting, Start, StoreChange, StoreId, UserId,
+    denial::require, limits,
 };
 
 impl StoreRoster {
@@ -116,7 +116,13 @@ impl StoreRoster {
                 .ok_or(Rejection::UnknownUser)
         };
         match change {
-            StoreChange::Found { keys, name, .. } => {
+            StoreChange::Found {
+                keys, name, start, ..
+            } => {
+                require(
+                    *start == Start::new(start.format(), start.has_rows()),
+                    Denial::Invalid,
+                )?;
                 let is_founder = keys.store() == store && keys.id() == author;
                 require(
                     self.principals.is_empty() && is_founder && is_name(name),

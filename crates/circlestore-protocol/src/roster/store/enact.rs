@@ -3,7 +3,7 @@
 use super::StoreRoster;
 use crate::{
     Change, CodeKind, CodeSignature, DeviceId, Endorsement, Entry, Epoch, Invitee, Motion,
-    Position, PublicKeys, Right, RosterChange, Setting, StoreChange, UserId,
+    Position, PublicKeys, Right, RosterChange, Setting, StoreChange, StoreFormat, UserId,
     roster::{Origin, Period, Principal, PrincipalKind, Proposal, Rosters, User},
 };
 
@@ -31,8 +31,12 @@ impl StoreRoster {
                 keys,
                 name,
                 commitment,
+                start,
                 ..
             } => {
+                if start.format() > StoreFormat::FIRST {
+                    self.formats.push((Position::START, start.format()));
+                }
                 self.record.epochs.open(*commitment, Vec::new(), position);
                 let user = UserId::enrolled_by(author);
                 self.users

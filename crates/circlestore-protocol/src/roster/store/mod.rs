@@ -221,6 +221,13 @@ impl StoreRoster {
         raised.map_or(StoreFormat::FIRST, |(_, format)| *format)
     }
 
+    /// The store's format from each position on, in order, beginning at [`Position::START`].
+    pub fn formats(&self) -> Vec<(Position, StoreFormat)> {
+        let first = (Position::START, self.format_at(Position::START));
+        let raises = self.formats.iter().filter(|(at, _)| *at > Position::START);
+        [first].into_iter().chain(raises.copied()).collect()
+    }
+
     /// What the store requires of its admins, and their open proposals.
     pub fn consent(&self) -> &Consent {
         &self.consent

@@ -369,13 +369,12 @@ impl Invited {
             &self.rosters,
         )?;
         for (position, entry) in steps.into_iter().flat_map(|step| step.entries) {
-            if let Some(Change::Store(StoreChange::Found {
-                schema, has_rows, ..
-            })) = entry.roster().map(|roster| &roster.change)
+            if let Some(Change::Store(StoreChange::Found { schema, start, .. })) =
+                entry.roster().map(|roster| &roster.change)
             {
                 self.first_schema.get_or_insert_with(|| FirstSchema {
                     sealed: schema.clone(),
-                    has_rows: *has_rows,
+                    has_rows: start.has_rows(),
                 });
             }
             if !is_known(&self.rosters, position, &entry) {

@@ -3,7 +3,7 @@
 
 use circlestore_protocol::{
     Audience, AudienceKey, Change, Composer, Denial, Epoch, Identity, Intent, Keyring, Position,
-    Rejection, Rosters, Stamp, Submission, Unready, WriteId,
+    Rejection, Rosters, Stamp, Start, StoreFormat, Submission, Unready, WriteId,
     message::{CloseReason, Mark, Refusal, ToDevice, ToRelay},
 };
 
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Error, Result, Syncer, Tampering,
-    storage::{Database, Durability, Enrolment, Sql},
+    storage::{Database, Durability, Enrolment, FIRST_FORMAT, Sql},
     sync::{copies::CopyEnrolment, restart::rewind, revocation},
 };
 
@@ -116,7 +116,7 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             let found = Intent::Found {
                 name,
                 schema,
-                has_rows,
+                start: Start::new(first_format(syncer)?, has_rows),
             };
             let submission = first_entry(syncer, &rosters, &keyring, &found)?;
             enrol(syncer, token, submission, None);
@@ -189,6 +189,17 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
         }
     }
     Ok(())
+}
+
+/// The format in which to found the store: the newest that the relays can follow.
+fn first_format(syncer: &Syncer) -> Result<StoreFormat> {
+    let versions = syncer.greeting.versions();
+    // A relay that speaks only version 5 knows no later format.
+    if versions.wire < 6 {
+        return Ok(StoreFormat::FIRST);
+    }
+    let limit = syncer.device.lock().get(FIRST_FORMAT)?;
+    Ok(limit.unwrap_or(versions.store))
 }
 
 fn name_circles(syncer: &mut Syncer) -> Result<()> {
@@ -304,6 +315,13 @@ fn enrolment_refused(syncer: &mut Syncer, refusal: Refusal) -> Result<()> {
         Refusal::Denied(Denial::Stale | Denial::OutOfOrder | Denial::Rejected(_)) => syncer
             .greeting
             .reconnect_as(&mut syncer.session, ConnectionPurpose::Device),
+        // Some relay of the cluster is still old.
+        Refusal::RelaysOutdated if first_format(syncer)? > StoreFormat::FIRST => {
+            syncer.device.found_in_format(StoreFormat::FIRST)?;
+            syncer
+                .greeting
+                .reconnect_as(&mut syncer.session, ConnectionPurpose::Device);
+        }
         Refusal::OverBudget(_) if syncer.sync_state.is_changing_identity => {
             syncer.copy_enrolment = CopyEnrolment::Refused;
             syncer

@@ -325,6 +325,7 @@ impl Loader {
             let (sync_state, session) = (&mut syncer.sync_state, &mut syncer.session);
             let mut batch = ReceiveBatch::new(&device, database, sync_state, session, size_rule);
             rebase::note_writes_are_off(batch.database);
+            copy_formats(&batch)?;
             arrival::arrive(&mut batch, load.into_outcome())?;
             batch.finish(&mut syncer.has_traces)
         });
@@ -483,6 +484,7 @@ impl StagingCopy {
             (&syncer.device, &mut syncer.sync_state, &mut syncer.session);
         let mut batch =
             ReceiveBatch::new(device, &mut self.database, sync_state, session, size_rule);
+        copy_formats(&batch)?;
         let step = self.load.step(&mut batch, Place::StagingCopy(device))?;
         device.announce(device.lock(), batch.events);
         Ok(step)
@@ -681,4 +683,16 @@ pub(in crate::sync) fn hold_block_for_purge(
     batch.session.due.left.extend(left);
     batch.session.pass_over_blocks();
     Ok(true)
+}
+
+/// Tells a staging copy of any raise of the store's format since it was made.
+fn copy_formats(batch: &ReceiveBatch<'_>) -> Result<()> {
+    let (rows, formats) = (
+        batch.database.rows(),
+        batch.sync_state.rosters.store().formats(),
+    );
+    if rows.formats()? != formats {
+        rows.set_formats(&formats)?;
+    }
+    Ok(())
 }

@@ -34,6 +34,16 @@ pub(in crate::sync) fn require_readable(rosters: &Rosters) -> Result<()> {
     Ok(())
 }
 
+/// Tells the fold which format the store has at each position.
+pub(in crate::sync) fn follow_formats(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let formats = batch.sync_state.rosters.store().formats();
+    if batch.database.rows().formats()? != formats {
+        rebase::take_writes_off(batch.database)?;
+        batch.database.rows().set_formats(&formats)?;
+    }
+    Ok(())
+}
+
 pub(in crate::sync) fn read_rosters(
     batch: &mut ReceiveBatch<'_>,
     entries: Vec<Verified>,
@@ -47,6 +57,7 @@ pub(in crate::sync) fn read_rosters(
             require_readable(&batch.sync_state.rosters)?;
         }
     }
+    follow_formats(batch)?;
     wraps.iter().try_for_each(|wrap| read_wrap(batch, wrap))?;
     for audience in restart::rewind::adopt_former_keys(batch)? {
         follow_new_keys(batch, audience)?;
@@ -57,6 +68,7 @@ pub(in crate::sync) fn read_rosters(
 /// The relay has sent every roster change and wrap up to `through`.
 pub(in crate::sync) fn complete_rosters(batch: &mut ReceiveBatch<'_>, through: Mark) -> Result<()> {
     require_readable(&batch.sync_state.rosters)?;
+    follow_formats(batch)?;
     let progress = batch.database.progress_mut();
     if through.position >= progress.roster.position {
         progress.roster = through;
@@ -157,12 +169,12 @@ fn read_change(
         batch.session.vouching.review([Audience::Store]);
     }
     match change {
-        Change::Store(StoreChange::Found {
-            schema, has_rows, ..
-        }) => batch.database.keys().keep_first_schema(&FirstSchema {
-            sealed: schema.clone(),
-            has_rows: *has_rows,
-        }),
+        Change::Store(StoreChange::Found { schema, start, .. }) => {
+            batch.database.keys().keep_first_schema(&FirstSchema {
+                sealed: schema.clone(),
+                has_rows: start.has_rows(),
+            })
+        }
         Change::Store(StoreChange::Join { invite, .. }) => {
             read_join(batch, position, entry.actor(), *invite)
         }

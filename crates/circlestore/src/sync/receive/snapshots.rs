@@ -36,7 +36,7 @@ pub(in crate::sync) fn first_schema_in(
     let Change::Store(StoreChange::Found {
         keys,
         schema,
-        has_rows,
+        start,
         ..
     }) = &entry.roster()?.change
     else {
@@ -44,7 +44,7 @@ pub(in crate::sync) fn first_schema_in(
     };
     (keys.store() == rosters.id()).then(|| FirstSchema {
         sealed: schema.clone(),
-        has_rows: *has_rows,
+        has_rows: start.has_rows(),
     })
 }
 
@@ -70,6 +70,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     };
     tracing::debug!(%audience, %position, "a roster starts from a snapshot");
     rosters::require_readable(&batch.sync_state.rosters)?;
+    rosters::follow_formats(batch)?;
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
     batch.unsaved.rosters.extend(rows);

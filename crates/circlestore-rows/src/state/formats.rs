@@ -1,0 +1,34 @@
+//! The store's format at each position, by which a rule that has changed is chosen.
+//!
+//! This is a copy of what the store's roster says. It is not state, and no checkpoint carries it.
+
+use circlestore_protocol::{Position, StoreFormat};
+use rusqlite::Connection;
+
+use super::{position_at, run, sql};
+use crate::Result;
+
+/// The format at a position. A store of which nothing has been recorded has the newest.
+pub(crate) fn format_at(connection: &Connection, position: Position) -> Result<StoreFormat> {
+    let formats = recorded(connection)?;
+    let latest = formats.iter().rfind(|(from, _)| *from <= position);
+    Ok(latest.map_or(StoreFormat::NEWEST, |(_, format)| *format))
+}
+
+pub(crate) fn recorded(connection: &Connection) -> Result<Vec<(Position, StoreFormat)>> {
+    let select = "SELECT position, format FROM circlestore__formats ORDER BY position";
+    let mut select = connection.prepare_cached(select)?;
+    let rows = select.query_map([], |row| {
+        Ok((position_at(row, 0)?, StoreFormat(row.get(1)?)))
+    })?;
+    Ok(rows.collect::<Result<_, _>>()?)
+}
+
+pub(crate) fn record(connection: &Connection, formats: &[(Position, StoreFormat)]) -> Result<()> {
+    run(connection, "DELETE FROM circlestore__formats")?;
+    for (position, format) in formats {
+        let insert = "INSERT INTO circlestore__formats VALUES (?, ?)";
+        connection.execute(insert, (sql(*position), format.0))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,13 @@
+# A new store starts in the newest format
+
+Every store used to start in format 5 and stay there until an admin raised it. A rule that is corrected in format 6 would then not reach a store that is made today.
+
+The store's first entry now names its format, in the byte that said whether it has imported rows. The founder signs that entry, and every later roster change names its hash, so a relay cannot show a joining device another.
+A raise as the second entry would have needed no new bytes. But the first schema, and an import's first checkpoint, would have been in the old format.
+
+An old relay cannot read the new entry. So a founder who meets one, or whom a cluster tells `RelaysOutdated`, founds the store in format 5. It stays there until an admin raises it, since old apps may have joined.
+A dishonest relay can claim to be old, as it can hold up a raise. `circlestore_settings` shows the format.
+
+The fold asks `Tables::format_at`. That reads a small table which the syncer copies from the roster, also into a staging copy, so steps that have no roster at hand can ask too.
+
+It costs this: an app of version 5 cannot join a store that this version has made on new relays.
