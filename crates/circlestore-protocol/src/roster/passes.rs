@@ -28,22 +28,45 @@ impl CircleRoster {
         maker.is_some_and(|maker| self.has_member(store, maker, position))
     }
 
-    /// Follows an add, with its passes.
-    pub(super) fn note_passes(
-        &mut self,
+    /// Those to whom an add gives a new place that is barred. This is asked before the add is applied,
+    /// so an inviter who comes in with the same add does not count.
+    pub(super) fn barred_by_add(
+        &self,
         store: &StoreRoster,
         passes: &[PassRecord],
         position: Position,
+    ) -> Vec<UserId> {
+        let is_barred = |user: &UserId| {
+            self.period_at(*user, position).is_none()
+                && !self.has_maker_of_invite(store, *user, position)
+        };
+        passes.iter().map(|it| it.user).filter(is_barred).collect()
+    }
+
+    /// Follows an add, with its passes and what [`Self::barred_by_add`] gave.
+    pub(super) fn note_passes(
+        &mut self,
+        passes: &[PassRecord],
+        barred: &[UserId],
+        position: Position,
     ) {
         for pass in passes {
-            let is_new = self
-                .period_at(pass.user, position)
-                .is_some_and(|it| it.from == position);
-            let is_barred = is_new && !self.has_maker_of_invite(store, pass.user, position);
-            let membership = self.members.get_or_default(pass.user);
-            membership.barred.extend(is_barred.then_some(position));
-            membership.pass = Some(pass.clone().into());
+            self.members.get_or_default(pass.user).pass = Some(pass.clone().into());
         }
+        for user in barred {
+            self.members.get_or_default(*user).barred.push(position);
+        }
+    }
+
+    /// Whether an add after the horizon may have had a pass for a user. Whoever reads such an add
+    /// must know who made her invite. A removal drops the pass, so any period that has ended counts.
+    pub(super) fn remembers_a_pass_of(&self, user: UserId) -> bool {
+        self.members.get(&user).is_some_and(|membership| {
+            let mut periods = self.periods(user).iter();
+            periods.any(|it| {
+                it.from > self.record.horizon && (membership.pass.is_some() || it.until.is_some())
+            })
+        })
     }
 
     /// Follows a removal. A member who leaves must not come back with an invite that she made.
@@ -83,13 +106,9 @@ impl Rosters {
         let Some(roster) = self.circle(circle) else {
             return users.to_vec();
         };
-        let will_be_barred = |user: UserId| match roster.period_at(user, position) {
-            Some(_) => roster.is_barred(user, position),
-            None => {
-                passes.iter().any(|it| it.user == user)
-                    && !roster.has_maker_of_invite(&self.store, user, position)
-            }
-        };
+        let barred = roster.barred_by_add(&self.store, passes, position);
+        let will_be_barred =
+            |user: UserId| roster.is_barred(user, position) || barred.contains(&user);
         users
             .iter()
             .copied()

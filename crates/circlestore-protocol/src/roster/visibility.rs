@@ -111,9 +111,13 @@ impl Rosters {
             principal.keys_since <= position && self.store.is_admin_at(principal.user, position)
         };
         let is_shared = |period: &Period| period.from >= principal.keys_since;
+        let was_member = |circle: CircleId| {
+            let period = self.circles[&circle].period_at(principal.user, cursor);
+            period.is_some_and(|it| is_shared(&it))
+        };
         let as_admin = |circle, through| VisibleRoster {
             circle,
-            after: if is_admin_at(cursor) {
+            after: if is_admin_at(cursor) || was_member(circle) {
                 cursor
             } else {
                 Position::START
@@ -131,10 +135,11 @@ impl Rosters {
                 .iter()
                 .rfind(|period| period.from <= head && is_shared(period))?;
             let through = latest.until.map_or(head, |until| until.min(head));
-            let after = roster
-                .period_at(principal.user, cursor)
-                .filter(is_shared)
-                .map_or(Position::START, |_| cursor);
+            let after = if was_member(circle) {
+                cursor
+            } else {
+                Position::START
+            };
             let is_due = through > cursor && through >= since;
             is_due.then_some(VisibleRoster {
                 circle,

@@ -48,7 +48,7 @@ impl Checker {
 
         let absent = members.absent.iter().filter(|(place, _)| {
             let is_own = members.devices.get(&id) == Some(&place.1)
-                && !members.keys_changed.contains_key(&place.1);
+                && members.keys_changed.get(&place.1) <= members.barred_at.get(place);
             sees(&place.0) || (is_own && members.barred.contains(place))
         });
         let waiting = absent.filter_map(|(&(circle, user), manages)| {

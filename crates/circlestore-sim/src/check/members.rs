@@ -7,8 +7,8 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, CircleId, CodeKind, DeviceId, Invitee, Motion, Right, Role,
-    RosterChange, Setting, StoreChange, UserId,
+    Audience, Change, CircleChange, CircleId, CodeKind, DeviceId, Entry, Invitee, Motion, Right,
+    Role, RosterChange, Setting, StoreChange, UserId,
 };
 
 use super::consent::ModelConsent;
@@ -48,6 +48,8 @@ pub struct Members {
     pub absent: BTreeMap<(CircleId, UserId), bool>,
     /// Those of them who must show a pass, because whoever made their invite is not a member, or was not.
     pub barred: BTreeSet<(CircleId, UserId)>,
+    /// Where an add last gave someone a place that was barred from the start.
+    pub barred_at: BTreeMap<(CircleId, UserId), u64>,
     /// Who invited each user.
     inviters: BTreeMap<UserId, UserId>,
     /// Everyone whom a circle has ever let in.
@@ -485,15 +487,14 @@ impl Members {
                 ..
             } => {
                 // Her manager asked for this while she was still invited.
-                let is_new = |user: &UserId| {
-                    !self.absent.contains_key(&(circle, *user)) && !self.is_member(circle, *user)
-                };
                 let exposed = passes
                     .iter()
                     .map(|it| it.user)
-                    .filter(|it| is_new(it) && !self.has_inviter(circle, *it));
-                self.barred
-                    .extend(exposed.map(|user| (circle, user)).collect::<Vec<_>>());
+                    .filter(|it| self.would_be_barred(circle, *it));
+                for place in exposed.map(|user| (circle, user)).collect::<Vec<_>>() {
+                    self.barred.insert(place);
+                    self.barred_at.insert(place, position);
+                }
                 for user in users.iter().collect::<BTreeSet<_>>() {
                     self.add(circle, *user, *role);
                 }
@@ -558,6 +559,27 @@ impl Members {
         self.circles
             .get(&circle)
             .is_some_and(|members| members.iter().any(|it| it.0 == user))
+    }
+
+    /// Whether an entry, which has yet to be followed, is an add after which a user must still show
+    /// her pass. It gives her keys nothing.
+    pub fn is_kept_out_by(&self, entry: &Entry, user: UserId) -> bool {
+        let Some(RosterChange {
+            audience: Audience::Circle(circle),
+            change: Change::Circle(CircleChange::Add { passes, .. }),
+            ..
+        }) = entry.roster()
+        else {
+            return false;
+        };
+        passes.iter().any(|it| it.user == user) && self.would_be_barred(*circle, user)
+    }
+
+    /// Whether an add with a pass would give a user a new place, and bar it.
+    fn would_be_barred(&self, circle: CircleId, user: UserId) -> bool {
+        !self.absent.contains_key(&(circle, user))
+            && !self.is_member(circle, user)
+            && !self.has_inviter(circle, user)
     }
 
     fn has_inviter(&self, circle: CircleId, user: UserId) -> bool {

@@ -224,8 +224,12 @@ impl Checker {
             .extend(keys.into_iter().map(|(.., key)| (head, key)));
     }
 
-    pub fn code_failed(&self, phone: usize) -> Checked {
+    pub fn code_failed(&mut self, phone: usize, device: &Device) -> Checked {
         self.diary.count("code refused");
+        // The store has forgotten a join that this disk never learned of.
+        if device.user().is_err() && self.has_forgotten(self.watched[phone].id) {
+            self.watched[phone].user = None;
+        }
         ensure!(
             self.watched[phone].user.is_none(),
             Outcome,

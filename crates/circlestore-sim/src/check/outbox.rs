@@ -717,6 +717,7 @@ impl Checker {
         let trusted = item.goal.as_ref().map_or(&[][..], Goal::trusted_users);
         let stranger = trusted
             .iter()
+            .filter(|user| !self.members.is_kept_out_by(entry, **user))
             .find(|user| self.members.keys_changed.get(user) > Some(&item.keys_seen));
         ensure!(
             stranger.is_none(),

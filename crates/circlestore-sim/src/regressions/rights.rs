@@ -105,3 +105,30 @@ fn a_pass_for_several_circles_queues_each_entry_under_an_id_that_follows_the_las
         Ok(())
     });
 }
+
+#[test]
+fn someone_who_is_added_together_with_her_inviter_still_needs_her_pass() {
+    stage(2, |world, _| {
+        let (founder, code) = (world.user(FOUNDER), world.code()?);
+        let invited = UserId(Identity::from_seed(code.seed).id().0);
+        let circle = world.phones[NURSE].device().create_circle("Own")?;
+        world.change(NURSE, |device| {
+            device.add_members(circle, &[founder, invited], false)
+        })?;
+        world.settle()?;
+        join_with(world, &code)?;
+        world.settle()?;
+        let newcomer = world.phones.len() - 1;
+        let is_in = |world: &World| {
+            let status = world.phones[newcomer].device().status().unwrap();
+            status.audiences.contains_key(&circle.into())
+        };
+        assert!(!is_in(world));
+
+        let pass = world.phones[NURSE].device().pass_for(invited);
+        world.change(newcomer, |device| Ok(device.enter_with(&pass)?[0].1))?;
+        world.settle()?;
+        assert!(is_in(world));
+        Ok(())
+    });
+}

@@ -1,6 +1,6 @@
 //! A roster's snapshot forgets something that a device is still busy with.
 
-use circlestore::{Audience::Store, UserId};
+use circlestore::{Audience::Store, DeviceId, UserId};
 use circlestore_protocol::{
     Denial, Identity, Position,
     message::{ToDevice, ToRelay},
@@ -11,7 +11,11 @@ use super::{
     NURSE,
     scene::{FOUNDER, SOON, stage, stage_with_checkpoints},
 };
-use crate::{actions::membership::join_with, world::World};
+use crate::{
+    actions::{faults, membership::join_with},
+    violation::Checked,
+    world::World,
+};
 
 impl World {
     fn snapshot_after_every_change(&mut self) {
@@ -19,6 +23,18 @@ impl World {
             roster_snapshot_changes: 1,
             ..self.relays.limits.clone()
         });
+    }
+
+    /// Has the store trimmed and its roster changed, until a snapshot forgets a device or a code.
+    fn have_the_store_forget(&mut self, id: DeviceId) -> Checked {
+        for _ in 0..10 {
+            if self.checker.has_forgotten(id) {
+                return Ok(());
+            }
+            self.fill(Store)?;
+            self.code()?;
+        }
+        panic!("no snapshot forgets {id}");
     }
 
     /// Lets time pass until a request that `fits` is on its way from a device, and takes it off the link.
@@ -147,5 +163,75 @@ fn a_device_whose_entries_stay_out_of_order_greets_the_relay_again_for_its_recei
             world.go_on(NURSE, result)?;
         }
         panic!("the device never asks for its receipts");
+    });
+}
+
+#[test]
+fn a_revoked_device_whose_user_became_an_admin_while_it_was_away_accuses_nobody() {
+    stage_with_checkpoints(3, SOON, |world, circle| {
+        world.snapshot_after_every_change();
+        world.settle()?;
+        let (nurse, phone) = (world.user(NURSE), world.phones[NURSE].device().id());
+        let leaver = world.user(2);
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.back_up(NURSE);
+        world.change(FOUNDER, |device| device.set_admin(nurse, true))?;
+        world.change(FOUNDER, |device| device.remove_members(circle, &[leaver]))?;
+        world.let_pass(500)?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.change(FOUNDER, |device| device.revoke(&[], &[phone]))?;
+        world.settle()?;
+
+        faults::restore(world)?;
+        world.settle()?;
+        assert!(world.phones[NURSE].device().status()?.revoked);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_device_that_is_revoked_and_forgotten_before_it_reads_its_join_accuses_nobody() {
+    stage_with_checkpoints(1, SOON, |world, _| {
+        world.snapshot_after_every_change();
+        let code = world.code()?;
+        join_with(world, &code)?;
+        world.back_up(NURSE);
+        world.settle()?;
+        let (nurse, phone) = (world.user(NURSE), world.phones[NURSE].device().id());
+        world.change(FOUNDER, |device| device.revoke(&[nurse], &[]))?;
+        world.have_the_store_forget(phone)?;
+
+        faults::restore(world)?;
+        world.settle()?;
+        assert!(world.phones[NURSE].errors.contains("InviteEnded"));
+        Ok(())
+    });
+}
+
+/// Only the invite tells who made it, and so whether the add let her in without her pass.
+#[test]
+fn a_newcomer_lists_a_member_whose_add_came_long_after_she_had_used_her_invite() {
+    stage_with_checkpoints(2, SOON, |world, _| {
+        let (founder, spare, code) = (world.user(FOUNDER), world.code()?, world.code()?);
+        let invited = UserId(Identity::from_seed(code.seed).id().0);
+        world.take_offline(NURSE);
+        let circle = world.phones[NURSE].device().create_circle("Own")?;
+        for user in [founder, invited] {
+            world.change(NURSE, |device| device.add_members(circle, &[user], false))?;
+        }
+        join_with(world, &code)?;
+        join_with(world, &spare)?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        // The circle gets no snapshot while its manager is away.
+        world.take_offline(NURSE);
+        world.snapshot_after_every_change();
+        world.have_the_store_forget(Identity::from_seed(spare.seed).id())?;
+
+        world.link_to(FOUNDER)?;
+        world.settle()
     });
 }

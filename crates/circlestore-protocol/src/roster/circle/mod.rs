@@ -576,10 +576,11 @@ impl CircleRoster {
                 passes,
                 ..
             } => {
+                let barred = self.barred_by_add(store, passes, position);
                 for user in users {
                     self.admit(*user, *role, author, position);
                 }
-                self.note_passes(store, passes, position);
+                self.note_passes(passes, &barred, position);
                 return users.clone();
             }
             CircleChange::Remove { users, .. } => {

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{passes_in, users_named};
 use crate::{
-    Audience, Change, CircleChange, CircleId, Denial, DeviceId, Entry, FirstSigned, Invitee,
-    MemberTag, Period, Position, Principal, PrincipalKind, PublicKeys, RosterChange, Rosters,
-    SignerLink, SnapshotCopy, StoreChange, UserId, VerifiedEntry,
+    Audience, Change, CircleChange, CircleId, CodeKind, Denial, DeviceId, Entry, FirstSigned,
+    Invitee, MemberTag, Period, Position, Principal, PrincipalKind, PublicKeys, RosterChange,
+    Rosters, SignerLink, SnapshotCopy, StoreChange, UserId, VerifiedEntry,
     codec::{decode, encode},
     limits,
 };
@@ -177,7 +177,11 @@ impl SnapshotArchive {
                 .flat_map(|circles| circles.iter());
             signers.contains(&id)
                 || first_id(principal).is_some_and(|it| copied.contains(&it))
-                || circles.any(|circle| is_needed_by(circle, principal.span))
+                || circles.any(|circle| {
+                    is_needed_by(circle, principal.span)
+                        || (principal.code_kind() == Some(CodeKind::Invite)
+                            && rosters.circles[&circle].remembers_a_pass_of(principal.user))
+                })
         };
         (rosters.store).forgettable(horizon, limits::FORGOTTEN, is_needed)
     }

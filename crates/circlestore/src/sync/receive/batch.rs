@@ -329,13 +329,7 @@ impl<'a> ReceiveBatch<'a> {
             copies::reject_passed_writes(self)?;
         }
 
-        let principal = self
-            .sync_state
-            .rosters
-            .store()
-            .principal(self.identity.id());
-        self.database
-            .set_user(principal.ok_or(crate::Tampering::Nonsense)?.user);
+        self.database.set_user(self.own_user()?);
         if let Some(settings) = self
             .database
             .settings()?
@@ -378,6 +372,21 @@ impl<'a> ReceiveBatch<'a> {
             copies::finish_identity_change(self)?;
         }
         circles::settle_circles(self)
+    }
+
+    /// The user for whom the roster lists this device, which a relay has just welcomed.
+    fn own_user(&self) -> Result<UserId> {
+        let rosters = &self.sync_state.rosters;
+        if let Some(principal) = rosters.store().principal(self.identity.id()) {
+            return Ok(principal.user);
+        }
+        // A device can be revoked, and forgotten by a snapshot, before it has read its own join.
+        // Nothing signed is left to show that, so it ends as if it had come too late for its code.
+        let is_joining = (self.database.settings()?).is_some_and(|it| it.enrolment.is_some());
+        if is_joining && rosters.latest_snapshot(Audience::Store).is_some() {
+            return Err(Rejection::InviteEnded.into());
+        }
+        Err(crate::Tampering::Nonsense.into())
     }
 
     /// The checkpoint state and the chain of an audience that this device holds.
