@@ -1,12 +1,12 @@
 //! A copy of a device is caught at an awkward step of becoming a new one.
 
 use circlestore::{Audience::Store, Value};
-use circlestore_protocol::message::ToDevice;
+use circlestore_protocol::message::{Budget, Refusal, ToDevice};
 use circlestore_relay::Limits;
 
 use super::{
     NURSE,
-    scene::{FOUNDER, NEVER, stage, stage_with_checkpoints},
+    scene::{FOUNDER, NEVER, SOON, stage, stage_with_checkpoints},
 };
 use crate::{
     actions::faults,
@@ -210,6 +210,64 @@ fn a_moved_migration_that_another_copy_under_the_same_id_has_given_up_ends_in_do
             let migration = world.phones[phone].device().query(sql, &[])?.rows;
             assert_eq!(migration, [["lost", "DeviceCopied"].map(Value::from)]);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_that_reads_its_write_under_its_next_id_while_the_circle_loads_waits_for_the_verdict() {
+    stage_with_checkpoints(3, SOON, |world, circle| {
+        // One block then holds both the enrolment and the write.
+        world.restart_relays(Limits {
+            page_bytes: 1 << 18,
+            ..world.relays.limits.clone()
+        });
+        world.restore_to_before_a_write()?;
+        let take_the_key = format!("INSERT INTO note (audience, id) VALUES ('{circle}', 'k')");
+        world.execute(FOUNDER, &take_the_key)?;
+        (0..3).try_for_each(|_| world.fill(circle.into()))?;
+        (0..2).try_for_each(|_| world.fill(Store))?;
+        world.let_pass(1_000)?;
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| world.has_counted("change: Copy"))?;
+        world.take_offline(NURSE);
+        world.set_rules(FOUNDER, |rules| rules.keeper = false);
+        world.execute(NURSE, &take_the_key)?;
+        world.add_copy(NURSE)?;
+        world.settle()?;
+
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["lost".into()]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_that_was_once_refused_for_a_budget_takes_a_further_id_without_a_pause() {
+    stage(2, |world, _| {
+        world.restore_to_before_a_write()?;
+        world.phones[NURSE].offline_until = 0;
+        // This is how it looks to a copy when another copy has enrolled the same new keys.
+        let saved = world.intercept(NURSE, |it| matches!(it, ToDevice::Saved(_)))?;
+        let ToDevice::Saved(receipt) = saved else {
+            unreachable!()
+        };
+        let refusal = ToDevice::Refused {
+            attempt: 0,
+            id: receipt.stamp.id,
+            refusal: Refusal::OverBudget(Budget::RosterBytes),
+            at: receipt.position,
+        };
+        let result = world.hand_over(NURSE, vec![refusal]);
+        world.go_on(NURSE, result)?;
+        world.until(|world| world.has_counted("device: new id"))?;
+        world.settle()?;
+
+        let copy = world.add_copy(NURSE)?;
+        world.insert(copy, &[Store])?;
+        world.let_pass(2_000)?;
+        assert_eq!(world.checker.ids_of(NURSE).len(), 3);
         Ok(())
     });
 }

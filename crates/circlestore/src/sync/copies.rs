@@ -23,7 +23,7 @@ use circlestore_rows::Loss;
 
 use super::{
     Syncer,
-    connection::{handshake, phase::EndReason, session::Session},
+    connection::{handshake, phase::EndReason},
     load::{loader, transfer},
     receive::{batch::ReceiveBatch, circles, verdicts},
     send::shared_writes,
@@ -69,7 +69,12 @@ fn enrolling_stamp(copy: DeviceId) -> Stamp {
 
 /// Asks for the connection on which the new keys are enrolled, if that is the next step.
 pub(super) fn enrol_successor(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
-    if !syncer.sync_state.is_changing_identity || syncer.session.are_rosters_incomplete() {
+    if !syncer.sync_state.is_changing_identity {
+        // Another copy may have enrolled the keys that were refused. The next change starts afresh.
+        syncer.copy_enrolment = CopyEnrolment::Due;
+        return Ok(());
+    }
+    if syncer.session.are_rosters_incomplete() {
         return Ok(());
     }
     if let CopyEnrolment::Refused = syncer.copy_enrolment {
@@ -423,18 +428,19 @@ pub(in crate::sync) fn is_own(
     author == identity.id() || (was_ours && database.outbox().index_of(id).is_none())
 }
 
-/// Whether an entry is for a queued item, under the id that this device takes at the end of the
-/// block. A copy that was made in the middle of the change has then got there first.
-pub(in crate::sync) fn is_successors(
-    database: &Database,
-    session: &Session,
+/// Whether an entry in a block is for one of this device's items. A queued one may be under the id
+/// that the device takes at the end of the block, if a copy that was made in the middle of the change
+/// has got there first.
+pub(in crate::sync) fn is_own_in_block(
+    batch: &ReceiveBatch<'_>,
     author: DeviceId,
     id: WriteId,
 ) -> bool {
-    let successor = database.progress().identity.successor();
-    successor.is_some_and(|it| it.id() == author)
-        && !session.began_revoked()
-        && database.outbox().index_of(id).is_some()
+    let successor = batch.database.progress().identity.successor();
+    let is_successors = successor.is_some_and(|it| it.id() == author)
+        && !batch.session.began_revoked()
+        && batch.database.outbox().index_of(id).is_some();
+    is_successors || is_own(batch.database, &batch.identity, author, id)
 }
 
 /// Whether another copy may have put a queued item in the log without this one knowing.

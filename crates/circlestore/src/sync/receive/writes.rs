@@ -183,12 +183,7 @@ fn fold(
     }
     if opened.is_empty()
         && write.has_sequence()
-        && copies::is_own(
-            batch.database,
-            &batch.identity,
-            entry.author,
-            entry.stamp.id,
-        )
+        && copies::is_own_in_block(batch, entry.author, entry.stamp.id)
     {
         keeping::note_own_unread(batch, entry.stamp.id, position, None)?;
         return verdicts::await_verdict(
@@ -347,20 +342,20 @@ fn conclude(
     } else {
         ItemState::Applied
     };
-    if !verdicts.is_empty() {
-        batch.events.push(Event::Decided {
-            author,
-            id,
-            position,
-            verdicts,
-        });
+    // With none of its audiences in view, the device knows nothing of the write's outcome.
+    if verdicts.is_empty() {
+        return Ok(());
     }
+    batch.events.push(Event::Decided {
+        author,
+        id,
+        position,
+        verdicts,
+    });
     // A queued write that another device gives back may have parts that are yet to come.
     if entry.sequence_proof().is_none() && batch.database.outbox().item(id).is_some() {
         Ok(())
-    } else if copies::is_own(batch.database, &batch.identity, author, id)
-        || copies::is_successors(batch.database, batch.session, author, id)
-    {
+    } else if copies::is_own_in_block(batch, author, id) {
         batch.finish_item(id, state, error)
     } else {
         Ok(())
