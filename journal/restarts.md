@@ -38,9 +38,9 @@ A run of 100,000 seeds found three more faults, each in a race of a few millisec
 - A circle could come back while a member was going through her owed writes. She had passed over its first ones, and her later ones then overtook them. She now starts again.
 - A pending write went ahead of the lost migration that it was made after, and lost. It now waits as a write that is given back does.
 
-Three cases remain, and the simulation still reports them in about one of 5,000 seeds. They are among [the limits](../docs/operating/restoring.md#limits): a spanning write
-whose author is gone with an earlier write, one whose store part comes back late after its author has left the circle, and a write that is sent again into the middle of
-the store's restated rows.
+Three more cases showed in about one of 5,000 seeds: [a spanning write whose author is gone with an earlier write](bug-sim-7-spanning-write-lost-behind-a-gap.md),
+[one whose store part comes back late](bug-sim-8-circle-part-waits-for-a-reconnection.md), and [a write that is sent again onto restated rows](bug-sim-9-write-sent-again-onto-restated-rows.md).
+Part of the first is still among [the limits](../docs/operating/restoring.md#limits).
 
 ## What an admin must not gain
 

@@ -8,6 +8,8 @@
 //! while they give back, or never return.
 
 mod ledger;
+#[cfg(test)]
+mod scenes;
 mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};

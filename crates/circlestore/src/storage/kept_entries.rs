@@ -1,9 +1,9 @@
 //! The signed entries that a device keeps for the store's retention, so that it can give them back to a
 //! relay that is restored from an older backup.
 //!
-//! Every device keeps roster changes, its user's writes, and the writes to its circles. Only keepers
-//! and admins keep the rest of the store's, which would wear out a phone, and only a keeper has room
-//! for any number of writes. When a device leaves its
+//! Every device keeps roster changes, its user's writes, and the writes to its circles. A manager also
+//! keeps her members' writes to the store. Only keepers and admins keep the rest of the store's, which
+//! would wear out a phone, and only a keeper has room for any number of writes. When a device leaves its
 //! history for a restored log, what it has kept becomes **owed**.
 
 use circlestore_protocol::{

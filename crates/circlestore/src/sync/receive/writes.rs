@@ -181,6 +181,9 @@ fn fold(
             witness::witness(batch, position, entry, write, *audience, body)
         });
     }
+    if write.returned().is_some() && entry.author != batch.identity.id() {
+        batch.session.giving.note_given_by_another();
+    }
     if opened.is_empty()
         && write.has_sequence()
         && copies::is_own_in_block(batch, entry.author, entry.stamp.id)

@@ -1,7 +1,7 @@
 //! Queued writes that had reached the lost log, and that another device has given back, whole or in part.
 //! A relay refuses them as they are, so each is dealt with when it gets to the front of the outbox.
 
-use circlestore_protocol::{Audience, Rejection, WriteId};
+use circlestore_protocol::{Audience, Position, Rejection, WriteId};
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
@@ -9,12 +9,19 @@ use super::{
 };
 use crate::{
     ItemState, OutboxItem, Result, Syncer,
-    storage::kept_entries::KeptWrite,
+    storage::{Database, kept_entries::KeptWrite},
     sync::{
         receive::batch::ReceiveBatch,
         send::{outbound, sender::Basis},
     },
 };
+
+/// Whether a pending write is from before a restart, and may have reached the lost log.
+/// The restarting device's rows may hold it, and the log says so only once all of them are restated.
+pub(super) fn may_be_restated(database: &Database, restart: Position) -> bool {
+    let mut pending = (database.outbox().items().iter()).filter(|it| it.saved.is_none());
+    pending.any(|it| it.write_sequence.is_some() && it.may_be_signed && it.made_at < restart)
+}
 
 /// Finishes the outbox's first pending write if the log has it, or gives back its other parts.
 pub(super) fn finish_first(syncer: &mut Syncer, basis: Basis) -> Result<GivingStep> {

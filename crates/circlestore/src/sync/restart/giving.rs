@@ -42,6 +42,8 @@ pub(in crate::sync) struct Giving {
     phase: GivingPhase,
     /// How many circles the device held when it began to go through its owed writes.
     held_for_writes: usize,
+    /// Since then another device has given back a write. One that was passed over may follow it.
+    has_news: bool,
     is_busy: bool,
 }
 
@@ -77,6 +79,10 @@ impl Giving {
     pub fn is_busy(&self) -> bool {
         self.is_busy
     }
+
+    pub fn note_given_by_another(&mut self) {
+        self.has_news = true;
+    }
 }
 
 /// What a step has found to do.
@@ -109,7 +115,8 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         return Ok(NextToSend::Outbox);
     }
     let is_owing = rewind.is_some_and(|it| !it.has_given);
-    let is_done = matches!(syncer.session.giving.phase, GivingPhase::Done(held) if held == sync_state.held.len());
+    let is_done = matches!(syncer.session.giving.phase, GivingPhase::Done(held) if held == sync_state.held.len())
+        && !syncer.session.giving.has_news;
     let must_resume = restart.is_some_and(|it| it.author == me && !it.has_resumed);
     let has_absent =
         rewind.is_some_and(|it| !it.absent.removals(&sync_state.rosters, me).is_empty());
@@ -120,7 +127,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     };
     syncer.session.giving.is_busy =
         waits == NextToSend::Giving || must_resume || (rewind.is_some() && !is_done);
-    let (basis, asked) = syncer.device.lock().read(|database| {
+    let (basis, asked, has_older_write) = syncer.device.lock().read(|database| {
         if rewind.is_some_and(|it| it.has_another_circle_table(database)) {
             return Err(Tampering::Fork.into());
         }
@@ -128,6 +135,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         Ok((
             basis_of(database, now_ms),
             queued_restart(database).map(|it| it.id),
+            restart.is_some_and(|it| covered::may_be_restated(database, it.position)),
         ))
     })?;
     let pipeline = &mut syncer.session.sender.pipeline;
@@ -142,8 +150,8 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     }
     // The device that began the restart goes first, alone.
     let is_another_first = restart.is_some_and(|it| it.author != me && !it.has_resumed);
-    if is_another_first && (is_owing || has_absent) {
-        return Ok(waits);
+    if is_another_first && (is_owing || has_absent || has_older_write) {
+        return Ok(NextToSend::Giving);
     }
     let is_over_budget = syncer.session.sender.pipeline.over_budget().is_some();
     if syncer.session.giving.is_busy && !is_another_first {
@@ -240,13 +248,13 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
     let held = syncer.sync_state.held.len();
     // The writes of a circle that has only now come back were passed over, and must go before later ones.
     let has_other_circles = syncer.session.giving.held_for_writes != held;
+    let has_news = syncer.session.giving.has_news;
     match phase {
         GivingPhase::StoreRows(restating) => {
             if let GivingStep::UnderWay = restating.give(syncer, basis)? {
                 return Ok(GivingStep::UnderWay);
             }
-            syncer.session.giving.held_for_writes = held;
-            *phase = GivingPhase::Writes(WriteGiver::new(restating::circles_to_restate(syncer)?));
+            *phase = begin_writes(syncer)?;
         }
         GivingPhase::Writes(_) if has_other_circles => *phase = GivingPhase::default(),
         GivingPhase::Writes(giver) => {
@@ -262,15 +270,25 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
                 GivingStep::Nothing => drop(left.pop()),
             },
             None if has_other_circles => *phase = GivingPhase::default(),
+            None if has_news => *phase = begin_writes(syncer)?,
             None => {
                 finish_or_wait(syncer, basis)?;
                 *phase = GivingPhase::Done(held);
             }
         },
+        GivingPhase::Done(then) if *then == held && has_news => *phase = begin_writes(syncer)?,
         GivingPhase::Done(then) if *then == held => finish_or_wait(syncer, basis)?,
         GivingPhase::Done(_) | GivingPhase::Changes(_) => *phase = GivingPhase::default(),
     }
     Ok(GivingStep::Nothing)
+}
+
+/// Starts to go through the owed writes, from the first that the log may lack.
+fn begin_writes(syncer: &mut Syncer) -> Result<GivingPhase> {
+    syncer.session.giving.held_for_writes = syncer.sync_state.held.len();
+    syncer.session.giving.has_news = false;
+    let restated = restating::circles_to_restate(syncer)?;
+    Ok(GivingPhase::Writes(WriteGiver::new(restated)))
 }
 
 fn put_out_the_absent(syncer: &mut Syncer, basis: Basis) -> GivingStep {

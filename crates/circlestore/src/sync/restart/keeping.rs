@@ -2,7 +2,7 @@
 
 use circlestore_protocol::{
     Audience, Body, Change, CircleChange, CircleId, Entry, FirstSigned, Head, Invitee, Migration,
-    Part, PartSlot, Position, Stamp, StoreChange, VerifiedEntry, Write, WriteId, WriteKind,
+    Part, PartSlot, Position, Role, Stamp, StoreChange, VerifiedEntry, Write, WriteId, WriteKind,
 };
 use circlestore_rows::Loss;
 
@@ -44,9 +44,17 @@ pub(in crate::sync) fn note_write(
     let may_keep = user
         .and_then(|it| sync_state.rosters.store().user(it))
         .is_some_and(|it| it.may_keep(position));
+    // A member's spanning write can come back only behind her earlier writes to the store alone.
+    let manages_her = |(user, author)| {
+        let rosters = &sync_state.rosters;
+        let mut circles = rosters.circles_of(author, position);
+        circles.any(|it| rosters.role(user, it.into(), position) == Some(Role::Manager))
+    };
+    let author = sync_state.user_of(entry.actor());
     let is_kept = may_keep
         || write.parts().any(|it| it.audience != Audience::Store)
-        || sync_state.user_of(entry.actor()) == user;
+        || author == user
+        || user.zip(author).is_some_and(manages_her);
     let has_former_rows = sync_state.recovery.has_former_rows(audience);
     if !is_kept && !has_former_rows {
         return Ok(());

@@ -1,0 +1,137 @@
+//! The rare orders of devices that this story has found, each staged by hand.
+
+use circlestore::{Audience, CircleId, ItemState, WriteId};
+use circlestore_protocol::WriteKind;
+use fastrand::Rng;
+
+use super::{ADMIN, MANAGER, Story, ledger, stage::Stage};
+use crate::{diary::Diary, violation::Checked};
+
+const AUTHOR: usize = 2;
+
+/// Runs `act` in a store with no checkpoints, and a circle that has only its manager.
+fn stage(act: impl FnOnce(&mut Story, CircleId) -> Checked) {
+    let diary = Diary::new(true);
+    let play = || {
+        let mut stage = Stage::new(Rng::with_seed(1), diary.clone());
+        stage.publishes = false;
+        let mut story = Story::begin(stage)?;
+        story.bring_everyone_back()?;
+        let manager = story.stage.device(MANAGER);
+        let circle = manager.create_circle("Own")?;
+        manager.execute(&ledger::first_rows(circle.into()), &[])?;
+        story.stage.settle()?;
+        act(&mut story, circle)
+    };
+    if let Err(violation) = play() {
+        panic!("{}\n{violation}", diary.trace().join("\n"));
+    }
+}
+
+impl Story {
+    fn add_author(&mut self, circle: CircleId) -> Checked {
+        let manager = self.stage.device(MANAGER);
+        manager.add_members(circle, &[self.users[AUTHOR].0], false)?;
+        self.stage.settle()
+    }
+
+    /// One write, which inserts a note with this number in each of the audiences.
+    fn note(&mut self, player: usize, number: i64, audiences: &[Audience]) -> Checked<WriteId> {
+        let user = self.users[player].0;
+        let insert = |it| format!("INSERT INTO note VALUES ('{it}', {number}, '{user}');");
+        let sql = String::from_iter(audiences.iter().map(insert));
+        Ok(self.stage.device(player).execute(&sql, &[])?.write.unwrap())
+    }
+
+    fn audiences_with_note(&self, player: usize, number: i64) -> Checked<usize> {
+        let sql = "SELECT audience FROM note WHERE id = ?";
+        let found = self.stage.device(player).query(sql, &[number.into()])?;
+        Ok(found.rows.len())
+    }
+
+    fn restart(&mut self) -> Checked {
+        self.stage.set_online(ADMIN, true);
+        self.stage.device(ADMIN).restart_store()?;
+        Ok(())
+    }
+}
+
+#[test]
+fn a_lost_phones_spanning_write_comes_back_although_no_admin_had_read_its_write_before_that() {
+    stage(|story, circle| {
+        story.add_author(circle)?;
+        let backup = story.stage.backup();
+        story.stage.set_online(ADMIN, false);
+        story.note(AUTHOR, 1000, &[Audience::Store])?;
+        story.note(AUTHOR, 1001, &[Audience::Store, circle.into()])?;
+        story.stage.settle()?;
+        story.stage.set_online(AUTHOR, false);
+
+        story.stage.put_back(&backup);
+        story.restart()?;
+        story.stage.settle()?;
+        assert_eq!(story.audiences_with_note(MANAGER, 1000)?, 1);
+        assert_eq!(story.audiences_with_note(MANAGER, 1001)?, 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_who_stays_connected_gives_back_a_circles_part_once_the_stores_has_come_back() {
+    stage(|story, circle| {
+        let backup = story.stage.backup();
+        story.stage.set_online(ADMIN, false);
+        story.note(AUTHOR, 1000, &[Audience::Store])?;
+        story.stage.settle()?;
+        story.add_author(circle)?;
+        story.note(AUTHOR, 1001, &[Audience::Store, circle.into()])?;
+        story.stage.settle()?;
+        let manager = story.stage.device(MANAGER);
+        manager.remove_members(circle, &[story.users[AUTHOR].0])?;
+        story.stage.settle()?;
+        story.stage.set_online(AUTHOR, false);
+
+        story.stage.put_back(&backup);
+        story.restart()?;
+        story.stage.settle()?;
+        story.bring_everyone_back()?;
+        assert_eq!(story.audiences_with_note(MANAGER, 1001)?, 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_is_not_sent_again_onto_restated_rows_that_hold_it() {
+    stage(|story, _| {
+        let (backup, length) = (story.stage.backup(), story.stage.log().len());
+        // Its author hears nothing of it, and so has read no further than the backup.
+        let write = story.note(AUTHOR, 1000, &[Audience::Store])?;
+        while story.stage.log().len() == length {
+            story.stage.let_pass(1)?;
+        }
+        story.stage.set_online(AUTHOR, false);
+        story.stage.settle()?;
+        story.stage.skip_a_fortnight();
+        story.note(ADMIN, 1001, &[Audience::Store])?;
+        story.stage.settle()?;
+
+        story.stage.put_back(&backup);
+        story.restart()?;
+        let has_restated = |story: &Story| {
+            let log = story.stage.log();
+            let mut writes = log.iter().filter_map(|it| it.record.entry.write());
+            writes.any(|it| matches!(it.kind, WriteKind::Restated(_)))
+        };
+        while !has_restated(story) {
+            story.stage.let_pass(1)?;
+        }
+        story.stage.set_online(ADMIN, false);
+        story.stage.set_online(AUTHOR, true);
+        story.stage.let_pass(40)?;
+        story.bring_everyone_back()?;
+        let item = story.stage.device(AUTHOR).outbox_item(write)?.unwrap();
+        assert_eq!(item.state, ItemState::Saved);
+        assert_eq!(story.audiences_with_note(AUTHOR, 1000)?, 1);
+        Ok(())
+    });
+}
