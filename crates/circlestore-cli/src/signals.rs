@@ -59,13 +59,16 @@ impl StopSignal {
 /// Catches the first SIGINT or SIGTERM, so that the caller can stop cleanly. A second one ends the
 /// process.
 pub fn catch_stop() -> Result<Signals> {
+    // This comes first. A signal that only set the flag would be caught, and nobody would hear of it.
+    let signals =
+        Signals::new([SIGINT, SIGTERM]).map_err(CommandFailure::system("catch signals"))?;
     let stopping = Arc::default();
     let caught = [SIGINT, SIGTERM].into_iter().try_for_each(|signal| {
         flag::register_conditional_default(signal, Arc::clone(&stopping))?;
         flag::register(signal, Arc::clone(&stopping)).map(drop)
     });
     caught
-        .and_then(|()| Signals::new([SIGINT, SIGTERM]))
+        .map(|()| signals)
         .map_err(CommandFailure::system("catch signals"))
 }
 

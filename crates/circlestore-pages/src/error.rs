@@ -18,6 +18,9 @@ pub enum Error {
     /// The file has another key, or its header was changed.
     #[error("the key does not open this file")]
     WrongKey,
+    /// The file has the new key, but the disk then failed, and a power cut could bring the old one back.
+    #[error("the key has changed, and the disk then failed: {0}")]
+    KeyChangeUnfinished(std::io::Error),
     /// Bytes that had reached the disk have since changed.
     #[error("the file is damaged at byte {offset}")]
     Damaged {

@@ -156,6 +156,11 @@ impl Merge {
         Ok(self.phase == Phase::Finished)
     }
 
+    /// Whether the new file has the name.
+    pub(crate) fn has_switched(&self) -> bool {
+        matches!(self.phase, Phase::Renamed | Phase::Finished)
+    }
+
     pub(crate) fn finish(mut self) -> Result<()> {
         while !self.advance()? {}
         Ok(())

@@ -58,6 +58,9 @@ pub struct Sizes {
     least_log: u64,
 }
 
+/// How often a change of key tries the steps that follow its rename.
+const TRIES_TO_FINISH: usize = 3;
+
 /// A database of this many bytes is merged in two or three seconds.
 const QUICKLY_MERGED: u64 = 256 << 20;
 
@@ -207,15 +210,25 @@ impl PageFile {
         Merge::start(self.clone(), &self.key)?.finish()
     }
 
-    /// Changes the key, by merging. After a crash or an error, exactly one of the two keys opens
-    /// the file.
+    /// Changes the key, by merging. After a crash exactly one of the two keys opens the file. After
+    /// an error the old one does, unless that is [`Error::KeyChangeUnfinished`].
     ///
     /// Open connections fail from their next transaction.
     pub fn change_key(&mut self, key: Key) -> Result<()> {
-        Merge::start(self.clone(), &key)?.finish()?;
+        let mut merge = Merge::start(self.clone(), &key)?;
+        while !merge.has_switched() {
+            merge.advance()?;
+        }
         self.key = key;
         self.latest = Arc::default();
-        Ok(())
+        let mut outcome = merge.advance();
+        for _ in 1..TRIES_TO_FINISH {
+            outcome = outcome.or_else(|_| merge.advance());
+        }
+        match outcome {
+            Err(Error::Io(source)) => Err(Error::KeyChangeUnfinished(source)),
+            other => other.map(drop),
+        }
     }
 
     /// Lets go of a file that a merge has replaced.

@@ -59,7 +59,7 @@ errors! {
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout
     // Trouble with the device itself, or with an argument.
-    UnsupportedSqlite
+    UnsupportedSqlite KeyChangeUnfinished
     NoDevice DeviceExists NotJoined NewerFormat OlderFormat WrongKey DatabaseDamaged DiskFull StorageFailed
     Busy Closed Crashed BadArgument BadCertificate BadCode BadName BadRelayUrl InsecureRelay AmbiguousName
     UnknownCircle UnknownItem UnknownTable BadLocalSchema WrongKindOfCode

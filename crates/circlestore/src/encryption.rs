@@ -93,8 +93,8 @@ impl EncryptedFiles {
         self.named(self.file.export(number, plain))
     }
 
-    /// After a crash or an error, exactly one of the two keys opens the file. Nothing else may have
-    /// it open.
+    /// After a crash exactly one of the two keys opens the file. After an error the old one does,
+    /// unless that is [`Error::KeyChangeUnfinished`]. Nothing else may have the file open.
     pub fn change_key(&mut self, key: &FolderKey) -> Result<()> {
         let changed = self.file.change_key(key.into());
         self.named(changed)
@@ -222,6 +222,7 @@ fn named(error: PageError, path: &Path) -> Error {
             path: path.into(),
             source,
         },
+        PageError::KeyChangeUnfinished(source) => Error::KeyChangeUnfinished(source),
         PageError::NewerFormat(format) => Error::NewerFormat(format.into()),
         PageError::WrongKey => KeyProblem::Wrong.into(),
         PageError::NotAPageFile | PageError::Damaged { .. } | PageError::NoDatabase(_) => {

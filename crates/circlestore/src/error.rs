@@ -90,6 +90,13 @@ pub enum Error {
     NoDevice(PathBuf),
     #[error("this folder already holds a device; sync to go on with it, or use an empty folder")]
     DeviceExists,
+    #[error("another device has taken the place of this unfinished one; open the folder again")]
+    DeviceReplaced,
+    #[error(
+        "both {} and {} hold a device, as when a backup is copied into a folder that was not emptied; neither has \
+         been changed, so move the one that you do not want out of the folder, with its -wal file", .0[0], .0[1]
+    )]
+    TwoDatabases([String; 2]),
     #[error("this device has not finished joining its store; sync, or join again")]
     NotJoined,
     #[error("this folder was written by a newer version (format {0}); update the app")]
@@ -109,6 +116,11 @@ pub enum Error {
     StagingCopyDamaged,
     #[error(transparent)]
     WrongKey(#[from] KeyProblem),
+    #[error(
+        "the new key is in force, but the disk then failed ({0}), and a power cut could bring the old one back; keep \
+         both until a change of key has succeeded, which may be from the new key to itself"
+    )]
+    KeyChangeUnfinished(std::io::Error),
     #[error("{} is open elsewhere; stop everything that uses it, and try again", .0.display())]
     FolderInUse(PathBuf),
     #[error("cannot use {}: {source}", path.display())]
@@ -243,14 +255,15 @@ impl Error {
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",
             Self::UnknownItem(_) => "UnknownItem",
             Self::WaitTimeout { .. } => "WaitTimeout",
-            Self::NoDevice(_) => "NoDevice",
+            Self::NoDevice(_) | Self::DeviceReplaced => "NoDevice",
             Self::DeviceExists => "DeviceExists",
             Self::NotJoined => "NotJoined",
             Self::NewerFormat(_) => "NewerFormat",
             Self::OlderFormat(_) => "OlderFormat",
             Self::WrongKey(_) => "WrongKey",
             Self::FolderInUse(_) => "Busy",
-            Self::Damaged(_) => "DatabaseDamaged",
+            Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",
+            Self::Damaged(_) | Self::TwoDatabases(_) => "DatabaseDamaged",
             Self::StagingCopyDamaged => "StagingCopyDamaged",
             Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
                 "DiskFull"

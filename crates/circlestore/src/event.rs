@@ -107,7 +107,8 @@ pub enum Event {
     /// Something is wrong that syncing works around: `BadCheckpoint`, `Diverged` or
     /// `StagingCopyDamaged`. Or
     /// `TooManyDevices`, if a copy cannot become a new device until its user has revoked one. Or
-    /// `DiskFull`, `StorageFailed` or `DatabaseDamaged`, if an encrypted folder could not be merged.
+    /// `DiskFull`, `StorageFailed` or `DatabaseDamaged`, if an encrypted folder could not be merged, or
+    /// what a purge has left could not be wiped.
     Trouble(Arc<Error>),
     /// Another process may have committed to the folder, so its outbox items may have moved on with
     /// no other event. It comes only after `Device::hear_of_other_processes`.

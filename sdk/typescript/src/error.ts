@@ -90,6 +90,7 @@ export type DeviceErrorName =
   | "NewerFormat"
   | "OlderFormat"
   | "WrongKey"
+  | "KeyChangeUnfinished"
   | "BadLocalSchema"
   | "DatabaseDamaged"
   | "UnsupportedSqlite"

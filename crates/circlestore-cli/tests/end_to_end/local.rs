@@ -156,3 +156,60 @@ fn a_search_index_follows_renames_and_drops_and_stops_no_migration() {
     ada.ok(&["local", "DROP TABLE search__item"]);
     assert!(schema(&ada).iter().all(|sql| !sql.contains("search__")));
 }
+
+#[test]
+fn a_local_row_whose_check_no_longer_holds_does_not_stop_a_purge() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, crate::NOTES);
+    let ben = ada.invite("ben");
+    let circle = ada.circle("team", &["ben"]);
+    ada.write(&crate::note(&circle, "warfarin"));
+    let table = "CREATE TABLE local__reminder (circle TEXT REFERENCES circlestore_circles,
+                 due TEXT CHECK (due > CURRENT_TIMESTAMP))";
+    ben.ok(&["local", table]);
+    // This is what the passing of time does to such a row.
+    let other = rusqlite::Connection::open(ben.folder.join("circlestore.db")).unwrap();
+    let overdue = "PRAGMA ignore_check_constraints = ON;
+                   INSERT INTO local__reminder (due) VALUES ('2001-01-01')";
+    other.execute_batch(overdue).unwrap();
+    drop(other);
+    ada.sync();
+    let _following = ben.follow();
+    ben.sync();
+    assert!(ben.has_on_disk("warfarin"));
+    ada.change(&["circle", "remove", "team", "ben"]);
+    ben.sync();
+    crate::rig::eventually("the purge ends", || !ben.has_on_disk("warfarin"));
+    assert_eq!(ben.count("local__reminder"), 1);
+}
+
+#[test]
+fn a_follower_finishes_a_purge_that_a_reader_has_put_off() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, crate::NOTES);
+    let ben = ada.invite("ben");
+    let circle = ada.circle("team", &["ben"]);
+    ada.write(&crate::note(&circle, "warfarin"));
+    ada.sync();
+    let _following = ben.follow();
+    ben.sync();
+    let reader = rusqlite::Connection::open(ben.folder.join("circlestore.db")).unwrap();
+    reader.execute_batch("BEGIN; SELECT * FROM note").unwrap();
+    ada.change(&["circle", "remove", "team", "ben"]);
+    ben.sync();
+    drop(reader);
+    crate::rig::eventually("the purge ends", || !ben.has_on_disk("warfarin"));
+}
+
+#[test]
+fn a_local_table_can_be_both_strict_and_without_rowid() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, crate::NOTES);
+    let table = "CREATE TABLE local__seen (id INTEGER PRIMARY KEY) STRICT, WITHOUT ROWID";
+    ada.ok(&["local", table]);
+    ada.ok(&["sql", "INSERT INTO local__seen VALUES (1)"]);
+    assert_eq!(ada.count("local__seen"), 1);
+}

@@ -16,7 +16,10 @@ mod destroying;
 mod disks;
 mod doctor;
 mod error_names;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod failing_calls;
 mod fixtures;
+mod folders;
 mod following;
 mod guides;
 mod importing;
@@ -28,6 +31,7 @@ mod membership;
 mod monitoring;
 mod restoring;
 mod rust_guides;
+mod sharing;
 mod shell;
 mod sizes;
 mod sql;

@@ -103,7 +103,7 @@ fn code(result: Result<()>, otherwise: c_int) -> c_int {
         Error::Damaged { .. } => ffi::SQLITE_IOERR_DATA,
         Error::NotAPageFile | Error::NewerFormat(_) | Error::WrongKey => ffi::SQLITE_IOERR_AUTH,
         Error::NoDatabase(_) => ffi::SQLITE_IOERR_VNODE,
-        Error::Io(_) | Error::Sqlite(_) => otherwise,
+        Error::Io(_) | Error::KeyChangeUnfinished(_) | Error::Sqlite(_) => otherwise,
     }
 }
 

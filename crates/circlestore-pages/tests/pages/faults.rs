@@ -69,7 +69,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::Busy => Self::Busy,
-            Error::Io(error) => Self::Disk(error.to_string()),
+            Error::Io(error) | Error::KeyChangeUnfinished(error) => Self::Disk(error.to_string()),
             Error::Sqlite(error) => error.into(),
             _ => panic!("{error}"),
         }

@@ -186,6 +186,9 @@ pub(crate) fn start_capture(
         return Err(Error::RolledBack);
     }
     abandon_capture(connection, sandbox)?;
+    // Another process may have made keys since this one last did.
+    let ticks = new_keys::read_last_ticks(connection)?;
+    sandbox.state().new_keys.resume(ticks);
     state::run(connection, "SAVEPOINT circlestore_capture")?;
     sandbox.state().recording = Some(Recording {
         catalog: catalog.clone(),

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Entropy, Error, Result, StatementRefusal,
     local::{CommittedText, LocalRowids, Touches, WantedRowids},
-    schema::{Schema, TableId},
+    schema::Schema,
     state::{imposters::IMPOSTER, step_limit::Progress},
     value::Row,
 };
@@ -52,10 +52,9 @@ pub(crate) struct SandboxState {
 }
 
 impl SandboxState {
-    /// Follows a change of schema. `last_ticks` are those from which new keys go on rising.
-    pub(crate) fn use_schema(&mut self, schema: &Schema, last_ticks: Vec<(TableId, i64)>) {
+    /// Follows a change of schema.
+    pub(crate) fn use_schema(&mut self, schema: &Schema) {
         self.counters.use_schema(schema);
-        self.new_keys.resume(last_ticks);
         self.rowids = LocalRowids::of(schema);
     }
 

@@ -1,7 +1,7 @@
 //! The DDL by which an app declares its local tables and search indexes.
 
 use rusqlite::Connection;
-use sqlite3_parser::ast::{AlterTableBody, CreateTableBody, QualifiedName, Stmt};
+use sqlite3_parser::ast::{AlterTableBody, Cmd, CreateTableBody, QualifiedName, Stmt};
 
 use super::{
     LOCAL, LocalEdits, SEARCH,
@@ -13,7 +13,16 @@ use crate::{
     state::{catalog::Catalog, tables::Tables},
 };
 
-/// `sql` is the statement as the parser prints it, so that what runs is what was checked.
+/// The parser's own printing leaves out the comma between a table's two options.
+pub(crate) fn print(command: &Cmd<'_>) -> String {
+    let printed = command.to_string();
+    match printed.strip_suffix("WITHOUT ROWID STRICT;") {
+        Some(table) => format!("{table}WITHOUT ROWID, STRICT;"),
+        None => printed,
+    }
+}
+
+/// `sql` is the statement as [`print()`] gives it, so that what runs is what was checked.
 pub(crate) fn declare(
     tables: Tables<'_>,
     local_edits: &LocalEdits,

@@ -33,7 +33,7 @@ impl Rows {
                 self.tables(),
                 &self.local_edits,
                 statement,
-                &command.to_string(),
+                &declaration::print(&command),
             )
             .map_err(|error| self.sandbox.blame(error))?;
         }
@@ -103,7 +103,9 @@ impl Rows {
     /// tables and search indexes also become those that `original` has now.
     pub fn repeat_edits_of(&mut self, original: &Self) -> Result<()> {
         let original = original.as_original();
-        if edits::repeat_edits_of(&self.connection, &self.local_tables, original)? {
+        let repeat =
+            |it: &mut Self| edits::repeat_edits_of(&it.connection, &it.local_tables, original);
+        if self.without_checks(repeat)? {
             self.schema_version = None;
             self.load_catalog()?;
         }

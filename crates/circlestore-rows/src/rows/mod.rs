@@ -7,11 +7,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use rusqlite::{Connection, config::DbConfig, ffi};
+use rusqlite::{Connection, TransactionState, config::DbConfig, ffi};
 
 use crate::{
     Entropy, Result,
-    capture::{Sandbox, new_keys},
+    capture::Sandbox,
     dialect::{self, Purpose},
     fold::FoldState,
     local::{LocalEdits, LocalTables, Searches},
@@ -63,6 +63,9 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// The one table of this crate that the app's writes change for good, and that no log gives again.
+    pub const LAST_TICKS: &str = "circlestore__last_ticks";
+
     /// Takes over a connection, to a new database or to one that was used before.
     pub fn open(mut connection: Connection, entropy: Arc<dyn Entropy>) -> Result<Self> {
         dialect::require_supported()?;
@@ -187,6 +190,24 @@ impl Rows {
         Ok(())
     }
 
+    /// Whether [`refresh_schema`](Self::refresh_schema) would find nothing new.
+    pub fn is_schema_current(&self) -> Result<bool> {
+        Ok(self.schema_version == Some(self.sqlite_schema_version()?))
+    }
+
+    /// Other connections learn of a change to the schema only from SQLite's counter, which a migration
+    /// that only converts rows would not move.
+    fn announce_schema_change(&self) -> Result<()> {
+        let is_writing =
+            self.connection.transaction_state(Some("main"))? == TransactionState::Write;
+        if is_writing && self.schema_version.is_none() {
+            let touch =
+                "CREATE VIEW circlestore__changed AS SELECT 1; DROP VIEW circlestore__changed";
+            self.connection.execute_batch(touch)?;
+        }
+        Ok(())
+    }
+
     fn sqlite_schema_version(&self) -> Result<i64> {
         Ok(self
             .connection
@@ -197,10 +218,7 @@ impl Rows {
     fn load_catalog(&mut self) -> Result<()> {
         self.ignore_changes();
         self.catalog = Arc::new(Catalog::load(&self.connection)?);
-        let ticks = new_keys::read_last_ticks(&self.connection)?;
-        self.sandbox
-            .state()
-            .use_schema(self.catalog.schema(), ticks);
+        self.sandbox.state().use_schema(self.catalog.schema());
         self.local_tables = LocalTables::load(&self.connection)?;
         self.searches = Searches::load(&self.connection, &self.catalog, &self.sandbox.progress())?;
         let rows = self.searches.touches(self.catalog.schema());
@@ -218,6 +236,16 @@ impl Rows {
 
     fn run(&self, sql: &str) -> Result<()> {
         state::run(&self.connection, sql)
+    }
+
+    /// Runs `work`, which only puts back rows that were stored before. A local table's CHECK may depend
+    /// on the time, and need not hold any more.
+    fn without_checks<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let pragma = "ignore_check_constraints";
+        self.connection.pragma_update(None, pragma, true)?;
+        let outcome = work(self);
+        self.connection.pragma_update(None, pragma, false)?;
+        outcome
     }
 
     fn drop_caches(&mut self) {
@@ -245,6 +273,7 @@ impl Rows {
         rowids.restore(self.tables())?;
         self.level_searches()?;
         self.save_local_edits()?;
+        self.announce_schema_change()?;
         self.run("COMMIT")
     }
 }

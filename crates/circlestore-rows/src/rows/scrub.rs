@@ -123,13 +123,14 @@ impl Rows {
         // With a trigger, SQLite would delete row by row, and leave the root page as it is.
         self.connection
             .set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-        let rewritten = self.unobserved(&format!(
+        let rewrite = format!(
             "CREATE TEMP TABLE circlestore__kept AS SELECT +{values} FROM {table};
              DELETE FROM {table};
              INSERT OR ABORT INTO {table} ({columns}) SELECT * FROM temp.circlestore__kept;
              DROP TABLE temp.circlestore__kept;
              {create_indexes}"
-        ));
+        );
+        let rewritten = self.without_checks(|rows| rows.unobserved(&rewrite));
         self.connection
             .set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
         rewritten

@@ -286,7 +286,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(CIPHER, "let (nonce, data) = (nonce(salt, offset), purpose.associated_data());", "let (nonce, data) = (nonce(salt, offset), purpose.associated_data()); self.aes.encrypt_inout_detached(&nonce.into(), data, (&mut *bytes).into()).ok()?;"),
     ]},
     Mutant { name: "purge-ends-with-no-merge", breaks: Secrecy, edits: &[
-        edit("circlestore/src/storage/traces.rs", "Some(tables) if tables.is_empty() && database.is_append_only() => Ok(false),", ""),
+        edit("circlestore/src/storage/traces.rs", "else if database.is_append_only()", "else if false"),
     ]},
     Mutant { name: "merge-leaves-the-old-header", breaks: Secrecy, edits: &[
         edit("circlestore-pages/src/merge.rs", "self.source.log.erase_header()?;", ""),
@@ -295,10 +295,10 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/storage/traces.rs", "&& checkpoint(\"TRUNCATE\")?", ""),
     ]},
     Mutant { name: "purge-rewrites-no-table", breaks: Secrecy, edits: &[
-        edit("circlestore/src/storage/traces.rs", "Some(table) => database.rows.scrub(table)?", "Some(_) => {}"),
+        edit("circlestore/src/storage/traces.rs", "table => database.rows.scrub(table)?", "_ => {}"),
     ]},
     Mutant { name: "purge-leaves-the-old-file", breaks: Secrecy, edits: &[
-        edit("circlestore/src/storage/staging.rs", ".filter(|number| !in_use.contains(number))", ".filter(|number| number > in_use.end())"),
+        edit("circlestore/src/storage/staging.rs", ".filter(|it| !kept.contains(it))", ".filter(|it| it > kept.end())"),
     ]},
     Mutant { name: "short-load-is-switched-in-unfinished", breaks: Agreement, edits: &[
         edit("circlestore/src/sync/load/loader.rs", "Ok(Step::More) => {}", "Ok(Step::More) => break,"),

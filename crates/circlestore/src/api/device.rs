@@ -52,8 +52,8 @@ impl Device {
     /// Opens the device that a SQLite connection or some [`crate::DatabaseFiles`] hold. The caller
     /// syncs with a [`crate::Syncer`].
     pub fn open_in(storage: impl Into<Storage>, entropy: Arc<dyn Entropy>) -> Result<Self> {
-        let database = Database::open(storage.into(), entropy.clone())?;
-        let settings = database.settings()?.ok_or(Error::NotJoined)?;
+        let mut database = Database::open(storage.into(), entropy.clone())?;
+        let settings = database.read(|it| it.settings())?.ok_or(Error::NotJoined)?;
         Ok(Self::new(database, &settings, entropy))
     }
 
@@ -133,7 +133,7 @@ impl Device {
         Ok(self.settings()?.relays)
     }
 
-    /// Replaces the relays, from the next sync on.
+    /// Replaces the relays. A native device that is syncing, in any process, moves to them at once.
     pub fn set_relays(&self, relays: &[String]) -> Result<()> {
         if let Some(host) = self.0.host.get() {
             host.check_relays(relays)?;
@@ -146,7 +146,11 @@ impl Device {
                 relays: relays.to_vec(),
                 ..settings
             })
-        })
+        })?;
+        if let Some(host) = self.0.host.get() {
+            host.wake_syncer();
+        }
+        Ok(())
     }
 
     /// Calls `listener` with each event of this process's commits and syncing, in order and never
@@ -173,12 +177,17 @@ impl Device {
         staging::lock_current(self.database())
     }
 
-    /// As [`traces::wipe_traces`].
+    /// As [`traces::wipe_traces`]. A failure, as of a full disk, must not stop syncing, so the app only
+    /// hears of it.
     pub(crate) fn wipe_traces(&self) -> bool {
-        traces::wipe_traces(self.database(), || {
+        let outcome = traces::wipe_traces(self.database(), || {
             if let Some(host) = self.0.host.get() {
                 host.wait_for_log();
             }
+        });
+        outcome.unwrap_or_else(|error| {
+            self.announce(self.lock(), [Event::Trouble(error.into())]);
+            false
         })
     }
 

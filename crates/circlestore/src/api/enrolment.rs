@@ -1,7 +1,7 @@
 //! Making a device: its keys are on disk before any relay hears of them, so a crash at any step can
 //! go on.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use circlestore_protocol::{Code, CodeKind, DeviceId, Identity, Position, StoreFormat, limits};
 use circlestore_rows::{Entropy, schema::Schema};
@@ -76,6 +76,16 @@ impl ExpectedCode {
     }
 }
 
+/// Whether anyone else may be syncing the database in which a device is to be made. A syncer holds
+/// keys and rosters in memory, so they must not be replaced beneath it.
+#[derive(Clone, Copy)]
+pub(crate) enum OtherSyncer<'a> {
+    /// The caller holds the folder's sync lock, or has a storage of its own.
+    Excluded,
+    #[cfg_attr(not(feature = "native"), allow(dead_code))]
+    InFolder(&'a Path),
+}
+
 /// The transaction that makes a store's first device, once the schema is installed.
 pub(crate) struct Founding<'a> {
     device: &'a Device,
@@ -105,7 +115,16 @@ impl Device {
         entropy: Arc<dyn Entropy>,
         new: &NewStore,
     ) -> Result<Self> {
-        Self::found_in(storage, entropy, new, false, |founding| {
+        Self::create_beside(OtherSyncer::Excluded, storage, entropy, new)
+    }
+
+    pub(crate) fn create_beside(
+        syncer: OtherSyncer<'_>,
+        storage: impl Into<crate::Storage>,
+        entropy: Arc<dyn Entropy>,
+        new: &NewStore,
+    ) -> Result<Self> {
+        Self::found_in(syncer, storage, entropy, new, false, |founding| {
             founding.queue_seeds(&Schema::flatten(&new.schema))
         })
     }
@@ -131,6 +150,7 @@ impl Device {
     /// `fill` gives the empty tables their first rows, in the same transaction. With `has_rows` it does
     /// that without a write.
     pub(crate) fn found_in(
+        syncer: OtherSyncer<'_>,
         storage: impl Into<crate::Storage>,
         entropy: Arc<dyn Entropy>,
         new: &NewStore,
@@ -167,10 +187,10 @@ impl Device {
             entropy,
         );
         device.lock().set_loading(has_rows)?;
-        let is_alone = has_rows && device.lock().read(|it| require_vacant(it)).is_ok();
+        let is_alone = has_rows && device.lock().read(|it| require_vacant(it, syncer)).is_ok();
         let had_log = is_alone && device.lock().leave_write_ahead_log()?;
         device.enqueue(|database, _| {
-            require_vacant(database)?;
+            require_vacant(database, syncer)?;
             database.start_afresh(&settings)?;
             let user = circlestore_protocol::UserId::enrolled_by(identity.id());
             database.set_user(user);
@@ -204,17 +224,24 @@ impl Device {
         entropy: Arc<dyn Entropy>,
         code: &Code,
     ) -> Result<Self> {
+        Self::join_beside(OtherSyncer::Excluded, storage, entropy, code)
+    }
+
+    pub(crate) fn join_beside(
+        syncer: OtherSyncer<'_>,
+        storage: impl Into<crate::Storage>,
+        entropy: Arc<dyn Entropy>,
+        code: &Code,
+    ) -> Result<Self> {
         let invite = Some(Identity::from_seed(code.seed).id());
         let mut database = Database::open(storage.into(), entropy.clone())?;
         let settings = database.write(Durability::Durable, |database| {
             let earlier = database
                 .settings()?
                 .filter(|settings| settings.store == code.store);
-            if let Some(
-                joined @ Settings {
-                    enrolment: None, ..
-                },
-            ) = &earlier
+            // An unfinished join starts again if it can, since its first relay may have misled it.
+            if let Some(joined) = &earlier
+                && (joined.enrolment.is_none() || matches!(syncer, OtherSyncer::InFolder(_)))
                 && database.get(CODE)? == Some(invite)
             {
                 let settings = Settings {
@@ -223,7 +250,7 @@ impl Device {
                 };
                 return database.put_settings(&settings).map(|()| settings);
             }
-            require_vacant(database)?;
+            require_vacant(database, syncer)?;
             let seed = earlier.map_or_else(
                 || Seed::Kept(Random(&*entropy).bytes()),
                 |settings| settings.seed,
@@ -247,20 +274,19 @@ impl Device {
     }
 }
 
-/// Passes if the database holds no device, or only one that its app has not used, and that no relay has
-/// welcomed or whose import is unfinished.
-fn require_vacant(database: &Database) -> Result<()> {
-    let is_welcomed = matches!(
-        database.settings()?,
-        Some(Settings {
-            enrolment: None,
-            ..
-        })
-    );
+/// Passes if the database holds no device. Or if it holds one that its app has not used, that nobody is
+/// syncing, and that no relay has welcomed or whose import is unfinished.
+fn require_vacant(database: &Database, syncer: OtherSyncer<'_>) -> Result<()> {
+    let Some(settings) = database.settings()? else {
+        return Ok(());
+    };
+    let is_welcomed = settings.enrolment.is_none();
     let is_used = database.outbox().items().len() > database.get(FIRST_ITEMS)?.unwrap_or(0);
     if (is_welcomed && database.progress().unpublished_rows.is_none()) || is_used {
-        Err(Error::DeviceExists)
-    } else {
-        Ok(())
+        return Err(Error::DeviceExists);
+    }
+    match syncer {
+        OtherSyncer::Excluded => Ok(()),
+        OtherSyncer::InFolder(path) => Err(Error::FolderInUse(path.into())),
     }
 }

@@ -16,8 +16,9 @@ use crate::{
 /// A write in the making. It locks the device, for syncing too, until it is committed or dropped,
 /// so its thread must use only the transaction meanwhile. Dropping it rolls it back.
 pub struct OpenTransaction {
-    device: Device,
+    /// This is dropped first. The last handle waits for a thread that may be waiting for the lock.
     database: Locked,
+    device: Device,
 }
 
 struct Locked(ArcMutexGuard<RawMutex, Database>);

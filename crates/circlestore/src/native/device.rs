@@ -81,7 +81,10 @@ impl Device {
         Dialer::new(&new.relays, &options)?;
         crate::schema::Schema::check(&crate::schema::Schema::flatten(&new.schema))?;
         let folder = Folder::open(path, options, true)?;
-        Ok(Self::create_in(folder.files(), Arc::new(SystemEntropy), new)?.at_home(folder))
+        let device = folder.make_device(|syncer| {
+            Self::create_beside(syncer, folder.files(), Arc::new(SystemEntropy), new)
+        })?;
+        Ok(device.at_home(folder))
     }
 
     /// The offline half of [`Self::join`], for an app that wants to show the first sync's progress.
@@ -89,7 +92,10 @@ impl Device {
         options.expect.check(code)?;
         Dialer::new(&code.relays, &options)?;
         let folder = Folder::open(path, options, true)?;
-        Ok(Self::join_in(folder.files(), Arc::new(SystemEntropy), code)?.at_home(folder))
+        let device = folder.make_device(|syncer| {
+            Self::join_beside(syncer, folder.files(), Arc::new(SystemEntropy), code)
+        })?;
+        Ok(device.at_home(folder))
     }
 
     /// Sends and receives until nothing is pending or undecided and every audience is current.
@@ -223,7 +229,8 @@ impl Device {
     /// folder open.
     ///
     /// It writes a copy and renames that, so it needs as much space again, and after a crash
-    /// exactly one of the two keys opens the folder.
+    /// exactly one of the two keys opens the folder. After an error the old key does, unless the
+    /// error is [`Error::KeyChangeUnfinished`].
     pub fn change_key(path: &Path, old: Option<&FolderKey>, new: Option<&FolderKey>) -> Result<()> {
         rekey::change_key(path, old, new)
     }

@@ -22,6 +22,8 @@ use super::{
 };
 use crate::{Device, Error, Event, Result, Rotation, SyncStatus, Syncer};
 
+const PAUSE_IN_A_LAST_PURGE: Duration = Duration::from_secs(2);
+
 /// When a sync gives up: at its deadline, or with none, after being out of touch for too long.
 #[derive(Clone, Copy)]
 pub(super) struct Limit {
@@ -48,6 +50,8 @@ struct Driver<'a> {
     device: &'a Device,
     folder: &'a Folder,
     syncer: Syncer,
+    /// The list that the dialer was made from.
+    relays: Vec<String>,
     dialer: Dialer,
     /// The first connection, until it is taken up.
     first_dial: Option<JoinHandle<Result<RelayLink>>>,
@@ -87,12 +91,18 @@ async fn follow(device: &Device, folder: &Folder) -> Result<()> {
     // A device that rests gets no heartbeat for minutes, so it must hear of the write of a process
     // that was killed before it could ring, or that has no doorbell to ring.
     device.watch_other_processes();
-    Driver::new(device, folder, None).await?.run().await
+    Driver::new(device, folder, None).await?.run().await?;
+    // The device has been revoked, so nothing will sync it again and finish its purge.
+    while !device.wipe_traces() {
+        sleep(PAUSE_IN_A_LAST_PURGE).await;
+    }
+    Ok(())
 }
 
 impl<'a> Driver<'a> {
     async fn new(device: &'a Device, folder: &'a Folder, once: Option<Limit>) -> Result<Self> {
-        let dialer = Dialer::new(&device.relays()?, &folder.options)?;
+        let relays = device.relays()?;
+        let dialer = Dialer::new(&relays, &folder.options)?;
         let rotation = Rotation::new(device, dialer.relays.len());
         // Reading a large roster and connecting each take a good part of a short visit, so they
         // are done side by side.
@@ -114,6 +124,7 @@ impl<'a> Driver<'a> {
             syncer,
             rotation,
             first_dial,
+            relays,
             dialer,
             doorbell: folder.listen(),
             requests: SyncRequests::new(device),
@@ -213,7 +224,21 @@ impl<'a> Driver<'a> {
         self.syncer.set_on_screen(is_live);
     }
 
+    /// Takes up a list of relays that any process has set meanwhile. Returns whether there was one.
+    fn take_new_relays(&mut self) -> Result<bool> {
+        let relays = self.device.relays()?;
+        if relays == self.relays {
+            return Ok(false);
+        }
+        self.dialer = Dialer::new(&relays, &self.folder.options)?;
+        self.rotation = Rotation::new(self.device, self.dialer.relays.len());
+        self.relays = relays;
+        self.first_dial = None;
+        Ok(true)
+    }
+
     async fn connection(&mut self) -> Result<SyncStatus> {
+        self.take_new_relays()?;
         let (url, greeting) = (
             self.dialer.relays[self.rotation.relay()].clone(),
             self.rotation.greeting_patience(),
@@ -272,6 +297,9 @@ impl<'a> Driver<'a> {
         link: &mut RelayLink,
         chunks: &mut ChunkClient,
     ) -> Result<Option<SyncStatus>> {
+        if self.take_new_relays()? {
+            return Ok(Some(SyncStatus::Reconnect));
+        }
         if self.requests.take_new()? {
             self.syncer.confirm();
         }

@@ -55,7 +55,9 @@ impl FolderFiles {
     }
 
     pub fn has_any(&self) -> Result<bool> {
-        Ok(self.folder.is_dir() && !self.numbers()?.is_empty())
+        let names = layout::if_found(self.names()).map_err(|source| self.failed(source))?;
+        let mut names = names.iter().flatten();
+        Ok(names.any(|name| database_number(name).is_some()))
     }
 
     /// Waits until nothing of this handle's is moving a write-ahead log.
@@ -85,13 +87,15 @@ impl FolderFiles {
 
     /// Deletes the logs of databases that are gone.
     fn remove_orphaned_logs(&self) -> io::Result<()> {
-        let mut orphans = self.names()?;
-        orphans.retain(|name| {
+        let mut orphans = Vec::new();
+        for name in self.names()? {
             let database = name.strip_suffix("-wal").or(name.strip_suffix("-shm"));
-            database
-                .and_then(database_number)
-                .is_some_and(|it| !self.path_of(it).exists())
-        });
+            if let Some(number) = database.and_then(database_number)
+                && !self.path_of(number).try_exists()?
+            {
+                orphans.push(name);
+            }
+        }
         if !orphans.is_empty() {
             // The mark that a database has been replaced may be only in its log, so a power cut
             // must not bring the database back without that.
@@ -106,7 +110,7 @@ impl FolderFiles {
         self.remove_orphaned_logs()?;
         ORIGINALS
             .lock()
-            .retain(|file| file.metadata().is_ok_and(|it| it.nlink() > 0));
+            .retain(|file| !file.metadata().is_ok_and(|it| it.nlink() == 0));
         Ok(())
     }
 }
@@ -130,17 +134,17 @@ impl DatabaseFiles for FolderFiles {
         let file = self.path_of(number);
         let connection = connect(&file).and_then(|connection| {
             crate::prepare_new_database(&connection)?;
-            let settings = "PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 67108864";
-            connection.execute_batch(settings)?;
+            set_journal_mode(&connection, "WAL")?;
+            connection.execute_batch("PRAGMA journal_size_limit = 67108864")?;
             Ok(connection)
         });
         // A database is deleted before its log. If it is still there, the log that SQLite has found
         // is therefore its own, and not a new and empty one that would hide its last commits.
-        if !file.exists() {
+        if !file.try_exists().map_err(|source| self.failed(source))? {
             return Ok(None);
         }
         let (mut connection, mut flushers) = (connection?, self.flushers.lock());
-        flushers.retain(|number, _| self.path_of(*number).exists());
+        flushers.retain(|number, _| self.path_of(*number).try_exists().unwrap_or(true));
         let flusher = Flusher::new(&file);
         flusher.follow(&mut connection)?;
         flushers.insert(number, flusher);
@@ -272,7 +276,18 @@ pub(super) fn connect(file: &Path) -> Result<Connection> {
     let mut connection =
         Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
     connection.busy_handler(Some(wait_while_busy))?;
+    // On Apple's systems an ordinary sync leaves the data in the drive's cache. Others ignore this.
+    connection.pragma_update(None, "fullfsync", true)?;
     Ok(connection)
+}
+
+/// Returns the mode that the database then has, in lower case.
+pub(super) fn set_journal_mode(connection: &Connection, mode: &str) -> Result<String> {
+    // SQLite commits the change only after it has given its answer, so that error comes last.
+    let pragma = format!("PRAGMA journal_mode = {mode}");
+    let mut statement = connection.prepare(&pragma)?;
+    let answers = statement.query_map([], |row| row.get::<_, String>(0))?;
+    Ok(answers.collect::<Result<_, _>>()?)
 }
 
 fn open_original(path: &Path) -> io::Result<Arc<File>> {
@@ -287,4 +302,18 @@ fn open_original(path: &Path) -> io::Result<Arc<File>> {
     let file = Arc::new(File::open(path)?);
     originals.push(file.clone());
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sync_of_a_plain_database_asks_the_drive_to_empty_its_cache() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = layout::Files::open(folder.path(), None).unwrap().shared();
+        let connection = files.open(0).unwrap().unwrap();
+        let is_on = connection.pragma_query_value(None, "fullfsync", |row| row.get(0));
+        assert_eq!(is_on, Ok(true));
+    }
 }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen};
-use crate::{Error, Result, Storage};
+use crate::{Device, Error, Result, Storage, api::enrolment::OtherSyncer};
 
 const LOCK: &str = "sync.lock";
 const SCREEN_LOCK: &str = "screen.lock";
@@ -158,6 +158,18 @@ impl Folder {
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(source)) => Err(self.failed(source)),
         }
+    }
+
+    /// Keeps syncers out while `make` runs, or tells it that there is one.
+    pub(super) fn make_device(
+        &self,
+        make: impl FnOnce(OtherSyncer<'_>) -> Result<Device>,
+    ) -> Result<Device> {
+        let lock = self.try_lock()?;
+        make(match lock {
+            Some(_) => OtherSyncer::Excluded,
+            None => OtherSyncer::InFolder(&self.path),
+        })
     }
 
     /// Takes the lock as soon as its holder lets go of it or dies.

@@ -23,6 +23,7 @@ use rusqlite::{Connection, OpenFlags};
 use super::{Folder, Options, SystemEntropy, link::Dialer};
 use crate::{
     Device, Error, NewStore, Result,
+    api::enrolment::OtherSyncer,
     storage::{Database, IMPORT_REQUEST, Sql},
 };
 
@@ -91,7 +92,7 @@ fn open_source(from: &Path) -> Result<ExistingDatabase> {
         [rusqlite::ffi::SQLITE_CANTOPEN, rusqlite::ffi::SQLITE_READONLY_DIRECTORY].contains(&code)
     }));
     match url::Url::from_file_path(&from) {
-        Ok(url) if cannot_create && !log_of(&from).exists() => {
+        Ok(url) if cannot_create && log_of(&from).try_exists().is_ok_and(|it| !it) => {
             let name = format!("{url}?immutable=1");
             Ok(open(name.as_ref(), OpenFlags::SQLITE_OPEN_URI)?)
         }
@@ -174,9 +175,12 @@ pub(super) fn prepare_import(
     {
         return Ok(earlier.at_home(folder));
     }
-    let device = Device::found_in(folder.files(), Arc::new(SystemEntropy), &new, true, |it| {
-        it.database.put(IMPORT_REQUEST, &request)?;
-        fill(it.database, source, report)
+    let device = folder.make_device(|syncer| {
+        let entropy = Arc::new(SystemEntropy);
+        Device::found_in(syncer, folder.files(), entropy, &new, true, |it| {
+            it.database.put(IMPORT_REQUEST, &request)?;
+            fill(it.database, source, report)
+        })
     })?;
     Ok(device.at_home(folder))
 }
@@ -190,7 +194,7 @@ pub(super) fn import_in(
 ) -> Result<Device> {
     let source = ExistingDatabase::new(from)?;
     let new = with_schema(new, &source)?;
-    Device::found_in(storage, entropy, &new, true, |it| {
+    Device::found_in(OtherSyncer::Excluded, storage, entropy, &new, true, |it| {
         fill(it.database, source, |_| {})
     })
 }

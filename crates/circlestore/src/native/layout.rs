@@ -7,7 +7,8 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Read},
-    path::Path,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -18,13 +19,16 @@ use crate::{
     DatabaseFiles, Error, FolderKey, KeyProblem, Result, database_number,
     encryption::{EncryptedFiles, Settings},
     open_database,
-    storage::FORMAT,
+    storage::{FORMAT, in_use::holds_device},
 };
 
 pub(super) const PAGE_FILE: &str = "circlestore.db.pages";
 const UNFINISHED_PAGE_FILE: &str = "circlestore.db.pages-next";
 /// A plain copy of the page file, until it is whole.
 pub(super) const DECRYPTED: &str = "circlestore.db.rekeyed";
+/// A page file that is made from the plain database, until it has been read back. Its locks have
+/// longer names.
+pub(super) const ENCRYPTED: &str = "circlestore.db.encrypted";
 
 pub(super) enum Files {
     Plain(Arc<FolderFiles>),
@@ -39,7 +43,7 @@ impl Files {
             path: folder.into(),
             source,
         };
-        match (key, folder.join(PAGE_FILE).exists()) {
+        match (key, has_page_file(folder)?) {
             (None, true) => Err(KeyProblem::Missing.into()),
             (Some(_), false) if plain.has_any()? => Err(match open_database(&plain) {
                 // Earlier versions encrypted the files of this name with SQLCipher.
@@ -47,9 +51,12 @@ impl Files {
                 Ok(_) | Err(_) => KeyProblem::NotEncrypted.into(),
             }),
             (Some(key), _) => {
-                let files = open_page_file(folder, key, io::empty())?;
-                // They are tried again at the next opening.
-                let _ = wipe_plain_files(folder);
+                let files = open_page_file(folder, key)?;
+                let has_leftovers = plain_files(folder).is_ok_and(|it| !it.is_empty());
+                if has_leftovers && holds_device(&open_database(&files)?.1)? {
+                    // They are tried again at the next opening.
+                    let _ = wipe_plain_files(folder);
+                }
                 Ok(Self::Encrypted(files.into()))
             }
             (None, false) => {
@@ -80,58 +87,90 @@ impl Files {
 }
 
 pub(super) fn has_device(folder: &Path) -> Result<bool> {
-    Ok(folder.join(PAGE_FILE).exists() || FolderFiles::new(folder).has_any()?)
+    Ok(has_page_file(folder)? || FolderFiles::new(folder).has_any()?)
 }
 
-/// If there is none, it is made from `plain`.
-pub(super) fn open_page_file(
-    folder: &Path,
-    key: &FolderKey,
-    plain: impl Read,
-) -> Result<EncryptedFiles> {
+/// A page file gets its name only once it is whole, so an empty one is another program's doing.
+fn has_page_file(folder: &Path) -> Result<bool> {
+    let found = if_found(fs::metadata(folder.join(PAGE_FILE))).map_err(|source| Error::Io {
+        path: folder.into(),
+        source,
+    })?;
+    Ok(found.is_some_and(|it| it.len() > 0))
+}
+
+/// Tells a file that is absent from a file system that fails.
+pub(super) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    let absent = [io::ErrorKind::NotFound, io::ErrorKind::NotADirectory];
+    match result {
+        Err(error) if absent.contains(&error.kind()) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// If there is none, an empty one is made.
+pub(super) fn open_page_file(folder: &Path, key: &FolderKey) -> Result<EncryptedFiles> {
     let disk = NativeDisk::new(folder.join(PAGE_FILE));
-    EncryptedFiles::import(disk, folder, key, Settings::default(), plain)
+    EncryptedFiles::open(disk, folder, key, Settings::default())
 }
 
 /// Wipes what a change of key has left in a plain folder.
 pub(super) fn remove_unfinished_copies(folder: &Path) -> io::Result<()> {
-    [DECRYPTED, UNFINISHED_PAGE_FILE]
+    let is_left = |name: &str| is_unfinished_copy(name) || name == UNFINISHED_PAGE_FILE;
+    files_named(folder, is_left)?
         .iter()
-        .try_for_each(|name| wipe(&folder.join(name)))
+        .try_for_each(|it| wipe(it))
 }
 
 /// Wipes what a change of key has left in an encrypted folder.
 pub(super) fn wipe_plain_files(folder: &Path) -> io::Result<()> {
-    let mut has_synced = false;
+    let files = plain_files(folder)?;
+    if !files.is_empty() {
+        // A power cut must not take the page file away afterwards.
+        sync_names(folder)?;
+    }
+    files.iter().try_for_each(|it| wipe(it))
+}
+
+fn plain_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    files_named(folder, |name| {
+        let database = name.split_once('-').map_or(name, |(database, _)| database);
+        let is_sqlites = ["", "-wal", "-shm", "-journal"].contains(&&name[database.len()..]);
+        is_unfinished_copy(name) || (is_sqlites && database_number(database).is_some())
+    })
+}
+
+fn is_unfinished_copy(name: &str) -> bool {
+    name == DECRYPTED || name.starts_with(ENCRYPTED)
+}
+
+fn files_named(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
-        let name = entry?.file_name().to_string_lossy().into_owned();
-        let database = name.trim_end_matches("-wal").trim_end_matches("-shm");
-        if name == DECRYPTED || database_number(database).is_some() {
-            // A power cut must not take the page file away afterwards.
-            if !std::mem::replace(&mut has_synced, true) {
-                sync_names(folder)?;
-            }
-            wipe(&folder.join(name))?;
+        let entry = entry?;
+        if is_wanted(&entry.file_name().to_string_lossy()) {
+            files.push(entry.path());
         }
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Overwrites a file, if it exists, and deletes it.
 fn wipe(path: &Path) -> io::Result<()> {
     let wiped = OpenOptions::new().write(true).open(path).and_then(|file| {
-        overwrite(file);
+        overwrite(&file, 1);
         fs::remove_file(path)
     });
-    match wiped {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Ok(()),
-    }
+    if_found(wiped).map(drop)
 }
 
 /// This is as much as a program can do about what a disk remembers, and a full disk may refuse it.
-pub(super) fn overwrite(mut file: File) {
-    let size = file.metadata().map_or(0, |it| it.len());
+///
+/// A file that has more names than its `own_names` in the folder is also someone's backup, and is left
+/// as any other copy would be.
+pub(super) fn overwrite(mut file: &File, own_names: u64) {
+    let metadata = file.metadata().ok().filter(|it| it.nlink() <= own_names);
+    let size = metadata.map_or(0, |it| it.len());
     let _ = io::copy(&mut io::repeat(0).take(size), &mut file).and_then(|_| file.sync_all());
 }
 

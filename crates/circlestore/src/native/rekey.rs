@@ -1,4 +1,7 @@
 //! Changing the key of a folder.
+//!
+//! One step decides each change: a rename, or the removal of the page file. The new file is opened and
+//! read before that step, and the old one is wiped only after it.
 
 use std::{
     fs::{self, File, OpenOptions},
@@ -6,12 +9,23 @@ use std::{
     path::Path,
 };
 
+use circlestore_pages::NativeDisk;
+use rusqlite::Connection;
+
 use super::{
-    files::connect,
+    files::{connect, set_journal_mode},
     folder::{Tenancy, create_private},
-    layout::{self, DECRYPTED, Files, PAGE_FILE},
+    layout::{self, DECRYPTED, ENCRYPTED, Files, PAGE_FILE},
 };
-use crate::{Error, FolderKey, Result, database_name, encryption::EncryptedFiles, open_database};
+use crate::{
+    DatabaseFiles, Error, FolderKey, Result, database_name,
+    encryption::{EncryptedFiles, Settings},
+    open_database,
+    storage::in_use::holds_device,
+};
+
+/// How often the steps after the deciding one are tried.
+const TRIES_TO_FINISH: usize = 3;
 
 /// A load that had a staging copy makes a new one.
 fn keep_only_database_in_use(files: &Files) -> Result<u64> {
@@ -24,35 +38,63 @@ fn keep_only_database_in_use(files: &Files) -> Result<u64> {
 }
 
 fn encrypt(folder: &Path, number: u64, key: &FolderKey) -> Result<()> {
-    let file = folder.join(database_name(number));
+    let failed = |source| failed(folder, source);
+    let (file, copy) = (folder.join(database_name(number)), folder.join(ENCRYPTED));
+    let original = connect(&file)?;
     // This moves the write-ahead log into the file, and deletes it.
-    connect(&file)?.execute_batch("PRAGMA journal_mode = DELETE")?;
-    let plain = File::open(file).map_err(|source| failed(folder, source))?;
-    layout::open_page_file(folder, key, plain)?;
-    layout::wipe_plain_files(folder).map_err(|source| failed(folder, source))
+    if set_journal_mode(&original, "DELETE")? != "delete" {
+        return Err(Error::FolderInUse(folder.into()));
+    }
+    layout::remove_unfinished_copies(folder).map_err(failed)?;
+    let switch = || {
+        let (disk, plain) = (NativeDisk::new(&copy), File::open(&file).map_err(failed)?);
+        let files = EncryptedFiles::import(disk, folder, key, Settings::default(), plain)?;
+        files.check_copy(0)?;
+        require_same_device(&original, &open_database(&files)?.1)?;
+        fs::rename(&copy, folder.join(PAGE_FILE)).map_err(failed)
+    };
+    switch().inspect_err(|_| drop(layout::remove_unfinished_copies(folder)))?;
+    drop(original);
+    finish(|| layout::wipe_plain_files(folder))
 }
 
 fn decrypt(folder: &Path, number: u64, files: &EncryptedFiles) -> Result<()> {
+    let failed = |source| failed(folder, source);
     let (copy, page_file) = (folder.join(DECRYPTED), folder.join(PAGE_FILE));
+    let old = OpenOptions::new()
+        .write(true)
+        .open(&page_file)
+        .map_err(failed)?;
     // An old write-ahead log would be played into the new database.
-    let plain = layout::wipe_plain_files(folder)
-        .and_then(|()| create_private(&copy))
-        .map_err(|source| failed(folder, source))?;
-    if let Err(error) = files.export(number, BufWriter::new(&plain)) {
-        let _ = layout::wipe_plain_files(folder);
-        return Err(error);
-    }
-    let switch = || {
-        let old = OpenOptions::new().write(true).open(&page_file)?;
-        plain.sync_all()?;
-        fs::rename(&copy, folder.join(database_name(number)))?;
-        layout::sync_names(folder)?;
-        fs::remove_file(&page_file)?;
-        layout::sync_names(folder)?;
-        layout::overwrite(old);
-        layout::remove_unfinished_copies(folder)
+    layout::wipe_plain_files(folder).map_err(failed)?;
+    let prepare = || {
+        let plain = create_private(&copy).map_err(failed)?;
+        files.export(number, BufWriter::new(&plain))?;
+        plain.sync_all().map_err(failed)?;
+        require_same_device(&open_database(files)?.1, &connect(&copy)?)?;
+        fs::rename(&copy, folder.join(database_name(number))).map_err(failed)?;
+        layout::sync_names(folder).map_err(failed)
     };
-    switch().map_err(|source| failed(folder, source))
+    prepare().inspect_err(|_| drop(layout::wipe_plain_files(folder)))?;
+    fs::remove_file(&page_file).map_err(failed)?;
+    finish(|| layout::sync_names(folder))?;
+    layout::overwrite(&old, 0);
+    finish(|| layout::remove_unfinished_copies(folder))
+}
+
+fn require_same_device(original: &Connection, copy: &Connection) -> Result<()> {
+    if holds_device(original)? == holds_device(copy)? {
+        Ok(())
+    } else {
+        Err(circlestore_rows::Error::Damaged("copy under the new key").into())
+    }
+}
+
+/// Runs a step that follows the deciding one. An ordinary error from it would tell the caller that the
+/// old key is still the right one.
+fn finish(step: impl Fn() -> io::Result<()>) -> Result<()> {
+    let outcome = (1..TRIES_TO_FINISH).fold(step(), |outcome, _| outcome.or_else(|_| step()));
+    outcome.map_err(Error::KeyChangeUnfinished)
 }
 
 fn failed(folder: &Path, source: io::Error) -> Error {
@@ -74,13 +116,10 @@ pub(super) fn change_key(
     let _tenancy = Tenancy::sole(path)?;
     let number = keep_only_database_in_use(&Files::open(path, old)?)?;
     match (old, new) {
-        (None, None) => Ok(()),
+        // This may be the second try after a decryption that was left unfinished.
+        (None, None) => finish(|| layout::sync_names(path)),
         (None, Some(new)) => encrypt(path, number, new),
-        (Some(old), Some(new)) => layout::open_page_file(path, old, io::empty())?.change_key(new),
-        (Some(old), None) => decrypt(
-            path,
-            number,
-            &layout::open_page_file(path, old, io::empty())?,
-        ),
+        (Some(old), Some(new)) => layout::open_page_file(path, old)?.change_key(new),
+        (Some(old), None) => decrypt(path, number, &layout::open_page_file(path, old)?),
     }
 }

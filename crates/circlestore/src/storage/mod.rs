@@ -12,6 +12,7 @@ mod files;
 mod footprint_index;
 pub(crate) mod free_pages;
 pub(crate) mod identity;
+pub(crate) mod in_use;
 mod item;
 pub(crate) mod kept_entries;
 mod keys;
@@ -66,7 +67,7 @@ pub(crate) use self::{
     witnessed::Agreed,
     write_ids::{IdCipher, OwnIds},
 };
-pub use self::{free_pages::prepare_new_database, staging::open_database};
+pub use self::{free_pages::prepare_new_database, in_use::open_database};
 
 /// The layout of the tables and of the records in them, kept in SQLite's `user_version`.
 pub(crate) const FORMAT: u32 = 6;
@@ -174,8 +175,10 @@ pub(crate) struct Database {
     /// SQLite's `data_version` when the copies above were read. Another process's commit changes
     /// it.
     version: Option<i64>,
-    /// The file's number and version when a query last found that it had not been replaced.
-    in_use_at: Option<(u64, u32)>,
+    /// The file's number and version when a query last found that it had missed nothing.
+    in_step_at: Option<(u64, u32)>,
+    /// The store whose device this was when it was first read.
+    store: Option<StoreId>,
     durability: Option<Durability>,
     is_loading: bool,
     /// A switch to a staging copy has failed, and its mark may still be in the write-ahead log.
@@ -203,6 +206,7 @@ impl Database {
             if format(&connection)? == 0 {
                 connection.execute_batch(include_str!("tables.sql"))?;
                 connection.pragma_update(None, "user_version", FORMAT)?;
+                in_use::note_no_copy(&connection)?;
             }
             connection.execute_batch("COMMIT")?;
         }
@@ -223,7 +227,8 @@ impl Database {
                 commit_news: None,
                 stored_progress: ReadProgress::default(),
                 version: None,
-                in_use_at: None,
+                in_step_at: None,
+                store: None,
                 durability: None,
                 is_loading: false,
                 is_switch_in_doubt: false,
@@ -258,7 +263,7 @@ impl Database {
         loop {
             let state = match start(self) {
                 Ok(()) => self.refresh(),
-                Err(error) if self.files.is_some() && staging::is_removed(&error) => {
+                Err(error) if self.files.is_some() && in_use::is_removed(&error) => {
                     Ok(FileState::Replaced)
                 }
                 Err(error) => return Err(error),
@@ -340,27 +345,28 @@ impl Database {
         self.finish(work)
     }
 
-    /// Runs an app's query in the file that is in use, outside any transaction of the library.
+    /// Runs an app's query in the file that is in use, under the schema and the user that it has.
     ///
-    /// Looking first whether another process has replaced the file would double the cost of a short
-    /// query. So it looks afterwards, and only if the query saw a commit that is new to it.
+    /// Looking first whether another process has changed those would double the cost of a short query.
+    /// So it looks afterwards, if the query saw a commit that is new to it, and then runs it again.
     pub fn query(
         &mut self,
         query: impl Fn(&mut Rows) -> circlestore_rows::Result<ResultSet>,
     ) -> Result<ResultSet> {
-        loop {
+        self.abandon_unfinished();
+        // A device gets its user once, so one that has been read stays true.
+        if self.version.is_some() && self.progress.user.is_some() {
             let result = query(&mut self.rows);
-            let seen = || Some((self.number, self.rows.seen_version()?));
-            let is_unchanged = self.in_use_at.is_some() && self.in_use_at == seen();
-            if self.files.is_none() || (result.is_ok() && is_unchanged) {
+            let seen = self.rows.seen_version().map(|it| (self.number, it));
+            let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
+            if has_seen_nothing_new
+                || (!in_use::is_replaced(self.connection())? && self.rows.is_schema_current()?)
+            {
+                self.in_step_at = seen;
                 return Ok(result?);
             }
-            if !staging::is_replaced(self.rows.connection())? {
-                self.in_use_at = seen();
-                return Ok(result?);
-            }
-            self.follow_switch()?;
         }
+        self.read(|database| Ok(query(&mut database.rows)?))
     }
 
     pub fn finish<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -420,7 +426,7 @@ impl Database {
             .pop();
         if version != self.version {
             self.version = None;
-            if staging::is_replaced(self.rows.connection())? {
+            if in_use::is_replaced(self.rows.connection())? {
                 return Ok(FileState::Replaced);
             }
             // A newer library in another process may have converted the folder.
@@ -428,6 +434,11 @@ impl Database {
                 [newer] if newer > FORMAT => return Err(Error::NewerFormat(newer)),
                 _ => {}
             }
+            let store = self.settings()?.map(|settings| settings.store);
+            if self.store.is_some() && self.store != store {
+                return Err(Error::DeviceReplaced);
+            }
+            self.store = store;
             self.rows.ignore_changes();
             self.progress = self.get("progress")?.unwrap_or_default();
             self.rows.set_user(self.progress.user);
@@ -467,8 +478,9 @@ impl Database {
         self.put("settings", settings)
     }
 
-    /// Clears what an enrolment that never finished has left.
+    /// Clears what an enrolment that never finished has left. Nobody may be syncing it.
     pub fn start_afresh(&mut self, settings: &Settings) -> Result<()> {
+        self.store = Some(settings.store);
         self.rows.purge_all()?;
         self.clear(&[
             "_queue",
@@ -519,7 +531,7 @@ impl Database {
 
     /// Goes on to the file that another process has switched in.
     fn follow_switch(&mut self) -> Result<()> {
-        let (number, connection) = staging::open_current(&**self.files()?, self.number + 1)?;
+        let (number, connection) = in_use::open_from(&**self.files()?, self.number + 1)?;
         let mut next = Self::open(connection.into(), self.entropy.clone())?;
         self.exchange_connections(&mut next);
         self.number = number;

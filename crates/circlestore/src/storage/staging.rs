@@ -19,13 +19,12 @@ use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::{CACHE_KIB, Database, DatabaseFiles, Durability, FileCopy, Sql, traces};
-use crate::{Error, Result};
+use super::{CACHE_KIB, Database, Durability, FileCopy, Sql, in_use, traces};
+use crate::Result;
 
 const RECORD: &str = "staging copy";
 const FAILED_SWITCHES: &str = "failed switches";
 const FAILURES: &str = "failed staging copies";
-const REPLACED: &str = "replaced by the next file";
 
 /// A load reads these from the database in use, and deletes its own rows of them in the copy.
 const DOWNLOADS: [&str; 2] = ["circlestore__chunks", "circlestore__tails"];
@@ -52,52 +51,6 @@ struct StagingRecord {
     is_copied: bool,
     /// What has been scrubbed here, or was about to be, since the copy was made.
     scrub_again: BTreeSet<String>,
-}
-
-/// Whether a connection is to a database whose place the next file has taken.
-pub(super) fn is_replaced(connection: &Connection) -> Result<bool> {
-    let select = "SELECT 1 FROM circlestore__meta WHERE name = ?";
-    let found = connection
-        .prepare_cached(select)
-        .and_then(|mut it| it.exists([REPLACED]));
-    match found.map_err(Error::from) {
-        Err(error) if is_removed(&error) => Ok(true),
-        other => other,
-    }
-}
-
-/// Whether a statement has failed because its database has been replaced, and then removed.
-pub(super) fn is_removed(error: &Error) -> bool {
-    matches!(error, Error::Rows(circlestore_rows::Error::Storage(error))
-        if error.sqlite_extended_error_code() == Some(rusqlite::ffi::SQLITE_IOERR_VNODE))
-}
-
-/// Connects to the one of a device's databases that is in use, and gives its number.
-pub fn open_database(files: &dyn DatabaseFiles) -> Result<(u64, Connection)> {
-    open_current(files, 0)
-}
-
-/// The same, where that is known to be no lower than `lowest`.
-pub(super) fn open_current(
-    files: &dyn DatabaseFiles,
-    mut lowest: u64,
-) -> Result<(u64, Connection)> {
-    loop {
-        // Files are removed from the lowest up, and only once they are marked.
-        let found = files.numbers()?.into_iter().find(|it| *it >= lowest);
-        let number = found.unwrap_or(lowest);
-        match files.open(number)? {
-            Some(connection) => {
-                let is_new = !connection.table_exists(None, "circlestore__meta")?;
-                if is_new || !is_replaced(&connection)? {
-                    return Ok((number, connection));
-                }
-            }
-            None if found.is_some() => {}
-            None => return Err(circlestore_rows::Error::Damaged("list of files").into()),
-        }
-        lowest = number + 1;
-    }
 }
 
 /// How many pages it would cost to make a staging copy, if one can be made.
@@ -136,6 +89,8 @@ pub(crate) fn begin_staging(database: &mut Database) -> Result<()> {
         scrub_again: traces::tables_owed(database.connection())?,
     };
     database.put(RECORD, &record)?;
+    require_no_later_device(database)?;
+    in_use::claim_copy(database.connection(), database.number)?;
     Ok(database.rows.start_noting_edits(&carried_tables()?)?)
 }
 
@@ -240,6 +195,7 @@ pub(crate) fn switch_to<T>(
     let outcome = database.finish(|database| {
         let record: StagingRecord = database.get(RECORD)?.unwrap_or_default();
         database.forget(RECORD)?;
+        in_use::note_no_copy(database.connection())?;
         if !record.scrub_again.is_empty() {
             traces::owe_scrubbing(database, record.scrub_again.into_iter().collect())?;
         }
@@ -248,7 +204,7 @@ pub(crate) fn switch_to<T>(
         Ok(value)
     });
     let outcome = outcome.and_then(|value| {
-        copy.put(REPLACED, &())?;
+        in_use::mark_replaced(copy.connection())?;
         // Other processes must hear of this commit, since it is the one that they can see.
         let _committing = database
             .commit_news
@@ -290,6 +246,7 @@ fn carried_tables() -> Result<Vec<String>> {
     let is_loaded =
         |name: &str| DOWNLOADS.contains(&name) || super::kept_entries::KEPT_WRITES.contains(&name);
     names.retain(|name| !is_loaded(name));
+    names.push(circlestore_rows::Rows::LAST_TICKS.into());
     Ok(names)
 }
 
@@ -297,7 +254,7 @@ fn carried_tables() -> Result<Vec<String>> {
 /// another process has switched a staging copy in.
 pub(crate) fn lock_current(shared: &Mutex<Database>) -> Result<MutexGuard<'_, Database>> {
     let mut database = shared.lock();
-    if database.files.is_some() && is_replaced(database.rows.connection())? {
+    if database.files.is_some() && in_use::is_replaced(database.rows.connection())? {
         database.follow_switch()?;
     }
     Ok(database)
@@ -341,18 +298,30 @@ pub(crate) fn check_staging_copy(shared: &Mutex<Database>) -> Result<()> {
 /// Deletes the databases that have been replaced, and a staging copy that has been given up.
 /// Only the syncer may call this, since it alone makes copies.
 pub(crate) fn remove_unused_files(shared: &Mutex<Database>) -> Result<()> {
-    let in_use = shared.lock().read(|database| {
-        let last = database.number + u64::from(database.get::<StagingRecord>(RECORD)?.is_some());
-        Ok(database.files.clone().zip(Some(database.number..=last)))
-    })?;
-    let Some((files, in_use)) = in_use else {
+    let Some(files) = shared.lock().files.clone() else {
         return Ok(());
     };
+    let (number, is_staging, may_have_copy) = shared.lock().read(|database| {
+        require_no_later_device(database)?;
+        Ok((
+            database.number,
+            database.get::<StagingRecord>(RECORD)?.is_some(),
+            in_use::may_have_copy(database.connection())?,
+        ))
+    })?;
     files.remove_leftovers()?;
-    let numbers = files.numbers()?.into_iter();
-    numbers
-        .filter(|number| !in_use.contains(number))
-        .try_for_each(|number| files.remove(number))
+    let kept = number..=number + u64::from(is_staging);
+    let mut unused = files.numbers()?.into_iter().filter(|it| !kept.contains(it));
+    unused.try_for_each(|number| files.remove(number))?;
+    if may_have_copy && !is_staging {
+        let note = |database: &mut Database| in_use::note_no_copy(database.connection());
+        shared.lock().write(Durability::Recomputable, note)?;
+    }
+    Ok(())
+}
+
+fn require_no_later_device(database: &Database) -> Result<()> {
+    in_use::require_no_later_device(&**database.files()?, database.connection(), database.number)
 }
 
 /// Deletes the staging copy, which must be closed, although the database still expects one.
@@ -368,8 +337,9 @@ pub(crate) fn remove_staging_copy(shared: &Mutex<Database>) -> Result<()> {
         locked.is_switch_in_doubt = false;
     }
     drop(locked);
-    let (files, number) = shared
-        .lock()
-        .read(|database| Ok((database.files()?.clone(), database.number)))?;
+    let (files, number) = shared.lock().read(|database| {
+        require_no_later_device(database)?;
+        Ok((database.files()?.clone(), database.number))
+    })?;
     files.remove(number + 1)
 }

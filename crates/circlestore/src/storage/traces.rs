@@ -138,27 +138,20 @@ fn forget_own_content(database: &Database, device: DeviceId, audience: Audience)
         .map(drop)
 }
 
-/// Returns whether it is worth calling again at once.
-fn scrub_some(database: &mut Database) -> Result<bool> {
-    match database.get::<Vec<String>>(OWED)? {
-        None => Ok(false),
-        Some(tables) if tables.is_empty() && database.is_append_only() => Ok(false),
-        Some(tables) if tables.is_empty() => empty_wal(database).map(|()| false),
-        Some(_) => database.write(Durability::Recomputable, |database| {
-            let Some(mut tables) = database.get::<Vec<String>>(OWED)? else {
-                return Ok(false);
-            };
-            match tables.pop().as_deref() {
-                Some(FREE_PAGES) => zero_free_pages(database.connection())?,
-                Some(table) => database.rows.scrub(table)?,
-                None => {}
-            }
-            if tables.is_empty() {
-                merges::count_scrub(database.connection())?;
-            }
-            database.put(OWED, &tables).map(|()| true)
-        }),
-    }
+/// Scrubs one of the tables that are owed, and no longer owes it.
+fn scrub(database: &mut Database, table: &str) -> Result<()> {
+    database.write(Durability::Recomputable, |database| {
+        match table {
+            FREE_PAGES => zero_free_pages(database.connection())?,
+            table => database.rows.scrub(table)?,
+        }
+        let mut tables = tables_owed(database.connection())?;
+        tables.remove(table);
+        if tables.is_empty() {
+            merges::count_scrub(database.connection())?;
+        }
+        database.put(OWED, &tables)
+    })
 }
 
 /// A page that was taken from the free list goes back to it as it is when a savepoint is rolled
@@ -203,24 +196,30 @@ pub(super) fn forget_old_versions_owed(database: &mut Database) -> Result<()> {
         .map(drop)
 }
 
-/// Does what purges have left owing, and returns whether that is all done but for a merge. A
-/// failure, as of a full disk, must not stop syncing, so it only leaves the rest for the next call.
+/// Does what purges have left owing, and returns whether that is all done but for a merge. A step
+/// that fails holds up no other. It is left for the next call, and the first such error is returned.
 ///
 /// `wait_for_log` returns once no other thread is moving the write-ahead log into the file.
-pub(crate) fn wipe_traces(shared: &Mutex<Database>, wait_for_log: impl Fn()) -> bool {
-    let has_no_other_file = staging::remove_unused_files(shared).is_ok();
+pub(crate) fn wipe_traces(shared: &Mutex<Database>, wait_for_log: impl Fn()) -> Result<bool> {
+    let (mut outcome, mut failed) = (staging::remove_unused_files(shared), BTreeSet::new());
     loop {
         let mut database = shared.lock();
         wait_for_log();
-        if scrub_some(&mut database).unwrap_or(false) {
-            continue;
-        }
-        let is_scrubbed = match database.get::<Vec<String>>(OWED) {
-            Ok(None) => true,
-            Ok(Some(tables)) => tables.is_empty() && database.is_append_only(),
-            Err(_) => false,
+        let Some(tables) = database.get::<Vec<String>>(OWED)? else {
+            break;
         };
-        drop(database);
-        return has_no_other_file && is_scrubbed && merges::merge_if_revoked(shared).is_ok();
+        if let Some(table) = tables.into_iter().rfind(|it| !failed.contains(it)) {
+            if let Err(error) = scrub(&mut database, &table) {
+                outcome = outcome.and(Err(error));
+                failed.insert(table);
+            }
+        } else if database.is_append_only() {
+            break;
+        } else {
+            outcome.and(empty_wal(&mut database))?;
+            return Ok(database.get::<Vec<String>>(OWED)?.is_none());
+        }
     }
+    outcome?;
+    merges::merge_if_revoked(shared).map(|()| true)
 }

@@ -69,6 +69,9 @@ pub use self::audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject};
 pub use self::connection::{chunk_cache::ChunkFetch, rotation::Rotation};
 pub use crate::storage::CheckpointRules;
 
+/// The least time between two polls that try to finish a purge.
+const WIPE_AGAIN_AFTER_MS: u64 = 5_000;
+
 /// Where a [`Syncer`] stands, after the latest [`Syncer::poll`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SyncStatus {
@@ -128,6 +131,8 @@ pub struct Syncer {
     left_unanswered: bool,
     /// A purge may have left traces in the file, or a load a file that is not in use.
     has_traces: bool,
+    /// When a poll may next try to wipe them.
+    wipe_again_at: u64,
     loader: Loader,
     merger: Merger,
     shrinker: Shrinker,
@@ -159,6 +164,7 @@ impl Syncer {
             ahead_of_disk: false,
             left_unanswered: false,
             has_traces,
+            wipe_again_at: 0,
             loader: Loader::default(),
             merger: Merger::default(),
             shrinker: Shrinker::default(),
@@ -258,6 +264,11 @@ impl Syncer {
     /// What to send. Call it after [`Self::handle`], after a local commit, and at
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
+        // A reader or a full disk can put a purge off, and no later commit need come.
+        if self.has_traces && !self.ahead_of_disk && now_ms >= self.wipe_again_at {
+            self.wipe_again_at = now_ms + WIPE_AGAIN_AFTER_MS;
+            self.wipe_traces();
+        }
         self.end_rest_if_due(now_ms)?;
         continuation::complete_announced_load(self, now_ms)?;
         if self.session.is_open() {
@@ -314,6 +325,7 @@ impl Syncer {
     /// before now.
     pub fn confirm(&mut self) {
         self.session.confirm();
+        self.wipe_again_at = 0;
     }
 
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.
@@ -342,7 +354,7 @@ impl Syncer {
             sync_state,
             ..
         } = self;
-        if sync_state.revoked && !session.has_work() {
+        if sync_state.revoked && !self.ahead_of_disk && !session.has_work() {
             SyncStatus::Revoked
         } else if session.is_over() {
             SyncStatus::Reconnect

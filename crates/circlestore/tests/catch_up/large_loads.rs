@@ -16,7 +16,10 @@ const MISSED: i64 = 120 * 500;
 
 /// Ben's device has missed many times what it may load in place.
 fn away() -> (Agency, Device) {
-    let agency = Agency::new();
+    away_from(Agency::new())
+}
+
+fn away_from(agency: Agency) -> (Agency, Device) {
     let ben = agency.hire("Ben");
     ben.declare_local("CREATE TABLE local__draft (body)")
         .unwrap();
@@ -268,4 +271,64 @@ fn a_middling_load_runs_in_place_unless_a_commit_would_wait_for_it() {
         assert_eq!(agency.databases("Ben"), [before + u64::from(is_writing)]);
         agency.assert_agrees(&ben);
     }
+}
+
+#[test]
+fn a_key_that_was_made_during_a_load_is_not_made_again_after_it() {
+    let agency = Agency::new();
+    let table = "CREATE TABLE scan (id INTEGER PRIMARY KEY, code)";
+    agency.ada.migrate(table).unwrap();
+    sync(&agency.ada);
+    let (agency, ben) = away_from(agency);
+    let (writer, highest) = (ben.clone(), Arc::new(std::sync::OnceLock::new()));
+    let made = highest.clone();
+    let writing = in_mid_load(&ben, move || {
+        made.get_or_init(|| {
+            // So many keys run ten minutes ahead of the clock.
+            let many = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 40000)
+                        INSERT INTO scan (code) SELECT i FROM n";
+            let scan = writer.transaction(|it| {
+                it.execute(many, &[])?;
+                let highest = it.execute("SELECT max(id) FROM scan", &[]);
+                it.execute("DELETE FROM scan", &[]).and(highest)
+            });
+            scan.unwrap().value.rows.remove(0)
+        });
+    });
+    sync(&ben);
+    drop((writing, ben));
+    let insert = "INSERT INTO scan (code) VALUES (0) RETURNING id > ?";
+    let inserted = agency
+        .open_again("Ben")
+        .execute(insert, highest.get().unwrap());
+    assert_eq!(inserted.unwrap().value.rows, [[1.into()]]);
+}
+
+/// A copy of Ben's folder, named "copy", as a kill in the middle of his load would leave it.
+fn stopped_in_mid_load() -> Agency {
+    let (agency, ben) = away();
+    let (copy, once) = (agency.copier("Ben"), std::sync::Once::new());
+    let reader = agency.path_of("Ben").join(database_name(1));
+    let _copying = in_mid_load(&ben, move || {
+        let has_rows = || {
+            let connection = rusqlite::Connection::open(&reader).ok()?;
+            connection
+                .query_row("SELECT 1 FROM supply", [], |_| Ok(()))
+                .ok()
+        };
+        if !once.is_completed() && reader.exists() && has_rows().is_some() {
+            once.call_once(|| copy("copy"));
+        }
+    });
+    sync(&ben);
+    agency
+}
+
+#[test]
+fn a_staging_copy_never_stands_in_for_a_database_that_is_gone() {
+    let agency = stopped_in_mid_load();
+    let folder = agency.path_of("copy");
+    std::fs::remove_file(folder.join(database_name(0))).unwrap();
+    let error = Device::open(&folder, options(false)).unwrap_err();
+    assert_eq!(error.name(), "DatabaseDamaged");
 }

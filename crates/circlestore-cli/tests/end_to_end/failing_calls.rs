@@ -1,0 +1,176 @@
+//! A disk on which single system calls fail.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use crate::{
+    NOTES,
+    folders::renumber,
+    item,
+    rig::{Device, Process, Ran, Site, copy_folder},
+};
+
+/// Runs commands with the library of `rig/failing_calls.c`, which explains the settings.
+struct FailingDisk {
+    library: PathBuf,
+    flag: PathBuf,
+    struck: PathBuf,
+}
+
+impl FailingDisk {
+    fn new(site: &Site) -> Self {
+        let source = site.file("faults.c", include_str!("../rig/failing_calls.c"));
+        let library = site.path("faults.so");
+        let mut compile = Command::new("cc");
+        compile.args(["-w", "-shared", "-fPIC", &source, "-ldl", "-o"]);
+        let compiled = Ran::of(compile.arg(&library));
+        assert!(compiled.status.success(), "{compiled:#?}");
+        Self {
+            library,
+            flag: site.path("failing"),
+            struck: site.path("struck"),
+        }
+    }
+
+    fn spawn(&self, device: &Device, words: &[&str], settings: &[(&str, &str)]) -> Process {
+        let _ = fs::remove_file(&self.struck);
+        let mut command = device.command(words);
+        command
+            .env("LD_PRELOAD", &self.library)
+            .env("FAULT_FLAG", &self.flag)
+            .env("FAULT_STRUCK", &self.struck);
+        for (name, value) in settings {
+            command.env(format!("FAULT_{name}"), value);
+        }
+        Process::spawn(&mut command)
+    }
+
+    fn set_failing(&self, is_failing: bool) {
+        match is_failing {
+            true => fs::write(&self.flag, "").unwrap(),
+            false => fs::remove_file(&self.flag).unwrap(),
+        }
+    }
+
+    fn has_struck(&self) -> bool {
+        self.struck.exists()
+    }
+}
+
+/// Runs `rekey` on copies of a folder, with each of its syncs and writes failing in turn. `which` is
+/// `ONLY` or `FROM`. `check` gets the error's name, and whether the old key and the new one open the copy.
+fn rekey_with_each_fault(which: &str, check: impl Fn(Option<&str>, bool, bool) -> bool) {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("only here"));
+    let (disk, copy) = (FailingDisk::new(&site), site.device("copy"));
+    disk.set_failing(true);
+    let opens_with = |key: Option<[u8; 32]>| {
+        let options = circlestore::Options {
+            key: key.map(Into::into),
+            ..Default::default()
+        };
+        match circlestore::Device::open(&copy.folder, options) {
+            Ok(device) => device.query("SELECT * FROM item", &[]).unwrap().rows.len() == 1,
+            Err(error) => {
+                assert_eq!(error.name(), "WrongKey");
+                false
+            }
+        }
+    };
+    let new_key_file = site.file("new.key", "07".repeat(32));
+    let (old_key, new_key) = (Some(Device::KEY), Some([7; 32]));
+    for (old, new) in [(None, new_key), (old_key, new_key), (old_key, None)] {
+        if old.is_some() && !ada.key_file().exists() {
+            ada.encrypt();
+            fs::copy(ada.key_file(), copy.key_file()).unwrap();
+        }
+        let words = match new {
+            Some(_) => vec!["rekey", "--new-key-file", &new_key_file],
+            None => vec!["rekey", "--decrypt"],
+        };
+        for call in ["sync", "write"] {
+            for number in (1..).map(|it: u32| it.to_string()) {
+                copy_folder(&ada.folder, &copy.folder);
+                let settings = [("CALL", call), ("PATH", "/copy"), (which, &number)];
+                let ran = disk.spawn(&copy, &words, &settings).wait();
+                if !disk.has_struck() {
+                    ran.ok();
+                    break;
+                }
+                let error = (!ran.status.success()).then(|| ran.error());
+                let is_in_the_clear = copy.has_on_disk("only here");
+                assert!(error.is_some() || is_in_the_clear == new.is_none());
+                let opens = (opens_with(old), opens_with(new));
+                assert!(
+                    check(error.as_deref(), opens.0, opens.1),
+                    "{call} {number}: the old and the new key open it: {opens:?}, after {ran:#?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn after_one_failed_call_a_change_of_key_either_succeeds_or_leaves_the_old_key() {
+    rekey_with_each_fault("ONLY", |error, old, new| {
+        (old, new) == (error.is_some(), error.is_none())
+    });
+}
+
+#[test]
+fn a_change_of_key_on_a_disk_that_stays_broken_says_when_both_keys_must_be_kept() {
+    rekey_with_each_fault("FROM", |error, old, new| {
+        let has_changed = matches!(error, None | Some("KeyChangeUnfinished"));
+        (old, new) == (!has_changed, has_changed)
+    });
+}
+
+#[test]
+fn a_failed_look_at_a_file_is_never_taken_for_its_absence() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    renumber(&ada, 0, 1);
+    // A killed follower leaves the last commit only in the write-ahead log.
+    let following = ada.follow();
+    ada.ok(&["local", "CREATE TABLE local__draft (body)"]);
+    ada.ok(&["sql", "INSERT INTO local__draft VALUES (1)"]);
+    following.kill();
+    fs::remove_file(ada.folder.join("sync.doorbell")).unwrap();
+    let (disk, copy) = (FailingDisk::new(&site), site.device("copy"));
+    disk.set_failing(true);
+    for number in (1..).map(|it: u32| it.to_string()) {
+        copy_folder(&ada.folder, &copy.folder);
+        let settings = [("CALL", "stat"), ("PATH", "/copy"), ("ONLY", &number)];
+        let ran = disk.spawn(&copy, &["sync"], &settings).wait();
+        if !disk.has_struck() {
+            break;
+        }
+        assert!(
+            ran.status.success() || ran.error() == "StorageFailed",
+            "{ran:#?}"
+        );
+        assert_eq!(copy.count("local__draft"), 1, "stat {number}");
+    }
+}
+
+#[test]
+fn a_follower_whose_disk_is_full_when_it_is_revoked_purges_once_there_is_room() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("Marchetti"));
+    let ben = ada.invite("ben");
+    let disk = FailingDisk::new(&site);
+    let settings = [("CALL", "write"), ("PATH", "-wal")];
+    let mut following = disk.spawn(&ben, &["sync", "--follow"], &settings);
+    following.await_text("\"connected\"");
+    ben.sync();
+    disk.set_failing(true);
+    ada.change(&["revoke", "ben"]);
+    following.await_text("DiskFull");
+    disk.set_failing(false);
+    following.wait();
+    assert!(!ben.has_on_disk("Marchetti"));
+}
