@@ -74,7 +74,7 @@ func (d *Disk) setAside() error {
 	if err := os.Rename(d.EngineDir(), d.asideDir()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return errors.Join(os.RemoveAll(d.condemnedFile()), os.RemoveAll(d.startsFile()))
+	return errors.Join(d.ForgetPromotion(), os.RemoveAll(d.condemnedFile()), os.RemoveAll(d.startsFile()))
 }
 
 // makeRoom tells whether there is space to start, giving up what was set aside if it must.

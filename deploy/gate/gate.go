@@ -19,6 +19,9 @@ var ErrDamaged = errors.New("the disk is damaged")
 // ErrStuck marks an engine that cannot catch up. Its log still counts, until the other two can replace it.
 var ErrStuck = errors.New("the node is not catching up")
 
+// ErrSuperseded marks a node that was promoted in vain: see IsSuperseded.
+var ErrSuperseded = errors.New("the other two nodes went on without this one after its promotion")
+
 // Engine is etcd or PostgreSQL, as the gate sees it.
 type Engine interface {
 	// Inspect reads and checks the stopped engine's disk.
@@ -93,12 +96,21 @@ func (g *Gate) prepare(ctx context.Context) (ready bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
+	isUnconfirmed := !g.disk.PromotedAt(position).IsBlank()
+	if !isUnconfirmed {
+		if err := g.disk.ForgetPromotion(); err != nil {
+			return false, err
+		}
+	}
 	g.enter(Waiting, position)
 	vouched, err := g.awaitAdmission(ctx)
 	switch {
+	case errors.Is(err, ErrSuperseded):
+		slog.Warn("this node's log no longer counts", "error", err)
+		return false, g.disk.condemn()
 	case err != nil:
 		return false, err
-	case damaged || vouched && g.disk.keepsFailing():
+	case damaged || vouched && (isUnconfirmed || g.disk.keepsFailing()):
 		g.enter(Inspecting, Position{})
 		return false, g.disk.setAside()
 	case position.IsBlank() && g.currentOrder() != Found:
@@ -126,6 +138,9 @@ func (g *Gate) awaitAdmission(ctx context.Context) (vouched bool, err error) {
 	var earlier []Report
 	for g.currentOrder() == "" {
 		self, peers := g.Report(ctx), g.client.Reports(ctx, g.identity.Peers(g.self))
+		if IsSuperseded(self, peers) {
+			return false, ErrSuperseded
+		}
 		if g.isVouchedFor(ctx, self, peers) {
 			slog.Info("admitted: the other two committed a write without this node")
 			return true, nil
@@ -172,6 +187,7 @@ func (g *Gate) Report(ctx context.Context) Report {
 	if report.State.IsRunning() {
 		report.Replication = g.engine.Observe(ctx)
 	}
+	report.PromotedAt = g.disk.PromotedAt(report.Position)
 	return report
 }
 

@@ -55,6 +55,8 @@ type Report struct {
 	Name  string `json:"name"`
 	State State  `json:"state"`
 	Replication
+	// PromotedAt is where the node's own promotion began its term, until it has committed a write in that term.
+	PromotedAt Position `json:"promoted_at,omitzero"`
 	// Alone is set when an operator has said that this node holds the only copy left.
 	Alone bool `json:"alone,omitempty"`
 	// Founding is set from an operator's order to found until the node first serves.
@@ -86,6 +88,9 @@ func AllServe(reports []Report) error {
 		}
 		if report.Leader == "" || report.Leader != reports[0].Leader {
 			return fmt.Errorf("%s and its peers do not follow one leader", report.Name)
+		}
+		if !report.PromotedAt.IsBlank() {
+			return fmt.Errorf("%s has committed nothing since its promotion", report.Name)
 		}
 		// A deposed primary names the new one long before it has rewound to that one's history.
 		if report.Position.Term != reports[0].Position.Term {

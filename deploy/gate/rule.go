@@ -24,6 +24,8 @@ func obstacleToColdStart(self Report, peers []Report) string {
 	running := 0
 	for _, peer := range peers {
 		switch {
+		case peer.State.IsRunning() && peer.Position.IsBlank() && !self.PromotedAt.IsBlank():
+			return fmt.Sprintf("%s has yet to say whether it went on without this node", peer.Name)
 		case peer.State.IsRunning():
 			running++
 		case peer.State != Waiting:

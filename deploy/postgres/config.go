@@ -97,7 +97,7 @@ func (n *Node) patroniSettings(program string) settings {
 			"listen": n.self.ListenAddress(topology.PostgresClients), "connect_address": n.self.Address(topology.PostgresClients),
 			"data_dir": n.disk.EngineDir(), "bin_dir": binDir(), "pgpass": n.configFile("pgpass"),
 			"authentication": settings{"superuser": login(superuser), "replication": login(superuser)},
-			"parameters":     n.serverSettings(), "pre_promote": callback(WitnessCommand),
+			"parameters":     n.serverSettings(), "pre_promote": fmt.Sprintf("%s %q", callback(WitnessCommand), n.disk.Dir),
 			"basebackup": settings{"checkpoint": "fast"},
 		},
 	}

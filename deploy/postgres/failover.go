@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"path"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -64,11 +63,10 @@ func (n *Node) freeLeaderKey(ctx context.Context, holder topology.Node) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	key := path.Join(namespace, scope, "leader")
-	held := clientv3.Compare(clientv3.Value(key), "=", holder.Name)
+	held := clientv3.Compare(clientv3.Value(leaderKey), "=", holder.Name)
 	// Without the client's own call options it fails at once when no member listens, as at a founding.
 	impatient := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(client.ActiveConnection()), nil)
-	if response, err := impatient.Txn(ctx).If(held).Then(clientv3.OpDelete(key)).Commit(); err == nil && response.Succeeded {
+	if response, err := impatient.Txn(ctx).If(held).Then(clientv3.OpDelete(leaderKey)).Commit(); err == nil && response.Succeeded {
 		slog.Warn("freed the leader key of a lost primary", "node", holder.Name)
 	}
 }

@@ -54,6 +54,8 @@ func (n *Node) Run(ctx context.Context, founding bool, caughtUp func()) error {
 	go n.awaitCatchingUp(ctx, caughtUp)
 	go n.scrub(ctx)
 	go n.hastenFailover(ctx)
+	go n.confirmPromotions(ctx)
+	go n.mendHistory(ctx)
 	stop(errors.Join(errors.New("Patroni stopped"), patroni.Run()))
 	return context.Cause(ctx)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -80,7 +81,8 @@ func runGated(ctx context.Context, identity *topology.Identity, self topology.No
 
 // internalCommands are run by a node's own processes.
 func internalCommands() []*cobra.Command {
-	callback := func(name string, run func(context.Context, *topology.Identity, topology.Node) error) *cobra.Command {
+	// Its first argument is the node's identity.
+	callback := func(name string, run func(context.Context, *topology.Identity, topology.Node, []string) error) *cobra.Command {
 		return &cobra.Command{
 			Use: name, Hidden: true, Args: cobra.MinimumNArgs(1),
 			RunE: func(command *cobra.Command, args []string) error {
@@ -88,13 +90,20 @@ func internalCommands() []*cobra.Command {
 				if err != nil {
 					return err
 				}
-				return run(command.Context(), identity, self)
+				return run(command.Context(), identity, self, args[1:])
 			},
 		}
 	}
 	return []*cobra.Command{
-		callback(postgres.WitnessCommand, postgres.AwaitWitness),
-		callback(postgres.DatabaseCommand, postgres.CreateDatabase),
+		callback(postgres.WitnessCommand, func(ctx context.Context, id *topology.Identity, self topology.Node, data []string) error {
+			if len(data) != 1 {
+				return errors.New("the node's data folder is not named: restart the node")
+			}
+			return postgres.AwaitWitness(ctx, id, self, data[0])
+		}),
+		callback(postgres.DatabaseCommand, func(ctx context.Context, id *topology.Identity, self topology.Node, _ []string) error {
+			return postgres.CreateDatabase(ctx, id, self)
+		}),
 		{
 			Use: process.WardenCommand, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(1),
 			RunE: func(_ *cobra.Command, args []string) error {

@@ -1,0 +1,21 @@
+# A PostgreSQL primary that was lost just after its promotion could cost acknowledged writes
+
+Status: partly fixed.
+
+**How it showed.** It was found by reading, and then staged. The primary is paused, and its successor is killed just after its promotion. The old primary wakes. There were three outcomes:
+
+- The other two went on, and all three were then restarted. 204 of 11,832 acknowledged writes were lost.
+- The other two went on, and the successor came back. It counted as serving, and never got their writes.
+- The successor had committed with the third node while its Patroni hung. After the old primary woke, nothing was committed again.
+
+**Cause.** The gate took a later timeline to hold every acknowledged write. That is true of a Raft term, since the voters write it down. A witness wrote down nothing, so the other two could go on with the old timeline,
+or begin another with the same number. And Patroni keeps an old primary from taking the lead back only once its key `history` names the new timeline.
+
+**Fix.** A standby writes that key before it is promoted. It also notes its position on its disk, and keeps the note until it has committed a write. A node with such a note gives up its log, and is rebuilt, if both
+others are past that position on a history that need not be its own (`deploy/gate/promotion.go`). `status` does not succeed while there is a note.
+
+What remains takes one more fault. If the other two go on, and one of them then comes back with an old or empty disk at a cold start, nothing shows that they went on. With an old disk, writes can be lost. No test stages that.
+
+**Tests.** `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStart`, `TestAPrimaryThatNobodyHeardOfDoesNotComeBackWithAHistoryOfItsOwn` and `TestAnOldPrimaryThatWakesAfterItsSuccessorIsLostUndoesNoneOfItsWrites`. All failed before.
+
+**Cost.** Each failover syncs one small file more. A primary that is lost before its first commit may be copied anew.
