@@ -14,8 +14,10 @@ import (
 )
 
 // found is the operator's command.
-func (r *rig) found() error {
-	if output, err := exec.Command(program, "found", r.Identity.Dir).CombinedOutput(); err != nil {
+func (r *rig) found() error { return r.operate("found") }
+
+func (r *rig) operate(words ...string) error {
+	if output, err := exec.Command(program, append(words, r.Identity.Dir)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil
@@ -88,4 +90,28 @@ func TestAFoundingThatReachedOneNodeCanBeCompleted(t *testing.T) {
 	r.awaitState(r.nodes[0], gate.CatchingUp)
 	r.await("the founding", func() error { return r.Gates.Found(r.Context(), r.nodes) })
 	r.awaitHealth()
+}
+
+func TestEtcdCanBeFoundedAgainBesidePostgresAfterAllItsDisksAreLost(t *testing.T) {
+	r := newRig(t, topology.Postgres)
+	r.awaitHealth()
+	if r.operate("found", "--etcd") == nil {
+		r.Fatal("an etcd that serves was founded again")
+	}
+	members := r.Nodes(topology.Etcd)
+	r.must(r.Kill(members...))
+	for _, member := range members {
+		emptyDisk(r, member)()
+	}
+	r.must(r.Start(members...))
+	r.await("the founding", func() error { return r.operate("found", "--etcd") })
+	r.await("etcd to serve", func() error { return gate.AllServe(r.reports(members...)) })
+	// Patroni's keys went with etcd. A restart makes it write them anew, from PostgreSQL's disks.
+	r.must(r.Stop(r.nodes...))
+	r.must(r.Start(r.nodes...))
+	r.await("all to serve", func() error { return r.operate("status") })
+	r.awaitWrites()
+	primary, _, _ := r.awaitHealth()
+	r.must(r.Kill(primary))
+	r.assertNothingLost()
 }
