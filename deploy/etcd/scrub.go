@@ -33,10 +33,15 @@ func (m *Member) Questions() map[string]gate.Handler {
 
 // awaitAgreement returns once this member has applied a fresh entry and another has the same keys.
 func (m *Member) awaitAgreement(ctx context.Context) error {
-	for {
+	for patience := history; ; {
 		if revision, err := m.commit(ctx); err == nil {
-			if agreed, err := m.compare(ctx, revision); agreed || err != nil {
+			began := time.Now()
+			if agreed, err := m.compare(ctx, revision, patience); agreed || err != nil {
 				return err
+			}
+			// With many keys on a slow machine, no fixed time may be enough, and nobody is answered until one is.
+			if time.Since(began) >= patience {
+				patience *= 2
 			}
 		}
 		if err := gate.Sleep(ctx, 200*time.Millisecond); err != nil {
@@ -52,7 +57,7 @@ func (m *Member) scrub(ctx context.Context) error {
 		if err := gate.Sleep(ctx, scrubInterval); err != nil {
 			return err
 		}
-		if _, err := m.compare(ctx, m.server.Load().KV().Rev()); err != nil {
+		if _, err := m.compare(ctx, m.server.Load().KV().Rev(), history); err != nil {
 			m.answering.Store(false)
 			return err
 		}
@@ -61,21 +66,28 @@ func (m *Member) scrub(ctx context.Context) error {
 
 // compare tells whether another member has the same keys at a revision. It fails only when the other
 // two agree with each other and not with this one.
-func (m *Member) compare(ctx context.Context, revision int64) (agreed bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, history)
+func (m *Member) compare(ctx context.Context, revision int64, patience time.Duration) (agreed bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	own, err := m.digest(ctx, revision)
+	var peers []func() string
+	for _, peer := range m.identity.Peers(m.self) {
+		peers = append(peers, func() (digest string) {
+			_ = m.gates.Ask(ctx, peer, fmt.Sprintf("/digest/%d", revision), &digest)
+			return digest
+		})
+	}
+	return compareDigests(revision, func() (string, error) { return m.digest(ctx, revision) }, peers)
+}
+
+// compareDigests has all the members hash at once, since the revision is soon compacted. A peer that fails gives "".
+func compareDigests(revision int64, hashOwn func() (string, error), peers []func() string) (agreed bool, err error) {
+	answers := make(chan string, len(peers))
+	for _, ask := range peers {
+		go func() { answers <- ask() }()
+	}
+	own, err := hashOwn()
 	if err != nil {
 		return false, nil
-	}
-	peers := m.identity.Peers(m.self)
-	answers := make(chan string, len(peers))
-	for _, peer := range peers {
-		go func() {
-			var digest string
-			_ = m.gates.Ask(ctx, peer, fmt.Sprintf("/digest/%d", revision), &digest)
-			answers <- digest
-		}()
 	}
 	var dissent []string
 	for range peers {

@@ -1,0 +1,13 @@
+# A restart of a large etcd might never end
+
+Status: fixed.
+
+**How it showed.** It was found by reading, and has not been staged with a large etcd.
+
+**Cause.** A member answers nobody until a peer has the same keys. It hashed its own and only then asked the peers, within 30 s for both, which is about what 2 GiB take.
+
+**Fix.** The members hash at the same time. Each time that the first comparison runs out of time, the next gets twice as long.
+
+**Tests.** `TestPeersHashTheirKeysWhileThisMemberHashesItsOwn`. No test covers the longer time.
+
+**Cost.** None.
