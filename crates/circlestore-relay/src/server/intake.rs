@@ -31,6 +31,8 @@ const DEVICE_PLACES: usize = 64;
 const USER_PLACES: usize = 4;
 /// The largest message takes this long at 0.6 Mbit/s.
 const LARGE_WITHIN: Duration = Duration::from_secs(120);
+/// Each ping queues a pong, which stays in memory for as long as the peer does not read.
+const UNSENT_PONGS: usize = 64;
 
 type UserShares = BTreeMap<(StoreId, Option<UserId>), Weak<Semaphore>>;
 
@@ -105,6 +107,8 @@ pub(super) struct Intake<S> {
     caller: Arc<Caller>,
     /// Since the last whole message.
     read: usize,
+    /// Since all that was queued for the peer was last sent.
+    pings: usize,
     waiting: Option<BoxFuture<'static, Result<MessagePermit, AcquireError>>>,
     place: Option<(MessagePermit, Pin<Box<Sleep>>)>,
 }
@@ -116,6 +120,7 @@ impl<S> Intake<S> {
             large,
             caller,
             read: 0,
+            pings: 0,
             waiting: None,
             place: None,
         }
@@ -125,6 +130,12 @@ impl<S> Intake<S> {
     pub fn message_arrived(&mut self) -> Option<MessagePermit> {
         (self.read, self.waiting) = (0, None);
         self.place.take().map(|(place, _)| place)
+    }
+
+    /// Counts a ping, and tells whether there is room for its pong.
+    pub fn ping_arrived(&mut self) -> bool {
+        self.pings += 1;
+        self.pings <= UNSENT_PONGS
     }
 
     /// Whether more may be read now.
@@ -193,6 +204,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        // The WebSocket flushes only once it has written its whole queue.
+        self.pings = 0;
         Pin::new(&mut self.stream).poll_flush(cx)
     }
 

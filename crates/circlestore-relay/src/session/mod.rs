@@ -118,16 +118,20 @@ async fn converse(
         .host()
         .within(context.limits().handshake(), incoming.next())
         .await;
-    let first = decode(&first.ok_or(CloseReason::Unavailable)?.ok_or(End::Silent)?);
+    // While a large message is kept, so is its place among the few that strangers have. That is what
+    // bounds the memory of what was decoded from it, so it is kept until its sender is known.
+    let mut first = first.ok_or(CloseReason::Unavailable)?.ok_or(End::Silent)?;
     // The steps before a session is live are boxed, so that a live one does not keep room for them.
-    let mut hello = match first.or(Err(CloseReason::BadMessage))? {
+    let mut hello = match decode(&first).or(Err(CloseReason::BadMessage))? {
         ToRelay::Hello(hello) => hello,
         ToRelay::Enrol {
             store,
             token,
             submission,
         } => {
-            let answer = Box::pin(enrolment::enrol(stores, store, token, submission)).await?;
+            let enrolling = enrolment::enrol(stores, store, token, submission, incoming);
+            let answer = Box::pin(enrolling).await?;
+            drop(first);
             return outlet.send(&answer).await;
         }
         _ => return Err(CloseReason::BadMessage.into()),
@@ -145,8 +149,15 @@ async fn converse(
     }
     let proof = (hello.store, hello.keys, hello.signature, hello.versions);
     let mut opening = Opening::Checked;
-    while let Some((feed, requests, replies)) =
-        Box::pin(greeting::greet(stores, hello, opening, nonce, outlet)).await?
+    while let Some((feed, requests, replies)) = Box::pin(greeting::greet(
+        stores,
+        hello,
+        std::mem::take(&mut first),
+        opening,
+        nonce,
+        outlet,
+    ))
+    .await?
     {
         caller.get_or_init(|| requests.caller());
         // This gives the receiving half a waker of its own, so that sending does not poll the socket

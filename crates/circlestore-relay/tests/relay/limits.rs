@@ -655,3 +655,52 @@ fn large_writes_to_a_quiet_store_are_not_held_back_but_count_once_others_write()
     world.write(cy, &[STORE]);
     assert!(matches!(send(&mut world), Err(Refusal::Busy { .. })));
 }
+
+/// Bytes that tell whether anyone still holds them, as a large message's place among the few does.
+struct Watched(Vec<u8>, #[expect(dead_code)] std::sync::Arc<()>);
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+#[test]
+fn a_strangers_enrolment_keeps_its_place_while_it_waits_and_does_not_wait_for_long() {
+    let mut world = World::new();
+    let code = world.code(ADA, |keys| Intent::Invite {
+        keys,
+        expires: u64::MAX,
+        name: "Bo".into(),
+        admin: false,
+    });
+    let (_, mut submission) = code.successor();
+    world.join(&code);
+    submission.wraps = vec![submission.wraps[0].clone(); 20_000];
+    let (store, token, held) = (world[ADA].store(), None, std::sync::Arc::new(()));
+    let message = codec::encode(&ToRelay::Enrol {
+        store,
+        token,
+        submission,
+    });
+    let waiting = || std::sync::Arc::strong_count(&held) - 1;
+    let strangers = [(); 30].map(|()| {
+        let (connection, _) = world.challenged();
+        world.relay.send(
+            connection,
+            bytes::Bytes::from_owner(Watched(message.clone(), held.clone())),
+        );
+        connection
+    });
+    let unanswered = strangers
+        .iter()
+        .filter(|it| world.receive(**it).is_none())
+        .count();
+    assert!(unanswered > 20 && waiting() == unanswered);
+    strangers[20..]
+        .iter()
+        .for_each(|it| world.relay.disconnect(*it));
+    assert_eq!(waiting(), unanswered - 10);
+    world.pass(10_100);
+    assert_eq!(waiting(), 0);
+}
