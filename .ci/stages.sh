@@ -36,12 +36,8 @@ reap() {
   done
 }
 
-# await_all_but NAME...
-await_all_but() {
-  local name
-  for name in "${stages[@]}"; do
-    [[ " $* " == *" $name "* ]] || while [[ -n ${running[$name]:-} ]]; do reap; done
-  done
+await_all() {
+  while ((${#running[@]})); do reap; done
 }
 
 has_passed() { grep -qs '^0 ' "$logs/$1.end"; }
@@ -61,7 +57,7 @@ all_have_passed() {
 # Waits for every stage, lists them, and fails if one did.
 conclude() {
   local name
-  await_all_but
+  await_all
   echo
   for name in "${stages[@]}"; do outcome "$name"; done
   echo "In all: $SECONDS s, with up to $width stages at a time."

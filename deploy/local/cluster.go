@@ -133,13 +133,14 @@ func (c *Cluster) launch(node topology.Node) error {
 
 // Signal signals every process of the nodes, as a fault of their machines would, and returns them.
 func (c *Cluster) Signal(signal syscall.Signal, nodes ...topology.Node) (signalled []process.Handle) {
+	var roots []int
 	for _, node := range nodes {
 		if root := c.Process(node); root.IsAlive() {
-			signalled = append(signalled, root)
-			for _, descendant := range process.Descendants(root.PID) {
-				signalled = append(signalled, descendant.Handle)
-			}
+			signalled, roots = append(signalled, root), append(roots, root.PID)
 		}
+	}
+	for _, descendant := range process.Descendants(roots...) {
+		signalled = append(signalled, descendant.Handle)
 	}
 	for _, handle := range signalled {
 		handle.Signal(signal)

@@ -58,8 +58,9 @@ type Descendant struct {
 	Program string
 }
 
-// Descendants lists the live processes below one, parents before their children.
-func Descendants(root int) []Descendant {
+// Descendants lists the live processes below some others, parents before their children. Each call reads the whole
+// table of processes, which takes long on a busy machine.
+func Descendants(roots ...int) (found []Descendant) {
 	children := map[int][]Descendant{}
 	procs, _ := procfs.AllProcs()
 	for _, proc := range procs {
@@ -67,7 +68,9 @@ func Descendants(root int) []Descendant {
 			children[stat.PPID] = append(children[stat.PPID], Descendant{Handle{stat.PID, stat.Starttime}, stat.Comm})
 		}
 	}
-	found := children[root]
+	for _, root := range roots {
+		found = append(found, children[root]...)
+	}
 	for i := 0; i < len(found); i++ {
 		found = append(found, children[found[i].PID]...)
 	}

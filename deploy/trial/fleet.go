@@ -16,6 +16,9 @@ import (
 	"circlestore/deploy/topology"
 )
 
+// overtimeSeconds is how long the load can outlast its timetable, which is as long as any trial may take.
+const overtimeSeconds = 480
+
 // Lab says how to run a fleet.
 type Lab struct {
 	// Program is circlestore-lab.
@@ -24,7 +27,7 @@ type Lab struct {
 	Dir string
 }
 
-// Fleet is a run of the lab, which waits for a cue before the load and before it reads the log back.
+// Fleet is a run of the lab, which waits for a cue to begin the load, to end it, and to read the log back.
 type Fleet struct {
 	Lab
 	command *exec.Cmd
@@ -49,7 +52,7 @@ func (t *Trial) StartFleet(ctx context.Context, lab Lab) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{Lab: lab, command: command, cues: cues, output: bufio.NewReader(output)}
-	return fleet, fleet.AwaitPause()
+	return fleet, fleet.awaitPause()
 }
 
 func (t *Trial) labArguments(lab Lab) []string {
@@ -60,7 +63,7 @@ func (t *Trial) labArguments(lab Lab) []string {
 	arguments := []string{
 		"run", lab.Workload, "--paced", "--scratch", lab.Dir, "--out", lab.Dir, "--history", filepath.Join(lab.Dir, historyFile),
 		"--relay", strings.Join(urls, ","), "--ca", t.operator.CAFile(), "--token-file", t.operator.TokenFile(),
-		"--set", fmt.Sprint("load.seconds = ", t.Seconds()),
+		"--set", fmt.Sprint("load.seconds = ", t.Seconds()), "--overtime", fmt.Sprint(overtimeSeconds),
 	}
 	for _, setting := range t.Settings {
 		arguments = append(arguments, "--set", setting)
@@ -68,8 +71,23 @@ func (t *Trial) labArguments(lab Lab) []string {
 	return arguments
 }
 
-// AwaitPause waits until the fleet wants its next cue.
-func (f *Fleet) AwaitPause() error {
+// PerformUnderLoad goes through the timetable while the fleet writes, and returns once the fleet has settled. However
+// late the steps are, the load goes on past the last of them.
+func (t *Trial) PerformUnderLoad(ctx context.Context, fleet *Fleet, began time.Time) error {
+	if err := fleet.cue(); err != nil {
+		return err
+	}
+	if err := t.Perform(ctx, began); err != nil {
+		return err
+	}
+	if err := errors.Join(sleepUntilStep(ctx, began, t.Seconds(), t.lastStep()), fleet.cue()); err != nil {
+		return err
+	}
+	return fleet.awaitPause()
+}
+
+// awaitPause waits until the fleet has nothing to do but wait for a cue.
+func (f *Fleet) awaitPause() error {
 	var micros int64
 	if _, err := fmt.Fscanln(f.output, &micros); err != nil {
 		return fmt.Errorf("the fleet gave up: %w", f.command.Wait())
@@ -81,15 +99,15 @@ func (f *Fleet) AwaitPause() error {
 	return nil
 }
 
-// Cue lets the fleet go on.
-func (f *Fleet) Cue() error {
+// cue lets the fleet go on.
+func (f *Fleet) cue() error {
 	_, err := io.WriteString(f.cues, "\n")
 	return err
 }
 
 // finish lets the fleet read the log back and check its history. A broken promise is in the report, and no error.
 func (f *Fleet) finish() error {
-	err := f.Cue()
+	err := f.cue()
 	_, _ = io.Copy(io.Discard, f.output)
 	if exit := f.command.Wait(); exit != nil {
 		if _, missing := os.Stat(filepath.Join(f.Dir, reportFile)); missing != nil {

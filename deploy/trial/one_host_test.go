@@ -6,12 +6,47 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"circlestore/deploy/local"
 	"circlestore/deploy/topology"
 )
+
+// noOwnNetwork says why this process has no network namespace of its own, or is nil if it has one.
+var noOwnNetwork error
+
+// enterOwnNetwork starts this program again in new network and mount namespaces, where it may. The trials add and
+// delete interfaces all the time, and other programs would notice: a browser gives up the pages that it is loading.
+func enterOwnNetwork() error {
+	const entered = "CIRCLESTORE_TRIALS_HAVE_OWN_NETWORK"
+	if os.Getenv(entered) != "" {
+		// The names of the machines' namespaces are then this process's own too.
+		return errors.Join(run("ip", "link", "set", "lo", "up"),
+			os.MkdirAll("/run/netns", 0o755), syscall.Mount("tmpfs", "/run/netns", "tmpfs", 0, ""))
+	}
+	line := []string{"unshare", "--net", "--mount"}
+	unshare, err := exec.LookPath(line[0])
+	if err = errors.Join(err, run(line[0], append(line[1:], "true")...)); err != nil {
+		return err
+	}
+	return syscall.Exec(unshare, append(line, os.Args...), append(os.Environ(), entered+"=1"))
+}
+
+func TestTheTrialsAddNoInterfaceToTheHostsNetwork(t *testing.T) {
+	_, namespaces, err := newNetwork(t)
+	if err != nil {
+		t.Skipf("making a network needs root: %v", err)
+	}
+	interfaces, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/dev", os.Getppid()))
+	must(t, err)
+	if name := filepath.Base(namespaces[0]); strings.Contains(string(interfaces), name+":") {
+		t.Fatalf("the program that started the trials can see %s", name)
+	}
+}
 
 // newMachines makes three machines on this host. Each has a network namespace where the host allows that, and a
 // volume if the scenario needs one.
@@ -64,6 +99,9 @@ func earlierProgram(t *testing.T, root string) string {
 
 // newNetwork joins three namespaces and this process by a bridge, in the addresses that are set aside for tests.
 func newNetwork(t *testing.T) (places [3]topology.Machine, namespaces [3]string, err error) {
+	if noOwnNetwork != nil {
+		return places, namespaces, noOwnNetwork
+	}
 	bridge, subnet, err := claimBridge()
 	if err != nil {
 		return places, namespaces, err

@@ -40,7 +40,9 @@ const (
 )
 
 // Seconds is how long the load lasts: some way past the last repair.
-func (s Scenario) Seconds() float64 { return s.Steps[len(s.Steps)-1].at + 4 }
+func (s Scenario) Seconds() float64 { return s.lastStep() + 4 }
+
+func (s Scenario) lastStep() float64 { return s.Steps[len(s.Steps)-1].at }
 
 type step struct {
 	at float64

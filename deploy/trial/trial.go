@@ -70,8 +70,7 @@ func (t *Trial) AssignRoles(ctx context.Context) error {
 func (t *Trial) Perform(ctx context.Context, began time.Time) error {
 	previous := 0.0
 	for _, step := range t.Steps {
-		wait := max(time.Until(began.Add(seconds(step.at))), seconds(step.at-previous)*3/4)
-		if err := gate.Sleep(ctx, wait); err != nil {
+		if err := sleepUntilStep(ctx, began, step.at, previous); err != nil {
 			return err
 		}
 		if err := step.do(ctx, t); err != nil {
@@ -80,6 +79,10 @@ func (t *Trial) Perform(ctx context.Context, began time.Time) error {
 		previous = step.at
 	}
 	return nil
+}
+
+func sleepUntilStep(ctx context.Context, began time.Time, at, previous float64) error {
+	return gate.Sleep(ctx, max(time.Until(began.Add(seconds(at))), seconds(at-previous)*3/4))
 }
 
 // Forget leaves PostgreSQL with the only copy of the log, so that no loss there can hide behind etcd's tail or a

@@ -11,6 +11,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"circlestore/deploy/gate"
+	"circlestore/deploy/topology"
 )
 
 // patience only ends a trial that hangs. Nothing here is a test of speed.
@@ -23,6 +26,7 @@ var nodeProgram, _ = filepath.Abs("../../.tools/bin/circlestore-node")
 var interrupted, _ = signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 
 func TestMain(m *testing.M) {
+	noOwnNetwork = enterOwnNetwork()
 	// A default that -parallel overrides. A trial keeps about two cores busy, and takes 500 MB of disk.
 	_ = flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()/3, 1), 10)))
 	m.Run()
@@ -35,6 +39,15 @@ func TestEveryPromiseIsKept(t *testing.T) {
 			try(t, scenario)
 		})
 	}
+}
+
+// On a busy machine a step can take longer than the whole load was meant to last.
+func TestAFaultThatComesLateStillMeetsTheLoad(t *testing.T) {
+	t.Parallel()
+	dawdle := step{0, func(ctx context.Context, _ *Trial) error { return gate.Sleep(ctx, 15*time.Second) }}
+	try(t, Scenario{Name: "late", Steps: []step{
+		dawdle, at(1, all(topology.Etcd), pause), note(2, quorumLost), note(4, quorumReturns), at(5, all(topology.Etcd), resume),
+	}})
 }
 
 func try(t *testing.T, scenario Scenario) {
@@ -51,9 +64,7 @@ func try(t *testing.T, scenario Scenario) {
 	must(t, err)
 
 	must(t, trial.AssignRoles(ctx))
-	must(t, fleet.Cue())
-	must(t, trial.Perform(ctx, time.Now()))
-	must(t, fleet.AwaitPause())
+	must(t, trial.PerformUnderLoad(ctx, fleet, time.Now()))
 	must(t, trial.AwaitHealth(ctx))
 	must(t, trial.Forget(ctx))
 

@@ -56,8 +56,22 @@ fn forgo_huge_pages() {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
+/// By default mimalloc keeps freed memory for a second. In a burst, a relay's many threads free and take
+/// so much in that time that its peak is half as high again.
+#[expect(unsafe_code, reason = "the crate has no safe way to set an option")]
+fn return_freed_memory_soon() {
+    /// `mi_option_purge_delay` in `mimalloc.h`, in milliseconds.
+    const PURGE_DELAY: std::ffi::c_int = 15;
+    unsafe extern "C" {
+        fn mi_option_set(option: std::ffi::c_int, value: std::ffi::c_long);
+    }
+    // SAFETY: it only stores a number, and no other thread has started yet.
+    unsafe { mi_option_set(PURGE_DELAY, 10) }
+}
+
 fn main() -> ExitCode {
     forgo_huge_pages();
+    return_freed_memory_soon();
     signals::survive_file_size_limit();
     // A line that does not parse must still fail as JSON.
     let output = Output {
@@ -84,12 +98,11 @@ fn run(
     }: Arguments,
     output: Output,
 ) -> Result<()> {
-    // A relay's log is its output. Other commands have their own, and log only on request.
-    let is_relay = matches!(command, Command::Relay(_));
-    logging::start(if is_relay {
-        LevelFilter::INFO
-    } else {
-        LevelFilter::OFF
+    // A relay's log is its output, and a copy logs what it left out. The rest log only on request.
+    logging::start(match command {
+        Command::Relay(_) => LevelFilter::INFO,
+        Command::Backup(_) | Command::Restore(_) | Command::Move(_) => LevelFilter::ERROR,
+        _ => LevelFilter::OFF,
     });
     let folder = folder.with_key()?;
     match command {

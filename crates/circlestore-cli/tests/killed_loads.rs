@@ -32,7 +32,6 @@ const WRITE_EVERY: Duration = Duration::from_millis(100);
 const SYNC: &[&str] = &["sync", "--timeout", "170"];
 
 #[test]
-#[ignore = "whether a kill falls inside a load depends on the machine's speed"]
 fn a_device_that_is_killed_in_a_load_or_a_join_shows_all_of_it_or_none() {
     let site = Site::new();
     let relay = env::var("CIRCLESTORE_RELAYS")

@@ -120,9 +120,9 @@ func (o options) runFleet(ctx context.Context, scenario trial.Scenario, s slot) 
 		func() error { return s.requireBefore(s.load, &spare.Ready, "the fleet was not ready") },
 		func() error { return s.sleepUntil(ctx, s.roles) },
 		func() error { return t.AssignRoles(ctx) },
-		func() error { return errors.Join(s.sleepUntil(ctx, s.load), fleet.Cue()) },
-		func() error { return t.Perform(ctx, s.at(s.load)) },
-		func() error { return errors.Join(fleet.AwaitPause(), t.AwaitHealth(ctx), t.Forget(ctx)) },
+		func() error { return s.sleepUntil(ctx, s.load) },
+		func() error { return t.PerformUnderLoad(ctx, fleet, s.at(s.load)) },
+		func() error { return errors.Join(t.AwaitHealth(ctx), t.Forget(ctx)) },
 		func() error { return s.requireBefore(s.forget, &spare.Whole, "the cluster was not whole") },
 		func() error { return s.sleepUntil(ctx, s.forget+1) })
 	if err != nil {

@@ -107,7 +107,7 @@ impl Crew {
     }
 
     /// Gives this shard's devices their orders, each when it is due.
-    pub fn conduct(&self, plan: &[Planned], began: Micros) {
+    pub fn conduct<'p>(&self, plan: impl IntoIterator<Item = &'p Planned>, began: Micros) {
         for planned in plan {
             if let Some(member) = self.members.get(&planned.device) {
                 self.world.clock.sleep_until(began + planned.at);

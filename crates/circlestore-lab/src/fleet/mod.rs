@@ -69,6 +69,10 @@ pub struct Arguments {
     /// log back
     #[arg(long)]
     paced: bool,
+    /// Goes on writing after the load, at a quarter of its last rate, for so long or until
+    /// one more line of input
+    #[arg(long, value_name = "SECONDS", requires = "paced")]
+    overtime: Option<f64>,
 
     /// Uses these relays, and starts none
     #[arg(

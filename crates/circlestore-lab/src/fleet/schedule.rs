@@ -10,7 +10,7 @@ use rand_distr::Exp1;
 
 use super::{
     population::{ADMIN, Population},
-    settings::{Happening, Settings},
+    settings::{Happening, Load, Settings},
 };
 use crate::{
     data::{Class, Draws, Occasion, draws},
@@ -23,6 +23,8 @@ const NOTICE: Micros = 250_000;
 const TRIES: usize = 16;
 /// The time between the writes of a user who has joined the busiest circle.
 const JOINERS_GAP: usize = 200_000;
+/// Overtime is needed on a machine that is too slow, where the whole rate would only pile up writes.
+const OVERTIME_SHARE: f64 = 0.25;
 
 #[derive(Debug, Clone)]
 pub enum Order {
@@ -74,8 +76,12 @@ struct Planner<'a> {
     plan: Vec<Planned>,
 }
 
-/// The whole fleet's orders, in order of time.
-pub fn plan(settings: &Settings, population: &Population) -> Vec<Planned> {
+/// The whole fleet's orders, in order of time, and then the writes of so many seconds of overtime.
+pub fn plan(
+    settings: &Settings,
+    population: &Population,
+    overtime: f64,
+) -> (Vec<Planned>, Vec<Planned>) {
     let draws = draws(settings.seed, "schedule", 0);
     let mut planner = Planner {
         settings,
@@ -86,12 +92,21 @@ pub fn plan(settings: &Settings, population: &Population) -> Vec<Planned> {
     };
     let changes = planner.changes();
     planner.queued_writes();
-    planner.writes(changes.clone());
+    let Load { seconds, rate, .. } = &settings.load;
+    planner.writes(rate, *seconds, changes.clone());
     planner.joiners_writes(&changes);
     planner.sessions();
     planner.outages();
     planner.plan.sort_by_key(|planned| planned.at);
-    planner.plan
+    let plan = std::mem::take(&mut planner.plan);
+    // This is drawn last, so that the load itself is the same with any overtime.
+    let last_rate = rate.iter().rfind(|[from, _]| from < seconds);
+    let rate = [[
+        *seconds,
+        last_rate.map_or(0.0, |[_, rate]| rate * OVERTIME_SHARE),
+    ]];
+    planner.writes(&rate, seconds + overtime, changes);
+    (plan, planner.plan)
 }
 
 /// Tells whether the plan leaves a device's app closed or off screen, given which start so.
@@ -132,8 +147,8 @@ impl Planner<'_> {
     }
 
     /// The times of a Poisson process whose rate, for each `unit` of seconds, changes in steps.
-    fn arrivals(&mut self, steps: &[[f64; 2]], unit: f64) -> Vec<Micros> {
-        let (mut times, last) = (Vec::new(), self.settings.load.seconds);
+    fn arrivals(&mut self, steps: &[[f64; 2]], unit: f64, last: f64) -> Vec<Micros> {
+        let mut times = Vec::new();
         for (index, &[mut at, rate]) in steps.iter().enumerate() {
             let end = steps.get(index + 1).map_or(last, |next| next[0].min(last));
             loop {
@@ -156,7 +171,11 @@ impl Planner<'_> {
 
     fn changes(&mut self) -> Vec<(Micros, Change)> {
         let churn = self
-            .arrivals(&self.settings.churn.per_hour, 3600.0)
+            .arrivals(
+                &self.settings.churn.per_hour,
+                3600.0,
+                self.settings.load.seconds,
+            )
             .into_iter()
             .map(|at| (at, None));
         let events = self
@@ -238,9 +257,9 @@ impl Planner<'_> {
         Change::Revoke { users }
     }
 
-    fn writes(&mut self, changes: Vec<(Micros, Change)>) {
+    fn writes(&mut self, rate: &[[f64; 2]], until: f64, changes: Vec<(Micros, Change)>) {
         let (mut expected, mut changes) = (self.expected(), changes.into_iter().peekable());
-        for at in self.arrivals(&self.settings.load.rate, 1.0) {
+        for at in self.arrivals(rate, 1.0, until) {
             while let Some((_, change)) = changes.next_if(|(made, _)| made + NOTICE <= at) {
                 expected.apply(&change);
             }

@@ -126,7 +126,11 @@ impl<'a> Run<'a> {
             site.away_at.mark.position.0,
             Arc::new(std::mem::take(&mut site.directory)),
         );
-        let plan = schedule::plan(&world.settings, &world.population);
+        let (plan, overtime) = schedule::plan(
+            &world.settings,
+            &world.population,
+            self.arguments.overtime.unwrap_or_default(),
+        );
         let crew = self.connect(site, &plan, &directory, &installed)?;
 
         self.await_cue()?;
@@ -136,6 +140,9 @@ impl<'a> Run<'a> {
             .share(self.servers.map(|_| world.clock.now() + LEAD_IN))?;
         let ended = began + micros(world.settings.load.seconds);
         let (glimpses, bytes) = self.load(&crew, &plan, &directory, &installed, began, ended)?;
+        if self.arguments.overtime.is_some() {
+            conduct_until_cue(&crew, &overtime, began)?;
+        }
         self.say("the load has ended");
         // The apps that are open finish first. Thousands that open at once would hold up the last
         // writes, which are still being timed.
@@ -432,6 +439,14 @@ impl<'a> Run<'a> {
         self.shards.meet()?;
         Ok(end)
     }
+}
+
+/// Gives orders until there is a line of input, and waits for that line even if they run out.
+fn conduct_until_cue(crew: &Crew, plan: &[Planned], began: Micros) -> Result<()> {
+    let cue = std::thread::spawn(|| std::io::stdin().read_line(&mut String::new()));
+    crew.conduct(plan.iter().take_while(|_| !cue.is_finished()), began);
+    cue.join().expect("reading a line does not panic")?;
+    Ok(())
 }
 
 /// Waits out the load. Returns the bytes of each device, and what all received in each second.

@@ -1,0 +1,13 @@
+# The fault trials changed the network under the browser's tests
+
+Status: fixed.
+
+**How it showed.** A test of the Larkspur app failed now and then, because a page never loaded.
+
+**Cause.** Chromium gives up its loads when an interface comes or goes. The fault trials ran beside it, and made their bridges in the machine's own network namespace. That this caused the failure is likely, and not proven.
+
+**Fix.** The trials start themselves again in network and mount namespaces of their own, and make no interface if they cannot. The test command runs them after all other stages.
+
+**Tests.** `TestTheTrialsAddNoInterfaceToTheHostsNetwork`.
+
+**Cost.** The test command is longer.
