@@ -126,11 +126,19 @@ async fn copy(
     only: Option<StoreId>,
     destination: &dyn Engine,
 ) -> Result<Vec<(StoreId, Tip)>> {
-    let mut copied = Vec::new();
+    let mut outcomes = Vec::new();
     for store in stores(source, only).await? {
-        copied.push((store, transfer(store, source, destination).await?));
+        // What is wrong with one store must not leave the others without a copy.
+        match transfer(store, source, destination).await {
+            Err(error @ (TransferError::Source(_) | TransferError::Destination(_))) => {
+                return Err(error.into());
+            }
+            outcome => outcomes.push(outcome.map(|tip| (store, tip))),
+        }
     }
-    Ok(copied)
+    Ok(outcomes
+        .into_iter()
+        .collect::<std::result::Result<_, _>>()?)
 }
 
 async fn copy_to_folder(

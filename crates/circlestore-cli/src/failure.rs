@@ -71,6 +71,8 @@ impl CommandFailure {
             Self::Logs(error) => error.name(),
             Self::Copy(TransferError::Damaged(_)) => "LogDamaged",
             Self::Copy(TransferError::Diverged) => "LogsDiffer",
+            Self::Copy(TransferError::Incomplete(_)) => "CopyIncomplete",
+            Self::Copy(TransferError::LostChunk(..)) => "ChunkLost",
             Self::Copy(_) => "CopyFailed",
             Self::UnknownStore(_) => "UnknownStore",
             Self::Demo(_) => "DemoFailed",

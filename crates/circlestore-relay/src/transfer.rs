@@ -2,20 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Chunk, Position, StoreId};
+use bytes::Bytes;
+use circlestore_protocol::{Audience, Chunk, DeviceId, Hash, Position, StoreId};
 use futures_util::StreamExt;
 
 use crate::{
-    engine::{Batch, Engine, EngineError, LogRange, RECEIPTS},
+    Alarm, Unserved,
+    engine::{Batch, Engine, EngineError, LogRange, RECEIPTS, Upload},
+    log::{replay, usable_state},
     record::{Record, RecordStream, Tip},
-    state::TrimPoints,
+    state::{CopyMark, LogState, TrimPoints},
 };
-use TransferError::{Damaged, Destination, Diverged, Source};
+use TransferError::{Damaged, Destination, Diverged, Incomplete, LostChunk, Source};
 
 const BATCH_BYTES: usize = 1 << 20;
 
-/// Why a store was not copied whole. What was copied is sound, and another try carries on from
-/// there.
+/// Why a store was not copied whole. An earlier complete copy is as usable as it was, and another try
+/// carries on from where this one ended.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum TransferError {
     /// The source failed.
@@ -27,20 +30,33 @@ pub enum TransferError {
     /// A record in the source fails its hash, or is missing.
     #[error("the source is damaged at position {0}")]
     Damaged(Position),
-    /// The destination holds something other than the start of the source's log, or ends where that
-    /// has been trimmed.
+    /// The destination holds something other than the start of the source's log, ends where that
+    /// has been trimmed, or has itself been trimmed further.
     #[error(
         "the destination already holds a different log for this store, or one too old to continue"
     )]
     Diverged,
+    /// The source is itself a copy, and was never finished.
+    #[error(
+        "the source has only part of the store {0}; run again the backup, restore or move that made it"
+    )]
+    Incomplete(StoreId),
+    /// The checkpoint whose manifest is at this position has rows that are not in the log, and a chunk of
+    /// it is missing or damaged.
+    #[error(
+        "the store {0} is not whole: a chunk of its checkpoint at position {1} is missing or damaged, and the log lacks those rows; keep any older backup"
+    )]
+    LostChunk(StoreId, Position),
 }
 
 /// Copies all that an engine holds of a store, checking every record and chunk, and returns where
 /// the copy ends.
 ///
 /// Positions and marks stay the same, so devices carry on where they were. Whatever is appended to
-/// the source meanwhile is left for another call: stop the source's relays before the last one. No
-/// relay may serve the destination until a call has succeeded.
+/// the source meanwhile is left for another call: stop the source's relays before the last one.
+///
+/// The destination's relays may run. They do not open the store until a call has finished, and do not
+/// trim it until something has been appended there.
 pub async fn transfer(
     store: StoreId,
     source: &dyn Engine,
@@ -55,7 +71,9 @@ pub async fn transfer(
         let trim_points = transfer.source_trim_points().await?;
         let anchor = source.anchor(store).await.map_err(Source)?;
         let snapshot = source.snapshot(store).await.map_err(Source)?;
-        let end = transfer.log().await?;
+        let end = source.head(store).await.map_err(Source)?;
+        let (tip, was_complete, version) = transfer.begin(&trim_points, end).await?;
+        transfer.log(tip, end, was_complete).await?;
         transfer.chunks().await?;
         transfer
             .receipts(trim_points.trimmed(Audience::Store))
@@ -65,17 +83,23 @@ pub async fn transfer(
         if transfer.source_trim_points().await?.version != trim_points.version {
             continue;
         }
-        if trim_points.version > 0 {
-            let known = destination
-                .trim_points(store, 0)
-                .await
-                .map_err(Destination)?
-                .map_or(0, |(version, _)| version);
-            destination
-                .raise_trim_points(store, known, trim_points.unswept().encode(), anchor)
-                .await
-                .map_err(Destination)?;
-        }
+        let state = transfer
+            .open_copy(&trim_points, [&snapshot, &anchor])
+            .await?;
+        let outcome = match transfer.first_lost_checkpoint(&state, &trim_points).await? {
+            // An earlier copy is better off with the trim points that it has.
+            Some(manifest) if was_complete => return Err(LostChunk(store, manifest)),
+            Some(manifest) => Err(LostChunk(store, manifest)),
+            None => Ok(end),
+        };
+        let finished = trim_points.unswept().with_copy_mark(CopyMark {
+            is_complete: true,
+            through: end.position,
+        });
+        destination
+            .raise_trim_points(store, version, finished.encode(), anchor)
+            .await
+            .map_err(Destination)?;
         if let Some(snapshot) = snapshot {
             // Its own position is inside it. The earliest is named, so that it displaces no later
             // one.
@@ -84,7 +108,7 @@ pub async fn transfer(
                 .await
                 .map_err(Destination)?;
         }
-        return Ok(end);
+        return outcome;
     }
 }
 
@@ -96,20 +120,47 @@ struct Transfer<'a> {
 
 impl Transfer<'_> {
     async fn source_trim_points(&self) -> Result<TrimPoints, TransferError> {
-        Ok(TrimPoints::read(self.source, self.store, 0)
-            .await
-            .map_err(Source)?
-            .unwrap_or_default())
+        let trim_points = TrimPoints::read(self.source, self.store, 0).await;
+        Some(trim_points.map_err(Source)?.unwrap_or_default())
+            .filter(|it| !it.is_partly_copied())
+            .ok_or(Incomplete(self.store))
     }
 
-    async fn log(&self) -> Result<Tip, TransferError> {
-        let end = self.source.head(self.store).await.map_err(Source)?;
-        let mut tip = self
-            .destination
-            .head(self.store)
+    /// Checks that the destination can be continued up to `end`, and makes its relays leave it alone.
+    /// Returns where it ends, whether it is a complete copy, and the version of its trim points.
+    async fn begin(
+        &self,
+        wanted: &TrimPoints,
+        end: Tip,
+    ) -> Result<(Tip, bool, u64), TransferError> {
+        let Self {
+            store, destination, ..
+        } = *self;
+        let present = TrimPoints::read(destination, store, 0).await;
+        let present = present.map_err(Destination)?.unwrap_or_default();
+        let tip = destination.head(store).await.map_err(Destination)?;
+        self.check_continues(tip, end).await?;
+        let is_complete = tip.position > Position::START && !present.is_partly_copied();
+        // Only the last step would explain new gaps, so a failure before it would spoil a good copy.
+        let is_overtaken = is_complete && wanted.trimmed(Audience::Store) > tip.position;
+        // Lower trim points would offer checkpoints that have been deleted here.
+        let is_trimmed_further =
+            (present.audiences.keys()).any(|it| present.through(*it) > wanted.through(*it));
+        if is_overtaken || is_trimmed_further {
+            return Err(Diverged);
+        }
+        let marked = present.with_copy_mark(CopyMark {
+            is_complete,
+            through: end.position,
+        });
+        destination
+            .raise_trim_points(store, marked.version, marked.encode(), None)
             .await
             .map_err(Destination)?;
-        self.check_continues(tip, end).await?;
+        Ok((tip, is_complete, marked.version + 1))
+    }
+
+    async fn log(&self, mut tip: Tip, end: Tip, is_complete: bool) -> Result<(), TransferError> {
         let mut batches = self.source.follow(self.store, tip.position);
         let (mut batch, mut bytes, mut trimmed) = (Batch::new(), 0, Position::START);
         while tip.position < end.position {
@@ -131,11 +182,13 @@ impl Transfer<'_> {
                 if !follows || !full_record.is_intact(self.store) {
                     return Err(Damaged(tip.position.next()));
                 }
+                // The source has been trimmed past this copy since it began.
+                if is_gap && is_complete {
+                    return Err(Diverged);
+                }
                 (tip, bytes) = (full_record.record.tip(), bytes + full_record.bytes());
                 batch.push(full_record);
                 if bytes >= BATCH_BYTES || tip.position >= end.position {
-                    // Importing, even with no gap, keeps a cluster's relays from opening a store
-                    // that is half there.
                     self.destination
                         .import(self.store, std::mem::take(&mut batch))
                         .await
@@ -147,7 +200,7 @@ impl Transfer<'_> {
                 }
             }
         }
-        Ok(tip)
+        Ok(())
     }
 
     /// Whether the source's log, which reaches `end`, passes through `tip`.
@@ -194,23 +247,101 @@ impl Transfer<'_> {
             .into_iter()
             .filter(|it| !copied.contains(&(it.publisher, it.chunk.hash)))
         {
-            match self
-                .source
-                .chunk(self.store, upload.publisher, upload.chunk.hash)
-                .await
-                .map_err(Source)?
-            {
-                Some(bytes) if Chunk::of(&bytes) == upload.chunk => {
-                    self.destination
-                        .put_chunk(self.store, upload, bytes)
-                        .await
-                        .map_err(Destination)?;
-                }
-                Some(_) => tracing::error!(store = %self.store, "a damaged chunk was not copied"),
-                None => {}
-            }
+            self.copy_chunk(upload).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether the source had it, undamaged.
+    async fn copy_chunk(&self, upload: Upload) -> Result<bool, TransferError> {
+        let Self {
+            store,
+            source,
+            destination,
+        } = *self;
+        match source
+            .chunk(store, upload.publisher, upload.chunk.hash)
+            .await
+            .map_err(Source)?
+        {
+            Some(bytes) if Chunk::of(&bytes) == upload.chunk => {
+                let put = destination.put_chunk(store, upload, bytes).await;
+                return put.map(|()| true).map_err(Destination);
+            }
+            Some(_) => {
+                tracing::error!(%store, publisher = %upload.publisher, "a damaged chunk was not copied")
+            }
+            None => {}
+        }
+        Ok(false)
+    }
+
+    /// The state that a relay will find in the copy, from the first of these snapshots that serves.
+    async fn open_copy(
+        &self,
+        trim_points: &TrimPoints,
+        snapshots: [&Option<Bytes>; 2],
+    ) -> Result<LogState, TransferError> {
+        let mut state = (snapshots.into_iter().flatten())
+            .find_map(|bytes| usable_state(self.store, bytes, trim_points))
+            .unwrap_or_else(|| LogState::new(self.store));
+        replay(self.destination, &mut state)
+            .await
+            .map_err(|error| match error {
+                Unserved::Stopped(Alarm::Damaged(at)) => Damaged(at),
+                Unserved::Stopped(Alarm::RolledBack { head, .. }) => Damaged(head.next()),
+                Unserved::Engine(error) => Destination(error),
+                other => Destination(EngineError::unavailable(other)),
+            })?;
+        state.prune(trim_points);
+        Ok(state)
+    }
+
+    /// Reads back the checkpoints that hold rows which no write in the log does. Returns the position
+    /// of a manifest, if neither engine has all its chunks.
+    async fn first_lost_checkpoint(
+        &self,
+        state: &LogState,
+        trim_points: &TrimPoints,
+    ) -> Result<Option<Position>, TransferError> {
+        let mut lost = None;
+        for (audience, checkpoints) in state.catalogue().by_audience() {
+            let first_rows = state
+                .catalogue()
+                .first_rows(audience)
+                .map(|(_, manifest)| manifest);
+            for listing in &checkpoints.listings {
+                let position = listing.position;
+                if trim_points.stands_on(audience, position) || first_rows == Some(position) {
+                    for hash in listing.chunks.iter() {
+                        if !self.make_sure_of(listing.publisher, *hash).await? {
+                            lost.get_or_insert(position);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Whether the destination has a chunk undamaged, after copying it again if need be.
+    async fn make_sure_of(&self, publisher: DeviceId, hash: Hash) -> Result<bool, TransferError> {
+        let kept = self.destination.chunk(self.store, publisher, hash).await;
+        if kept
+            .map_err(Destination)?
+            .is_some_and(|bytes| Chunk::of(&bytes).hash == hash)
+        {
+            return Ok(true);
+        }
+        let uploads = self.source.uploads(self.store, Some(publisher)).await;
+        match uploads
+            .map_err(Source)?
+            .into_iter()
+            .find(|it| it.chunk.hash == hash)
+        {
+            Some(upload) => self.copy_chunk(upload).await,
+            None => Ok(false),
+        }
     }
 
     /// Every device's first entry is a change to the store's roster, and is kept until it is revoked.

@@ -27,12 +27,18 @@ impl Whole {
         store: StoreId,
         bytes: &[u8],
     ) -> Result<(), Fault> {
-        node.query(CLEAR, &[&&store.0[..], &self.name()]).await?;
+        self.clear(node, store).await?;
         for (number, piece) in pieces(bytes) {
             node.query(ADD, &[&&store.0[..], &self.name(), &number, &piece])
                 .await?;
         }
         Ok(())
+    }
+
+    pub async fn clear(self, node: &ArchiveConnection, store: StoreId) -> Result<(), Fault> {
+        node.query(CLEAR, &[&&store.0[..], &self.name()])
+            .await
+            .map(drop)
     }
 
     pub async fn read(

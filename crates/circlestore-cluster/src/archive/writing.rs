@@ -22,6 +22,7 @@ const WRAPS: &str = "INSERT INTO wraps SELECT $1, * FROM unnest($2::bigint[], $3
 const END_CODES: &str = "DELETE FROM wraps WHERE store = $1 AND recipient = ANY($2)";
 const SNAPSHOT: &str = "INSERT INTO snapshots VALUES ($1, $2) ON CONFLICT (store)
     DO UPDATE SET position = $2 WHERE snapshots.position < $2 RETURNING 1";
+const LATE_SNAPSHOT: &str = "DELETE FROM snapshots WHERE store = $1 AND position > $2 RETURNING 1";
 
 impl Archive {
     /// Adds those of the records that follow what the archive holds, and returns where it then
@@ -98,6 +99,25 @@ impl Archive {
                 .is_empty();
             if is_later {
                 Whole::Snapshot.replace(&node, store, snapshot).await?;
+            }
+            Ok(())
+        };
+        self.edit(store, work).await
+    }
+
+    /// Relays of version 5 keep snapshots of what is not yet archived, and so may have been lost.
+    pub async fn drop_snapshot_after(
+        &self,
+        store: StoreId,
+        head: Position,
+    ) -> Result<((), Edition), Fault> {
+        let work = |node: ArchiveConnection| async move {
+            if !node
+                .query(LATE_SNAPSHOT, &[&&store.0[..], &number(head)])
+                .await?
+                .is_empty()
+            {
+                Whole::Snapshot.clear(&node, store).await?;
             }
             Ok(())
         };

@@ -37,6 +37,21 @@ impl OpenLogs {
         Ok(outcome)
     }
 
+    /// Puts the log up to a position into the archive, before something that was derived from it. The
+    /// archive then agrees with itself if etcd is lost.
+    pub(super) async fn archive_through(
+        &self,
+        store: StoreId,
+        position: Position,
+    ) -> Result<(), Fault> {
+        let position = position.min(self.tail.head(store).await?.position);
+        let mut archiver = Archiver::new(store);
+        while archiver.archived().unwrap_or_default().position < position {
+            archiver.round(self).await?;
+        }
+        Ok(())
+    }
+
     /// Leaves the records up to a position in the archive alone, without waiting out the tail's
     /// retention.
     async fn drop_tail(&self, store: StoreId, through: Position) -> Result<(), Fault> {
@@ -140,6 +155,9 @@ impl Trimming for Clustered {
         trim_points: Bytes,
         anchor: Option<Bytes>,
     ) -> Result<(), EngineError> {
+        if anchor.is_some() {
+            self.logs.archive_through(store, Position(u64::MAX)).await?;
+        }
         let edit = self
             .logs
             .archive

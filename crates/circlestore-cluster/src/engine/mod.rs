@@ -131,15 +131,20 @@ impl Clustered {
     /// yet archived.
     pub async fn resume_from_archive(&self) -> Result<Vec<(StoreId, Tip)>, EngineError> {
         let (OpenLogs { archive, tail, .. }, mut heads) = (&*self.logs, Vec::new());
-        for (store, archived) in archive.tips().await? {
-            tail.reset_edition(store, archive.confirm_edition(store).await?.1)
-                .await?;
+        // The archive may have lost a store altogether.
+        let in_etcd = tail.stores().await?.into_iter();
+        let mut tips: BTreeMap<_, _> = in_etcd.map(|store| (store, Tip::default())).collect();
+        tips.extend(archive.tips().await?);
+        for (store, archived) in tips {
             let head = tail.head(store).await?;
             if head.position < archived.position {
                 tail.trim(store, head).await?;
                 tail.move_head(store, head, archived).await?;
             }
-            heads.push((store, tail.head(store).await?));
+            let head = tail.head(store).await?;
+            let ((), edition) = archive.drop_snapshot_after(store, head.position).await?;
+            tail.reset_edition(store, edition).await?;
+            heads.push((store, head));
         }
         Ok(heads)
     }
@@ -336,6 +341,7 @@ impl Engine for Clustered {
         at: Position,
         snapshot: Bytes,
     ) -> Result<(), EngineError> {
+        self.logs.archive_through(store, at).await?;
         self.logs
             .announce(
                 store,

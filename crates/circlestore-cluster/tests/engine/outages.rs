@@ -340,3 +340,69 @@ async fn stores_in_an_etcd_with_no_mark_of_their_format_are_neither_read_nor_add
             && unchecked.append(STORE, log.write(10)).await.is_err()
     );
 }
+
+#[tokio::test]
+async fn the_archive_holds_no_snapshot_or_anchor_of_what_is_lost_with_etcd() {
+    let (nodes, mut log) = (Nodes::start(), Log::default());
+    let before = engine(nodes.storage()).await;
+    log.grow(&before, 3).await;
+    let state = bytes::Bytes::from_static(b"state");
+    before
+        .keep_snapshot(STORE, log.tip.position, state.clone())
+        .await
+        .unwrap();
+    nodes.tell("kill", &nodes.each("postgres", "name"));
+    nodes.wipe("etcd");
+    let between = engine(nodes.storage()).await;
+    assert_eq!(resume(&between).await, [(STORE, log.tip)]);
+
+    log.grow(&between, 3).await;
+    between
+        .raise_trim_points(STORE, 0, state.clone(), Some(state.clone()))
+        .await
+        .unwrap();
+    // As a relay of version 5 could leave it.
+    between
+        .keep_snapshot(STORE, Position(99), state)
+        .await
+        .unwrap();
+    nodes.tell("kill", &nodes.each("postgres", "name"));
+    nodes.wipe("etcd");
+    let after = engine(nodes.storage()).await;
+    assert_eq!(resume(&after).await, [(STORE, log.tip)]);
+    assert_eq!(after.snapshot(STORE).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_store_that_the_archive_has_lost_altogether_goes_on_from_etcd() {
+    let (nodes, mut log) = (Nodes::start(), Log::default());
+    let engine = engine(nodes.storage()).await;
+    log.grow(&engine, 3).await;
+    engine
+        .raise_trim_points(STORE, 0, bytes::Bytes::new(), None)
+        .await
+        .unwrap();
+    nodes.sql(
+        &nodes.leader("postgres"),
+        "TRUNCATE archived, editions, trim_points",
+    );
+    assert_eq!(resume(&engine).await, [(STORE, log.tip)]);
+    assert_eq!(engine.trim_points(STORE, 0).await.unwrap(), None);
+}
+
+/// PostgreSQL may be electing a primary, since Patroni's keys were in etcd.
+async fn resume(
+    engine: &Clustered,
+) -> Vec<(
+    circlestore_protocol::StoreId,
+    circlestore_relay::record::Tip,
+)> {
+    let began = std::time::Instant::now();
+    loop {
+        match engine.resume_from_archive().await {
+            Ok(heads) => return heads,
+            Err(error) => assert!(began.elapsed() < Duration::from_secs(180), "{error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

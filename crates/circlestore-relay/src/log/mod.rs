@@ -29,6 +29,7 @@ use crate::{
 
 pub(crate) use self::{
     follower::LogFollower,
+    rebuilding::{replay, usable_state},
     store_parts::StoreParts,
     tail::{Tail, TailRecord},
 };

@@ -1,11 +1,12 @@
 //! Getting a store's state from its engine: a snapshot, and the records since.
 
+use bytes::Bytes;
 use circlestore_protocol::{Audience, StoreId};
 
 use crate::{
     Alarm, Unserved,
     context::RelayContext,
-    engine::LogRange,
+    engine::{Engine, EngineError, LogRange},
     record::RecordStream,
     state::{LogState, TrimPoints},
 };
@@ -25,8 +26,12 @@ pub(super) async fn rebuild(context: &RelayContext, store: StoreId) -> Result<Re
         .await?
         .unwrap_or_default();
     loop {
+        if trim_points.is_partly_copied() {
+            tracing::warn!(%store, "the store is not served until its restore or move has finished");
+            return Err(EngineError::unavailable("the store is only partly copied").into());
+        }
         let (mut state, snapshot_bytes) = starting_point(context, store, &trim_points).await?;
-        let replayed = replay(context, &mut state).await;
+        let replayed = replay(context.engine(), &mut state).await;
         // What looks like damage may be another relay trimming ahead of the replay.
         if let Err(Unserved::Stopped(_)) = replayed
             && let Some(later) =
@@ -51,17 +56,9 @@ async fn starting_point(
     store: StoreId,
     trim_points: &TrimPoints,
 ) -> Result<(LogState, usize), Unserved> {
-    let trimmed = trim_points.trimmed(Audience::Store);
-    let usable = |bytes: Option<bytes::Bytes>| {
+    let usable = |bytes: Option<Bytes>| {
         let bytes = bytes?;
-        let state = LogState::restore(store, &bytes);
-        if state.is_none() {
-            tracing::warn!(%store, "a snapshot is unreadable, so more of the log is replayed");
-        }
-        Some((
-            state.filter(|state| state.tip().position >= trimmed)?,
-            bytes.len(),
-        ))
+        Some((usable_state(store, &bytes, trim_points)?, bytes.len()))
     };
     if let Some(latest) = usable(context.engine().snapshot(store).await?) {
         return Ok(latest);
@@ -69,10 +66,23 @@ async fn starting_point(
     Ok(usable(context.engine().anchor(store).await?).unwrap_or_else(|| (LogState::new(store), 0)))
 }
 
+/// The state in a snapshot or an anchor, if it can be read and the log is whole from there on.
+pub(crate) fn usable_state(
+    store: StoreId,
+    bytes: &[u8],
+    trim_points: &TrimPoints,
+) -> Option<LogState> {
+    let state = LogState::restore(store, bytes);
+    if state.is_none() {
+        tracing::warn!(%store, "a snapshot is unreadable, so more of the log is replayed");
+    }
+    state.filter(|state| state.tip().position >= trim_points.trimmed(Audience::Store))
+}
+
 /// Brings a state up to the engine's head, and returns how many bytes that took.
-async fn replay(context: &RelayContext, state: &mut LogState) -> Result<usize, Unserved> {
+pub(crate) async fn replay(engine: &dyn Engine, state: &mut LogState) -> Result<usize, Unserved> {
     let (store, seen) = (state.rosters().id(), state.tip().position);
-    let head = context.engine().head(store).await?;
+    let head = engine.head(store).await?;
     let mut bytes = 0;
     while state.tip().position < head.position {
         let after = state.tip().position;
@@ -81,10 +91,7 @@ async fn replay(context: &RelayContext, state: &mut LogState) -> Result<usize, U
             after,
             through: head.position,
         }];
-        let page = context
-            .engine()
-            .read(store, &rest, REPLAY_PAGE_BYTES)
-            .await?;
+        let page = engine.read(store, &rest, REPLAY_PAGE_BYTES).await?;
         if page.items.is_empty() {
             return Err(Alarm::Damaged(after.next()).into());
         }

@@ -23,7 +23,7 @@ use crate::{
 pub(crate) use self::{
     catalogue::{AudienceCheckpoints, Catalogue, Extent, Listing},
     load_plan::covers,
-    trim_points::{Hold, TrimPoint, TrimPoints, reference_history_limit, spoils_nothing},
+    trim_points::{CopyMark, Hold, TrimPoint, TrimPoints, reference_history_limit, spoils_nothing},
 };
 
 /// How many of a store's latest entries a retry is recognised among, beside each device's last.

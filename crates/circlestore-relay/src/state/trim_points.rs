@@ -6,7 +6,7 @@ use std::{
 };
 
 use circlestore_protocol::{
-    Audience, Epoch, Position, RosterChange, Rosters, StoreId, message::Mark,
+    Audience, CircleId, Epoch, Position, RosterChange, Rosters, StoreId, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,23 @@ pub(crate) struct Hold {
     pub since: Position,
 }
 
+/// What [`crate::transfer`] leaves in the trim points of a store that it copies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CopyMark {
+    /// Whether some copy has finished. Until then the log may have gaps that nothing explains, so the
+    /// store is neither opened nor copied on.
+    pub is_complete: bool,
+    /// Where the original's log ended. The copy is not trimmed until its own log is longer, since
+    /// the original's trim points may yet be copied again.
+    pub through: Position,
+}
+
+impl CopyMark {
+    /// It is filed as a hold on a circle that does not exist. A relay of version 5 keeps that and
+    /// ignores it, where a new field would make it stop the store.
+    const KEY: Audience = Audience::Circle(CircleId([0; size_of::<CircleId>()]));
+}
+
 /// What all of a store's relays agree on about trimming.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TrimPoints {
@@ -100,6 +117,27 @@ impl TrimPoints {
             version,
             ..trim_points
         }))
+    }
+
+    pub fn copy_mark(&self) -> Option<CopyMark> {
+        self.holds.get(&CopyMark::KEY).map(|hold| CopyMark {
+            is_complete: hold.opens > Epoch(0),
+            through: hold.since,
+        })
+    }
+
+    pub fn with_copy_mark(mut self, mark: CopyMark) -> Self {
+        let hold = Hold {
+            opens: Epoch(mark.is_complete.into()),
+            since: mark.through,
+        };
+        self.holds.insert(CopyMark::KEY, hold);
+        self
+    }
+
+    /// Whether the store is a copy that has never been finished.
+    pub fn is_partly_copied(&self) -> bool {
+        self.copy_mark().is_some_and(|mark| !mark.is_complete)
     }
 
     pub fn encode(&self) -> bytes::Bytes {

@@ -15,8 +15,12 @@ use super::{
     collection::collect, raising::raise, rosters::sweep_rosters, sweep::sweep, wraps::sweep_wraps,
 };
 use crate::{
-    Host, Unserved, context::RelayContext, engine::EngineError, open_stores::OpenStores,
+    Host, Unserved,
+    context::RelayContext,
+    engine::EngineError,
+    open_stores::OpenStores,
     record::Tip,
+    state::{CopyMark, TrimPoints},
 };
 
 /// What a relay remembers of a store between rounds.
@@ -28,6 +32,7 @@ struct Seen {
     is_swept: bool,
     /// While the log ends here, there is nothing to do.
     idle_at: Option<Tip>,
+    copy_mark: Option<CopyMark>,
 }
 
 /// Runs until the hub is dropped.
@@ -62,19 +67,17 @@ async fn visit(
     all: &mut BTreeMap<StoreId, Seen>,
 ) -> Result<(), Unserved> {
     let (context, known) = (&stores.context(), all.get(&id).map(|seen| seen.version));
-    let changed = context
-        .engine()
-        .trim_points(id, known.unwrap_or_default())
-        .await?
-        .map(|(version, _)| version);
+    let changed = TrimPoints::read(context.engine(), id, known.unwrap_or_default()).await?;
     let Some(seen) = all.get_mut(&id).filter(|_| changed.is_none()) else {
-        all.insert(id, Seen::now(context, changed.unwrap_or_default()));
+        all.insert(id, Seen::now(context, &changed.unwrap_or_default()));
         return match stores.opened(id) {
             Some(store) => store.log.refresh_trim_points().await.map(drop),
             None => Ok(()),
         };
     };
-    if seen.idle_at == Some(context.engine().head(id).await?) {
+    let head = context.engine().head(id).await?;
+    let is_only_a_copy = |mark: CopyMark| !mark.is_complete || head.position <= mark.through;
+    if seen.idle_at == Some(head) || seen.copy_mark.is_some_and(is_only_a_copy) {
         return Ok(());
     }
     if seen.version == 0
@@ -104,7 +107,7 @@ async fn trim(stores: &OpenStores, id: StoreId, seen: &mut Seen) -> Result<(), U
         seen.is_swept,
     )
     .await?;
-    *seen = Seen::now(context, trim_points.version);
+    *seen = Seen::now(context, &trim_points);
     sweep(log, &trim_points).await?;
     sweep_wraps(log, &trim_points).await?;
     sweep_rosters(log, &trim_points).await?;
@@ -116,9 +119,10 @@ async fn trim(stores: &OpenStores, id: StoreId, seen: &mut Seen) -> Result<(), U
 }
 
 impl Seen {
-    fn now(context: &RelayContext, version: u64) -> Self {
+    fn now(context: &RelayContext, trim_points: &TrimPoints) -> Self {
         Self {
-            version,
+            version: trim_points.version,
+            copy_mark: trim_points.copy_mark(),
             since: context.host().now(),
             is_swept: false,
             idle_at: None,

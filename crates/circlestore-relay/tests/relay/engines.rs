@@ -13,7 +13,7 @@ use tempfile::{TempDir, tempdir};
 
 use crate::world::*;
 
-async fn embedded_copy(world: &World) -> (TempDir, Embedded) {
+pub async fn embedded_copy(world: &World) -> (TempDir, Embedded) {
     let folder = tempdir().unwrap();
     let embedded = Embedded::open(folder.path()).unwrap();
     transfer(world[ADA].store(), &world.engine, &embedded)
@@ -23,15 +23,21 @@ async fn embedded_copy(world: &World) -> (TempDir, Embedded) {
 }
 
 /// What a crash would leave of an open folder.
-fn crash_image(folder: &Path) -> TempDir {
+pub fn crash_image(folder: &Path) -> TempDir {
     let image = tempdir().unwrap();
-    for file in ["log.sqlite", "log.sqlite-wal", "witness"] {
+    for file in [
+        "log.sqlite",
+        "log.sqlite-wal",
+        "chunk_store.sqlite",
+        "chunk_store.sqlite-wal",
+        "witness",
+    ] {
         fs::copy(folder.join(file), image.path().join(file)).unwrap();
     }
     image
 }
 
-fn halve(file: &Path) {
+pub fn halve(file: &Path) {
     let file = fs::File::options().write(true).open(file).unwrap();
     file.set_len(file.metadata().unwrap().len() / 2).unwrap();
 }

@@ -4,6 +4,7 @@ mod admission;
 mod audits;
 mod checkpoints;
 mod churn;
+mod copies;
 mod device;
 mod durability;
 mod engines;

@@ -442,6 +442,7 @@ async fn a_trimmed_store_moves_between_engines_with_its_chunks_and_receipts() {
             world.get(bob, STORE, old.chunk).is_some()
                 && world.get(bob, STORE, delta.chunk).is_some()
         );
+        world.write(bob, &[STORE]);
         world.outlive_retention();
         assert!(!world.has(delta.through));
     })

@@ -13,7 +13,7 @@ use circlestore_protocol::{
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use super::{Embedded, EmbeddedInner, tables, writer::DatabaseEdit};
+use super::{Embedded, EmbeddedInner, folder::Counted, tables, writer::DatabaseEdit};
 use crate::{
     engine::{Batch, Chunks, EngineError, RECEIPTS, Trimming, Upload},
     record::Record,
@@ -34,7 +34,8 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS receipts (
         store BLOB, device BLOB, number INTEGER, position INTEGER NOT NULL, receipt BLOB NOT NULL,
         PRIMARY KEY (store, device, number)
-    ) WITHOUT ROWID;";
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;";
 
 pub(super) struct ChunkStore {
     writer: Mutex<Option<Connection>>,
@@ -44,7 +45,8 @@ pub(super) struct ChunkStore {
 }
 
 impl ChunkStore {
-    pub fn open(path: &Path) -> Result<Self, EngineError> {
+    /// Also returns how many commits it has had.
+    pub fn open(path: &Path) -> Result<(Self, u64), EngineError> {
         let writer = Connection::open(path)?;
         writer.execute_batch(TABLES)?;
         let versions = writer
@@ -53,11 +55,13 @@ impl ChunkStore {
                 Ok((StoreId(row.get(0)?), row.get::<_, i64>(1)? as u64))
             })?
             .collect::<Result<_, _>>()?;
-        Ok(Self {
+        let commits = tables::commits(&writer)?;
+        let chunk_store = Self {
             writer: Mutex::new(Some(writer)),
             readers: Mutex::default(),
             versions: Mutex::new(versions),
-        })
+        };
+        Ok((chunk_store, commits))
     }
 
     pub fn close(&self) {
@@ -101,7 +105,9 @@ impl Embedded {
                 .ok_or(EngineError::unavailable("it is closed"))?
                 .transaction()?;
             let answer = change(&transaction)?;
+            let commits = tables::count_commit(&transaction)?;
             transaction.commit()?;
+            shared.folder.witness(Counted::ChunkStore, commits);
             Ok(answer)
         })
         .await
@@ -261,6 +267,11 @@ impl Trimming for Embedded {
         trim_points: Bytes,
         anchor: Option<Bytes>,
     ) -> Result<(), EngineError> {
+        // No older state can take the anchor's place, so the log must reach it even if its write-ahead
+        // log is lost.
+        if anchor.is_some() {
+            self.checkpoint_log().await?;
+        }
         let shared = self.0.clone();
         self.change(move |connection| {
             let query = "SELECT coalesce(max(version), 0) FROM trim_points WHERE store = ?";

@@ -6,7 +6,7 @@ use rusqlite::{Connection, MAIN_DB, OpenFlags};
 
 use super::{
     Embedded, OpenError,
-    folder::{CHUNK_STORE, DATABASE},
+    folder::{CHUNK_STORE, DATABASE, WITNESS},
 };
 use crate::engine::EngineError;
 
@@ -21,7 +21,12 @@ impl Embedded {
     pub fn open_copy(path: &Path, scratch: &Path) -> Result<Self, OpenError> {
         require_log(path)?;
         copy(path, scratch).map_err(|error| OpenError::Unusable(path.into(), error))?;
-        Self::open(scratch)
+        Self::open(scratch).map_err(|mut error| {
+            if let OpenError::Truncated { path: file, .. } = &mut error {
+                *file = path.join(file.file_name().unwrap_or_default());
+            }
+            error
+        })
     }
 
     /// Closes the folder for good, since its stores are now served from elsewhere.
@@ -44,8 +49,11 @@ fn require_log(path: &Path) -> Result<(), OpenError> {
 }
 
 fn copy(from: &Path, to: &Path) -> Result<(), EngineError> {
-    // Snapshots go first, so that none is ahead of the copied log.
+    // The witness and the snapshots go first, so that none is ahead of the copied log.
     fs::create_dir_all(to.join("snapshots"))?;
+    if from.join(WITNESS).exists() {
+        fs::copy(from.join(WITNESS), to.join(WITNESS))?;
+    }
     for snapshot in fs::read_dir(from.join("snapshots"))? {
         let snapshot = snapshot?;
         if snapshot.file_name() != "draft" {

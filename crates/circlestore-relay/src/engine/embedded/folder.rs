@@ -3,14 +3,14 @@
 //! ```text
 //! log.sqlite     every store's records, streams and wraps, with SQLite's -wal and -shm beside it
 //! chunk_store.sqlite   checkpoints' chunks, and what stands in for trimmed records
-//! witness        locked while a relay runs; holds the number of a commit that was durable
+//! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
 //! retired        there once the stores have moved to a cluster
 //! snapshots/ID   each store's latest snapshot
 //! ```
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Read, Seek, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
 };
 
@@ -21,6 +21,20 @@ use crate::engine::EngineError;
 
 pub(super) const DATABASE: &str = "log.sqlite";
 pub(super) const CHUNK_STORE: &str = "chunk_store.sqlite";
+pub(super) const WITNESS: &str = "witness";
+
+/// A file whose commits the witness counts, in this order and in eight bytes each.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Counted {
+    Log,
+    ChunkStore,
+}
+
+impl Counted {
+    fn offset(self) -> SeekFrom {
+        SeekFrom::Start(self as u64 * 8)
+    }
+}
 
 /// Why a folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -28,15 +42,15 @@ pub enum OpenError {
     /// Another relay has it open.
     #[error("another relay is using {0}; stop it, or choose another folder")]
     InUse(PathBuf),
-    /// Its log ends before a commit that is known to have been durable.
+    /// Its log or its chunk store ends before a commit that is known to have been durable.
     #[error(
-        "the log in {path} ends at commit {found}, but {witnessed} were saved: a file was truncated or replaced; \
+        "{path} ends at commit {found}, but {witnessed} were saved: a file was truncated or replaced; \
          restore the whole folder, or delete its file `witness` to accept the loss"
     )]
     Truncated {
-        /// The folder.
+        /// The file.
         path: PathBuf,
-        /// How many commits the log holds.
+        /// How many commits it holds.
         found: u64,
         /// How many it once held.
         witnessed: u64,
@@ -92,7 +106,7 @@ impl From<io::Error> for EngineError {
 
 pub(super) struct DataFolder {
     pub path: PathBuf,
-    witness: File,
+    witness: Mutex<File>,
     snapshotting: Mutex<()>,
 }
 
@@ -108,12 +122,12 @@ impl DataFolder {
             .write(true)
             .create(true)
             .truncate(false)
-            .open(path.join("witness"));
+            .open(path.join(WITNESS));
         let witness = witness.map_err(unusable)?;
         match witness.try_lock() {
             Ok(()) => Ok(Self {
                 path: path.into(),
-                witness,
+                witness: witness.into(),
                 snapshotting: Mutex::default(),
             }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse(path.into())),
@@ -127,7 +141,7 @@ impl DataFolder {
     }
 
     pub fn unlock(&self) {
-        let _ = self.witness.unlock();
+        let _ = self.witness.lock().unlock();
     }
 
     pub fn database(&self) -> PathBuf {
@@ -150,16 +164,55 @@ impl DataFolder {
     /// SQLite takes a shortened write-ahead log for an interrupted commit, and drops its end
     /// without a word. The witness is written after each commit and never synced, so it can lag,
     /// but is never ahead of an intact log.
-    pub fn witness(&self, commits: u64) -> io::Result<()> {
-        (&self.witness).rewind()?;
-        (&self.witness).write_all(&commits.to_le_bytes())
+    pub fn witness(&self, file: Counted, commits: u64) {
+        if let Err(error) = self.write_witness(file, commits) {
+            tracing::warn!(%error, "the witness was not written");
+        }
     }
 
-    pub fn witnessed(&self) -> u64 {
-        let mut bytes = [0; 8];
-        (&self.witness)
-            .read_exact(&mut bytes)
-            .map_or(0, |()| u64::from_le_bytes(bytes))
+    fn write_witness(&self, file: Counted, commits: u64) -> io::Result<()> {
+        let mut witness = self.witness.lock();
+        witness.seek(file.offset())?;
+        witness.write_all(&commits.to_le_bytes())
+    }
+
+    fn witnessed(&self, file: Counted) -> Option<u64> {
+        let (mut witness, mut bytes) = (self.witness.lock(), [0; 8]);
+        witness.seek(file.offset()).ok()?;
+        witness.read_exact(&mut bytes).ok()?;
+        Some(u64::from_le_bytes(bytes))
+    }
+
+    /// Fails if a file has been found with fewer commits than it once had.
+    pub fn check_commits(&self, file: Counted, found: u64) -> Result<(), OpenError> {
+        let witnessed = self.witnessed(file).unwrap_or_default();
+        if found < witnessed {
+            let path = match file {
+                Counted::Log => self.database(),
+                Counted::ChunkStore => self.chunk_store(),
+            };
+            return Err(OpenError::Truncated {
+                path,
+                found,
+                witnessed,
+            });
+        }
+        self.write_witness(file, found)
+            .and_then(|()| self.sync())
+            .map_err(|error| OpenError::Unusable(self.path.clone(), error.into()))
+    }
+
+    /// Deleting the witness accepts a loss. A snapshot from the part that was lost would then stop its
+    /// store, so they all go with it.
+    pub fn forget_snapshots_if_unwitnessed(&self) -> io::Result<()> {
+        if self.witnessed(Counted::Log).is_some() {
+            return Ok(());
+        }
+        let folder = self.path.join("snapshots");
+        fs::read_dir(&folder)?.try_for_each(|snapshot| fs::remove_file(snapshot?.path()))?;
+        #[cfg(unix)]
+        File::open(folder)?.sync_all()?;
+        Ok(())
     }
 
     pub fn snapshot(&self, store: StoreId) -> io::Result<Option<Vec<u8>>> {

@@ -26,7 +26,7 @@ use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 pub use self::folder::OpenError;
 use self::{
     chunk_store::ChunkStore,
-    folder::DataFolder,
+    folder::{Counted, DataFolder},
     tables::StoreRow,
     writer::{DatabaseEdit, DatabaseWriter, WriterJob},
 };
@@ -64,8 +64,10 @@ impl Embedded {
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         let folder = Arc::new(DataFolder::lock(path)?);
         let (jobs, queue) = mpsc::channel(QUEUED_APPENDS);
-        let chunk_store = ChunkStore::open(&folder.chunk_store())
-            .map_err(|error| OpenError::Unusable(path.into(), error))?;
+        let unusable = |error| OpenError::Unusable(path.into(), error);
+        (folder.forget_snapshots_if_unwitnessed()).map_err(|error| unusable(error.into()))?;
+        let (chunk_store, commits) = ChunkStore::open(&folder.chunk_store()).map_err(unusable)?;
+        folder.check_commits(Counted::ChunkStore, commits)?;
         let durable = DatabaseWriter::start(folder.clone(), queue)?;
         let reading = Semaphore::new(READERS).into();
         let (readers, shelving) = Default::default();
@@ -114,6 +116,13 @@ impl Embedded {
             .jobs
             .send(WriterJob::Edit(writer::QueuedAppend { store, edit, done }))
             .await;
+        outcome.await.map_err(EngineError::unavailable)?
+    }
+
+    /// Puts every commit so far into the log's main file.
+    async fn checkpoint_log(&self) -> Result<(), EngineError> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.0.jobs.send(WriterJob::Checkpoint(done)).await;
         outcome.await.map_err(EngineError::unavailable)?
     }
 

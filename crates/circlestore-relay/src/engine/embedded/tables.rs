@@ -112,8 +112,21 @@ pub(super) fn load(
             },
         ))
     })?;
-    let commits: i64 = connection.query_one("SELECT count FROM commits", [], |row| row.get(0))?;
-    Ok((stores.collect::<Result<_, _>>()?, commits as u64))
+    Ok((stores.collect::<Result<_, _>>()?, commits(connection)?))
+}
+
+/// Copies the write-ahead log into the file. It waits a few seconds at most for older reads to end.
+pub(super) fn checkpoint(connection: &Connection) -> Result<(), EngineError> {
+    match connection.query_one("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))? {
+        true => Err(EngineError::unavailable(
+            "a long read holds up a checkpoint of the log",
+        )),
+        false => Ok(()),
+    }
+}
+
+pub(super) fn commits(connection: &Connection) -> Result<u64, EngineError> {
+    Ok(connection.query_one("SELECT count FROM commits", [], |row| row.get::<_, i64>(0))? as u64)
 }
 
 pub(super) fn count_commit(connection: &Connection) -> Result<u64, EngineError> {

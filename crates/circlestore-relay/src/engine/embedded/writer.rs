@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{
     Durable, OpenError,
-    folder::DataFolder,
+    folder::{Counted, DataFolder},
     tables::{self, StoreRow},
 };
 use crate::{
@@ -51,6 +51,7 @@ pub(super) struct QueuedAppend {
 
 pub(super) enum WriterJob {
     Edit(QueuedAppend),
+    Checkpoint(oneshot::Sender<Result<(), EngineError>>),
     /// The sender is dropped once the file is closed.
     Close(oneshot::Sender<()>),
 }
@@ -72,21 +73,8 @@ impl DatabaseWriter {
         if format != FORMAT {
             return Err(OpenError::UnknownFormat(path, format));
         }
-        let ((stores, found), witnessed) = (
-            tables::load(&connection).map_err(unusable)?,
-            folder.witnessed(),
-        );
-        if found < witnessed {
-            return Err(OpenError::Truncated {
-                path,
-                found,
-                witnessed,
-            });
-        }
-        folder
-            .witness(found)
-            .and_then(|()| folder.sync())
-            .map_err(|error| unusable(error.into()))?;
+        let (stores, commits) = tables::load(&connection).map_err(unusable)?;
+        folder.check_commits(Counted::Log, commits)?;
         let durable = Arc::new(Mutex::new(Durable {
             stores,
             ..Durable::default()
@@ -111,6 +99,9 @@ impl DatabaseWriter {
             for job in jobs.drain(..) {
                 match job {
                     WriterJob::Edit(edit) => edits.push(edit),
+                    WriterJob::Checkpoint(done) => {
+                        let _ = done.send(tables::checkpoint(&self.connection));
+                    }
                     WriterJob::Close(closer) => closers.push(closer),
                 }
             }
@@ -164,9 +155,7 @@ impl DatabaseWriter {
         if rows.iter().any(Option::is_some) {
             let commits = tables::count_commit(&transaction)?;
             transaction.commit()?;
-            if let Err(error) = self.folder.witness(commits) {
-                tracing::warn!(%error, "the witness was not written");
-            }
+            self.folder.witness(Counted::Log, commits);
         }
         Ok(rows)
     }
