@@ -1,6 +1,6 @@
 //! Everything that an app can ask of a device without waiting for the network.
 
-use circlestore::Value;
+use circlestore::{Milestone, Value};
 use serde::Deserialize;
 
 use crate::value::read_values;
@@ -11,12 +11,17 @@ use crate::value::read_values;
 #[serde(
     tag = "command",
     rename_all = "camelCase",
-    rename_all_fields = "camelCase"
+    rename_all_fields = "camelCase",
+    // A misspelt option could otherwise skip a check.
+    deny_unknown_fields
 )]
 #[allow(missing_docs, reason = "the library's methods document these")]
 pub enum Command {
     /// The ids of the device, its store and its user.
     Identity,
+    HasJoinedDespite {
+        failure: String,
+    },
     Status,
     Devices,
     Relays,
@@ -121,6 +126,8 @@ pub enum Command {
         allowed: bool,
     },
     RequireConsent {
+        /// Null ends the requirement, so it must be said.
+        #[serde(deserialize_with = "Option::deserialize")]
         above: Option<u32>,
     },
     ConsentTo {
@@ -195,8 +202,10 @@ pub enum Command {
     /// The file that `export` would write.
     ExportBytes,
 
+    /// It gives the item if that has reached the milestone, and otherwise nothing.
     OutboxItem {
         id: String,
+        reached: Milestone,
     },
     Dismiss {
         id: String,

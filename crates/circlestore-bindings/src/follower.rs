@@ -264,8 +264,8 @@ impl Follower {
                 self.stuck_since = None;
                 self.actions.extend(self.waiters.answer_all(&Ok(())));
             }
-            standing => {
-                if let Some(error) = standing.obstacle()
+            _ => {
+                if let Some(error) = self.syncer.obstacle()
                     && now - *self.stuck_since.get_or_insert(now)
                         >= Rotation::HELP_PATIENCE.as_millis() as u64
                 {
@@ -290,7 +290,7 @@ impl Follower {
             (None, SyncStatus::Greeting) => {
                 Error::RelayUnreachable("none has answered in time".into()).into()
             }
-            (None, standing) => standing.obstacle().unwrap_or(Error::SyncTimeout).into(),
+            (None, _) => self.syncer.obstacle().unwrap_or(Error::SyncTimeout).into(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{Audience, Device, Following, Options};
+use circlestore::{Audience, Device, Following, Interrupt, Options};
 
 use crate::{
     AppSession, Connection, DeviceOrigin, Diagnostics, Failure, Log, LogRequest, Notice,
@@ -18,7 +18,8 @@ use crate::{
 /// it.
 pub struct Native {
     device: Device,
-    following: Mutex<Option<Following>>,
+    /// While it is online: the follower, and what ends the syncs under way.
+    following: Mutex<Option<(Following, Interrupt)>>,
     tell: Tell,
     _diagnostics: Option<Diagnostics>,
 }
@@ -64,6 +65,11 @@ impl Native {
         })
     }
 
+    /// As [`Device::erase`].
+    pub fn erase(folder: &Path) -> Result<(), Failure> {
+        Ok(Device::erase(folder)?)
+    }
+
     /// The device, for a binding that runs SQL on the app's own thread.
     pub fn device(&self) -> &Device {
         &self.device
@@ -98,10 +104,14 @@ impl Native {
     /// open.
     pub fn set_online(&self, online: bool) {
         let mut following = self.following();
-        if online && following.as_ref().is_none_or(Following::has_ended) {
+        if online && following.as_ref().is_none_or(|(it, _)| it.has_ended()) {
             (self.tell)(Connection::Connecting.into());
-            *following = Some(self.device.follow());
-        } else if !online && following.take().is_some() {
+            let interrupt = following.take().map(|(_, it)| it).unwrap_or_default();
+            *following = Some((self.device.follow(), interrupt));
+        } else if let Some((follower, interrupt)) = following.take_if(|_| !online) {
+            // This comes first, or a sync would take over from the follower.
+            interrupt.raise();
+            drop(follower);
             (self.tell)(Connection::Offline.into());
         }
     }
@@ -111,11 +121,13 @@ impl Native {
         self.device.set_on_screen(on_screen);
     }
 
-    /// Blocks as [`Device::sync`] does. One that has begun goes on when the device is taken
-    /// offline.
+    /// Blocks as [`Device::sync`] does, or until the device is taken offline.
     pub fn sync(&self, timeout: Option<Duration>) -> Result<(), Failure> {
-        self.require_online()?;
-        Ok(self.device.sync(timeout)?)
+        let interrupt = self.require_online()?;
+        match self.device.sync_until(timeout, &interrupt) {
+            Err(_) if interrupt.is_raised() => Err(Failure::offline()),
+            outcome => Ok(outcome?),
+        }
     }
 
     /// Blocks as [`Device::log`] does.
@@ -124,15 +136,12 @@ impl Native {
         Ok(self.device.log(&request.query(&self.device)?)?.into())
     }
 
-    fn require_online(&self) -> Result<(), Failure> {
-        if self.following().is_none() {
-            Err(Failure::offline())
-        } else {
-            Ok(())
-        }
+    fn require_online(&self) -> Result<Interrupt, Failure> {
+        let interrupt = self.following().as_ref().map(|(_, it)| it.clone());
+        interrupt.ok_or_else(Failure::offline)
     }
 
-    fn following(&self) -> MutexGuard<'_, Option<Following>> {
+    fn following(&self) -> MutexGuard<'_, Option<(Following, Interrupt)>> {
         self.following
             .lock()
             .unwrap_or_else(PoisonError::into_inner)

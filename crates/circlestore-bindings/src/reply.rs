@@ -94,7 +94,7 @@ pub struct Invitation {
 }
 
 /// As [`circlestore::Undone`].
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Undone {
     pub writes: Vec<String>,

@@ -139,32 +139,33 @@ impl AppSession {
         };
         let mut transaction = self.device.begin()?;
         let rows = Rows::from(transaction.execute(sql, parameters)?);
-        let write = transaction.commit(Some(&Ticket {
-            note: to_json(&rows),
-            ..ticket
-        }))?;
-        Ok(rows.written(write))
+        ticket.set_note(to_json(&rows));
+        Ok(rows.written(transaction.commit(Some(&ticket))?))
     }
 
+    /// There is none for a command that gives the same reply if it runs again.
     fn reply_again(&self, command: &Command, Receipt { id, note, .. }: Receipt) -> Option<Reply> {
         Some(match command {
-            // The code died with the first reply. Nobody can ever use it, so a second does no harm.
             Command::Invite { .. }
             | Command::Link { .. }
             | Command::InviteReplacement { .. }
             | Command::PaperKey
-            | Command::NameCustodian { .. } => return None,
-            // A receipt knows only the first of its writes. Running it again brings nothing back twice.
-            Command::UndoDelete { .. } => return None,
+            | Command::NameCustodian { .. } => Reply::Invitation(crate::Invitation {
+                code: String::from_utf8(note).ok()?,
+                id: id?.to_string(),
+            }),
+            Command::UndoDelete { .. } => Reply::Undone(serde_json::from_slice(&note).ok()?),
+            Command::Dismiss { .. } => Reply::Flag(serde_json::from_slice(&note).ok()?),
+            Command::DeclareLocal { .. } => Reply::Nothing,
             Command::CreateCircle { .. } => {
-                Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id).to_string())
+                Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id?).to_string())
             }
             Command::Execute { .. } | Command::Commit => Reply::Rows(
-                serde_json::from_str::<Rows>(&note)
+                serde_json::from_slice::<Rows>(&note)
                     .unwrap_or_default()
-                    .written(Some(id)),
+                    .written(id),
             ),
-            _ => id.into(),
+            _ => id?.into(),
         })
     }
 }
@@ -182,6 +183,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             store: device.store().to_string(),
             user: device.user()?.to_string(),
         }),
+        Command::HasJoinedDespite { failure } => Reply::Flag(device.has_joined_despite(&failure)?),
         Command::Status => Reply::Status(device.status()?.into()),
         Command::Devices => Reply::Devices(device.devices()?.into_iter().map(Into::into).collect()),
         Command::Relays => Reply::Texts(device.relays()?),
@@ -297,6 +299,11 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             users: names,
             devices,
         } => {
+            if names.is_empty() && devices.is_empty() {
+                return Err(Failure::bad_argument(
+                    "a revocation must name a user or a device",
+                ));
+            }
             let devices: Vec<_> = devices
                 .iter()
                 .map(|id| parse(id))
@@ -310,14 +317,18 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         #[cfg(feature = "native")]
         Command::Export { file } => Reply::Position(device.export(&file)?.0),
         Command::ExportBytes => Reply::Bytes(export_in_memory(device)?),
-        Command::OutboxItem { id } => {
+        Command::OutboxItem { id, reached } => {
             // The SDKs ask this in order to wait for the item.
             #[cfg(feature = "native")]
             device.hear_of_other_processes();
             let item = device
                 .outbox_item(parse(&id)?)?
                 .ok_or_else(|| Failure::unknown_item(&id))?;
-            Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))
+            if reached.is_reached_by(&item) {
+                Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))
+            } else {
+                Reply::Nothing
+            }
         }
         Command::Dismiss { id } => Reply::Flag(device.dismiss(parse(&id)?)?),
         Command::Execute { .. }

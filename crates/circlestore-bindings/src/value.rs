@@ -38,7 +38,7 @@ impl Serialize for Outgoing<'_> {
                 }
                 .into(),
             ),
-            Value::Blob(bytes) => Tagged::Blob(BASE64.encode(bytes)),
+            Value::Blob(bytes) => Tagged::Blob(to_base64(bytes)),
         };
         tagged.serialize(serializer)
     }
@@ -110,7 +110,7 @@ pub(crate) fn read_integer<'de, D: Deserializer<'de>>(
 }
 
 pub(crate) fn write_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(&BASE64.encode(bytes))
+    serializer.serialize_str(&to_base64(bytes))
 }
 
 pub(crate) fn read_rows<'de, D: Deserializer<'de>>(
@@ -122,4 +122,9 @@ pub(crate) fn read_rows<'de, D: Deserializer<'de>>(
         .into_iter()
         .map(|row| row.0)
         .collect())
+}
+
+/// On 32 bits, the encoder panics for 8 MiB or more at once. A multiple of three bytes needs no padding.
+fn to_base64(bytes: &[u8]) -> String {
+    bytes.chunks(3 << 20).map(|it| BASE64.encode(it)).collect()
 }

@@ -2,9 +2,7 @@
 
 use std::{io::IsTerminal, path::PathBuf};
 
-use circlestore::{
-    Audience, Code, CodeKind, Device, Error, ExpectedCode, NewStore, Options, Value,
-};
+use circlestore::{Code, CodeKind, Device, Error, ExpectedCode, NewStore, Options, Value};
 use serde_json::json;
 
 use crate::{
@@ -169,14 +167,10 @@ pub fn join(
         }
         synced = progress::sync(&device, None);
     }
-    // Someone who was put in a circle before she joined may have to wait for a member to give her its key.
-    let awaits_key = code.kind == CodeKind::Invite
-        && synced.as_ref().is_err_and(|error| error.name() == "BadKey")
-        && device
-            .status()?
-            .audiences
-            .get(&Audience::Store)
-            .is_some_and(|store| store.error.is_none());
+    let awaits_key = match &synced {
+        Err(error) => device.has_joined_despite(error.name())?,
+        Ok(()) => false,
+    };
     if !awaits_key {
         synced?;
     }

@@ -126,6 +126,13 @@ impl Core {
     }
 }
 
+/// Deletes the closed device in `folder`, and answers `request` when that is done.
+#[napi]
+pub fn erase(request: u32, folder: String, callback: Callback) {
+    let outlet = NoticeSender(Arc::new(callback));
+    std::thread::spawn(move || outlet.answer(request, || Native::erase(folder.as_ref())));
+}
+
 fn open(folder: PathBuf, opening: &str, outlet: NoticeSender) -> Result<Native, Failure> {
     let tell = move |notice: Notice| outlet.send(NOTICE, notice.to_json());
     Native::open(&folder, &serde_json::from_str(opening)?, Arc::new(tell))

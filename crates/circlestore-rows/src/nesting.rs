@@ -9,6 +9,8 @@
 //! The unit is one operator of an expression. The schema checker bounds views and triggers in the
 //! same unit, so the costs decide verdicts, and every device must use the same.
 
+use std::ops::Range;
+
 use sqlite3_parser::lexer::{
     Splitter,
     sql::{
@@ -53,7 +55,8 @@ pub(crate) fn screen(sql: &str) -> Result<()> {
 
 /// Whether every statement of a script is within [`DEPTH`].
 pub(crate) fn is_shallow(sql: &str) -> bool {
-    sql.len() <= SURELY_SHALLOW_BYTES || depth(tokens(sql.as_bytes()), NestingLevel::total) <= DEPTH
+    let kinds = tokens(sql).map(|(kind, _)| kind);
+    sql.len() <= SURELY_SHALLOW_BYTES || depth(kinds, NestingLevel::total) <= DEPTH
 }
 
 /// The depth of a query or an expression without its subqueries, for a caller that follows those
@@ -62,22 +65,23 @@ pub(crate) fn own_depth(tokens: impl Iterator<Item = TokenType>) -> usize {
     depth(tokens, |mut level| level.own())
 }
 
-/// The tokens up to the first that cannot be read, where SQLite stops too.
-fn tokens(mut rest: &[u8]) -> impl Iterator<Item = TokenType> {
+/// The tokens up to the first that cannot be read, where SQLite stops too, each with its place.
+pub(crate) fn tokens(sql: &str) -> impl Iterator<Item = (TokenType, Range<usize>)> {
+    let mut rest = sql.as_bytes();
     std::iter::from_fn(move || {
         while !rest.is_empty() {
             let (token, length) = Tokenizer::new()
                 .split(rest)
                 .ok()
                 .filter(|(_, length)| *length > 0)?;
-            let kind = token.map(|(_, kind)| kind);
+            let (kind, start) = (token.map(|(_, kind)| kind), sql.len() - rest.len());
             rest = &rest[length..];
             // To SQLite `$a(…)` is one parameter, even if it holds a quote.
             if kind == Some(TK_VARIABLE) && rest.starts_with(b"(") {
                 rest = &rest[rest.iter().position(|byte| *byte == b')')? + 1..];
             }
-            if kind.is_some() {
-                return kind;
+            if let Some(kind) = kind {
+                return Some((kind, start..sql.len() - rest.len()));
             }
         }
         None

@@ -49,7 +49,13 @@ impl Value {
             Self::Real(real) if real.is_finite() => json!(real),
             Self::Real(real) => json!({ "real": real.to_string() }),
             Self::Text(text) => json!(text),
-            Self::Blob(bytes) => json!({ "blob": data_encoding::HEXLOWER.encode(bytes) }),
+            Self::Blob(bytes) => {
+                // On 32 bits, the encoder panics for 8 MiB or more at once.
+                let pieces = bytes
+                    .chunks(1 << 20)
+                    .map(|it| data_encoding::HEXLOWER.encode(it));
+                json!({ "blob": pieces.collect::<String>() })
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use circlestore::Value;
+use circlestore::{Milestone, Value};
 use circlestore_bindings::{
     Command, Connection, DeviceOrigin, Failure, Identity, Log, LogRequest, Native,
 };
@@ -26,8 +26,8 @@ pub struct Core {
     pub(crate) queue: Queue,
     pub(crate) listeners: Arc<NoticeListeners>,
     identity: Identity,
-    /// Shared by the syncs and audits under way. Going offline waits for them, or they would open
-    /// connections of their own.
+    /// Shared by the syncs and audits under way. Going offline interrupts the syncs, and then waits
+    /// until all have let go of their connections.
     syncs: Arc<RwLock<()>>,
 }
 
@@ -56,7 +56,15 @@ impl Core {
         let ready = async {
             if is_new {
                 set_online(&queue, true).await?;
-                on_a_thread(&queue, &syncs, |native| native.sync(None)).await?;
+                if let Err(error) = on_a_thread(&queue, &syncs, |native| native.sync(None)).await {
+                    let failure = error.name().into();
+                    if !queue
+                        .run::<bool>(Command::HasJoinedDespite { failure })
+                        .await?
+                    {
+                        return Err(error);
+                    }
+                }
             }
             set_online(&queue, options.online).await?;
             queue.run(Command::Identity).await
@@ -75,15 +83,15 @@ impl Core {
         }
     }
 
-    async fn await_item(&self, id: String, passing: &[&str]) -> Result<OutboxItem> {
+    async fn await_item(&self, id: String, reached: Milestone) -> Result<OutboxItem> {
         let events = self.listeners.subscribe();
         let mut commits_elsewhere = self.listeners.commits_elsewhere();
         loop {
-            let item: OutboxItem = self
-                .queue
-                .run(Command::OutboxItem { id: id.clone() })
-                .await?;
-            if item.error.is_some() || !passing.contains(&item.state.as_str()) {
+            let command = Command::OutboxItem {
+                id: id.clone(),
+                reached,
+            };
+            if let Some(item) = self.queue.run::<Option<OutboxItem>>(command).await? {
                 return Ok(item);
             }
             select(
@@ -128,14 +136,14 @@ impl Core {
         self.queue.ask(move |_| Ok(listeners.subscribe())).await
     }
 
-    /// Starts or stops syncing in the background. While offline, writes stay `pending`.
+    /// Starts or stops syncing in the background. Going offline fails any `sync` under way, and writes
+    /// then stay `pending`.
     pub async fn set_online(&self, online: bool) -> Result<()> {
-        let _no_syncs = if online {
-            None
-        } else {
-            Some(gated(self.syncs.write()).await)
-        };
-        set_online(&self.queue, online).await
+        set_online(&self.queue, online).await?;
+        if !online {
+            drop(gated(self.syncs.write()).await);
+        }
+        Ok(())
     }
 
     /// Says whether anyone is looking at the app. Off screen, the device is sent no stream of
@@ -193,7 +201,7 @@ impl Core {
     /// Waits until an item is durable on the relays, and fails with its reason if it is rejected
     /// instead.
     pub async fn saved(&self, id: String) -> Result<OutboxItem> {
-        let item = self.await_item(id, &["pending"]).await?;
+        let item = self.await_item(id, Milestone::Saved).await?;
         match &item.error {
             Some(reason) if item.state == "rejected" => {
                 let message = format!(
@@ -209,11 +217,13 @@ impl Core {
     /// Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error
     /// `NoVerdict`.
     pub async fn verdict(&self, id: String) -> Result<OutboxItem> {
-        self.await_item(id, &["pending", "saved"]).await
+        self.await_item(id, Milestone::Verdict).await
     }
 
-    /// Finishes the calls made so far, and lets go of the database. Pending writes stay in it.
+    /// Finishes the calls made so far, fails any `sync` under way, and lets go of the database. Pending
+    /// writes stay in it.
     pub async fn shut_down(&self) {
+        let _ = set_online(&self.queue, false).await;
         let _no_syncs = gated(self.syncs.write()).await;
         let _ = set_online(&self.queue, false).await;
         self.queue.stop().await;

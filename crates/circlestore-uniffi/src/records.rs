@@ -174,8 +174,16 @@ replies! {
     Identity: Reply::Identity(identity) => identity,
     Invitation: Reply::Invitation(invitation) => invitation,
     Undone: Reply::Undone(undone) => undone,
-    OutboxItem: Reply::OutboxItem(item) => item.into(),
     Status: Reply::Status(status) => status.into(),
+}
+
+impl FromReply for Option<OutboxItem> {
+    fn from_reply(reply: Reply) -> Result<Self> {
+        match reply {
+            Reply::OutboxItem(item) => Ok(Some(item.into())),
+            other => <()>::from_reply(other).map(|()| None),
+        }
+    }
 }
 
 impl From<bindings::OutboxItem> for OutboxItem {

@@ -141,6 +141,10 @@ pub enum Error {
     RelayUnreachable(String),
     #[error("the time ran out before the device was current; sync again to go on from here")]
     SyncTimeout,
+    #[error(
+        "this user has spent a budget; what is pending goes out by itself when that is renewed"
+    )]
+    OverBudget,
     #[error("the relay does not know this store or this device; check the relay's address")]
     UnknownStore,
     #[error("the relay's operator does not allow this store to be created; ask them for a token")]
@@ -274,6 +278,7 @@ impl Error {
             Self::BadCertificate(_) => "BadCertificate",
             Self::RelayUnreachable(_) => "RelayUnreachable",
             Self::SyncTimeout => "SyncTimeout",
+            Self::OverBudget => crate::OutboxItem::OVER_BUDGET,
             Self::UnknownStore => "UnknownStore",
             Self::MayNotCreate => "MayNotCreate",
             Self::UnsupportedVersion(_) => "UnsupportedVersion",

@@ -61,8 +61,8 @@ pub use encryption::FolderKey;
 pub use error::{Error, KeyProblem, Result, Tampering};
 pub use event::{Event, UserDevice};
 #[cfg(feature = "native")]
-pub use native::{CopyProgress, Following, Milestone, Options, SystemEntropy};
-pub use states::{AudienceState, ItemState, OutboxItem};
+pub use native::{CopyProgress, Following, Interrupt, Options, SystemEntropy};
+pub use states::{AudienceState, ItemState, Milestone, OutboxItem};
 pub use storage::{
     AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,
     database_number, open_database, prepare_new_database,

@@ -89,3 +89,25 @@ impl OutboxItem {
     /// The items behind it wait too. All go out by themselves when the budget is renewed.
     pub const OVER_BUDGET: &str = "OverBudget";
 }
+
+/// How far an outbox item must come to end a wait for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Milestone {
+    /// It is durable on the relays, or has been rejected.
+    Saved,
+    /// It has applied, lost or been rejected, or is saved with [`OutboxItem::NO_VERDICT`].
+    Verdict,
+}
+
+impl Milestone {
+    /// Whether the item has come so far. A pending one has not, whatever its error.
+    pub fn is_reached_by(self, item: &OutboxItem) -> bool {
+        match item.state {
+            ItemState::Pending => false,
+            // A saved item has an error only if this device can never learn its verdict.
+            ItemState::Saved => self == Self::Saved || item.error.is_some(),
+            ItemState::Applied | ItemState::Lost | ItemState::Rejected => true,
+        }
+    }
+}

@@ -5,7 +5,7 @@ import atexit
 import functools
 import os
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from datetime import timedelta
 from typing import Literal, Self, TypedDict, Unpack
 
@@ -20,6 +20,9 @@ os.register_at_fork(after_in_child=native.forbid_after_fork)
 
 # A task that does nothing but query must still let the others run.
 _QUERIES_BETWEEN_PAUSES = 64
+
+# An event loop holds its tasks only weakly.
+_closing: set[asyncio.Task] = set()
 
 Folder = str | os.PathLike[str]
 
@@ -148,14 +151,23 @@ class Device:
     @classmethod
     async def _start(cls, way, folder, *arguments, on_event=None, **options) -> Self:
         events = on_event and core.Events()
-        opening = way(os.fspath(folder), *arguments, core.Options(events=events, **options))
+        given = os.fspath(folder), *arguments, core.Options(events=events, **options)
         listening = on_event and asyncio.create_task(_pass_on(events, on_event))
-        try:
-            opened = await opening
+
+        async def start() -> Self:
+            opened = await way(*given)
             return cls(opened, native.Sql(await opened.share()), listening)
+
+        # Cancelling the core's call could lose a device that it has just opened, which nothing could close.
+        starting = asyncio.create_task(start())
+        try:
+            return await asyncio.shield(starting)
         except BaseException:
             if listening:
                 listening.cancel()
+            closing = asyncio.create_task(_close_when_open(starting))
+            _closing.add(closing)
+            closing.add_done_callback(_closing.discard)
             raise
 
     async def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
@@ -306,6 +318,11 @@ class Device:
     set_online = _as_it_is(core.Core.set_online)
     set_on_screen = _as_it_is(core.Core.set_on_screen)
     sync = _as_it_is(core.Core.sync)
+
+
+async def _close_when_open(starting: asyncio.Task[Device]) -> None:
+    with suppress(Exception):
+        await (await starting)._core.shut_down()
 
 
 async def _each(events: core.Events) -> AsyncIterator[core.Event]:

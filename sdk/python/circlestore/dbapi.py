@@ -24,6 +24,10 @@ apilevel = "2.0"
 threadsafety = 1
 paramstyle = "qmark"
 
+# A sync fails so while some circle waits for help, which need not hold up a migration.
+_WAITS_FOR_A_MEMBER = "BadKey", "BadCheckpoint"
+_PAUSE_AFTER_A_FAILED_SYNC = 0.05
+
 Parameters = Sequence[Any] | Mapping[str, Any]
 
 
@@ -139,9 +143,12 @@ class Connection:
         self.device, self.autocommit = device, autocommit
         self._sql = device._sql
         self._idle_timeout = idle_timeout
-        self._migration_timeout = timedelta(seconds=migration_timeout)
+        self._migration_timeout = migration_timeout
         self._transaction = None
         self._has_begun = False
+        self._savepoints: list[str] = []
+        # Releasing the outermost savepoint commits, if that is what began the transaction.
+        self._ends_with_savepoint = False
         self._migration: list[Statement] = []
         self._is_closed = False
 
@@ -167,6 +174,7 @@ class Connection:
         """Makes the transaction durable on this device. References are checked now, and a failure rolls it back."""
         self._require_open()
         self._has_begun = False
+        self._savepoints.clear()
         try:
             self._commit_write()
             self._migrate()
@@ -180,6 +188,7 @@ class Connection:
         self._require_open()
         transaction, self._transaction = self._transaction, None
         self._has_begun = False
+        self._savepoints.clear()
         self._migration.clear()
         if transaction is not None:
             transaction.roll_back()
@@ -210,9 +219,13 @@ class Connection:
     def _run(self, statement: Statement, values: Sequence[Any]) -> tuple:
         """Returns the columns, the rows, the number of changes and the last rowid."""
         kind = statement.kind
+        if kind is Kind.SEVERAL:
+            raise _error("BadArgument", "this runs one statement at a time; use executescript")
         if kind is Kind.SCHEMA or self._fills_a_new_table(statement, values):
             self._add_to_migration(statement)
         elif kind is Kind.BEGIN:
+            if not self.in_transaction:
+                self._migrate()
             self._has_begun = True
         elif kind is Kind.COMMIT:
             self.commit()
@@ -220,6 +233,7 @@ class Connection:
             self.rollback()
         else:
             self._migrate()
+            was_in_transaction = self.in_transaction
             if self._transaction is None:
                 if kind is Kind.READ and not self._has_begun:
                     return self._sql.query(statement.sql, values, AS_TUPLES)
@@ -230,10 +244,28 @@ class Connection:
                 if self._commits_each_statement():
                     self.rollback()
                 raise
+            if statement.savepoint is not None:
+                self._follow_savepoints(statement, was_in_transaction)
             if self._commits_each_statement():
                 self._commit_write()
             return done
         return (), [], 0, None
+
+    def _follow_savepoints(self, statement: Statement, was_in_transaction: bool) -> None:
+        """As in SQLite, a savepoint outside any transaction begins one. The statement has succeeded."""
+        names = self._savepoints
+        if statement.kind is Kind.SAVEPOINT:
+            if not names:
+                self._ends_with_savepoint = not was_in_transaction
+            names.append(statement.savepoint)
+            self._has_begun = True
+            return
+        while names and names[-1] != statement.savepoint:
+            names.pop()
+        if statement.kind is Kind.RELEASE:
+            del names[-1:]
+            if not names and self._ends_with_savepoint:
+                self.commit()
 
     def _commits_each_statement(self) -> bool:
         return self.autocommit and not self._has_begun
@@ -252,6 +284,8 @@ class Connection:
     def _add_to_migration(self, statement: Statement) -> None:
         """Changes to the schema that follow each other are sent as one, so that a rebuilt table is never half made."""
         self._require_open()
+        if self._savepoints:
+            raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
         if not self.autocommit and (self._transaction is not None or statement.kind is Kind.WRITE):
             # In `sqlite3` a transaction would now be open.
             self._has_begun = True
@@ -265,11 +299,31 @@ class Connection:
             return
         script = "".join(f"{statement.sql}\n;\n" for statement in self._migration)
         self._migration.clear()
+        deadline = time.monotonic() + self._migration_timeout
+        # A queued migration cannot be taken back, so this must fail first if there is no relay.
+        failure = self._sync_until(deadline)
+        if failure is not None and failure.name not in _WAITS_FOR_A_MEMBER:
+            raise failure
         self.last_write = self.device.migrate(script)
-        self.device.sync(self._migration_timeout)
+        while self._sync_until(deadline) is not None and not self._is_decided(self.last_write):
+            if time.monotonic() >= deadline:
+                message = f"the migration {self.last_write} is still queued, and may yet apply; see its verdict"
+                raise _error("WaitTimeout", message)
+            time.sleep(_PAUSE_AFTER_A_FAILED_SYNC)
         item = self.device.verdict(self.last_write)
         if item.error is not None:
             raise _error(item.error, f"the migration was {item.state}, and has changed nothing")
+
+    def _sync_until(self, deadline: float) -> CirclestoreError | None:
+        try:
+            self.device.sync(timedelta(seconds=max(deadline - time.monotonic(), 0)))
+        except CirclestoreError as failure:
+            return failure
+        return None
+
+    def _is_decided(self, item: str) -> bool:
+        sql = "SELECT 1 FROM circlestore_outbox WHERE id = ? AND state NOT IN ('pending', 'saved')"
+        return bool(self.device.query(sql, [item]))
 
 
 class Cursor:

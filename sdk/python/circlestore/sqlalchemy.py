@@ -87,6 +87,15 @@ class CirclestoreDialect(SQLiteDialect):
         columns = super().get_columns(connection, table_name, schema, **options)
         return [column for column in columns if _is_the_apps(column["name"])]
 
+    def get_foreign_keys(self, connection, table_name, schema=None, **options):
+        # `circlestore_audiences` is a view, and so has no primary key for a reference to mean.
+        return [
+            {**key, "referred_columns": key["referred_columns"] or ["id"]}
+            if not _is_the_apps(key["referred_table"])
+            else key
+            for key in super().get_foreign_keys(connection, table_name, schema, **options)
+        ]
+
     def get_indexes(self, connection, table_name, schema=None, **options):
         indexes = super().get_indexes(connection, table_name, schema, **options)
         return [index for index in indexes if _is_the_apps(index["name"])]

@@ -34,6 +34,11 @@ class Kind(enum.Enum):
     BEGIN = enum.auto()
     COMMIT = enum.auto()
     ROLLBACK = enum.auto()
+    SAVEPOINT = enum.auto()
+    RELEASE = enum.auto()
+    ROLLBACK_TO = enum.auto()
+    SEVERAL = enum.auto()
+    """More than one statement."""
 
 
 class Statement(NamedTuple):
@@ -44,12 +49,16 @@ class Statement(NamedTuple):
     """In the order in which SQLite numbers them."""
     table: str | None = None
     """The table that it creates or inserts into, in capitals."""
+    savepoint: str | None = None
+    """The savepoint that it names, in capitals."""
 
 
 @functools.lru_cache(maxsize=1024)
 def read(sql: str) -> Statement:
     """Looks at one statement."""
-    tokens = list(_tokens(sql))
+    if sum(any(token != ";" for token in _tokens(piece)) for piece in split(sql)) > 1:
+        return Statement(Kind.SEVERAL, sql)
+    tokens = [token for token in _tokens(sql) if token != ";"]
     words = [token.upper() for token in tokens]
     names = tuple(dict.fromkeys(it for it in tokens if it[0] in ":@$" and len(it) > 1))
     match words:
@@ -63,6 +72,12 @@ def read(sql: str) -> Statement:
             return Statement(Kind.COMMIT, sql)
         case ["ROLLBACK", *rest] if "TO" not in rest:
             return Statement(Kind.ROLLBACK, sql)
+        case ["ROLLBACK", *_, name]:
+            return Statement(Kind.ROLLBACK_TO, sql, savepoint=_unquoted(name))
+        case ["SAVEPOINT", name]:
+            return Statement(Kind.SAVEPOINT, sql, savepoint=_unquoted(name))
+        case ["RELEASE", *_, name]:
+            return Statement(Kind.RELEASE, sql, savepoint=_unquoted(name))
         case ["PRAGMA", name, *_] if name in _SETTINGS:
             return Statement(Kind.READ, f"SELECT {_SETTINGS[name]} AS {name.lower()}")
         case ["INSERT", "INTO", table, *_] if "SELECT" in words:

@@ -17,14 +17,17 @@ ADD = "INSERT INTO item VALUES (?, ?)"
 
 
 class RelayCase(unittest.TestCase):
+    relay_flags = ()
+
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="circlestore-")))
-        command = [os.environ["CIRCLESTORE"], "relay", "--json", "--listen", "127.0.0.1:0"]
+        command = [os.environ["CIRCLESTORE"], "relay", "--json", "--listen", "127.0.0.1:0", *self.relay_flags]
         relay = self.enterContext(
             subprocess.Popen(
                 [*command, "--data", self.folder / "relay"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
             )
         )
         self.addCleanup(relay.kill)
+        self.relay = relay
         self.url = json.loads(relay.stdout.readline())["url"]
         self.store = {"relays": [self.url], "schema": SCHEMA, "user": "Ada"}

@@ -105,3 +105,47 @@ class DbApi(RelayCase):
         connection.execute("ALTER TABLE item RENAME TO supply")
         connection.close()
         self.assertEqual(self.connect().execute("SELECT * FROM supply").fetchall(), [])
+
+    def test_a_commit_that_finds_no_relay_leaves_no_migration_behind(self):
+        self.relay.kill()
+        self.relay.wait()
+        for online in True, False:
+            connection = self.connect(migration_timeout=0.5, online=online)
+            connection.execute("DROP TABLE item")
+            self.assertRaises(dbapi.OperationalError, connection.commit)
+            self.assertNotIn("migrate", [item["kind"] for item in connection.device.outbox()])
+
+    def test_savepoints_begin_and_end_transactions_as_in_sqlite3(self):
+        def steps(connection):
+            for sql in "SAVEPOINT a|+|ROLLBACK TO a|+|SAVEPOINT b|+|RELEASE b|RELEASE SAVEPOINT A|-".split("|"):
+                if sql == "-":
+                    connection.rollback()
+                else:
+                    connection.execute(sql.replace("+", "INSERT INTO item SELECT count(*), 0 FROM item"))
+                yield connection.in_transaction, connection.execute("SELECT count(*) FROM item").fetchall()
+
+        for autocommit in True, False:
+            plain = sqlite3.connect(":memory:", isolation_level=None if autocommit else "")
+            plain.execute("CREATE TABLE item (name TEXT PRIMARY KEY, value BLOB)")
+            connection = self.connect(autocommit=autocommit)
+            connection.executescript("DELETE FROM item")
+            self.assertEqual(list(steps(connection)), list(steps(plain)))
+
+    def test_a_change_to_the_schema_inside_a_savepoint_is_refused(self):
+        connection = self.connect()
+        connection.execute("SAVEPOINT a")
+        self.assertRaises(dbapi.NotSupportedError, connection.execute, "DROP TABLE item")
+        connection.execute("ROLLBACK TO a")
+
+    def test_several_statements_in_one_call_are_refused(self):
+        connection = self.connect()
+        for first in "BEGIN", "PRAGMA foreign_keys = ON", "COMMIT":
+            with self.assertRaises(dbapi.ProgrammingError):
+                connection.execute(f"{first}; INSERT INTO item VALUES ('gloves', 1)")
+        self.assertEqual(connection.execute("; SELECT ';' ; ; -- nothing more").fetchall(), [(";",)])
+
+    def test_a_rollback_keeps_a_table_that_was_created_before_the_begin(self):
+        connection = self.connect()
+        for sql in "CREATE TABLE dose (id INTEGER PRIMARY KEY)", "BEGIN", "ROLLBACK":
+            connection.execute(sql)
+        self.assertEqual(connection.execute("SELECT * FROM dose").fetchall(), [])

@@ -1,7 +1,7 @@
 import { CirclestoreError } from "./error.js";
 import { CLOSED, type Command, type Host, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
-import { transact } from "./transaction.js";
+import { STRANDED, transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
 import { decodeArrays, decodeResult, decodeRows, encodeValue, fromBase64, type JsonRows } from "./values.js";
@@ -29,6 +29,7 @@ export class Device {
   readonly #listeners: Listeners;
   readonly #turns = new Turns();
   #closing?: Promise<void>;
+  #idleRollbacks = 0;
 
   /** Use `create`, `join` or `open`. */
   constructor(host: Host, listeners: Listeners, identity: Identity) {
@@ -74,7 +75,8 @@ export class Device {
     work: (transaction: T.Transaction) => Promise<V> | V,
     options: { strict?: boolean } = {},
   ): Promise<T.Written & { value: V }> {
-    return this.#inTurn(() => transact(this.#host, { ...options, command: "begin" }, work));
+    const onIdle = () => this.#idleRollbacks++;
+    return this.#unlessStranded(() => transact(this.#host, commandOf("begin", {}, options), work, onIdle));
   }
 
   /** Calls `onRows` with the query's rows, and again whenever they change, whoever changed them. */
@@ -112,22 +114,22 @@ export class Device {
    * Like the next two it is a write itself, and returns its outbox id. Of two that race, one applies.
    */
   restoreConflicts(write: string, options: { audience?: string } = {}): Promise<string> {
-    return this.#run("restoreConflicts", { write, ...options });
+    return this.#run("restoreConflicts", { write }, options);
   }
 
   /** Takes the conflicts of `write` away for every reader, in one audience or in all that this device reads. */
   dismissConflicts(write: string, options: { audience?: string } = {}): Promise<string> {
-    return this.#run("dismissConflicts", { write, ...options });
+    return this.#run("dismissConflicts", { write }, options);
   }
 
   /** Brings back what `write` deleted in the last week, with its cascades and its nulled references. */
   undoDelete(write: string, options: { audience?: string } = {}): Promise<T.Undone> {
-    return this.#run("undoDelete", { write, ...options });
+    return this.#run("undoDelete", { write }, options);
   }
 
   /** Moves a row and its descendants to another audience. `key` is its primary key without the audience. */
   moveRow(table: string, key: readonly T.Parameter[], route: { from: string; to: string }): Promise<string> {
-    return this.#run("moveRow", { table, key: key.map(encodeValue), ...route });
+    return this.#run("moveRow", { table, key: key.map(encodeValue) }, route);
   }
 
   /**
@@ -135,7 +137,7 @@ export class Device {
    * Dropping a table that can hold circles' rows, or a column of one, fails with `WouldDestroy` without `destroy`.
    */
   migrate(ddl: string, options: { destroy?: boolean } = {}): Promise<string> {
-    return this.#run("migrate", { ddl, ...options });
+    return this.#run("migrate", { ddl }, options);
   }
 
   /** Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none. */
@@ -145,12 +147,12 @@ export class Device {
 
   /** Makes a code for a new user. It works once it is `saved`, and by default for a week. Only an admin may. */
   invite(name: string, options: { admin?: boolean; validForMs?: number } = {}): Promise<T.Invitation> {
-    return this.#run("invite", { name, ...options });
+    return this.#run("invite", { name }, options);
   }
 
   /** Makes a code for another device of this user. */
   link(options: { validForMs?: number } = {}): Promise<T.Invitation> {
-    return this.#run("link", options);
+    return this.#run("link", {}, options);
   }
 
   /** This user's devices, this one included, oldest first. */
@@ -165,7 +167,7 @@ export class Device {
 
   /** Adds users, who get the circle's whole history. Like the next four, it returns the change's outbox id. */
   addMembers(circle: string, users: readonly string[], options: { manager?: boolean } = {}): Promise<string> {
-    return this.#run("addMembers", { circle, users, ...options });
+    return this.#run("addMembers", { circle, users }, options);
   }
 
   /** Adds users who may read but not write, or takes that right from members. `addMembers` gives it back. */
@@ -182,7 +184,7 @@ export class Device {
     users: readonly string[],
     options: { destroy?: boolean } = {},
   ): Promise<string> {
-    return this.#run("removeMembers", { circle, users, ...options });
+    return this.#run("removeMembers", { circle, users }, options);
   }
 
   /**
@@ -190,7 +192,7 @@ export class Device {
    * The last member gets `WouldDestroy` without `destroy`.
    */
   leaveCircle(circle: string, options: { destroy?: boolean } = {}): Promise<string> {
-    return this.#run("leaveCircle", { circle, ...options });
+    return this.#run("leaveCircle", { circle }, options);
   }
 
   /**
@@ -198,12 +200,12 @@ export class Device {
    * The outbox item's content lists, under `empties`, the circles that it leaves with no member.
    */
   revoke(whom: { users?: readonly string[]; devices?: readonly string[] }): Promise<string> {
-    return this.#run("revoke", whom);
+    return this.#run("revoke", {}, whom);
   }
 
   /** Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may. */
   inviteReplacement(user: string, options: { validForMs?: number } = {}): Promise<T.Invitation> {
-    return this.#run("inviteReplacement", { user, ...options });
+    return this.#run("inviteReplacement", { user }, options);
   }
 
   /** Makes a code to print, which enrols a device of this user even after all her others are revoked. */
@@ -218,7 +220,7 @@ export class Device {
 
   /** Takes a user with new keys back into every circle that this user manages. Returns the last outbox id. */
   confirmUser(user: string, options: { safetyNumber?: string } = {}): Promise<string> {
-    return this.#run("confirmUser", { user, ...options });
+    return this.#run("confirmUser", { user }, options);
   }
 
   /** Appoints a user as an admin, or stands her down. Only an admin may. */
@@ -314,7 +316,7 @@ export class Device {
 
   /** Waits until an item is durable on the relays, and throws its reason if it is rejected instead. */
   async saved(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
-    const item = await this.#awaitItem(id, ["pending"], options.signal);
+    const item = await this.#awaitItem(id, "saved", options.signal);
     if (item.state !== "rejected") return item;
     throw new CirclestoreError(
       item.error!,
@@ -324,7 +326,7 @@ export class Device {
 
   /** Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`. */
   verdict(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
-    return this.#awaitItem(id, ["pending", "saved"], options.signal);
+    return this.#awaitItem(id, "verdict", options.signal);
   }
 
   /** Takes a finished item out of the outbox. Returns whether there was one. */
@@ -369,9 +371,10 @@ export class Device {
     return this.#listeners.connection;
   }
 
-  /** Starts or stops syncing in the background. While offline, writes stay `pending`. */
-  setOnline(online: boolean): Promise<void> {
-    return this.#inTurn(() => this.#host.setOnline(online));
+  /** Starts or stops syncing in the background. Going offline fails any `sync` under way, and writes then stay `pending`. */
+  async setOnline(online: boolean): Promise<void> {
+    const started = await this.#inTurn(async () => ({ done: this.#host.setOnline(online) }));
+    return started.done;
   }
 
   /**
@@ -394,7 +397,7 @@ export class Device {
     return started.done;
   }
 
-  /** Finishes the calls made so far, and lets go of the database. Pending writes stay in it. */
+  /** Finishes the calls made so far, fails any `sync` under way, and lets go of the database. Pending writes stay in it. */
   close(): Promise<void> {
     this.#listeners.watches.clear();
     this.#listeners.wakeWaiters();
@@ -419,11 +422,22 @@ export class Device {
     }
   }
 
-  #run<V>(command: string, fields: object = {}): Promise<V> {
-    return this.#send({ ...fields, command });
+  async #run<V>(name: string, fields: object = {}, options: object = {}): Promise<V> {
+    const command = commandOf(name, fields, options);
+    return this.#unlessStranded(() => this.#host.run(command) as Promise<V>);
   }
 
-  #send<V>(command: Command): Promise<V> {
+  /**
+   * A call that waited behind a transaction until that was rolled back as idle was probably made inside it. If it
+   * ran now, the rest of the transaction would apply without its beginning.
+   */
+  #unlessStranded<V>(work: () => Promise<V>): Promise<V> {
+    const before = this.#idleRollbacks;
+    return this.#inTurn(() => (before === this.#idleRollbacks ? work() : Promise.reject(toError(STRANDED))));
+  }
+
+  /** Runs a command for a live query or a wait, which outlast any transaction. */
+  #attend<V>(command: Command): Promise<V> {
     return this.#inTurn(() => this.#host.run(command) as Promise<V>);
   }
 
@@ -442,18 +456,18 @@ export class Device {
     this.#listeners.watches.set(watch, { command, onRows, onError });
     this.#startWatch(watch);
     return () => {
-      if (this.#listeners.watches.delete(watch)) this.#run("unwatch", { watch }).catch(() => {});
+      if (this.#listeners.watches.delete(watch)) this.#attend({ command: "unwatch", watch }).catch(() => {});
     };
   }
 
   #startWatch(watch: string): void {
     const { watches } = this.#listeners;
-    this.#send(watches.get(watch)!.command).catch((error) =>
+    this.#attend(watches.get(watch)!.command).catch((error) =>
       isolated(() => watches.get(watch)?.onError(error)),
     );
   }
 
-  async #awaitItem(id: string, passing: T.ItemState[], signal?: AbortSignal): Promise<T.OutboxItem> {
+  async #awaitItem(id: string, reached: "saved" | "verdict", signal?: AbortSignal): Promise<T.OutboxItem> {
     let wake = () => {};
     const unsubscribe = this.subscribe((event) => event.type === "outbox" && event.id === id && wake());
     const lookAgain = () => wake();
@@ -463,8 +477,8 @@ export class Device {
       for (;;) {
         signal?.throwIfAborted();
         const woken = new Promise<void>((resolve) => (wake = resolve));
-        const item = await this.#run<T.OutboxItem>("outboxItem", { id });
-        if (item.error || !passing.includes(item.state)) return item;
+        const item = await this.#attend<T.OutboxItem | null>({ command: "outboxItem", id, reached });
+        if (item) return item;
         await woken;
       }
     } finally {
@@ -473,6 +487,14 @@ export class Device {
       signal?.removeEventListener("abort", lookAgain);
     }
   }
+}
+
+/** The core refuses any option that it does not know. */
+function commandOf(command: string, fields: object, options: object): Command {
+  if (typeof options !== "object" || Array.isArray(options)) {
+    throw new CirclestoreError("BadArgument", `the options of ${command} must be an object`);
+  }
+  return { ...options, ...fields, command };
 }
 
 function rethrow(error: CirclestoreError): never {

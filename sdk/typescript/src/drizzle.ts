@@ -3,7 +3,7 @@
 import type { DrizzleConfig } from "drizzle-orm";
 import { drizzle as overCallbacks, type SqliteRemoteDatabase } from "drizzle-orm/sqlite-proxy";
 
-import type { Device, Parameter, Transaction } from "./api.js";
+import type { Device, Parameter, Result, Transaction } from "./api.js";
 
 export interface CirclestoreConfig<Schema extends Record<string, unknown>> extends DrizzleConfig<Schema> {
   /** Drizzle's results have no place for a write's outbox id, so this is told each. */
@@ -34,6 +34,7 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
     if ("write" in done) wrote(done.write);
     // Drizzle takes a row's values by their order, so the columns of a join may share a name.
     const arrays = done.arrays.map((row) => row.map(toDrizzle));
+    arrays.forEach((row) => resultOfRow.set(row, done));
     const rows = (method === "get" ? arrays[0] : arrays) as unknown[];
     return { rows, changes: done.changes, lastInsertRowid: done.lastInsertRowid };
   };
@@ -53,6 +54,8 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
 
   const db = overCallbacks((sql, params, method) => run(device, { sql, params, method }), runBatch, config);
 
+  giveObjectsForRawQueries(db);
+
   // One callback cannot tell a transaction's statements from other tasks', so each transaction gets its own.
   db.transaction = (work) =>
     inOneWrite((transaction) => {
@@ -61,9 +64,36 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
           BEGINS_OR_ENDS.test(sql) ? { rows: [] } : run(transaction, { sql, params, method }),
         config,
       );
+      giveObjectsForRawQueries(inside);
       return inside.transaction(work);
     });
   return db;
+}
+
+const resultOfRow = new WeakMap<unknown[], Result<object>>();
+
+/** What `db.all` and `db.get` call. Nested transactions share it. */
+interface Session {
+  all(query: unknown): Promise<unknown[][]>;
+  get(query: unknown): Promise<unknown[] | undefined>;
+  extractRawAllValueFromBatchResult(result: { rows: unknown[][] }): unknown;
+  extractRawGetValueFromBatchResult(result: { rows: unknown[] | undefined }): unknown;
+}
+
+/** Drizzle cannot name the values of a raw query's rows, and does not tell its callback that a query is raw. */
+function giveObjectsForRawQueries(db: object): void {
+  const toObject = (row: unknown[] | undefined) => {
+    const columns = row && resultOfRow.get(row)?.columns;
+    return columns ? Object.fromEntries(columns.map((name, at) => [name, row[at]])) : row;
+  };
+  const { session } = db as { session: Session };
+  const { all, get } = session;
+  Object.assign(session, {
+    all: async (query: unknown) => (await all.call(session, query)).map(toObject),
+    get: async (query: unknown) => toObject(await get.call(session, query)),
+  });
+  session.extractRawAllValueFromBatchResult = ({ rows }) => rows.map(toObject);
+  session.extractRawGetValueFromBatchResult = ({ rows }) => toObject(rows);
 }
 
 /** Drizzle's blob columns expect Node's `Buffer` where there is one. */

@@ -22,7 +22,9 @@ export type Notice =
   | { type: "watchFailed"; watch: string; failure: Failure }
   | { type: "committedElsewhere" }
   /** The browser's own: another tab's core has taken over, and knows no live query. */
-  | { type: "handedOver" };
+  | { type: "handedOver" }
+  /** The browser's own: this tab has lost its device, and every later call fails. */
+  | { type: "ended"; failure: Failure };
 
 export type Enrolment =
   | { how: "open" }

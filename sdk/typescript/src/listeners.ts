@@ -38,6 +38,9 @@ export class Listeners {
       case "handedOver":
         this.wakeWaiters();
         return this.onHandOver();
+      case "ended":
+        this.wakeWaiters();
+        return this.watches.forEach((watch) => isolated(() => watch.onError(toError(notice.failure))));
       case "copied":
         this.newId = notice.device;
         return this.#tell(notice);

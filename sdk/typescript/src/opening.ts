@@ -1,6 +1,7 @@
 /** The three ways to get a device, the same on every platform. */
 
 import { Device, type Identity } from "./device.js";
+import { CirclestoreError } from "./error.js";
 import type { Enrolment, OpenHost } from "./host.js";
 import { Listeners } from "./listeners.js";
 import type { ImportedStore, JoinOptions, NewStore, Options } from "./types.js";
@@ -27,7 +28,10 @@ function founding(store: NewStore | ImportedStore): Enrolment {
 
 export function waysOn(openHost: OpenHost): Ways {
   async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
-    const { key, allowPlain, rootCertificates, logLevel, onEvent, online } = options;
+    const { key, allowPlain, rootCertificates, logLevel, onEvent, online, ...others } = options;
+    // A misspelt `key` would leave the device unencrypted.
+    const [unknown] = Object.keys(others).filter((name) => !["expect", "relays"].includes(name));
+    if (unknown) throw new CirclestoreError("BadArgument", `a device has no option called ${unknown}`);
     const listeners = new Listeners();
     if (onEvent) listeners.subscribe(onEvent);
     const opening = { enrolment, key: key && toBase64(key), allowPlain, rootCertificates, logLevel };
@@ -35,7 +39,9 @@ export function waysOn(openHost: OpenHost): Ways {
     try {
       if (enrolment.how !== "open") {
         await host.setOnline(true);
-        await host.sync(undefined);
+        await host.sync(undefined).catch(async (error: CirclestoreError) => {
+          if (!(await host.run({ command: "hasJoinedDespite", failure: error.name }))) throw error;
+        });
       }
       const identity = (await host.run({ command: "identity" })) as Identity;
       await host.setOnline(online);

@@ -1,7 +1,7 @@
 /** A transaction that stays open while the app's callback awaits its statements. */
 
 import { CirclestoreError } from "./error.js";
-import type { Command, Host } from "./host.js";
+import type { Command, Failure, Host } from "./host.js";
 import { Turns } from "./turns.js";
 import type { Arrays, Parameter, Result, Transaction, Written } from "./types.js";
 import { decodeResult, encodeValue, type JsonRows } from "./values.js";
@@ -13,14 +13,21 @@ const IDLE =
   `the transaction was idle for ${IDLE_TRANSACTION_MS / 1000} s and has been rolled back; ` +
   "inside it, await only its own statements, not the device or the network";
 
+export const STRANDED: Failure = {
+  name: "RolledBack",
+  message: "this call waited behind a transaction that was rolled back as idle, and was not run",
+};
+
 /** The caller must have the host to itself until this settles. */
 export async function transact<T>(
   host: Host,
   begin: Command,
   work: (transaction: Transaction) => Promise<T> | T,
+  onIdle: () => void,
 ): Promise<Written & { value: T }> {
   await host.run(begin);
   const open = new OpenTransaction(host);
+  open.idle.catch(onIdle);
   try {
     const value = await Promise.race([work(open), open.idle]);
     return { value, ...((await open.end("commit")) as Written) };
@@ -43,7 +50,6 @@ class OpenTransaction implements Transaction {
     this.idle = new Promise((_, reject) => {
       this.#giveUp = () => reject(new CirclestoreError("RolledBack", IDLE));
     });
-    this.idle.catch(() => {});
     this.#timer = setTimeout(this.#giveUp, IDLE_TRANSACTION_MS);
   }
 

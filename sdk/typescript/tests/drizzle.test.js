@@ -91,3 +91,27 @@ test("a batch applies whole or not at all", async () => {
   ]);
   assert.equal(found[0].name, "Vera");
 });
+
+test("a raw query gives objects, alone, in a transaction and in a batch", async () => {
+  const [query, row] = [sql`SELECT 5 AS dose`, { dose: 5 }];
+  const both = async (on) => [await on.all(query), await on.get(query)];
+  const nested = (transaction) => transaction.transaction(both);
+  const answers = [
+    await both(db),
+    await db.transaction(nested),
+    await db.batch([db.all(query), db.get(query)]),
+  ];
+  assert.deepEqual(answers, Array(3).fill([[row], row]));
+  assert.deepEqual(await db.values(query), [[5]]);
+});
+
+test("a column that the schema lacks is refused, and not taken for a string", async () => {
+  const older = sqliteTable("patient", { status: text("status") });
+  await admit(db, "Older");
+  const failure = (error) => (error.cause ?? error).name === "InvalidSql";
+  await assert.rejects(db.select().from(older), failure);
+  await assert.rejects(
+    db.run(sql`DELETE FROM patient WHERE "status" != 'planned' AND name = 'Older'`),
+    failure,
+  );
+});

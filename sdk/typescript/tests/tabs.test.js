@@ -117,6 +117,70 @@ for (const heir of ["the writer's own tab", "a third tab"]) {
   });
 }
 
+/** The first tab does what a second asks, and dies before its answer has left. Gives both answers. */
+async function withAnswerLost(second, ask, answersToPass = 0) {
+  const [worker] = first.page.workers();
+  await worker.evaluate((left) => {
+    const post = BroadcastChannel.prototype.postMessage;
+    globalThis.answered = new Promise((resolve) => {
+      BroadcastChannel.prototype.postMessage = function (message) {
+        return message.answer && left-- <= 0 ? resolve(message.answer) : post.call(this, message);
+      };
+    });
+  }, answersToPass);
+  const repeated = second.run(ask);
+  const { value: lost } = JSON.parse(await worker.evaluate(() => globalThis.answered));
+  await crash(first);
+  return [lost, await repeated];
+}
+
+for (const [call, ask, answersToPass] of [
+  ["statement", ({ device }) => device.execute("INSERT INTO local__draft VALUES (1)"), 0],
+  [
+    "transaction",
+    ({ device }) => device.transaction((it) => it.execute("INSERT INTO local__draft VALUES (1)")),
+    2,
+  ],
+]) {
+  test(`a local ${call} whose answer died with the owner succeeds, and applies once`, async () => {
+    await first.run(({ device }) => device.declareLocal("CREATE TABLE local__draft (body)"));
+    const second = await anotherTab();
+    await withAnswerLost(second, ask, answersToPass);
+    assert.equal((await second.run(({ device }) => device.query("SELECT * FROM local__draft"))).length, 1);
+  });
+}
+
+for (const [call, ask] of Object.entries({
+  invite: ({ device }) => device.invite("Bo"),
+  nameCustodian: ({ device }) => device.nameCustodian("Safe"),
+  undoDelete: ({ device, deleted }) => device.undoDelete(deleted),
+  dismiss: ({ device, deleted }) => device.dismiss(deleted),
+  declareLocal: ({ device }) => device.declareLocal("CREATE TABLE local__draft (body)").then(() => null),
+})) {
+  test(`the next owner gives the answer to ${call} that died with the last`, async () => {
+    const second = await anotherTab();
+    await second.run(async (context) => {
+      context.deleted = (await context.device.execute("DELETE FROM supply")).write;
+      await context.device.verdict(context.deleted);
+    });
+    const [lost, repeated] = await withAnswerLost(second, ask);
+    assert.deepEqual(repeated, lost);
+  });
+}
+
+test("waits and live queries fail when their tab's worker has died", async () => {
+  await first.run(async (context, ADD) => {
+    const { device } = context;
+    await device.setOnline(false);
+    const { write } = await device.execute(ADD, ["Ada"]);
+    device.saved(write).catch((error) => (globalThis.waited = error.name));
+    device.watch("SELECT 1", [], Object, (error) => (globalThis.watched = error.name));
+    await device.status();
+  }, ADD);
+  await first.page.workers()[0].evaluate(() => void setTimeout(() => reportError("expected by the test")));
+  await first.page.waitForFunction(() => globalThis.waited === "Crashed" && globalThis.watched === "Crashed");
+});
+
 test("a live query sees other tabs' writes, before and after a hand-over", async () => {
   const [second, third] = [await anotherTab(), await anotherTab()];
   await third.run(({ device }) => {

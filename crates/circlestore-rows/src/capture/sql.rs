@@ -8,6 +8,7 @@ use super::{
     Sandbox,
     authorizer::StatementOrigin,
     counters::{self, Counted},
+    quoted_names::Respelled,
     reads, recorder,
 };
 use crate::{
@@ -123,9 +124,13 @@ pub(crate) fn is_read_only(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> 
         .iter()
         .any(|word| word.eq_ignore_ascii_case(first_word));
     !is_a_write
-        && each_statement(tables, sandbox, StatementOrigin::AppQuery, sql, |_, _| {
-            Ok(())
-        })
+        && each_statement(
+            tables,
+            sandbox,
+            StatementOrigin::AppQuery,
+            sql,
+            |_, _, _| Ok(()),
+        )
         .is_ok()
 }
 
@@ -146,7 +151,7 @@ pub(crate) fn check_query(
         sandbox,
         StatementOrigin::AppQuery,
         sql,
-        |statement, _| match params.len() {
+        |statement, _, _| match params.len() {
             given if given == statement.parameter_count() => Ok(()),
             given => Err(Error::WrongParameters { given }),
         },
@@ -165,9 +170,13 @@ pub(crate) fn run_app_sql(
     }
     // An app still shows its outbox, and who its user is, while the rows are on their way.
     let may_run = caller == StatementOrigin::AppQuery
-        && each_statement(tables, sandbox, StatementOrigin::EarlyQuery, sql, |_, _| {
-            Ok(())
-        })
+        && each_statement(
+            tables,
+            sandbox,
+            StatementOrigin::EarlyQuery,
+            sql,
+            |_, _, _| Ok(()),
+        )
         .is_ok();
     if may_run {
         run_statements(tables, sandbox, StatementOrigin::EarlyQuery, sql, params)
@@ -188,40 +197,49 @@ fn run_statements(
     };
     let may_read_a_view = tables.catalog().schema().may_name_a_view(sql);
     let (mut result, mut unused) = (ResultSet::default(), params);
-    each_statement(tables, sandbox, caller, sql, |statement, alone| {
-        let own = unused.split_off(..statement.parameter_count());
-        let own = own
-            .filter(|_| !alone || unused.is_empty())
-            .ok_or_else(wrong_parameters)?;
-        let writes = !statement.readonly();
-        let is_limited = may_read_a_view || writes && tables.catalog().schema().has_triggers();
-        let limit =
-            is_limited.then(|| StepLimit::of(INSTRUCTIONS_WITH_SCHEMAS_CODE, &sandbox.progress()));
-        let limited = |work: &mut dyn FnMut() -> Result<Vec<Vec<Value>>>| match &limit {
-            Some(limit) => limit.run(work),
-            None => work(),
-        };
-        let mut stepping = statement.query_and_then(params_from_iter(own), read_row)?;
-        let (rows, Counted { changes, inserted }) =
-            counters::counting(tables.connection(), sandbox, writes, || {
-                limited(&mut || stepping.by_ref().collect())
+    each_statement(
+        tables,
+        sandbox,
+        caller,
+        sql,
+        |statement, alone, respelled| {
+            let own = unused.split_off(..statement.parameter_count());
+            let own = own
+                .filter(|_| !alone || unused.is_empty())
+                .ok_or_else(wrong_parameters)?;
+            let writes = !statement.readonly();
+            let is_limited = may_read_a_view || writes && tables.catalog().schema().has_triggers();
+            let limit = is_limited
+                .then(|| StepLimit::of(INSTRUCTIONS_WITH_SCHEMAS_CODE, &sandbox.progress()));
+            let limited = |work: &mut dyn FnMut() -> Result<Vec<Vec<Value>>>| match &limit {
+                Some(limit) => limit.run(work),
+                None => work(),
+            };
+            let mut stepping = statement.query_and_then(params_from_iter(own), read_row)?;
+            let (rows, Counted { changes, inserted }) =
+                counters::counting(tables.connection(), sandbox, writes, || {
+                    limited(&mut || stepping.by_ref().collect())
+                })?;
+            drop(stepping);
+            // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
+            let has_changed = rows.is_ok() || changes > 0;
+            limited(&mut || {
+                recorder::end_statement(tables, sandbox, has_changed).map(|()| Vec::new())
             })?;
-        drop(stepping);
-        // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
-        let has_changed = rows.is_ok() || changes > 0;
-        limited(&mut || {
-            recorder::end_statement(tables, sandbox, has_changed).map(|()| Vec::new())
-        })?;
-        let rows = rows?;
-        if statement.column_count() > 0 {
-            result.columns = statement.column_names().map(str::to_owned).collect();
-            result.rows = rows;
-            result.omit_hidden_columns();
-        }
-        result.changes += changes;
-        result.last_insert_rowid = inserted.or(result.last_insert_rowid);
-        Ok(())
-    })?;
+            let rows = rows?;
+            if statement.column_count() > 0 {
+                result.columns = statement
+                    .column_names()
+                    .map(|name| respelled.column_name(name))
+                    .collect();
+                result.rows = rows;
+                result.omit_hidden_columns();
+            }
+            result.changes += changes;
+            result.last_insert_rowid = inserted.or(result.last_insert_rowid);
+            Ok(())
+        },
+    )?;
     if unused.is_empty() {
         Ok(result)
     } else {
@@ -229,13 +247,13 @@ fn run_statements(
     }
 }
 
-/// Tells `visit` also whether the statement is the only one.
+/// Tells `visit` also whether the statement is the only one, and what text it was compiled from.
 fn each_statement(
     tables: Tables<'_>,
     sandbox: &Sandbox,
     caller: StatementOrigin,
     sql: &str,
-    mut visit: impl FnMut(&mut Statement<'_>, bool) -> Result<()>,
+    mut visit: impl FnMut(&mut Statement<'_>, bool, &Respelled<'_>) -> Result<()>,
 ) -> Result<()> {
     screen(sql)?;
     if let Some(column) = tables.catalog().schema().changed_in_natural_joins(sql) {
@@ -247,13 +265,15 @@ fn each_statement(
     if let Some(name) = tables.catalog().captured_name(sql, tables.connection())? {
         return Err(StatementRefusal::CapturedName(name).into());
     }
+    let respelled = Respelled::new(sql);
+    let sql = respelled.text();
     let _entered = sandbox.enter(caller);
     let mut visit = |statement: &mut Statement<'_>, alone| {
         // VACUUM is the one statement that never asks the authorizer.
         if caller != StatementOrigin::AppWrite && !statement.readonly() {
             return Err(StatementRefusal::WriteInQuery.into());
         }
-        visit(statement, alone)
+        visit(statement, alone, &respelled)
     };
     // The authorizer runs only when a statement is compiled, so one that was compiled for
     // another caller must not be found in the cache.

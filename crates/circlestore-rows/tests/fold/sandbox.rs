@@ -432,3 +432,33 @@ fn a_name_that_meant_an_alias_is_refused_once_a_migration_has_given_it_to_a_colu
         assert_eq!(device.draft(sql).err().map(|it| it.name()), error, "{sql}");
     }
 }
+
+#[test]
+fn a_name_in_double_quotes_that_no_column_has_is_not_taken_for_a_string() {
+    let mut device = Device::new(
+        r#"CREATE TABLE visit (id INTEGER PRIMARY KEY, status TEXT);
+           CREATE VIEW labelled AS SELECT id, "visit" AS label FROM visit"#,
+        &[],
+    );
+    device.write("INSERT INTO visit VALUES (1, 'planned')");
+    let clear_out = r#"DELETE FROM "visit" WHERE "status" != 'planned'"#;
+    device.migrate("ALTER TABLE visit RENAME status TO state");
+    // The app is older than the schema, has a slip of the pen, or is newer than the schema.
+    for name in ["status", "staet", "stage"] {
+        assert_eq!(
+            device.refusal(&clear_out.replace("status", name)),
+            "InvalidSql"
+        );
+        let read = device
+            .rows
+            .query(&format!(r#"SELECT 1; SELECT "{name}" FROM visit"#), &[]);
+        assert_eq!(read.unwrap_err().name(), "InvalidSql");
+    }
+    // A view keeps its strings, and a result keeps the app's spelling.
+    let found = device
+        .rows
+        .query(r#"SELECT max("label"), "id" FROM "labelled""#, &[])
+        .unwrap();
+    assert_eq!(found.columns, [r#"max("label")"#, "id"]);
+    assert_eq!(found.rows, [[Value::from("visit"), Value::Integer(1)]]);
+}

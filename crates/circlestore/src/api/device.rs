@@ -216,7 +216,7 @@ impl Device {
             let result = work(database, id)?;
             let mut queued = database.outbox().items().iter().skip(before);
             let id = queued.next_back().map_or(id, |item| item.id);
-            receipt::leave_receipt(database.connection(), self.1.as_deref(), id)
+            receipt::leave_receipt(database.connection(), self.1.as_deref(), Some(id))
                 .map(|()| (id, result))
         })?;
         self.announce_item(locked, id);
@@ -226,7 +226,10 @@ impl Device {
     /// Makes a durable change that the outbox has no part in.
     pub(crate) fn write<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
         let mut locked = self.0.waiting_commits.during(|| self.lock());
-        let result = locked.write(Durability::Durable, work)?;
+        let result = locked.write(Durability::Durable, |database| {
+            let result = work(database)?;
+            receipt::leave_receipt(database.connection(), self.1.as_deref(), None).map(|()| result)
+        })?;
         self.announce(locked, []);
         Ok(result)
     }

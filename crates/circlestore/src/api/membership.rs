@@ -347,6 +347,7 @@ impl Device {
             seed: *identity.seed(),
             relays: self.relays()?,
         };
+        self.note_in_receipt(|| code.to_string());
         // The outbox does not show the expiry, so any time will do here.
         let content = describe(&new.intent(0));
         let id =

@@ -19,6 +19,8 @@ pub struct OpenTransaction {
     /// This is dropped first. The last handle waits for a thread that may be waiting for the lock.
     database: Locked,
     device: Device,
+    /// SQLite's count of changed rows when it began.
+    changes_before: u64,
 }
 
 struct Locked(ArcMutexGuard<RawMutex, Database>);
@@ -31,6 +33,7 @@ impl Device {
         transaction::start_write(&mut database.0)?;
         Ok(OpenTransaction {
             device: self.clone(),
+            changes_before: database.connection().total_changes(),
             database,
         })
     }
@@ -53,11 +56,14 @@ impl OpenTransaction {
         let Self {
             device,
             mut database,
+            changes_before,
         } = self;
         let (id, write) = database.0.finish(|database| {
+            // One that has only read can be run again, and needs no receipt.
+            let has_written = database.connection().total_changes() != changes_before;
             let id = device.next_id(database);
             let write = transaction::queue_write(database, device.id(), id)?;
-            receipt::leave_receipt(database.connection(), write.and(ticket), id)
+            receipt::leave_receipt(database.connection(), ticket.filter(|_| has_written), write)
                 .map(|()| (id, write))
         })?;
         device.announce_item(database, id);

@@ -76,7 +76,11 @@ impl Device {
                     "what is still gone needs rows that are not back, or is not this user's to write; \
                      undo it in the store first, or on a device of the rows' author or of an admin"
                 }
-                _ => return Ok(Undone { writes: queue.writes, left }),
+                (writes, _) => {
+                    let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));
+                    self.note_in_receipt(|| serde_json::json!({ "writes": ids(), "left": left }).to_string());
+                    return Ok(Undone { writes: queue.writes, left });
+                }
             };
             Err(circlestore_rows::Error::NothingToUndo { write, why }.into())
         })

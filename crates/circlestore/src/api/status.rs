@@ -127,10 +127,18 @@ impl Device {
     /// Takes a finished item out of the outbox. Returns whether there was one.
     pub fn dismiss(&self, id: WriteId) -> Result<bool> {
         self.write(|database| {
-            Ok(database.run(
-                "DELETE FROM circlestore__finished WHERE id = ?",
-                [id.to_string()],
-            )? > 0)
+            let sql = "DELETE FROM circlestore__finished WHERE id = ?";
+            let was_there = database.run(sql, [id.to_string()])? > 0;
+            self.note_in_receipt(|| was_there.to_string());
+            Ok(was_there)
         })
+    }
+
+    /// Whether a new device can be used although its first sync has failed with the error of this
+    /// name. It can if the store has loaded, and only a circle is waiting for a key.
+    pub fn has_joined_despite(&self, failure: &str) -> Result<bool> {
+        Ok(failure == "BadKey"
+            && (self.status()?.audiences.get(&Audience::Store))
+                .is_some_and(|it| it.error.is_none()))
     }
 }

@@ -172,6 +172,12 @@ impl CommitSignal {
     }
 }
 
+/// Whether a file of this name is the register, or a listener's socket.
+pub(super) fn is_own_name(name: &str) -> bool {
+    let is_random = |it: &str| it.len() == 12 && it.bytes().all(|byte| byte.is_ascii_hexdigit());
+    name == REGISTER || name.strip_suffix(SOCKET_SUFFIX).is_some_and(is_random)
+}
+
 impl Drop for Committing<'_> {
     fn drop(&mut self) {
         // Closing alone would not show while a forked child has the socket too.

@@ -17,7 +17,7 @@ use super::{
     commit_signal::{CommitListener, CommitSignal, ListenerStop},
     folder::Folder,
 };
-use crate::{Device, Error, Event, ItemState, OutboxItem, Result, api::device::DeviceInner};
+use crate::{Device, Error, Event, Milestone, OutboxItem, Result, api::device::DeviceInner};
 
 /// How often to look instead, in a folder that can have no socket.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -117,26 +117,6 @@ impl OutboxNews {
         match deadline {
             Some(at) => _ = self.changed.wait_while_until(&mut count, is_same, at),
             None => self.changed.wait_while(&mut count, is_same),
-        }
-    }
-}
-
-/// How far an outbox item must come for [`Device::wait_for`] to return.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Milestone {
-    /// It is durable on the relays, or has been rejected.
-    Saved,
-    /// It has applied, lost or been rejected, or is saved with [`OutboxItem::NO_VERDICT`].
-    Verdict,
-}
-
-impl Milestone {
-    fn is_reached_by(self, item: &OutboxItem) -> bool {
-        match item.state {
-            ItemState::Pending => false,
-            // A saved item has an error only if this device can never learn its verdict.
-            ItemState::Saved => self == Self::Saved || item.error.is_some(),
-            ItemState::Applied | ItemState::Lost | ItemState::Rejected => true,
         }
     }
 }

@@ -15,8 +15,8 @@ use tokio::sync::Notify;
 
 use super::{
     audit, blocking, commit_watcher,
-    driver::{self, Goal},
-    export,
+    driver::{self, Goal, Interrupt},
+    erase, export,
     folder::Folder,
     import,
     link::Dialer,
@@ -104,15 +104,22 @@ impl Device {
     /// for a few seconds. If another thread or process is syncing this folder, this waits for that
     /// one to do the work.
     pub fn sync(&self, timeout: Option<Duration>) -> Result<()> {
+        self.sync_until(timeout, &Interrupt::default())
+    }
+
+    /// As [`Self::sync`], and another thread can end it early.
+    pub fn sync_until(&self, timeout: Option<Duration>, interrupt: &Interrupt) -> Result<()> {
         let folder = self.folder()?;
         let limit = driver::Limit::new(
             timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
             Rotation::SYNC_PATIENCE,
         );
-        let Some(_lock) = proxy::lock_or_wait(self, folder, limit)? else {
+        let Some(_lock) = proxy::lock_or_wait(self, folder, limit, interrupt)? else {
             return Ok(());
         };
-        blocking::on_another_thread(|| driver::run(self, folder, Goal::Once(limit)))
+        blocking::on_another_thread(|| {
+            driver::run(self, folder, Goal::Once(limit, interrupt.clone()))
+        })
     }
 
     /// Keeps syncing in the background, through any failure, until the result is dropped or the
@@ -235,8 +242,17 @@ impl Device {
         rekey::change_key(path, old, new)
     }
 
+    /// Deletes the device in a folder, with its keys and any pending writes, and leaves all other files.
+    /// It fails as `Busy` if anything has the device open. It does not revoke it.
+    pub fn erase(path: &Path) -> Result<()> {
+        erase::erase(path)
+    }
+
     pub(super) fn synced(self) -> Result<Self> {
-        self.sync(None).map(|()| self)
+        match self.sync(None) {
+            Err(error) if !self.has_joined_despite(error.name())? => Err(error),
+            _ => Ok(self),
+        }
     }
 
     pub(super) fn at_home(self, folder: Folder) -> Self {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     task::JoinHandle,
     time::{sleep, sleep_until, timeout_at},
 };
@@ -41,8 +41,29 @@ impl Limit {
     }
 }
 
+/// Lets another thread end [the syncs that were given it](Device::sync_until). Clones share it.
+#[derive(Clone, Default)]
+pub struct Interrupt(watch::Sender<bool>);
+
+impl Interrupt {
+    /// Has those syncs, and any later one, fail as `SyncTimeout` after the transaction in hand.
+    pub fn raise(&self) {
+        self.0.send_replace(true);
+    }
+
+    /// Whether [`Self::raise`] has been called.
+    pub fn is_raised(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    async fn raised(&self) {
+        // It fails only if there is no sender, and this is one.
+        let _ = self.0.subscribe().wait_for(|is_raised| *is_raised).await;
+    }
+}
+
 pub(super) enum Goal {
-    Once(Limit),
+    Once(Limit, Interrupt),
     Follow(Arc<Notify>),
 }
 
@@ -68,12 +89,11 @@ struct Driver<'a> {
 pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
     block_on(folder, async {
         match goal {
-            Goal::Once(limit) => {
-                Driver::new(device, folder, Some(limit))
-                    .await?
-                    .run_within(limit)
-                    .await
-            }
+            Goal::Once(limit, interrupt) => tokio::select! {
+                biased;
+                () = interrupt.raised() => Err(Error::SyncTimeout),
+                result = sync_once(device, folder, limit) => result,
+            },
             Goal::Follow(stop) => tokio::select! {
                 biased;
                 () = stop.notified() => Ok(()),
@@ -81,6 +101,11 @@ pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
             },
         }
     })
+}
+
+async fn sync_once(device: &Device, folder: &Folder, limit: Limit) -> Result<()> {
+    let driver = Driver::new(device, folder, Some(limit)).await?;
+    driver.run_within(limit).await
 }
 
 async fn follow(device: &Device, folder: &Folder) -> Result<()> {
@@ -146,7 +171,7 @@ impl<'a> Driver<'a> {
                 (None, SyncStatus::Greeting) => {
                     Error::RelayUnreachable("none has answered in time".into())
                 }
-                (None, standing) => standing.obstacle().unwrap_or(Error::SyncTimeout),
+                (None, _) => self.syncer.obstacle().unwrap_or(Error::SyncTimeout),
             }),
         }
     }
@@ -315,20 +340,19 @@ impl<'a> Driver<'a> {
         if is_served && self.out_of_touch.take().is_some() {
             self.requests.in_touch();
         }
-        let stuck = match standing {
-            SyncStatus::Reconnect | SyncStatus::Revoked => return Ok(Some(standing)),
-            SyncStatus::Working if is_served => {
-                self.requests.in_touch();
-                return Ok(None);
-            }
-            SyncStatus::Greeting | SyncStatus::Working | SyncStatus::Resting => return Ok(None),
-            SyncStatus::Current => {
+        let stuck = match (standing, self.syncer.obstacle()) {
+            (SyncStatus::Reconnect | SyncStatus::Revoked, _) => return Ok(Some(standing)),
+            (SyncStatus::Current, _) => {
                 self.stuck_since = None;
                 self.requests.succeed();
                 return Ok(self.once.map(|_| standing));
             }
-            SyncStatus::BadKey(audience, epoch) => Error::BadKey { audience, epoch },
-            SyncStatus::BadCheckpoint(audience) => Error::BadCheckpoint(audience),
+            (_, Some(obstacle)) => obstacle,
+            (SyncStatus::Working, None) if is_served => {
+                self.requests.in_touch();
+                return Ok(None);
+            }
+            (_, None) => return Ok(None),
         };
         if self.stuck_since.get_or_insert_with(Instant::now).elapsed() < Rotation::HELP_PATIENCE {
             return Ok(None);

@@ -86,6 +86,13 @@ impl Folder {
         } else if !layout::has_device(path)? {
             return Err(Error::NoDevice(path.into()));
         }
+        // Files are opened by their paths later on, when the process may have changed its directory.
+        let path = &std::path::absolute(path).map_err(failed)?;
+        let root_certificates = options.root_certificates.map(std::path::absolute);
+        let options = Options {
+            root_certificates: root_certificates.transpose().map_err(failed)?,
+            ..options
+        };
         let tenancy = Tenancy::shared(path).map_err(failed)?;
         let files = layout::Files::open(path, options.key.as_ref())?;
         Ok(Self {
@@ -239,6 +246,11 @@ impl Tenancy {
         }
         Err(Error::FolderInUse(path.into()))
     }
+}
+
+/// Whether a file of this name is one of the locks, or the doorbell.
+pub(super) fn is_own_name(name: &str) -> bool {
+    [LOCK, SCREEN_LOCK, DOORBELL].contains(&name)
 }
 
 /// Opens a file that only this user can read, creating it if need be.

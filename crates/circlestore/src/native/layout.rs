@@ -177,3 +177,18 @@ pub(super) fn overwrite(mut file: &File, own_names: u64) {
 pub(super) fn sync_names(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
+
+/// Whether a file of this name is a database, the page file, or what belongs to one of them.
+pub(super) fn is_own_name(name: &str) -> bool {
+    let (file, suffix) = name.split_once('-').unwrap_or((name, ""));
+    match file {
+        PAGE_FILE => matches!(
+            suffix,
+            "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "append.lock"
+        ),
+        _ => {
+            (file == DECRYPTED || database_number(file).is_some())
+                && matches!(suffix, "" | "wal" | "shm" | "journal")
+        }
+    }
+}

@@ -8,6 +8,7 @@ mod commit_signal;
 mod commit_watcher;
 mod device;
 mod driver;
+mod erase;
 mod export;
 mod files;
 mod flusher;
@@ -23,8 +24,8 @@ mod screen;
 use self::{commit_signal::CommitSignal, folder::Folder};
 
 pub use self::{
-    commit_watcher::Milestone,
     device::Following,
+    driver::Interrupt,
     import::CopyProgress,
     options::{Options, SystemEntropy},
 };

@@ -5,7 +5,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Folder, driver::Limit, folder::SyncLock};
+use super::{
+    Folder,
+    driver::{Interrupt, Limit},
+    folder::SyncLock,
+};
 use crate::{
     Device, Error, Result,
     storage::{Durability, Sql},
@@ -20,12 +24,13 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 12] = [
+const FAILURES: [&str; 13] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
     "BadKey",
     "BadCheckpoint",
+    "OverBudget",
     "UpdateNeeded",
     "UnknownStore",
     "MayNotCreate",
@@ -48,6 +53,7 @@ pub(super) fn lock_or_wait<'a>(
     device: &Device,
     folder: &'a Folder,
     limit: Limit,
+    interrupt: &Interrupt,
 ) -> Result<Option<SyncLock<'a>>> {
     if let Some(lock) = folder.try_lock()? {
         return Ok(Some(lock));
@@ -87,6 +93,7 @@ pub(super) fn lock_or_wait<'a>(
             return Ok(Some(lock));
         }
         if !matches!(trouble.name(), "RelayUnreachable" | "SyncTimeout")
+            || interrupt.is_raised()
             || limit.has_run_out(in_touch_at)
         {
             return Err(trouble);

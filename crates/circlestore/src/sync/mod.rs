@@ -347,6 +347,17 @@ impl Syncer {
         self.session.is_welcome() && self.session.has_reached_head()
     }
 
+    /// What keeps it from being current until another member helps, or a budget is renewed.
+    pub fn obstacle(&self) -> Option<crate::Error> {
+        let waits_for_budget = self.session.sender.pipeline.over_budget().is_some()
+            && self.session.has_reached_head()
+            && !self.sync_state.is_loading();
+        match self.standing() {
+            SyncStatus::Working if waits_for_budget => Some(crate::Error::OverBudget),
+            standing => standing.obstacle(),
+        }
+    }
+
     /// Where it stands.
     pub fn standing(&self) -> SyncStatus {
         let Self {

@@ -1,10 +1,12 @@
 """An ORM's session and Alembic's batch mode, as an app that moves in would use them."""
 
 import pytest
+from alembic import command
 from alembic.autogenerate import compare_metadata
+from alembic.config import Config
 from alembic.migration import MigrationContext
 from alembic.operations import Operations
-from sqlalchemy import Column, ForeignKey, String, UniqueConstraint, exc, inspect, select, text
+from sqlalchemy import Column, ForeignKey, MetaData, String, Table, UniqueConstraint, exc, inspect, select, text
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
 from sqlalchemy.testing import config, fixtures
 
@@ -59,3 +61,33 @@ class AlembicTest(fixtures.TestBase):
             assert connection.execute(text(joined)).all() == [("1042", "home", 2)]
             kept = inspect(connection).get_unique_constraints("patient")
             assert kept == [{"name": "one_mrn", "column_names": ["mrn"]}]
+
+
+class RevisionsTest(fixtures.TestBase):
+    def test_a_store_goes_up_and_down_through_several_revisions(self, tmp_path):
+        admit_rosa()
+        command.init(Config(tmp_path / "alembic.ini"), str(tmp_path / "scripts"))
+        settings = Config()
+        settings.set_main_option("script_location", str(tmp_path / "scripts"))
+        settings.set_main_option("sqlalchemy.url", str(config.db.url).replace("%", "%%"))
+        for name, before in ("first", None), ("second", "first"), ("third", "second"):
+            (tmp_path / "scripts/versions" / f"{name}.py").write_text(
+                f"import alembic.op, sqlalchemy as sa\n"
+                f"revision, down_revision = {name!r}, {before!r}\n"
+                f"def upgrade(): alembic.op.add_column('patient', sa.Column({name!r}, sa.String))\n"
+                f"def downgrade(): alembic.op.drop_column('patient', {name!r})\n"
+            )
+        for step, revision in (command.upgrade, "first"), (command.upgrade, "third"), (command.downgrade, "second"):
+            step(settings, revision)
+            with config.db.connect() as connection:
+                assert connection.scalar(text("SELECT version_num FROM alembic_version")) == revision
+                assert inspect(connection).get_columns("patient")[-1]["name"] == revision
+
+
+class ReflectionTest(fixtures.TestBase):
+    def test_a_table_of_shared_and_private_rows_is_reflected(self):
+        with config.db.begin() as connection:
+            columns = "audience TEXT REFERENCES circlestore_audiences, id INTEGER, PRIMARY KEY (audience, id)"
+            connection.exec_driver_sql(f"CREATE TABLE task ({columns})")
+        (key,) = Table("task", MetaData(), autoload_with=config.db).foreign_keys
+        assert key.target_fullname == "circlestore_audiences.id"

@@ -4,7 +4,8 @@ import type { Opening } from "../host.js";
 
 export type Call =
   | { call: "attach"; opening: Opening; onScreen: boolean }
-  | { call: "run"; command: string }
+  /** The secret encrypts what the receipt keeps of the answer. */
+  | { call: "run"; command: string; secret?: string }
   | { call: "sync"; timeoutMs: number | undefined }
   | { call: "log"; query: string }
   | { call: "setOnline"; online: boolean | undefined }

@@ -145,7 +145,15 @@ export class Owner {
     const at = this.#queue.findIndex(mayRun);
     if (!this.#core || at < 0) return false;
     const { caller, request } = this.#queue.splice(at, 1)[0]!;
-    this.#serve(this.#core, caller, request, (answer) => caller.tell({ request: request.request, answer }));
+    const reply = (answer: string) => caller.tell({ request: request.request, answer });
+    try {
+      this.#serve(this.#core, caller, request, reply);
+    } catch (error) {
+      // Left unanswered, the request would go to each later owner, and crash them all.
+      const message = `the core crashed in this call (${error}), which may have taken effect; please report it`;
+      reply(JSON.stringify({ failure: { name: "Crashed", message } satisfies Failure }));
+      throw error;
+    }
     return true;
   }
 
@@ -155,7 +163,7 @@ export class Owner {
         caller.isOnScreen = request.onScreen;
         return reply(this.#attach(caller, request.opening));
       case "run":
-        return reply(this.#run(core, caller, request.request, request.command));
+        return reply(this.#run(core, caller, request));
       case "setOnline":
         return reply(this.#setOnline(core, request.online ?? this.#online ?? true));
       case "setOnScreen":
@@ -193,14 +201,15 @@ export class Owner {
     return NOTHING;
   }
 
-  #run(core: Core, caller: Caller, request: number, text: string): string {
+  #run(core: Core, caller: Caller, { request, command: text, secret }: Request & { call: "run" }): string {
     const { command, watch } = JSON.parse(text) as Command & { watch: string };
     if (command === "watch") caller.watches.add(watch);
     if (command === "unwatch") caller.watches.delete(watch);
     // The owner's own tab cannot outlive it, so only what it asked of the last owner can be a repeat.
     const mayRepeat = caller !== this.#own || request <= this.#start.broadcast;
     const needsReceipt = mayRepeat && !READS.has(command);
-    const answer = core.run(text, needsReceipt ? JSON.stringify({ caller: caller.id, request }) : undefined);
+    const ticket = needsReceipt ? JSON.stringify({ caller: caller.id, request, secret }) : undefined;
+    const answer = core.run(text, ticket);
     this.#transacting = core.inTransaction() ? caller : undefined;
     // A tab ends its own idle transaction sooner, unless it is stuck.
     if (this.#transacting) this.#after(2 * IDLE_TRANSACTION_MS, () => this.#abandonTransaction());

@@ -73,7 +73,7 @@ class Tab implements Host {
   }
 
   run(command: Command): Promise<unknown> {
-    return this.#ask({ call: "run", command: JSON.stringify(command) });
+    return this.#ask({ call: "run", command: JSON.stringify(command), secret: crypto.randomUUID() });
   }
 
   async sync(timeoutMs: number | undefined): Promise<void> {
@@ -175,5 +175,6 @@ class Tab implements Host {
     for (const request of this.#unanswered.keys()) this.#settle(request, { failure });
     this.#life.abort();
     this.#hear({ type: "connection", state: "offline", failure: failure === CLOSED ? null : failure });
+    if (failure !== CLOSED) this.#hear({ type: "ended", failure });
   }
 }

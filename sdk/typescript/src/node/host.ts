@@ -31,8 +31,16 @@ const NOTICE = 0;
 /** A loop that does nothing but query must still let timers and sockets run. */
 const QUERIES_BETWEEN_PAUSES = 64;
 
-const native: { Core: new (request: number, folder: string, opening: string, callback: Callback) => Core } =
-  createRequire(import.meta.url)(`./circlestore.${process.platform}-${process.arch}.node`);
+const native: {
+  Core: new (request: number, folder: string, opening: string, callback: Callback) => Core;
+  erase(request: number, folder: string, callback: Callback): void;
+} = createRequire(import.meta.url)(`./circlestore.${process.platform}-${process.arch}.node`);
+
+/** Deletes a closed device, with its keys and any pending writes, and no other file. It does not revoke it. */
+export async function erase(folder: string): Promise<void> {
+  const json = await new Promise<string>((done) => native.erase(1, resolve(folder), (_, json) => done(json)));
+  unwrap(JSON.parse(json));
+}
 
 export const openHost: OpenHost = async (folder, opening, hear) => {
   const host = new NodeHost(hear);
@@ -103,9 +111,10 @@ class NodeHost implements Host {
   }
 
   async setOnline(online = true): Promise<void> {
-    // A sync or an audit that is under way would open a connection of its own.
-    if (!online) await Promise.allSettled(this.#syncs);
+    // Syncs are interrupted. An audit that is under way has a connection of its own, and goes on to its end.
+    const underWay = online ? [] : [...this.#syncs];
     await this.#ask((request) => this.#core.setOnline(request, online));
+    await Promise.allSettled(underWay);
   }
 
   async setOnScreen(onScreen: boolean): Promise<void> {

@@ -3,11 +3,16 @@ package circlestore
 import java.io.File
 import kotlin.time.Duration
 import kotlin.time.toJavaDuration
+import kotlinx.coroutines.CancellationException
+import kotlinx.coroutines.CoroutineScope
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.SupervisorJob
+import kotlinx.coroutines.async
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.emitAll
 import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withContext
 
@@ -295,7 +300,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             user: String,
             token: String? = null,
             options: Options = Options(),
-        ) = dispatched { Device(Core.create(folder.path, relays, schema, user, token, options)) }
+        ) = opened { Core.create(folder.path, relays, schema, user, token, options) }
 
         /** Creates a store with the rows of the SQLite file [database], and its schema unless another is given. */
         suspend fun createFrom(
@@ -306,7 +311,7 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             schema: String? = null,
             token: String? = null,
             options: Options = Options(),
-        ) = dispatched { Device(Core.createFrom(folder.path, relays, database.path, user, schema, token, options)) }
+        ) = opened { Core.createFrom(folder.path, relays, database.path, user, schema, token, options) }
 
         /**
          * Enrols a new device with a code, and loads what it may read. If that is cut short, call it again. It refuses
@@ -318,11 +323,21 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             relays: List<String>? = null,
             options: Options = Options(),
             expecting: ExpectedCode = ExpectedCode.INVITE,
-        ) = dispatched { Device(Core.join(folder.path, code, relays, expecting, options)) }
+        ) = opened { Core.join(folder.path, code, relays, expecting, options) }
 
         /** Opens a device that was created or joined before. It needs no network. */
-        suspend fun open(folder: File, options: Options = Options()) = dispatched {
-            Device(Core.open(folder.path, options))
+        suspend fun open(folder: File, options: Options = Options()) = opened { Core.open(folder.path, options) }
+
+        /** Cancelling the core's call could lose a device that it has just opened. So that goes on, and is then closed. */
+        private suspend fun opened(open: suspend () -> Core): Device {
+            val detached = CoroutineScope(SupervisorJob() + Dispatchers.Default)
+            val opening = detached.async { open() }
+            try {
+                return Device(opening.await())
+            } catch (cancelled: CancellationException) {
+                detached.launch { runCatching { opening.await().shutDown() } }
+                throw cancelled
+            }
         }
     }
 }

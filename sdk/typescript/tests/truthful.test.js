@@ -1,0 +1,150 @@
+/** No call says saved, committed or revoked when it is not so, and every wait ends. */
+
+import assert from "node:assert/strict";
+import { readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+
+import * as inThisProcess from "circlestore";
+
+import { Relay, scratch } from "../../conformance/relay.mjs";
+import { inBrowser, inNode } from "./rig/platforms.js";
+import { adaAndBo, newStore } from "./rig/store.js";
+
+for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrowser })) {
+  describe(`in ${platform}`, () => {
+    let relay, place;
+    const returns = async (expected, work, argument) =>
+      assert.deepEqual(await place.run(work, argument), expected);
+
+    before(async () => (place = await start()));
+    beforeEach(async () => {
+      relay = await new Relay().start("--user-write-bytes-per-day", "2000");
+      await place.run(adaAndBo, newStore(relay));
+    });
+    afterEach(async () => {
+      await relay.kill();
+      await place.run(({ devices }) => Promise.all(devices.splice(0).map((device) => device.close())));
+    });
+    after(() => place.close());
+
+    async function spendBudget({ bo }) {
+      await bo.verdict((await bo.execute("INSERT INTO supply VALUES (hex(randomblob(2000)), 1)")).write);
+      const { write } = await bo.execute("INSERT INTO supply VALUES ('masks', 1)");
+      while (!(await bo.status()).overBudget) await new Promise((resolve) => setTimeout(resolve, 20));
+      return write;
+    }
+
+    test("a write that a budget holds back is neither saved nor decided", async () =>
+      returns(
+        ["Closed", "Closed"],
+        async ({ bo, nameOf }, write) => {
+          const waits = [nameOf(bo.saved(write)), nameOf(bo.verdict(write))];
+          await bo.status();
+          await bo.close();
+          return Promise.all(waits);
+        },
+        await place.run(spendBudget),
+      ));
+
+    test("a sync fails by name when a budget stops all progress", async () => {
+      await place.run(spendBudget);
+      await returns("OverBudget", ({ bo, nameOf }) => nameOf(bo.sync({ timeoutMs: 60_000 })));
+    });
+
+    test("going offline ends a sync that is waiting for a relay", async () => {
+      await relay.kill();
+      await returns(["RelayUnreachable", true], async ({ bo, nameOf }) => {
+        const [began, timeoutMs] = [performance.now(), 100_000];
+        const syncing = nameOf(bo.sync({ timeoutMs }));
+        await bo.status();
+        await Promise.all([bo.setOnline(false), bo.query("SELECT 1")]);
+        return [await syncing, performance.now() - began < timeoutMs];
+      });
+    });
+
+    test("a call with a misspelt or misplaced option is refused", () =>
+      returns(Array(9).fill("BadArgument"), async ({ sdk, ada, names, nameOf, devices }) => {
+        const calls = [
+          () => ada.revoke(["Bo"]),
+          () => ada.revoke("Bo"),
+          () => ada.revoke({ user: ["Bo"] }),
+          () => ada.revoke({ users: [] }),
+          () => ada.confirmUser("Bo", { safetynumber: "1" }),
+          () => ada.confirmUser("Bo", 1),
+          () => ada.transaction(() => {}, { stirct: true }),
+          () => ada.requireConsent(),
+          async () => devices.push(await sdk.open(names.ada, { Key: new Uint8Array(32) })),
+        ];
+        return Promise.all(calls.map((call) => nameOf(call())));
+      }));
+
+    test("a write that waited behind an idle transaction does not apply without it", () =>
+      returns(["RolledBack", [{ name: "gloves" }]], async ({ ada, nameOf }) => {
+        const stuck = ada.transaction(async (transaction) => {
+          await transaction.execute("INSERT INTO supply VALUES ('debit', -1)");
+          await ada.execute("INSERT INTO supply VALUES ('credit', 1)");
+        });
+        return [await nameOf(stuck), await ada.query("SELECT name FROM supply")];
+      }));
+
+    test("a blob and an export of over 8 MiB can be read", () =>
+      returns([9_000_000, true], async ({ ada }) => {
+        await ada.declareLocal("CREATE TABLE local__photo (bytes BLOB)");
+        await ada.execute("INSERT INTO local__photo VALUES (zeroblob(9000000))");
+        const [{ bytes }] = await ada.query("SELECT bytes FROM local__photo");
+        await ada.setOnline(false);
+        await ada.execute("INSERT INTO note (circle, author, body) VALUES (?, 'Ada', zeroblob(900000))", [
+          await ada.createCircle("Photos"),
+        ]);
+        for (let copy = 0; copy < 9; copy++)
+          await ada.execute(
+            "INSERT INTO note (circle, author, body) SELECT circle, author, body FROM note LIMIT 1",
+          );
+        return [bytes.length, (await ada.exportBytes()).length > 8 << 20];
+      }));
+
+    test("a device joins although one of its circles still waits for a key", () =>
+      returns("BadKey", async ({ sdk, at, ada, bo, devices }) => {
+        const invitation = await ada.invite("Cy");
+        await ada.saved(invitation.id);
+        await bo.sync();
+        const circle = await bo.createCircle("Nights");
+        await bo.verdict(await bo.addMembers(circle, ["Cy"]));
+        const pass = await bo.passFor("Cy");
+        // This replaces the key that the pass carries.
+        await bo.verdict(await bo.addMembers(circle, ["Ada"]));
+        await bo.verdict(await bo.removeMembers(circle, ["Ada"]));
+        await bo.execute("INSERT INTO note (circle, author) VALUES (?, 'Bo')", [circle]);
+        await bo.sync();
+        await bo.close();
+        const cy = await sdk.join(at(crypto.randomUUID()), invitation.code);
+        devices.push(cy);
+        await cy.verdict(await cy.enterWith(pass));
+        const link = await cy.link();
+        await cy.saved(link.id);
+        const tablet = await sdk.join(at(crypto.randomUUID()), link.code, { expect: "link" });
+        devices.push(tablet);
+        return (await tablet.status()).audiences[circle].error;
+      }));
+
+    test("an open device cannot be erased", () =>
+      returns(["Busy", "no error", "NoDevice"], async ({ sdk, bo, names, nameOf }) => [
+        await nameOf(sdk.erase(names.bo)),
+        await nameOf(bo.close().then(() => sdk.erase(names.bo))),
+        await nameOf(sdk.open(names.bo)),
+      ]));
+  });
+}
+
+for (const [kind, key] of Object.entries({ plain: undefined, encrypted: new Uint8Array(32) })) {
+  test(`erasing a folder that is ${kind} deletes all of the device's files, and no others`, async (context) => {
+    const [relay, folder] = [await new Relay().start(), scratch()];
+    context.after(() => relay.kill());
+    await (await inThisProcess.create(folder, newStore(relay), { key })).close();
+    const others = ["circlestore.db-old", "circlestore.db.backup", "my.listener", "sync.ts", "yarn.lock"];
+    others.forEach((name) => writeFileSync(join(folder, name), "the user's own"));
+    await inThisProcess.erase(folder);
+    assert.deepEqual(readdirSync(folder).sort(), others);
+  });
+}
