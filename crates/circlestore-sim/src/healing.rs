@@ -147,13 +147,11 @@ impl World {
                 .members
                 .is_admin(world.phones[it].device().id())
         });
-        queue(
-            self,
-            admin.unwrap_or_default(),
-            "revoke the liar",
-            true,
-            |device| device.revoke(&[], &[id]),
-        )
+        // The last admin's id may be one that a copy enrolled on a disk that was then replaced.
+        let Some(admin) = admin else { return Ok(()) };
+        queue(self, admin, "revoke the liar", true, |device| {
+            device.revoke(&[], &[id])
+        })
     }
 
     pub fn present(&self) -> Vec<usize> {

@@ -795,6 +795,12 @@ impl Members {
             .is_some_and(|periods| periods.iter().any(|period| period.contains(&position)))
     }
 
+    /// Whether she stopped being an admin after a position.
+    pub fn stood_down_since(&self, user: UserId, position: u64) -> bool {
+        let mut periods = self.admin_periods.get(&user).into_iter().flatten();
+        periods.any(|period| period.end != STILL && period.end > position)
+    }
+
     /// Whether she was an admin at a position, or at any later one.
     pub fn was_admin_since(&self, user: UserId, position: u64) -> bool {
         self.admin_periods

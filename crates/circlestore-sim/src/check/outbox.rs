@@ -576,10 +576,16 @@ impl Checker {
         }
         // A migration cannot be withdrawn, so it ends like this where a write would go out so.
         let is_migration = item.is_migration && !item.is_brand_new;
-        let is_unsendable = item.is_write()
-            && ["AccessLost", "NotPermitted", "CircleClosed"]
-                .iter()
-                .any(|error| self.has_cause_to_reject(phone, item, error));
+        let was_stood_down = |user| self.members.stood_down_since(user, item.made_at);
+        let is_unsendable = match item.is_migration {
+            true => watched.user.is_some_and(was_stood_down),
+            false => {
+                item.is_write()
+                    && ["AccessLost", "NotPermitted", "CircleClosed"]
+                        .iter()
+                        .any(|error| self.has_cause_to_reject(phone, item, error))
+            }
+        };
         has_later_copy
             && (!is_in_own_line || self.is_on_another_phone(phone, id))
             && (is_migration || is_unsendable)

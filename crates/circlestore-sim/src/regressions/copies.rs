@@ -271,3 +271,25 @@ fn a_copy_that_was_once_refused_for_a_budget_takes_a_further_id_without_a_pause(
         Ok(())
     });
 }
+
+#[test]
+fn a_copy_whose_user_is_stood_down_ends_a_new_migration_as_it_would_a_write_that_it_may_not_send() {
+    stage(2, |world, _| {
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.set_admin(nurse, true))?;
+        world.settle()?;
+        world.restore_to_before_a_write()?;
+        // An earlier restore enrols an id, which the later one cannot tell from a copy of itself.
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.take_offline(NURSE);
+        faults::restore(world)?;
+        world.change(NURSE, |device| {
+            device.migrate("ALTER TABLE patient ADD COLUMN extra0 INTEGER")
+        })?;
+        world.change(FOUNDER, |device| device.set_admin(nurse, false))?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()
+    });
+}
