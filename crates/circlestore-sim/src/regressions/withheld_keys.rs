@@ -301,3 +301,19 @@ fn a_manager_who_got_past_a_withheld_key_can_still_reset_it_for_a_member_who_did
             .check_healed(NURSE, world.phones[NURSE].device())
     });
 }
+
+#[test]
+fn a_sync_asks_for_a_key_again_although_bad_answers_have_made_the_device_pause() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        world.take_offline(ACCOMPLICE);
+        liar::make_liar(world, LIAR, 0, 4);
+        world.insert(LIAR, &[circle.into()])?;
+        world.let_pass(15_000)?;
+        assert!(world.lacking().contains(&(NURSE, circle.into())));
+        world.liar = None;
+        world.settle()?;
+        world.let_pass(500)?;
+        assert_eq!(world.lacking(), []);
+        Ok(())
+    });
+}

@@ -326,6 +326,7 @@ impl Syncer {
     pub fn confirm(&mut self) {
         self.session.confirm();
         self.wipe_again_at = 0;
+        self.session.sender.key_upkeep.note_sync_wanted();
     }
 
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.

@@ -22,6 +22,10 @@ const ADMINS_GRACE_MS: u64 = 24 * 60 * 60 * 1000;
 pub(super) const PROMPT_ASKS: u32 = 4;
 const FIRST_ASK_PAUSE_MS: u64 = 100;
 const LONGEST_ASK_PAUSE_MS: u64 = 15 * 60 * 1000;
+/// The app's call to sync ends such a pause, since someone who has the key may have come online. It
+/// does so only this often for one key, and only once the last answer has had time to arrive.
+const EARLY_ASKS: u32 = 16;
+const ANSWER_MS: u64 = 1_000;
 
 /// What decides which upkeep tasks are due.
 #[derive(Clone, Copy)]
@@ -44,8 +48,9 @@ pub(in crate::sync) struct KeyUpkeep {
     /// When to answer each ask. It outlasts the list, so that a busy roster does not put the answer
     /// off for ever.
     answer_at: BTreeMap<(Audience, Epoch), u64>,
-    /// How often each key has been asked for in this session, and when it may be again.
-    asked: BTreeMap<(Audience, Epoch), (u32, u64)>,
+    asked: BTreeMap<(Audience, Epoch), Asks>,
+    /// The app has called for a sync since the tasks were last looked at.
+    is_sync_wanted: bool,
     rotation: Option<Audience>,
     /// The snapshots that the relay has asked for. Each is tried once.
     snapshots: BTreeMap<Audience, SnapshotTerms>,
@@ -53,7 +58,21 @@ pub(in crate::sync) struct KeyUpkeep {
     went_last: bool,
 }
 
+/// This session's asks for one key.
+#[derive(Default)]
+struct Asks {
+    count: u32,
+    last_at: u64,
+    /// When the pause after the last one ends.
+    again_at: u64,
+    pauses_ended_early: u32,
+}
+
 impl KeyUpkeep {
+    pub fn note_sync_wanted(&mut self) {
+        self.is_sync_wanted = true;
+    }
+
     pub fn review(&mut self) {
         self.list = None;
     }
@@ -72,18 +91,29 @@ impl KeyUpkeep {
     }
 
     fn note_ask(&mut self, key: (Audience, Epoch), now_ms: u64) {
-        let (count, again_at) = self.asked.entry(key).or_default();
-        *count = count.saturating_add(1);
-        if let Some(doublings) = count.checked_sub(PROMPT_ASKS) {
+        let asks = self.asked.entry(key).or_default();
+        asks.count = asks.count.saturating_add(1);
+        asks.last_at = now_ms;
+        if let Some(doublings) = asks.count.checked_sub(PROMPT_ASKS) {
             let pause = FIRST_ASK_PAUSE_MS << doublings.min(20);
-            *again_at = now_ms + pause.min(LONGEST_ASK_PAUSE_MS);
+            asks.again_at = now_ms + pause.min(LONGEST_ASK_PAUSE_MS);
+        }
+    }
+
+    fn end_pauses_early(&mut self, now_ms: u64) {
+        for asks in self.asked.values_mut() {
+            let soonest = now_ms.max(asks.last_at + ANSWER_MS);
+            if soonest < asks.again_at && asks.pauses_ended_early < EARLY_ASKS {
+                asks.pauses_ended_early += 1;
+                asks.again_at = soonest;
+            }
         }
     }
 
     /// When a key may be asked for again, if it may not now.
     fn no_ask_until(&self, key: (Audience, Epoch), now_ms: u64) -> Option<u64> {
-        let (_, again_at) = self.asked.get(&key)?;
-        (*again_at > now_ms).then_some(*again_at)
+        let again_at = self.asked.get(&key)?.again_at;
+        (again_at > now_ms).then_some(again_at)
     }
 
     /// Other members can cause upkeep tasks without end, so they take turns with an outbox that has
@@ -95,6 +125,9 @@ impl KeyUpkeep {
         moment: UpkeepMoment,
     ) -> Option<Intent> {
         let now_ms = moment.now_ms;
+        if std::mem::take(&mut self.is_sync_wanted) {
+            self.end_pauses_early(now_ms);
+        }
         if let Some(audience) = self.rotation.take() {
             return Some(Intent::Open {
                 audience,
@@ -266,5 +299,19 @@ mod tests {
         // The default budget is about 190 asks for the store's keys.
         assert!((90..120).contains(&asks), "{asks}");
         assert_eq!(upkeep.no_ask_until((Audience::Store, Epoch(2)), 0), None);
+    }
+
+    #[test]
+    fn an_app_that_syncs_all_the_time_does_not_use_up_the_budget_for_asks() {
+        let (mut upkeep, key) = (KeyUpkeep::default(), (Audience::Store, Epoch(1)));
+        let mut asks = 0;
+        for now_ms in (0..24 * 60 * 60 * 1000).step_by(500) {
+            upkeep.end_pauses_early(now_ms);
+            if upkeep.no_ask_until(key, now_ms).is_none() {
+                upkeep.note_ask(key, now_ms);
+                asks += 1;
+            }
+        }
+        assert!((100..140).contains(&asks), "{asks}");
     }
 }
