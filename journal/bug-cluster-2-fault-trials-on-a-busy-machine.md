@@ -14,7 +14,9 @@ Status: partly fixed.
 **Fix.** The program has mimalloc return freed memory after 10 ms. Six runs with a delay of 0 or 10 ms peaked at 147 to 174 MB. The load is the same as before, and is then followed by writes at a quarter of its rate,
 until the timetable has been gone through. Processes are listed once for each signal. The trials run alone. No limit or assertion has changed.
 
-What remains is that the load is an open loop. A machine that cannot carry 400 writes a second builds a backlog, and can fail to settle in 120 s. Four trials on three shared cores are such a case.
+What remains is the long wait on a starved machine. Rolling upgrades were run four at a time on three cores of a machine that was itself overloaded, and those that were looked at failed to settle in 120 s.
+In their history no acknowledged write was lost, and the full devices were still advancing, but more slowly than the log had grown. A write that needs a current device waits until its device has caught up, and the
+later ones wait behind it. So the wait is the devices' lack of processor time. With all cores of the same busy machine, the longest stall in that trial was 5 s.
 
 **Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
 

@@ -1,6 +1,6 @@
 # A PostgreSQL primary that was lost just after its promotion could cost acknowledged writes
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** It was found by reading, and then staged. The primary is paused, and its successor is killed just after its promotion. The old primary wakes. There were three outcomes:
 
@@ -14,8 +14,9 @@ or begin another with the same number. And Patroni keeps an old primary from tak
 **Fix.** A standby writes that key before it is promoted. It also notes its position on its disk, and keeps the note until it has committed a write. A node with such a note gives up its log, and is rebuilt, if both
 others are past that position on a history that need not be its own (`deploy/gate/promotion.go`). `status` does not succeed while there is a note.
 
-What remains takes one more fault. If the other two go on, and one of them then comes back with an old or empty disk at a cold start, nothing shows that they went on. With an old disk, writes can be lost. No test stages that.
+Those positions prove nothing if one of the two comes back with an old or empty disk. So a primary also says in etcd that it has committed, and a node with a note gives up its log if another has said so since.
+That leaves the instant between a primary's first commit and its saying so. To lose a write, two primaries in a row would have to be lost in such instants, and a disk come back old as well.
 
-**Tests.** `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStart`, `TestAPrimaryThatNobodyHeardOfDoesNotComeBackWithAHistoryOfItsOwn` and `TestAnOldPrimaryThatWakesAfterItsSuccessorIsLostUndoesNoneOfItsWrites`. All failed before.
+**Tests.** `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStart`, `TestAPrimaryThatNobodyHeardOfDoesNotComeBackWithAHistoryOfItsOwn` and `TestAnOldPrimaryThatWakesAfterItsSuccessorIsLostUndoesNoneOfItsWrites`. All failed before. `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStartBesideAnOldDisk` fails without the word in etcd.
 
 **Cost.** Each failover syncs one small file more. A primary that is lost before its first commit may be copied anew.

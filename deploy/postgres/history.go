@@ -22,33 +22,57 @@ import (
 // Patroni's key `history` lists where each timeline ended. A node on an older timeline than the key knows may not lead.
 var historyKey, leaderKey = path.Join(namespace, scope, "history"), path.Join(namespace, scope, "leader")
 
+// confirmedKey names the node that has committed a write after the latest promotion. It is absent until one has.
+var confirmedKey = path.Join(namespace, scope, "confirmed-primary")
+
 // announceTimeline enters the next timeline into the key before this node begins it. Patroni does so only afterwards,
 // when writes may already have been acknowledged on it. If it never got to, an old primary that was only paused could
 // take the lead back, and its standby would be rewound past those writes.
 func (n *Node) announceTimeline(ctx context.Context, fork gate.Position) error {
-	client, err := connectToEtcd(n.identity)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
 	history, err := n.readHistory(fork.Term, []any{fork.Term, fork.Index, "no recovery target specified"})
 	if err != nil {
 		return err
 	}
+	return n.changeAsLeader(ctx, clientv3.OpPut(historyKey, string(history)), clientv3.OpDelete(confirmedKey))
+}
+
+func (n *Node) changeAsLeader(ctx context.Context, changes ...clientv3.Op) error {
 	isChosen := clientv3.Compare(clientv3.Value(leaderKey), "=", n.self.Name)
+	response, err := n.insist(ctx, clientv3.OpTxn([]clientv3.Cmp{isChosen}, changes, nil))
+	if err == nil && !response.Txn().Succeeded {
+		return errors.New("this node no longer has the leader key")
+	}
+	return err
+}
+
+// insist repeats a request until etcd answers it.
+func (n *Node) insist(ctx context.Context, request clientv3.Op) (response clientv3.OpResponse, err error) {
+	client, err := connectToEtcd(n.identity)
+	if err != nil {
+		return response, err
+	}
+	defer client.Close()
 	for {
 		limited, cancel := context.WithTimeout(ctx, 2*time.Second)
-		response, err := client.Txn(limited).If(isChosen).Then(clientv3.OpPut(historyKey, string(history))).Commit()
+		response, err = client.Do(limited, request)
 		cancel()
-		switch {
-		case err == nil && response.Succeeded:
-			return nil
-		case err == nil:
-			return errors.New("this node no longer has the leader key")
-		case gate.Sleep(ctx, catchUpInterval) != nil:
-			return err
+		if err == nil || gate.Sleep(ctx, catchUpInterval) != nil {
+			return response, err
 		}
 	}
+}
+
+// checkNotReplaced fails if another primary has committed a write since this node's unconfirmed promotion. The gate
+// tells that from the other two's positions, but not if one of them has come back with an old or empty disk.
+func (n *Node) checkNotReplaced(ctx context.Context, position gate.Position) error {
+	if n.disk.PromotedAt(position).IsBlank() {
+		return nil
+	}
+	response, err := n.insist(ctx, clientv3.OpGet(confirmedKey))
+	if err == nil && response.Get().Count > 0 && string(response.Get().Kvs[0].Value) != n.self.Name {
+		return fmt.Errorf("%w: %w", gate.ErrDamaged, gate.ErrSuperseded)
+	}
+	return err
 }
 
 // mendHistory keeps the key from blocking an election. If it names a timeline that no disk has, Patroni lets nobody

@@ -46,6 +46,9 @@ func (n *Node) Inspect(ctx context.Context) (gate.Position, error) {
 	case err != nil:
 		return gate.Position{}, fmt.Errorf("%w: %w", gate.ErrDamaged, err)
 	}
+	if err := n.checkNotReplaced(ctx, position); err != nil {
+		return gate.Position{}, err
+	}
 	return position, nil
 }
 
