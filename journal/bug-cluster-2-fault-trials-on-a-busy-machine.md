@@ -6,7 +6,7 @@ Status: partly fixed.
 
 **Cause.** There were three.
 
-- **Memory.** In ten runs of `overload` on a busy machine with 32 cores, a relay's peak was 191 to 256 MB, where 256 are allowed. No limit of time can end a trial after 34 s, so this is the likely cause of that failure, though it is not proven.
+- **Memory.** In nine runs of `overload` on a busy machine with 32 cores, a relay's peak was 191 to 256 MB, where 256 are allowed. No limit of time can end a trial after 34 s, so this is the likely cause of that failure, though it is not proven.
   mimalloc 3 keeps freed memory for a second, and a relay has two threads for each core. With four threads a runtime, one run peaked at 142 MB.
 - **The load lasted a fixed time,** however late the steps were. A signal also read all of `/proc` once for each node.
 - **The trials ran beside other stages** of the test command.
@@ -14,8 +14,8 @@ Status: partly fixed.
 **Fix.** The program has mimalloc return freed memory after 10 ms. Six runs with a delay of 0 or 10 ms peaked at 147 to 174 MB. The load is the same as before, and is then followed by writes at a quarter of its rate,
 until the timetable has been gone through. Processes are listed once for each signal. The trials run alone. No limit or assertion has changed.
 
-What remains is the long wait on a starved machine. Rolling upgrades were run four at a time on three cores of a machine that was itself overloaded, and those that were looked at failed to settle in 120 s.
-In their history no acknowledged write was lost, and the full devices were still advancing, but more slowly than the log had grown. A write that needs a current device waits until its device has caught up, and the
+What remains is the long wait on a starved machine. Rolling upgrades were run four at a time on three cores of a machine that was itself overloaded, and all four failed.
+In the history that was examined no acknowledged write was lost, and the full devices were still advancing, but more slowly than the log had grown. A write that needs a current device waits until its device has caught up, and the
 later ones wait behind it. So the wait is the devices' lack of processor time. With all cores of the same busy machine, the longest stall in that trial was 5 s.
 
 **Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
