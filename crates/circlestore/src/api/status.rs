@@ -127,8 +127,7 @@ impl Device {
     /// Takes a finished item out of the outbox. Returns whether there was one.
     pub fn dismiss(&self, id: WriteId) -> Result<bool> {
         self.write(|database| {
-            let sql = "DELETE FROM circlestore__finished WHERE id = ?";
-            let was_there = database.run(sql, [id.to_string()])? > 0;
+            let was_there = outbox::dismiss(database, id)?;
             self.note_in_receipt(|| was_there.to_string());
             Ok(was_there)
         })

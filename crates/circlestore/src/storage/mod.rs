@@ -496,6 +496,7 @@ impl Database {
         self.directory().clear()?;
         self.kept_entries().forget_all()?;
         self.forget(IMPORT_REQUEST)?;
+        self.forget(outbox::LAST_SEQ)?;
         known_migrations::forget_all(self)?;
         self.progress = ReadProgress::default();
         outbox::load_outbox(self)?;

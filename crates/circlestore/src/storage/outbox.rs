@@ -22,6 +22,9 @@ use crate::{Event, ItemState, OutboxItem, Result};
 /// How many items an applied one outlives. Lost and rejected ones stay until they are dismissed.
 const APPLIED_KEPT: i64 = 10_000;
 
+/// The name of the record that keeps the highest `seq`, which may be in no table after a dismissal.
+pub(super) const LAST_SEQ: &str = "last seq";
+
 /// SQL for the content that an item keeps once its state is the parameter `?1`. An applied write is in
 /// the rows, and an applied migration in the schema, so neither is kept twice.
 const KEPT_CONTENT: &str = "CASE WHEN ?1 <> 'applied' THEN content
@@ -52,7 +55,6 @@ impl Outbox {
         &self.items
     }
 
-    /// False also if all that it had have been dismissed.
     #[cfg(feature = "native")]
     pub fn has_ever_had_items(&self) -> bool {
         self.last_seq > 0
@@ -231,7 +233,8 @@ pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
         [],
         |row| row.get(0),
     )?;
-    outbox.last_seq = finished.into_iter().fold(outbox.last_seq, i64::max);
+    let highest = finished.into_iter().chain(database.get(LAST_SEQ)?);
+    outbox.last_seq = highest.fold(outbox.last_seq, i64::max);
     // A rejected item may be the last to have been given a sequence number, and not be passed.
     let rejected = database.select(
         "SELECT coalesce(max(write_sequence), 0) FROM circlestore__rejected",
@@ -567,7 +570,12 @@ pub(crate) fn finish_item(
                  WHERE id = ?3 AND ?1 NOT IN (state, 'saved')"
             );
             let is_new = database.run(&sql, (state.name(), error, id.to_string()))? > 0;
-            (is_new, is_new && database.outbox.unapplied.contains(id))
+            // The app may have dismissed it, and the writes that build on it still need its verdict.
+            let has_verdict = state != ItemState::Saved;
+            (
+                is_new,
+                has_verdict && database.outbox.unapplied.contains(id),
+            )
         }
     };
     if is_named {
@@ -583,6 +591,17 @@ pub(crate) fn finish_item(
         }
     }
     Ok(is_new.then_some(event))
+}
+
+/// Deletes a finished item, and returns whether there was one. Its `seq` is never given out again: a
+/// syncer would take the new item for one that it has sent.
+pub(crate) fn dismiss(database: &Database, id: WriteId) -> Result<bool> {
+    let sql = "DELETE FROM circlestore__finished WHERE id = ?";
+    let was_there = database.run(sql, [id.to_string()])? > 0;
+    if was_there {
+        database.put(LAST_SEQ, &database.outbox.last_seq)?;
+    }
+    Ok(was_there)
 }
 
 /// Ends an item that this copy of the device will never send, and that another copy may have.
