@@ -329,10 +329,11 @@ fn push_item(
         database.outbox.last_seq + 1,
         database.progress.data.position,
     );
-    debug_assert!(
-        database.is_latest(id),
-        "the times in ids must rise through the outbox"
-    );
+    // A copy of the device tells by these times which of its writes no other copy has. With one out
+    // of order it could send a write twice.
+    if !database.is_latest(id) {
+        return Err(circlestore_rows::Error::Damaged("order of the outbox's ids").into());
+    }
     let write_sequence =
         (!task.is_roster_change()).then(|| last_write_sequence(database).saturating_add(1));
     // Recording this with the write spares a connected device a second wait for the disk before
@@ -692,6 +693,27 @@ pub(crate) fn doom_write(
 mod tests {
     use super::*;
     use crate::{SystemEntropy, storage::QueuedMigration};
+
+    #[test]
+    fn an_id_is_refused_unless_it_is_later_than_all_before_it() {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        let mut database =
+            Database::open(connection.into(), std::sync::Arc::new(SystemEntropy)).unwrap();
+        database.start_timing_ids(decode(&[1; 32]).unwrap());
+        let [early, late] = [1_000, 2_000].map(|unix_ms| database.next_id(unix_ms, 0));
+        let queue = |database: &mut Database, id| {
+            push(database, id, Task::Migrate(QueuedMigration::default()), "").is_ok()
+        };
+        assert!(queue(&mut database, late));
+        assert!(!queue(&mut database, early));
+        finish_item(&mut database, late, ItemState::Applied, None).unwrap();
+        assert!(dismiss(&database, late).unwrap());
+        load_outbox(&mut database).unwrap();
+        assert!(!queue(&mut database, early));
+        let next = database.next_id(0, 0);
+        assert!(queue(&mut database, next));
+        assert_eq!(database.outbox.last_seq(), 2);
+    }
 
     #[test]
     fn applied_items_level_off_and_lost_ones_stay() {
