@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Device, Error, Event, ItemState, Result,
     entropy::Random,
-    storage::{CheckpointState, Database, Item, Settings, Task, identity, outbox, rebase, traces},
+    storage::{CheckpointState, Database, Settings, Task, identity, outbox, rebase, traces},
     sync::{
         connection::{handshake, session::Session},
         copies,
@@ -304,15 +304,8 @@ impl<'a> ReceiveBatch<'a> {
         if is_short || saved.any(|position| position > head.position) {
             return Err(Error::RelayRolledBack);
         }
-        // The relay has just listed this device's entries after the data cursor, and all that were
-        // saved must be there.
-        let listed = |item: &Item| self.session.sender.pipeline.was_listed(item.id);
-        let is_unlisted = self
-            .database
-            .outbox()
-            .items()
-            .iter()
-            .any(|item| item.saved.is_some() && !listed(item));
+        own_writes::finish_unseen_changes(self, head.position)?;
+        let is_unlisted = own_writes::is_any_unlisted(self);
         let has_gap = self
             .session
             .sender

@@ -4,12 +4,12 @@
 //! applied. But it also says how many each author has made, and to change that takes both its
 //! publisher and the relay.
 
-use circlestore_protocol::{Audience, Position, WriteId, message::Budget};
+use circlestore_protocol::{Audience, CircleId, Position, Rosters, WriteId, message::Budget};
 
 use super::batch::ReceiveBatch;
 use crate::{
-    Result, Tampering,
-    storage::{OwnWrites, Sql, outbox},
+    ItemState, OutboxItem, Result, Tampering,
+    storage::{Item, OwnWrites, Sql, outbox},
 };
 
 /// Shows the app why its outbox waits, after the entry with this id was refused.
@@ -33,6 +33,44 @@ pub(in crate::sync) fn note_over_budget(
         batch
             .events
             .extend(outbox::mark_over_budget(batch.database.connection(), item)?);
+    }
+    Ok(())
+}
+
+/// Whether the relay's greeting has left out a saved item that an honest relay would have listed.
+///
+/// A relay lists the device's entries after its data cursor. Of those that it has trimmed it keeps
+/// only the latest receipts, so it may leave out any but the last. If it has dropped such a write,
+/// [`check_own_writes`] finds that after the load. Without a load the cursor passes the write, and the
+/// next greeting finds it here.
+pub(super) fn is_any_unlisted(batch: &ReceiveBatch<'_>) -> bool {
+    let pipeline = &batch.session.sender.pipeline;
+    let may_be_forgotten = batch.database.progress().data.position.next()..pipeline.latest_listed();
+    batch.database.outbox().items().iter().any(|item| {
+        let must_be_listed = |at| !may_be_forgotten.contains(&at);
+        item.saved.is_some_and(must_be_listed) && !pipeline.was_listed(item.id)
+    })
+}
+
+/// Ends the saved changes to circles whose rosters this device is no longer sent, and which it has not
+/// read although its rosters are complete up to `head`. A relay of version 5 leaves a former admin
+/// with those. Only the relay's word says that they applied.
+pub(super) fn finish_unseen_changes(batch: &mut ReceiveBatch<'_>, head: Position) -> Result<()> {
+    let (rosters, me) = (&batch.sync_state.rosters, batch.identity.id());
+    let Ok(user) = rosters.store().acting_user(me, Rosters::NOW) else {
+        return Ok(());
+    };
+    let creator = batch.database.progress().identity.first_id(me);
+    let unseen = |item: &Item| {
+        item.saved.filter(|at| *at <= head)?;
+        let created = CircleId::created_by(creator, item.id);
+        let circle = item.task.roster_changed(created)?.circle()?;
+        rosters.circle(circle)?;
+        (!rosters.sees_roster(user, circle, Rosters::NOW)).then_some(item.id)
+    };
+    let items = batch.database.outbox().items().iter();
+    for id in Vec::from_iter(items.filter_map(unseen)) {
+        batch.finish_item(id, ItemState::Saved, Some(OutboxItem::NO_VERDICT))?;
     }
     Ok(())
 }

@@ -97,6 +97,8 @@ pub(in crate::sync) struct Pipeline {
     ahead: BTreeMap<u64, Stamp>,
     /// The ids of the own entries heard of before `Welcome`.
     listed: BTreeSet<WriteId>,
+    /// Where the latest of them is.
+    latest_listed: Position,
     listing_ended: bool,
     /// An own entry that the device has not heard of may lie before its data cursor.
     lacks_receipts: bool,
@@ -284,6 +286,7 @@ impl Pipeline {
     pub fn saved(&mut self, EntryReceipt { stamp, position }: EntryReceipt, last: &mut Stamp) {
         if !self.listing_ended {
             self.listed.insert(stamp.id);
+            self.latest_listed = self.latest_listed.max(position);
         }
         // An earlier try, from an old connection, may get in after the refusal.
         self.over_budget.take_if(|(id, _)| *id == stamp.id);
@@ -331,6 +334,11 @@ impl Pipeline {
 
     pub fn was_listed(&self, id: WriteId) -> bool {
         self.listed.contains(&id)
+    }
+
+    /// The position of the latest own entry that was heard of before `Welcome`.
+    pub fn latest_listed(&self) -> Position {
+        self.latest_listed
     }
 
     pub fn has_ended_listing(&self) -> bool {
