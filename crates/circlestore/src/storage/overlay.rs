@@ -5,7 +5,10 @@
 //! then has the outcome that it would have if those were not in the outbox. That stays true because
 //! a write comes off only together with every later write that overlaps its footprint.
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+};
 
 use circlestore_protocol::codec::decode;
 use circlestore_rows::{Access, Error, LaterWrites, Result, ShownRows, Undo};
@@ -39,13 +42,28 @@ pub(super) struct WritesAfter<'a> {
     overlay: RefCell<&'a mut Overlay>,
     outbox: &'a Outbox,
     seq: i64,
+    /// How often the fold has had to read again, and how many accesses it had made for nothing.
+    repeats: Cell<u32>,
+    wasted: Cell<usize>,
 }
+
+/// A fold may read again so many times at any cost. An ordinary one needs no more.
+const FREE_REPEATS: u32 = 2;
 
 impl LaterWrites for WritesAfter<'_> {
     fn make_way(&self, rows: ShownRows<'_>, accesses: &[Access]) -> Result<bool> {
-        self.overlay
-            .borrow_mut()
-            .take_off_overlapping(rows, self.outbox, self.seq, accesses)
+        let mut overlay = self.overlay.borrow_mut();
+        if !overlay.take_off_overlapping(rows, self.outbox, self.seq, accesses)? {
+            return Ok(false);
+        }
+        self.repeats.update(|count| count + 1);
+        self.wasted.update(|count| count + accesses.len());
+        // A fold stops at its first broken rule, so each repeat may find only one more write in its
+        // way. Once the repeats have cost as much as putting every write back, all are taken off.
+        if self.repeats.get() > FREE_REPEATS && self.wasted.get() > self.outbox.accesses() {
+            overlay.take_off_all_after(rows, self.outbox, self.seq)?;
+        }
+        Ok(true)
     }
 }
 
@@ -70,6 +88,8 @@ impl Overlay {
             overlay: RefCell::new(self),
             outbox,
             seq,
+            repeats: Cell::new(0),
+            wasted: Cell::new(0),
         })
     }
 
@@ -131,6 +151,16 @@ impl Overlay {
         if let Some(index) = &mut self.index {
             index.add_again(seq, footprint);
         }
+    }
+
+    fn take_off_all_after(&mut self, rows: ShownRows<'_>, outbox: &Outbox, seq: i64) -> Result<()> {
+        for item in outbox.items().iter().rev().take_while(|it| it.seq > seq) {
+            if self.is_on(item) {
+                undo(rows, item)?;
+                self.note_off(item.seq);
+            }
+        }
+        Ok(())
     }
 
     fn note_off(&mut self, seq: i64) {
