@@ -81,7 +81,7 @@ impl Fold<'_> {
             match verdict(applied)? {
                 Ok(effect) => {
                     deaths.extend(effect.merged.deaths.iter().cloned());
-                    undo.effects.push(effect);
+                    undo.push(effect);
                 }
                 Err(failure) => {
                     undo.take_off(self.tables)?;
@@ -94,7 +94,7 @@ impl Fold<'_> {
         }
         for circle in self.circles_reached_by(&deaths)? {
             let effect = self.show(write.id, circle, &OpenedPart::default(), &deaths)?;
-            undo.effects.push(effect);
+            undo.push(effect);
         }
         Ok((Verdicts::all_applied(parts.into_keys()), undo))
     }

@@ -8,13 +8,18 @@ use super::{Fold, FoldInput, merge::Merged};
 use crate::{
     Error, OpenedPart, PartConditions, Result, RowChange, Value,
     state::{
-        conflicts,
+        conflicts::{self, Conflict},
         edit::RowEdit,
         tables::Tables,
         versions::{Revision, Versions},
     },
     value::{Row, pack},
 };
+
+/// The most that an effect keeps of its conflicts' content.
+const MOST_CONFLICT_BYTES: usize = 1 << 20;
+/// The hash of no write's request.
+const NO_REQUEST: [u8; 16] = [0; 16];
 
 /// How to take one tentative write off the tables again. It is good only while nothing that the
 /// write's footprint overlaps has changed: undo such later writes first, and undo before a
@@ -45,6 +50,20 @@ impl Undo {
             request,
             effects: Vec::new(),
         }
+    }
+
+    /// Adds what the write has done in one more audience.
+    ///
+    /// The conflicts repeat each row that was set aside, as JSON, which can be several times as long.
+    /// They are needed only to confirm the write in place. So large ones are left out, and the write is
+    /// then folded like any other when the log confirms it.
+    pub(super) fn push(&mut self, mut effect: Effect) {
+        let conflicts = &mut effect.merged.conflicts;
+        if conflicts.iter().map(Conflict::size).sum::<usize>() > MOST_CONFLICT_BYTES {
+            *conflicts = Vec::new();
+            self.request = NO_REQUEST;
+        }
+        self.effects.push(effect);
     }
 
     pub(super) fn take_off(&self, tables: Tables<'_>) -> Result<()> {

@@ -63,6 +63,11 @@ pub(crate) struct Conflict {
 }
 
 impl Conflict {
+    /// The length of its content, in bytes.
+    pub(crate) fn size(&self) -> usize {
+        self.content.len()
+    }
+
     /// One for each change of a lost edit, and at least one.
     pub(crate) fn lost(
         schema: &Schema,

@@ -17,6 +17,12 @@ const STEPS: [&str; 1] = ["
     INSERT INTO circlestore_settings SELECT 'format', 5 FROM circlestore_settings LIMIT 1;
     CREATE TABLE circlestore__formats (position INTEGER PRIMARY KEY, format INTEGER NOT NULL);
     INSERT INTO circlestore__formats VALUES (0, 5);
+    CREATE TABLE circlestore__undo_pieces (
+      seq   INTEGER NOT NULL,
+      piece INTEGER NOT NULL,
+      bytes BLOB NOT NULL,
+      PRIMARY KEY (seq, piece)
+    );
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 

@@ -24,6 +24,7 @@ mod overlay;
 pub(crate) mod rebase;
 mod sql;
 pub(crate) mod staging;
+mod stored_undo;
 pub(crate) mod traces;
 mod unapplied;
 mod witnessed;
@@ -484,6 +485,7 @@ impl Database {
         self.rows.purge_all()?;
         self.clear(&[
             "_queue",
+            "_undo_pieces",
             "_unapplied",
             "_finished",
             "_awaited",

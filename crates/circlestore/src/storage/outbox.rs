@@ -14,7 +14,7 @@ use super::{
     Database, Item, Sql, Task, identity,
     item::{QueuedWrite, Showing},
     overlay::{Overlay, stored},
-    parsed, rebase,
+    parsed, rebase, stored_undo,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -63,6 +63,10 @@ impl Outbox {
     /// The `seq` of the latest item, whether or not it is still queued.
     pub(super) fn last_seq(&self) -> i64 {
         self.last_seq
+    }
+
+    fn next_seq(&self) -> i64 {
+        self.last_seq + 1
     }
 
     pub(super) fn has_changed(&self) -> bool {
@@ -303,10 +307,11 @@ pub(super) fn push_applied(
     applied: &Tentative,
     content: &str,
 ) -> Result<()> {
+    let seq = database.outbox.next_seq();
     let columns = WriteColumns {
         inserted: encode(&draft.inserted),
         footprint: encode(&applied.footprint),
-        undo: encode(&applied.undo),
+        undo: stored_undo::store(database.connection(), seq, &applied.undo)?,
         draft: encode(draft),
     };
     let task = Task::Write(QueuedWrite::of(draft));
@@ -325,10 +330,7 @@ fn push_item(
     columns: WriteColumns,
     content: &str,
 ) -> Result<()> {
-    let (seq, made_at) = (
-        database.outbox.last_seq + 1,
-        database.progress.data.position,
-    );
+    let (seq, made_at) = (database.outbox.next_seq(), database.progress.data.position);
     // A copy of the device tells by these times which of its writes no other copy has. With one out
     // of order it could send a write twice.
     if !database.is_latest(id) {
@@ -390,10 +392,11 @@ pub(super) fn store_outcome(
         Undo::default(),
     );
     let (footprint, undo) = applied.map_or((&[][..], &untried), |it| (&it.footprint, &it.undo));
+    let undo = stored_undo::store(database.connection(), seq, undo)?;
     database.run(
         "UPDATE circlestore__queue SET showing = ?1, footprint = ?2, undo = ?3 \
          WHERE seq = ?4 AND (showing, footprint, undo) <> (?1, ?2, ?3)",
-        (encode(&showing), encode(&footprint), encode(undo), seq),
+        (encode(&showing), encode(&footprint), undo, seq),
     )?;
     let (outbox, is_shown) = (&mut database.outbox, showing.is_shown());
     if let Some(index) = outbox.index_at(seq) {
@@ -654,6 +657,7 @@ fn move_to_finished(
     );
     database.run(&sql, (state.name(), error, seq))?;
     database.run("DELETE FROM circlestore__queue WHERE seq = ?", [seq])?;
+    stored_undo::forget(database.connection(), seq)?;
     database
         .run(
             "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",

@@ -11,11 +11,11 @@ use std::{
 };
 
 use circlestore_protocol::codec::decode;
-use circlestore_rows::{Access, Error, LaterWrites, Result, ShownRows, Undo};
+use circlestore_rows::{Access, Error, LaterWrites, Result, ShownRows};
 use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 
-use super::{Item, Outbox, footprint_index::FootprintIndex};
+use super::{Item, Outbox, footprint_index::FootprintIndex, stored_undo};
 
 /// The state of the undecided writes in the open transaction.
 #[derive(Default)]
@@ -215,7 +215,7 @@ impl Overlay {
 
 fn undo(rows: ShownRows<'_>, item: &Item) -> Result<()> {
     match item.showing.is_shown() {
-        true => rows.undo(&stored::<Undo>(rows.connection(), "undo", item.seq)?),
+        true => rows.undo(&stored_undo::load(rows.connection(), item.seq)?),
         false => Ok(()),
     }
 }

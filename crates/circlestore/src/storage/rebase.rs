@@ -15,7 +15,7 @@ use circlestore_rows::{
     Access, Draft, FoldInput, LaterWrites, Loss, Rows, Tentative, Undo, Verdicts,
 };
 
-use super::{Database, Item, Task, directory::ShownRosters, outbox, overlay::stored};
+use super::{Database, Item, Task, directory::ShownRosters, outbox, stored_undo};
 use crate::{AudienceState, Result};
 
 /// A place before every item of the outbox.
@@ -73,7 +73,7 @@ fn confirm_in_place(
     if !(is_lowest && database.overlay.is_on(item) && item.showing.is_shown()) {
         return Ok(None);
     }
-    let undo: Undo = stored(database.rows.connection(), "undo", item.seq)?;
+    let undo = stored_undo::load(database.rows.connection(), item.seq)?;
     let verdicts = database.rows.confirm_in_place(position, write, undo)?;
     if verdicts.is_some() {
         database.overlay.note_confirmed(item.seq);
@@ -197,7 +197,7 @@ fn outcomes(database: &Database) -> Result<Vec<TentativeVerdict>> {
         .iter()
         .filter(|it| it.task.is_write());
     let outcome = |item: &Item| {
-        let undo = stored(database.rows.connection(), "undo", item.seq)?;
+        let undo = stored_undo::load(database.rows.connection(), item.seq)?;
         Ok((item.id, item.showing.losses().to_vec(), undo))
     };
     writes.map(outcome).collect()

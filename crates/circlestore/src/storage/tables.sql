@@ -36,6 +36,13 @@ CREATE TABLE circlestore__queue (
   draft          BLOB NOT NULL,
   content        TEXT NOT NULL
 );
+-- An `undo` that is too large for its column. See stored_undo.rs.
+CREATE TABLE circlestore__undo_pieces (
+  seq   INTEGER NOT NULL,
+  piece INTEGER NOT NULL,
+  bytes BLOB NOT NULL,
+  PRIMARY KEY (seq, piece)
+);
 -- The writes that have left the queue without applying, while a queued write may name them.
 CREATE TABLE circlestore__unapplied (
   id          TEXT PRIMARY KEY,

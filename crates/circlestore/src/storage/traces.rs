@@ -19,12 +19,13 @@ const OWED: &str = "tables to scrub";
 const FREE_PAGES: &str = "";
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
-const OWN: [&str; 13] = [
+const OWN: [&str; 14] = [
     "__kept_circle_writes",
     "__owed_writes",
     "__former_keys",
     "__former_rows",
     "__queue",
+    "__undo_pieces",
     "__finished",
     "__keys",
     "__held",
