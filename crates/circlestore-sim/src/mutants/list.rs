@@ -278,7 +278,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "a-closed-circle-takes-writes", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/mod.rs", "circle.is_some_and(|circle| circle.is_closed(position))", "circle.is_some() && false"),
-        edit("circlestore/src/sync/send/plan.rs", "circle.closed_since(closed_at)", "false"),
+        edit("circlestore/src/sync/send/plan.rs", "circle.closed_since(since)", "false"),
     ]},
 
     Mutant { name: "keys-encrypt-nothing", breaks: Secrecy, edits: &[

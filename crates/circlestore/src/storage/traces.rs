@@ -68,26 +68,30 @@ pub(crate) fn erase_seed(database: &mut Database, keys: PublicKeys) -> Result<()
     owe_scrubbing(database, vec!["circlestore__meta".into()])
 }
 
-/// Follows any step of syncing, in its transaction, and returns whether that has left something
-/// to scrub.
-///
-/// It may have passed a migration's drop. And the `outlived` circles, which need no purge or
-/// have had it, have only now lost a key, or a queued write with its content and the values
-/// that it had read.
-pub(crate) fn note_leftovers(
-    database: &mut Database,
-    device: DeviceId,
-    outlived: &BTreeSet<Audience>,
-) -> Result<bool> {
-    outlived
-        .iter()
-        .try_for_each(|audience| forget_own_content(database, device, *audience))?;
+/// Follows any step of syncing, in its transaction. Returns whether that has passed a migration's
+/// drop, and so has left something to scrub.
+pub(crate) fn note_drops(database: &mut Database) -> Result<bool> {
     let tables = database.rows.take_erased_tables();
-    if tables.is_empty() && outlived.is_empty() {
+    if tables.is_empty() {
         Ok(false)
     } else {
         owe_scrubbing(database, tables).map(|()| true)
     }
+}
+
+/// Follows a step of syncing that has left something to scrub in the library's own tables.
+///
+/// The `outlived` circles, which need no purge or have had it, have only now lost a key, or a queued
+/// write with its content and the values that it had read.
+pub(crate) fn note_leftovers(
+    database: &mut Database,
+    device: DeviceId,
+    outlived: &BTreeSet<Audience>,
+) -> Result<()> {
+    outlived
+        .iter()
+        .try_for_each(|audience| forget_own_content(database, device, *audience))?;
+    owe_scrubbing(database, Vec::new())
 }
 
 /// Notes that the library's own tables, and `more`, are to be scrubbed.

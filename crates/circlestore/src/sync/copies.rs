@@ -215,10 +215,8 @@ pub(in crate::sync) fn reject_passed_writes(batch: &mut ReceiveBatch<'_>) -> Res
         .items()
         .iter()
         .filter(|item| outbox::is_passed(batch.database, item));
-    let passed: Vec<_> = passed.map(|item| item.id).collect();
-    passed
-        .into_iter()
-        .try_for_each(|id| batch.reject(id, Rejection::Superseded))
+    let mut passed = Vec::from_iter(passed.map(|item| item.id)).into_iter();
+    batch.reject_each(|_| passed.next().map(|id| (id, Rejection::Superseded)))
 }
 
 /// Follows the first listing of a new id's entries. The device may have been copied again in
@@ -319,6 +317,7 @@ fn take_identity(
     // later revoked.
     traces::owe_scrubbing(batch.database, vec!["circlestore__meta".into()])?;
     batch.unsaved.has_strays = true;
+    batch.unsaved.has_old_keys = true;
     outbox::set_may_be_signed(batch.database, false)?;
     batch
         .database

@@ -44,6 +44,8 @@ pub(in crate::sync) struct Unsaved {
     /// A write that [may hold strays](Task::may_hold_strays) has left the queue without applying,
     /// or the seed has been replaced.
     pub has_strays: bool,
+    /// A key or the seed has been dropped.
+    pub has_old_keys: bool,
     pub users: BTreeSet<UserId>,
     pub codes: BTreeSet<DeviceId>,
     pub has_settings: bool,
@@ -153,12 +155,19 @@ impl<'a> ReceiveBatch<'a> {
             }
             *has_traces = true;
         }
-        if self.unsaved.has_strays {
-            traces::owe_scrubbing(self.database, Vec::new())?;
+        *has_traces |= traces::note_drops(self.database)?;
+        let outlived = &self.unsaved.outlived - &self.unsaved.scrubbed;
+        if self.unsaved.has_strays || !outlived.is_empty() {
+            traces::note_leftovers(self.database, self.identity.id(), &outlived)?;
+            self.sync_state.has_leftovers = true;
+        }
+        // A scrub writes the whole outbox again. So the items that leave it one after another are
+        // scrubbed away together, after the last. Keys never wait for that.
+        if self.sync_state.has_leftovers && (self.unsaved.has_old_keys || !self.expects_leftovers())
+        {
+            self.sync_state.has_leftovers = false;
             *has_traces = true;
         }
-        let outlived = &self.unsaved.outlived - &self.unsaved.scrubbed;
-        *has_traces |= traces::note_leftovers(self.database, self.identity.id(), &outlived)?;
         self.database.rows().forget_old_deletions()?;
         let progress = self.database.progress();
         (self.sync_state.store_missing, self.sync_state.revoked) =
@@ -172,6 +181,14 @@ impl<'a> ReceiveBatch<'a> {
                 .map(Event::Conflicts),
         );
         Ok(std::mem::take(&mut self.events))
+    }
+
+    /// Whether a queued write is sure to leave something to scrub when it ends.
+    fn expects_leftovers(&self) -> bool {
+        self.database.outbox().items().iter().any(|item| {
+            matches!(&item.task, Task::Write(write) if write.is_doomed())
+                || !self.lost_circles_of(item.id).is_empty()
+        })
     }
 
     /// Leaves only confirmed rows in the tables, until the end of the batch.
@@ -257,25 +274,43 @@ impl<'a> ReceiveBatch<'a> {
             .collect()
     }
 
-    /// Ends an item that this device can never send. No reader will hear of that, so its dependents
-    /// are withdrawn here.
+    /// Ends an item that this device can never send.
     pub fn reject(&mut self, id: WriteId, rejection: Rejection) -> Result<()> {
-        // A circle is in view from the moment that the app creates it.
-        let item = self.database.outbox().item(id);
-        if item.is_some_and(|item| matches!(item.task, Task::Change(Intent::Create { .. }))) {
-            let creator = self
-                .database
-                .progress()
-                .identity
-                .first_id(self.identity.id());
-            circles::purge(self, CircleId::created_by(creator, id))?;
-        }
+        self.reject_each(|batch| {
+            let is_queued = batch.database.outbox().item(id).is_some();
+            is_queued.then_some((id, rejection))
+        })
+    }
 
-        self.finish_unsent(id, rejection)?;
-        for dependent in self.database.outbox().dependents(|earlier| earlier == id) {
+    /// Rejects items for as long as `next` names one. No reader will hear of them, so their dependents
+    /// are withdrawn here, in one pass over the outbox.
+    pub fn reject_each(
+        &mut self,
+        mut next: impl FnMut(&Self) -> Option<(WriteId, Rejection)>,
+    ) -> Result<()> {
+        let mut rejected = BTreeSet::new();
+        while let Some((id, rejection)) = next(self) {
+            // A circle is in view from the moment that the app creates it.
+            let item = self.database.outbox().item(id);
+            if item.is_some_and(|item| matches!(item.task, Task::Change(Intent::Create { .. }))) {
+                let history = &self.database.progress().identity;
+                let creator = history.first_id(self.identity.id());
+                circles::purge(self, CircleId::created_by(creator, id))?;
+            }
+            self.finish_unsent(id, rejection)?;
+            rejected.insert(id);
+        }
+        self.withdraw_dependents(&rejected)
+    }
+
+    /// Withdraws the queued writes that build on any of these, whose failure readers would not find
+    /// under this device's id.
+    pub fn withdraw_dependents(&mut self, failed: &BTreeSet<WriteId>) -> Result<()> {
+        for dependent in self.database.outbox().dependents(|id| failed.contains(&id)) {
             outbox::doom_write(self.database, dependent, |part| {
-                if part.after.contains(&id) {
-                    part.withdrawn_for = Some(Loss::DependsOnLostWrite);
+                if part.after.iter().any(|id| failed.contains(id)) {
+                    // One that is in doubt stays so.
+                    part.withdrawn_for.get_or_insert(Loss::DependsOnLostWrite);
                 }
             })?;
         }

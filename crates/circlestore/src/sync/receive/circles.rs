@@ -309,10 +309,9 @@ pub(in crate::sync) fn drop_unused_keys(batch: &mut ReceiveBatch<'_>) -> Result<
     let unused: BTreeSet<_> = keyed
         .filter(|circle| !batch.sync_state.held.contains_key(circle))
         .collect();
-    batch
-        .unsaved
-        .outlived
-        .extend(unused.iter().copied().map(Audience::from));
+    let outlived = Vec::from_iter(unused.iter().copied().map(Audience::from));
+    batch.unsaved.has_old_keys |= !outlived.is_empty();
+    batch.unsaved.outlived.extend(outlived);
     unused
         .into_iter()
         .try_for_each(|circle| drop_keys(batch, circle.into()))

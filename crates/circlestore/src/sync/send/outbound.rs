@@ -16,13 +16,21 @@ use crate::{
     sync::{
         Syncer,
         publish::export,
+        receive::batch::ReceiveBatch,
         restart::giving::{self, NextToSend},
     },
 };
 
+/// How many items one transaction rejects.
+const REJECTIONS_AT_ONCE: usize = 256;
+
 pub(in crate::sync) fn send_entries(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     if giving::give_back(syncer, now_ms)? == NextToSend::Outbox {
-        while send_planned(syncer, now_ms)? {}
+        // What waited behind a run of rejected items goes out at once. After a second run the driver
+        // has its turn, so that it can read, stop, and let the app commit.
+        if send_planned(syncer, now_ms)? && send_planned(syncer, now_ms)? {
+            syncer.session.wake_by(now_ms);
+        }
     }
 
     let current = syncer.session.delivered() >= syncer.session.head();
@@ -261,7 +269,26 @@ pub(in crate::sync) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) 
     };
     // No log can give a rejection again: undone by a power cut, the item would be tried anew,
     // and might apply.
-    syncer.transact_with(Durability::Durable, |batch| batch.reject(id, rejection))
+    syncer.transact_with(Durability::Durable, |batch| {
+        // The writes behind a write may well end as it does.
+        let item = batch.database.outbox().item(id);
+        let is_write = item.is_some_and(|it| it.task.is_write());
+        let (mut first, mut turns) = (Some((id, rejection)), 1..REJECTIONS_AT_ONCE);
+        batch.reject_each(|batch| match first.take() {
+            None if is_write && turns.next().is_some() => next_rejection(batch),
+            first => first,
+        })
+    })
+}
+
+/// The outbox's next item, if that is a write which is to be rejected.
+fn next_rejection(batch: &ReceiveBatch<'_>) -> Option<(WriteId, Rejection)> {
+    let planner = SendPlanner {
+        identity: &batch.identity,
+        database: batch.database,
+        sync_state: batch.sync_state,
+    };
+    planner.next_rejected_write(&batch.session.sender.pipeline)
 }
 
 /// Sends the first upkeep task that is due and can be sent. Returns whether there was one.

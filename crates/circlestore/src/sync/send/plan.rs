@@ -349,42 +349,9 @@ impl SendPlanner<'_> {
         pipeline: &Pipeline,
     ) -> Result<Option<SendPlan>> {
         let audiences = write.audiences();
-        if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
-            return Ok(self.reject(Rejection::AccessLost));
+        if let Some(rejection) = self.cause_to_reject(item, audiences) {
+            return Ok(self.reject(rejection));
         }
-        // Of the causes for which a write is rejected and then passed, three can have ended since:
-        // its circle was closed, its author was read-only, or the circle's creation was rejected.
-        let closed_at = if outbox::is_passed(self.database, item) {
-            item.made_at
-        } else {
-            Rosters::NOW
-        };
-        let mut circles = audiences
-            .iter()
-            .filter_map(|it| self.sync_state.rosters.circle(it.circle()?));
-        if circles.any(|circle| circle.closed_since(closed_at)) {
-            return Ok(self.reject(Rejection::CircleClosed));
-        }
-
-        let is_read_only = |audience: &Audience| {
-            self.sync_state
-                .rosters
-                .is_read_only(self.identity.id(), *audience)
-        };
-        if audiences.iter().any(is_read_only) {
-            return Ok(self.reject(Rejection::NotPermitted));
-        }
-        if outbox::is_passed(self.database, item) {
-            let user = self.database.progress().user.unwrap_or_default();
-            let was_demoted = (audiences.iter())
-                .filter_map(|it| self.sync_state.rosters.circle(it.circle()?))
-                .any(|circle| circle.demoted_since(user, item.made_at));
-            return Ok(self.reject(match was_demoted {
-                true => Rejection::NotPermitted,
-                false => Rejection::AccessLost,
-            }));
-        }
-
         if write.is_doomed() {
             return self.withdrawn(item, &[]).map(Some);
         }
@@ -401,6 +368,46 @@ impl SendPlanner<'_> {
             return Ok(Some(SendPlan::as_it_is(item, parts)));
         }
         self.plan_spanning(item, audiences, first, pipeline)
+    }
+
+    /// The first item that is not saved, if it is a write that can be rejected now.
+    pub fn next_rejected_write(&self, pipeline: &Pipeline) -> Option<(WriteId, Rejection)> {
+        let mut items = self.database.outbox().items().iter();
+        let item = items.find(|item| item.saved.is_none())?;
+        let Task::Write(write) = &item.task else {
+            return None;
+        };
+        let is_settled =
+            pipeline.is_empty() && self.is_current() && !self.sync_state.is_changing_identity;
+        let rejection = self.cause_to_reject(item, write.audiences());
+        rejection.filter(|_| is_settled).map(|it| (item.id, it))
+    }
+
+    /// Why a write can never be sent, if so.
+    fn cause_to_reject(&self, item: &Item, audiences: &[Audience]) -> Option<Rejection> {
+        let rosters = &self.sync_state.rosters;
+        let user = self.database.progress().user.unwrap_or_default();
+        let circles = || (audiences.iter()).filter_map(|it| rosters.circle(it.circle()?));
+        // Of the causes for which a write is rejected and then passed, three can have ended since:
+        // its circle was closed, its author was read-only, or the circle's creation was rejected.
+        let is_passed = outbox::is_passed(self.database, item);
+        let since = if is_passed {
+            item.made_at
+        } else {
+            Rosters::NOW
+        };
+        let is_read_only = |it: &Audience| rosters.is_read_only(self.identity.id(), *it);
+        if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
+            Some(Rejection::AccessLost)
+        } else if circles().any(|circle| circle.closed_since(since)) {
+            Some(Rejection::CircleClosed)
+        } else if audiences.iter().any(is_read_only)
+            || circles().any(|it| it.demoted_since(user, since))
+        {
+            Some(Rejection::NotPermitted)
+        } else {
+            is_passed.then_some(Rejection::AccessLost)
+        }
     }
 
     /// Whether a change would give something to a user who has used a replacement code since it was
