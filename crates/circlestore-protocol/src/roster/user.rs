@@ -47,6 +47,11 @@ impl User {
         self.periods_of(right).any(|period| period.holds(position))
     }
 
+    /// Whether a right was taken from her after a position, even if she has it again.
+    pub fn has_lost_since(&self, right: Right, position: Position) -> bool {
+        self.periods_of(right).any(|it| it.until > Some(position))
+    }
+
     /// The last position, up to `through`, at which she had a right.
     pub(super) fn last_with(&self, right: Right, through: Position) -> Option<Position> {
         let begun = self.periods_of(right).filter(|it| it.from <= through);

@@ -23,6 +23,8 @@ const STEPS: [&str; 1] = ["
       bytes BLOB NOT NULL,
       PRIMARY KEY (seq, piece)
     );
+    -- What an item has seen ends with a position in the rosters. 0 stands for its `made_at`.
+    UPDATE circlestore__queue SET losses_seen = unhex(hex(losses_seen) || '00');
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 

@@ -147,11 +147,20 @@ pub(crate) struct Item {
     pub made_at: Position,
     /// How far the device had then seen the losses of each audience that it writes to.
     pub losses_seen: Vec<(Audience, u64)>,
+    /// How far it had then read the rosters. Its author had the right to make it as of there.
+    pub rosters_seen: Position,
     /// Where a relay said that it is in the log.
     pub saved: Option<Position>,
     pub showing: Showing,
     /// If not, it is certain that this copy of the device has never signed it under its present id.
     pub may_be_signed: bool,
+}
+
+impl Item {
+    /// The position after which the loss of a right rejects it.
+    pub fn rights_needed_after(&self) -> Position {
+        self.rosters_seen.max(self.made_at)
+    }
 }
 
 /// Whether an undecided write is in the rows that the app sees.

@@ -25,6 +25,9 @@ const APPLIED_KEPT: i64 = 10_000;
 /// The name of the record that keeps the highest `seq`, which may be in no table after a dismissal.
 pub(super) const LAST_SEQ: &str = "last seq";
 
+/// The name of the record that [`note_change_shown`] keeps.
+const LATEST_CHANGE: &str = "latest roster change shown";
+
 /// SQL for the content that an item keeps once its state is the parameter `?1`. An applied write is in
 /// the rows, and an applied migration in the schema, so neither is kept twice.
 const KEPT_CONTENT: &str = "CASE WHEN ?1 <> 'applied' THEN content
@@ -220,6 +223,7 @@ pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
     let mut select = database.rows.connection().prepare_cached(sql)?;
     let mut rows = select.query([])?;
     while let Some(row) = rows.next()? {
+        let (losses_seen, rosters_seen) = decode(&row.get::<_, Vec<u8>>(7)?)?;
         outbox.add(Item {
             seq: row.get(0)?,
             id: parsed(row, 1)?,
@@ -228,7 +232,8 @@ pub(super) fn load_outbox(database: &mut Database) -> Result<()> {
             task: decode(&row.get::<_, Vec<u8>>(4)?)?,
             showing: decode(&row.get::<_, Vec<u8>>(5)?)?,
             write_sequence: row.get::<_, Option<i64>>(6)?.map(i64::cast_unsigned),
-            losses_seen: decode(&row.get::<_, Vec<u8>>(7)?)?,
+            losses_seen,
+            rosters_seen,
             may_be_signed: row.get(8)?,
         });
     }
@@ -345,6 +350,8 @@ fn push_item(
     for audience in task.written() {
         losses_seen.push((audience, database.rows.losses().losses_seen(audience)?));
     }
+    let latest_change = database.get(LATEST_CHANGE)?.unwrap_or_default();
+    let rosters_seen = database.progress.roster.position.max(latest_change);
     database.run(
         "INSERT INTO circlestore__queue VALUES (?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
         (
@@ -355,7 +362,7 @@ fn push_item(
             saved_bytes(None),
             may_be_signed,
             made_at.0 as i64,
-            encode(&losses_seen),
+            encode(&(&losses_seen, rosters_seen)),
             encode(&task),
             encode(&showing),
             columns.inserted,
@@ -373,6 +380,7 @@ fn push_item(
         task,
         made_at,
         losses_seen,
+        rosters_seen,
         saved: None,
         showing,
         may_be_signed,
@@ -442,19 +450,31 @@ pub(crate) fn forget_receipts(database: &mut Database, made_at: Position) -> Res
     if let Some((_, sequence)) = first_saved {
         database.progress.write_sequence = database.progress.write_sequence.min(sequence - 1);
     }
+    database.forget(LATEST_CHANGE)?;
     database.outbox.changed = true;
     for item in &mut database.outbox.items {
-        (item.saved, item.made_at) = (None, made_at);
+        (item.saved, item.made_at, item.rosters_seen) = (None, made_at, made_at);
         item.losses_seen.iter_mut().for_each(|(_, seen)| *seen = 0);
         let sql =
             "UPDATE circlestore__queue SET saved = ?, made_at = ?, losses_seen = ? WHERE seq = ?";
         let row = (
             saved_bytes(None),
             made_at.0.cast_signed(),
-            encode(&item.losses_seen),
+            encode(&(&item.losses_seen, item.rosters_seen)),
             item.seq,
         );
         database.rows.connection().run(sql, row)?;
+    }
+    Ok(())
+}
+
+/// The app may act on a roster change at once, although the roster cursor passes it only when the relay
+/// says that the rosters are complete.
+pub(crate) fn note_change_shown(database: &Database, position: Position) -> Result<()> {
+    if position > database.progress.roster.position
+        && Some(position) > database.get(LATEST_CHANGE)?
+    {
+        database.put(LATEST_CHANGE, &position)?;
     }
     Ok(())
 }

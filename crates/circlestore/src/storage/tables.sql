@@ -27,7 +27,7 @@ CREATE TABLE circlestore__queue (
   may_be_signed  INTEGER NOT NULL,
   over_budget    INTEGER NOT NULL, -- a budget has held it back
   made_at        INTEGER NOT NULL,
-  losses_seen    BLOB NOT NULL,
+  losses_seen    BLOB NOT NULL, -- and how far it had seen the rosters
   task           BLOB NOT NULL,
   showing        BLOB NOT NULL,
   inserted       BLOB NOT NULL,

@@ -252,6 +252,16 @@ impl StoreRoster {
             && (!self.limits_creators(position) || has(Right::Admin) || has(Right::CreateCircles))
     }
 
+    /// Whether a user lost the right to create circles after a position, even if she has it again.
+    pub fn has_stopped_creating_since(&self, id: UserId, position: Position) -> bool {
+        let limited = self.creators_limited.iter().map(|period| period.from);
+        let periods = self.user(id).into_iter().flat_map(|user| {
+            (user.periods_of(Right::Admin)).chain(user.periods_of(Right::CreateCircles))
+        });
+        let mut moments = limited.chain(periods.filter_map(|period| period.until));
+        moments.any(|at| at > position && !self.may_create_circles(id, at))
+    }
+
     /// Whom a circle begins with: its creator, and the custodian if there is one.
     pub(crate) fn first_members(&self, creator: UserId, position: Position) -> Vec<UserId> {
         let custodian = self.custodian.filter(|user| self.has_user(*user, position));

@@ -13,7 +13,7 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, known_migrations, rebase},
+    storage::{FirstSchema, Sql, known_migrations, outbox, rebase},
     sync::{connection::phase::EndReason, copies, load::retry_state, publish::witness, restart},
 };
 
@@ -504,6 +504,12 @@ pub(in crate::sync) fn save_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> 
     if batch.database.progress().revoked {
         return Ok(());
     }
+    let circles = batch.unsaved.members.iter().chain(&batch.unsaved.held);
+    let changed = circles.map(|it| (*it).into()).chain([Audience::Store]);
+    let latest = changed
+        .filter_map(|it| Some(rosters.chain(it)?.last()))
+        .max();
+    outbox::note_change_shown(batch.database, latest.unwrap_or_default())?;
     // The user's roles decide whether her undecided writes hold, and are in no footprint.
     let own_user = batch.database.progress().user;
     if own_user.is_some_and(|user| batch.unsaved.users.contains(&user))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Audience, Chain, DeviceId, Epoch, Guard, Head, Identity, Intent, Migration, OtherCopies,
-    Position, Rejection, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
+    Position, Rejection, Right, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
 };
 use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
 
@@ -323,7 +323,9 @@ impl SendPlanner<'_> {
             }
             Task::Change(intent) => Some(SendPlan::Change(intent.clone())),
             Task::Code(code) => Some(SendPlan::Code(code.clone())),
-            Task::Migrate(_) if outbox::is_passed(self.database, item) || !self.is_admin() => {
+            Task::Migrate(_)
+                if outbox::is_passed(self.database, item) || !self.has_stayed_admin(item) =>
+            {
                 self.reject(Rejection::NotPermitted)
             }
             Task::Migrate(QueuedMigration { ddl, destroy }) => {
@@ -384,29 +386,26 @@ impl SendPlanner<'_> {
     }
 
     /// Why a write can never be sent, if so.
+    ///
+    /// A cause counts if it has held at any time since the write was made, even if it has ended. Another
+    /// copy of the device may have told its user `rejected` meanwhile, and that leaves no trace in the log.
     fn cause_to_reject(&self, item: &Item, audiences: &[Audience]) -> Option<Rejection> {
-        let rosters = &self.sync_state.rosters;
+        let (rosters, since) = (&self.sync_state.rosters, item.rights_needed_after());
         let user = self.database.progress().user.unwrap_or_default();
         let circles = || (audiences.iter()).filter_map(|it| rosters.circle(it.circle()?));
-        // Of the causes for which a write is rejected and then passed, three can have ended since:
-        // its circle was closed, its author was read-only, or the circle's creation was rejected.
-        let is_passed = outbox::is_passed(self.database, item);
-        let since = if is_passed {
-            item.made_at
-        } else {
-            Rosters::NOW
-        };
         let is_read_only = |it: &Audience| rosters.is_read_only(self.identity.id(), *it);
         if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
             Some(Rejection::AccessLost)
         } else if circles().any(|circle| circle.closed_since(since)) {
             Some(Rejection::CircleClosed)
         } else if audiences.iter().any(is_read_only)
-            || circles().any(|it| it.demoted_since(user, since))
+            || circles().any(|circle| circle.was_read_only_since(user, since))
         {
             Some(Rejection::NotPermitted)
         } else {
-            is_passed.then_some(Rejection::AccessLost)
+            // The one other cause for which a write is rejected, and then passed, is that its circle's
+            // creation was.
+            outbox::is_passed(self.database, item).then_some(Rejection::AccessLost)
         }
     }
 
@@ -449,9 +448,14 @@ impl SendPlanner<'_> {
         })
     }
 
-    fn is_admin(&self) -> bool {
+    /// As with [a write](Self::cause_to_reject), a migration does not outlast the loss of its right.
+    fn has_stayed_admin(&self, item: &Item) -> bool {
+        let store = self.sync_state.rosters.store();
         let user = self.sync_state.user_of(self.identity.id());
-        user.is_some_and(|user| self.sync_state.rosters.store().is_admin(user))
+        user.and_then(|user| store.user(user)).is_some_and(|user| {
+            user.has(Right::Admin, Rosters::NOW)
+                && !user.has_lost_since(Right::Admin, item.rights_needed_after())
+        })
     }
 
     /// A copy sent earlier may have been saved while it still could be. Only a device that is
