@@ -174,7 +174,7 @@ pub enum Command {
         #[arg(long)]
         kysely: bool,
     },
-    /// List this device's writes and changes that are undecided, lost or rejected
+    /// List this device's writes and changes that are undecided, lost, rejected or unknown
     Outbox {
         /// List the applied ones too
         #[arg(long)]
@@ -196,7 +196,7 @@ pub enum Command {
         /// The items
         #[arg(value_name = "ID", required_unless_present = "all")]
         ids: Vec<WriteId>,
-        /// Every lost or rejected item
+        /// Every lost, rejected or unknown item
         #[arg(long, conflicts_with = "ids")]
         all: bool,
     },

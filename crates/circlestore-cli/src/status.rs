@@ -139,7 +139,7 @@ fn list_with_content(name: &str, mut rows: ResultSet, output: Output) -> Result<
 pub fn dismiss(device: &Device, mut ids: Vec<WriteId>, all: bool, output: Output) -> Result<()> {
     if all {
         let failed = device.query(
-            "SELECT id FROM circlestore_outbox WHERE state IN ('lost', 'rejected')",
+            "SELECT id FROM circlestore_outbox WHERE state IN ('lost', 'rejected', 'unknown')",
             &[],
         )?;
         ids = failed

@@ -24,6 +24,7 @@ struct Account {
     names: Names,
     lost: ResultSet,
     rejected: ResultSet,
+    unknown: ResultSet,
     /// The circles whose last members this device's revocations took.
     emptied: Vec<Audience>,
     new_conflicts: usize,
@@ -72,6 +73,7 @@ impl Account {
                 .filter_map(|row| row[0].as_text()?.parse().ok())
                 .collect(),
             lost: device.query(ended, &[first.clone(), "lost".into()])?,
+            unknown: device.query(ended, &[first.clone(), "unknown".into()])?,
             rejected: device.query(ended, &[first, "rejected".into()])?,
             new_conflicts: if let Value::Integer(count) = new_conflicts {
                 count as usize
@@ -98,6 +100,7 @@ impl Account {
             "pending": self.after.pending,
             "lost": objects(&self.lost),
             "rejected": objects(&self.rejected),
+            "unknown": objects(&self.unknown),
             "conflicts": self.new_conflicts,
             "joined": ids(only_in(&self.after, &self.before)),
             "hidden": ids(only_in(&self.before, &self.after)),
@@ -116,6 +119,7 @@ impl Account {
         for (state, items) in [
             ("Lost:", &self.lost.rows),
             ("Rejected:", &self.rejected.rows),
+            ("Unknown:", &self.unknown.rows),
         ] {
             for item in items.iter().take(LISTED) {
                 let [id, kind, error] =
@@ -162,7 +166,7 @@ impl Account {
     }
 
     fn conclusion(&self) -> String {
-        let failed = self.lost.rows.len() + self.rejected.rows.len();
+        let failed = self.lost.rows.len() + self.rejected.rows.len() + self.unknown.rows.len();
         match (
             self.after.position,
             self.before.pending.saturating_sub(failed),

@@ -80,7 +80,7 @@ impl Loss {
                 "look at the rows as they are now: somebody else has dealt with it"
             }
             Self::DeviceCopied => {
-                "another copy of the device may have sent this write: look at the rows, and restore it only if it is missing"
+                "another copy of the device may have sent this write: look at the rows, and make it again only if it is missing"
             }
             Self::NotPermitted => "ask someone whom the table's rules allow to make the change",
             Self::DependsOnLostWrite | Self::ChangedSinceRead | Self::SchemaChanged => {

@@ -214,7 +214,7 @@ impl Core {
         }
     }
 
-    /// Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error
+    /// Waits until an item is `applied`, `lost`, `rejected` or `unknown`, or is `saved` with the error
     /// `NoVerdict`.
     pub async fn verdict(&self, id: String) -> Result<OutboxItem> {
         self.await_item(id, Milestone::Verdict).await

@@ -36,11 +36,13 @@ pub enum ItemState {
     Saved,
     /// In effect for every reader.
     Applied,
-    /// In the log, and lost for every reader. With the error `DeviceCopied`, another copy of the
-    /// device may have sent it, and this copy need not have.
+    /// In the log, and lost for every reader.
     Lost,
     /// Never entered the log.
     Rejected,
+    /// This copy of the device has given it up, because another copy may have sent it. It may or may not
+    /// have applied. Its error is `DeviceCopied`.
+    Unknown,
 }
 
 impl ItemState {
@@ -52,11 +54,18 @@ impl ItemState {
             Self::Applied => "applied",
             Self::Lost => "lost",
             Self::Rejected => "rejected",
+            Self::Unknown => "unknown",
         }
     }
 
     pub(crate) fn named(name: &str) -> Self {
-        let later = [Self::Saved, Self::Applied, Self::Lost, Self::Rejected];
+        let later = [
+            Self::Saved,
+            Self::Applied,
+            Self::Lost,
+            Self::Rejected,
+            Self::Unknown,
+        ];
         later
             .into_iter()
             .find(|state| state.name() == name)
@@ -96,7 +105,7 @@ impl OutboxItem {
 pub enum Milestone {
     /// It is durable on the relays, or has been rejected.
     Saved,
-    /// It has applied, lost or been rejected, or is saved with [`OutboxItem::NO_VERDICT`].
+    /// It has applied, lost or been rejected, is unknown, or is saved with [`OutboxItem::NO_VERDICT`].
     Verdict,
 }
 
@@ -107,7 +116,7 @@ impl Milestone {
             ItemState::Pending => false,
             // A saved item has an error only if this device can never learn its verdict.
             ItemState::Saved => self == Self::Saved || item.error.is_some(),
-            ItemState::Applied | ItemState::Lost | ItemState::Rejected => true,
+            ItemState::Applied | ItemState::Lost | ItemState::Rejected | ItemState::Unknown => true,
         }
     }
 }

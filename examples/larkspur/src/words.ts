@@ -35,6 +35,7 @@ export const STATES: Record<ItemState, string> = {
   applied: "Saved",
   lost: "Lost",
   rejected: "Refused",
+  unknown: "May have been saved",
 };
 
 const KINDS: Record<string, string> = {

@@ -324,7 +324,7 @@ export class Device {
     );
   }
 
-  /** Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`. */
+  /** Waits until an item is `applied`, `lost`, `rejected` or `unknown`, or is `saved` with the error `NoVerdict`. */
   verdict(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
     return this.#awaitItem(id, "verdict", options.signal);
   }

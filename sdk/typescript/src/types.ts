@@ -45,7 +45,7 @@ export interface Transaction {
 }
 
 /** `pending` is durable on this device and `saved` on the relays. The other three are final. */
-export type ItemState = "pending" | "saved" | "applied" | "lost" | "rejected";
+export type ItemState = "pending" | "saved" | "applied" | "lost" | "rejected" | "unknown";
 
 /** A row of `circlestore_outbox`: a write or a membership change of this device. */
 export interface OutboxItem {

@@ -52,7 +52,7 @@ fn a_backup_from_before_the_retention_and_the_receipts_becomes_a_new_device() {
     );
     assert_eq!(
         [ben.outcome(&pending), ben.outcome(&new)],
-        ["lost DeviceCopied", "applied"]
+        ["unknown DeviceCopied", "applied"]
     );
     assert_agree(&[&ada, &ben]);
     assert_eq!(

@@ -345,7 +345,7 @@ impl Told {
                 return;
             }
             ItemState::Applied => Outcome::Applied,
-            ItemState::Lost => Outcome::Lost(error.into()),
+            ItemState::Lost | ItemState::Unknown => Outcome::Lost(error.into()),
             ItemState::Rejected => Outcome::Rejected(error.into()),
         };
         self.ended.insert(id, (now, outcome));

@@ -38,6 +38,10 @@ const NOT_WHOLE: Error = Error::CannotRestore(
     "the write spanned several audiences, and can only be restored in all of them at once, by someone who reads \
      them all and before any part is dismissed",
 );
+const MAY_HAVE_APPLIED: Error = Error::CannotRestore(
+    "another copy of its device may have sent the write, so it could apply twice; if its changes are missing, \
+     make them again, and dismiss the conflict",
+);
 const ALL: Range<u32> = 0..u32::MAX;
 /// The most bytes that a restore spells out. The rest of a write's limit is for the names and the
 /// conditions.
@@ -102,6 +106,17 @@ impl<'a> ConflictResolver<'a> {
     /// [`RestorePlanner::plan_parents`](crate::RestorePlanner::plan_parents).
     pub fn draft_restoration(&self, write: WriteId, audience: Option<Audience>) -> Result<Draft> {
         let (position, audiences) = find_conflicts(self.tables.connection(), write, audience)?;
+        let in_doubt =
+            "SELECT 1 FROM circlestore_conflicts WHERE write = ? AND position = ? AND error = ?";
+        let row = (write.to_string(), sql(position), Loss::DeviceCopied.name());
+        if self
+            .tables
+            .connection()
+            .prepare_cached(in_doubt)?
+            .exists(row)?
+        {
+            return Err(MAY_HAVE_APPLIED);
+        }
         let (tables, mut kept) = (self.tables, Vec::new());
         for &audience in &audiences {
             kept.extend(tables.kept(audience, position, &ALL)?);

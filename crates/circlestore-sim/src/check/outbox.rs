@@ -449,10 +449,18 @@ impl Checker {
             {
                 self.check_rejection(phone, id, error)?
             }
-            ("lost", _) if error == "DeviceCopied" && self.may_end_in_doubt(phone, id) => {
+            ("unknown", _) if error == "DeviceCopied" && self.may_end_in_doubt(phone, id) => {
                 self.diary.count("item that ends in doubt, unsent");
                 self.note_rejected(phone, id);
                 return Ok(());
+            }
+            // Another id of the device has logged it, and this copy has read that entry.
+            ("applied" | "lost", _)
+                if self.positions_of(phone, id).any(|at| {
+                    Some(at) != position && self.verdicts.contains(&(at, state == "applied"))
+                }) =>
+            {
+                self.diary.count("verdict of another copy's entry");
             }
             ("rejected", Some(at)) => {
                 return Err(violation!(
@@ -521,6 +529,11 @@ impl Checker {
                     .count("write that applied under its device's new id");
             }
         }
+        ensure!(
+            (state == "unknown") == (error == "DeviceCopied"),
+            Outcome,
+            "d{phone} shows {id} as {state} {error}"
+        );
         let is_named = matches!(state, "lost" | "rejected") <= !error.is_empty();
         ensure!(
             is_named,
@@ -719,6 +732,16 @@ impl Checker {
             !item.was_rejected || item.is_revived,
             Outcome,
             "{id} was shown as rejected, and then enters the log"
+        );
+        // No copy sends a write that was rejected for a cause which the rosters still show.
+        let mut parts = entry.write().into_iter().flat_map(|write| write.parts());
+        let is_remembered = parts.all(|it| self.latest_snapshot(it.audience).1 <= item.made_at);
+        let is_final = item.rejected_as.contains("CircleClosed")
+            || (item.rejected_as.contains("NotPermitted") && is_remembered);
+        ensure!(
+            !(entry.write().is_some() && is_final),
+            Outcome,
+            "{id} was shown as rejected, and a copy of its device then sends it"
         );
         let trusted = item.goal.as_ref().map_or(&[][..], Goal::trusted_users);
         let stranger = trusted

@@ -36,6 +36,15 @@ impl World {
         faults::restore(self)
     }
 
+    /// One copy takes the queued items along to a new id, so the next cannot. It sends none of them, so
+    /// the next finds no verdict in the log either.
+    fn take_along_and_restore(&mut self, phone: usize) -> Checked {
+        self.back_up(phone);
+        self.phones[phone].offline_until = 0;
+        self.until(|world| world.has_counted("change: Copy"))?;
+        faults::restore(self)
+    }
+
     pub(super) fn states_of_writes(&self, phone: usize) -> Vec<Value> {
         let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'write'";
         self.phones[phone]
@@ -86,18 +95,20 @@ fn a_write_that_was_rejected_and_passed_is_rejected_again_by_a_backup() {
     });
 }
 
-/// The backup cannot know that the original never sent it, since receipts are a relay's word.
 #[test]
-fn a_write_that_was_rejected_is_kept_as_a_conflict_by_a_backup_that_has_nothing_behind_it() {
+fn a_write_that_was_rejected_is_rejected_again_by_a_backup_that_has_nothing_behind_it() {
     stage(2, |world, circle| {
         world.take_offline(NURSE);
         world.insert(NURSE, &[circle.into()])?;
         world.reject_and_restore(circle)?;
         world.settle()?;
-        assert_eq!(world.states_of_writes(NURSE), ["lost".into()]);
-        let sql = "SELECT error, change FROM circlestore_conflicts";
-        let kept = world.phones[FOUNDER].device().query(sql, &[])?.rows;
-        assert_eq!(kept, [["DeviceCopied", "insert"].map(Value::from)]);
+        let sql = "SELECT state, error, json_array_length(content) FROM circlestore_outbox
+                   WHERE kind = 'write'";
+        let write = world.phones[NURSE].device().query(sql, &[])?.rows;
+        assert_eq!(
+            write,
+            [["rejected".into(), "NotPermitted".into(), 1.into()]]
+        );
         Ok(())
     });
 }
@@ -115,22 +126,18 @@ fn a_write_in_doubt_is_kept_as_a_conflict_although_a_migration_behind_it_is_give
         world.change(FOUNDER, |device| {
             device.migrate("ALTER TABLE patient ADD COLUMN extra0 INTEGER")
         })?;
-        // One copy takes both along to its new id, so the next cannot.
-        world.back_up(FOUNDER);
-        world.phones[FOUNDER].offline_until = 0;
-        world.settle()?;
-        faults::restore(world)?;
+        world.take_along_and_restore(FOUNDER)?;
         world.settle()?;
         let sql = "SELECT state, error FROM circlestore_outbox WHERE kind = 'migrate'";
         let migration = world.phones[FOUNDER].device().query(sql, &[])?.rows;
-        assert_eq!(migration, [["lost", "DeviceCopied"].map(Value::from)]);
-        assert_eq!(world.states_of_writes(FOUNDER), ["lost".into()]);
+        assert_eq!(migration, [["unknown", "DeviceCopied"].map(Value::from)]);
+        assert_eq!(world.states_of_writes(FOUNDER), ["unknown".into()]);
         world.crash(FOUNDER, DiskFailure::Kill)?;
         world.insert(FOUNDER, &[Store])?;
         world.settle()?;
         assert_eq!(
             world.states_of_writes(FOUNDER),
-            ["lost", "applied"].map(Value::from)
+            ["unknown", "applied"].map(Value::from)
         );
         Ok(())
     });
@@ -190,7 +197,7 @@ fn a_revoked_backup_does_not_reject_a_change_that_another_copy_has_logged() {
         world.until(|world| world.phones[NURSE].has_ended)?;
         let sql = "SELECT state, error FROM circlestore_outbox WHERE kind = 'remove'";
         let removal = world.phones[NURSE].device().query(sql, &[])?.rows;
-        assert_eq!(removal, [["lost", "DeviceCopied"].map(Value::from)]);
+        assert_eq!(removal, [["unknown", "DeviceCopied"].map(Value::from)]);
         Ok(())
     });
 }
@@ -206,18 +213,16 @@ fn a_backup_that_has_lost_a_circle_does_not_reject_a_write_that_another_copy_too
         world.take_offline(NURSE);
         faults::restore(world)?;
         world.insert(NURSE, &[circle.into()])?;
-        world.back_up(NURSE);
-        world.phones[NURSE].offline_until = 0;
-        world.settle()?;
-        assert_eq!(world.states_of_writes(NURSE), ["applied".into()]);
+        world.take_along_and_restore(NURSE)?;
+        world.take_offline(NURSE);
         world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
         world.settle()?;
-        faults::restore(world)?;
+        world.phones[NURSE].offline_until = 0;
         world.settle()?;
         let sql = "SELECT state, error, json_array_length(content) FROM circlestore_outbox
                    WHERE kind = 'write'";
         let write = world.phones[NURSE].device().query(sql, &[])?.rows;
-        assert_eq!(write, [["lost".into(), "DeviceCopied".into(), 1.into()]]);
+        assert_eq!(write, [["unknown".into(), "DeviceCopied".into(), 1.into()]]);
         Ok(())
     });
 }

@@ -121,13 +121,13 @@ fn a_write_whose_commit_was_never_answered_can_end_in_doubt_as_any_other() {
         world.settle()?;
         world.phones[NURSE].offline_until = 0;
         world.settle()?;
-        let outcomes = ["applied", "lost DeviceCopied"].map(Value::from);
+        let outcomes = ["applied", "unknown DeviceCopied"].map(Value::from);
         assert_eq!(world.outcomes_of_writes(NURSE), outcomes);
         Ok(())
     });
 }
 
-/// The backup is allowed to create the circle. The write to it has been passed, and cannot follow.
+/// The limit has been lifted when the backup is restored.
 #[test]
 fn a_backup_rejects_a_passed_write_to_a_circle_that_could_not_be_created_for_the_same_reason() {
     stage(2, |world, _| {
@@ -152,7 +152,7 @@ fn a_backup_rejects_a_passed_write_to_a_circle_that_could_not_be_created_for_the
 }
 
 #[test]
-fn a_copy_goes_on_showing_as_rejected_a_write_that_an_older_backup_has_since_sent() {
+fn a_write_that_was_rejected_stays_so_in_an_older_backup_although_its_right_is_back() {
     stage(2, |world, circle| {
         let nurse = world.user(NURSE);
         world.take_offline(NURSE);
@@ -169,7 +169,10 @@ fn a_copy_goes_on_showing_as_rejected_a_write_that_an_older_backup_has_since_sen
         world.settle()?;
         faults::restore(world)?;
         world.settle()?;
-        assert_eq!(world.outcomes_of_writes(NURSE), ["applied".into()]);
+        assert_eq!(
+            world.outcomes_of_writes(NURSE),
+            ["rejected NotPermitted".into()]
+        );
         world.phones[NURSE].backup = Some(has_rejected);
         faults::restore(world)?;
         assert_eq!(world.states_of_writes(NURSE), ["rejected".into()]);
@@ -208,7 +211,7 @@ fn a_moved_migration_that_another_copy_under_the_same_id_has_given_up_ends_in_do
             world.settle()?;
             let sql = "SELECT state, error FROM circlestore_outbox WHERE kind = 'migrate'";
             let migration = world.phones[phone].device().query(sql, &[])?.rows;
-            assert_eq!(migration, [["lost", "DeviceCopied"].map(Value::from)]);
+            assert_eq!(migration, [["unknown", "DeviceCopied"].map(Value::from)]);
         }
         Ok(())
     });

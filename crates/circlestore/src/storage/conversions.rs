@@ -25,6 +25,13 @@ const STEPS: [&str; 1] = ["
     );
     -- What an item has seen ends with a position in the rosters. 0 stands for its `made_at`.
     UPDATE circlestore__queue SET losses_seen = unhex(hex(losses_seen) || '00');
+    DROP VIEW circlestore_outbox;
+    CREATE VIEW circlestore_outbox AS
+      SELECT seq, id, kind, iif(error IS 'DeviceCopied', 'unknown', state) AS state, error, content FROM circlestore__finished
+      UNION ALL
+      SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
+        iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
+      ORDER BY seq;
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 

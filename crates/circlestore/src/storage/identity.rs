@@ -143,7 +143,7 @@ pub(crate) fn note_gap_in_receipts(database: &mut Database) {
     }
 }
 
-/// Remembers the sequence number of a write that will never be in the log.
+/// Remembers the sequence number of a write that this copy will never put in the log.
 ///
 /// Another copy may log a write of its own under that number. If this copy overlooked that, it
 /// would send its next writes under the old id, while a third copy that holds them too has

@@ -573,14 +573,23 @@ pub(crate) fn correct_saved(
 ///
 /// An item that has one already can get another when its circle is replayed: it may have been
 /// waiting for that. It never goes back to `saved`, since a circle that has been left is not
-/// replayed with the store.
+/// replayed with the store. Nor does doubt ever take the place of a verdict.
 pub(crate) fn finish_item(
     database: &mut Database,
     id: WriteId,
     state: ItemState,
     error: Option<&'static str>,
 ) -> Result<Option<Event>> {
-    let event = Event::Outbox { id, state, error };
+    let is_in_doubt = error == Some(Loss::DeviceCopied.name());
+    let event = Event::Outbox {
+        id,
+        state: if is_in_doubt {
+            ItemState::Unknown
+        } else {
+            state
+        },
+        error,
+    };
     let did_not_hold = database.outbox.does_not_hold(id);
     rebase::take_write_off(database, id)?;
     let (is_new, is_named) = match database.outbox.remove(id) {
@@ -591,9 +600,11 @@ pub(crate) fn finish_item(
         None => {
             let sql = format!(
                 "UPDATE circlestore__finished SET state = ?1, error = ?2, content = {KEPT_CONTENT}
-                 WHERE id = ?3 AND ?1 NOT IN (state, 'saved')"
+                 WHERE id = ?3 AND ?1 <> 'saved'
+                   AND iif(?4, state = 'saved', state <> ?1 OR error IS 'DeviceCopied')"
             );
-            let is_new = database.run(&sql, (state.name(), error, id.to_string()))? > 0;
+            let row = (state.name(), error, id.to_string(), is_in_doubt);
+            let is_new = database.run(&sql, row)? > 0;
             // The app may have dismissed it, and the writes that build on it still need its verdict.
             let has_verdict = state != ItemState::Saved;
             (
@@ -629,11 +640,18 @@ pub(crate) fn dismiss(database: &Database, id: WriteId) -> Result<bool> {
 }
 
 /// Ends an item that this copy of the device will never send, and that another copy may have.
-/// It is kept as a rejected one is, and the app is shown it as lost.
+/// It is kept as a rejected one is, and the app is shown it as unknown.
 pub(crate) fn finish_in_doubt(database: &mut Database, id: WriteId) -> Result<Option<Event>> {
-    let (state, error) = (ItemState::Lost, Some(Loss::DeviceCopied.name()));
-    let finished = finish_item(database, id, ItemState::Rejected, error)?;
-    Ok(finished.and(Some(Event::Outbox { id, state, error })))
+    let error = Some(Loss::DeviceCopied.name());
+    finish_item(database, id, ItemState::Rejected, error)
+}
+
+/// Whether an item has ended as [`ItemState::Unknown`].
+pub(crate) fn is_unknown(database: &Database, id: WriteId) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__finished WHERE id = ? AND error = 'DeviceCopied'";
+    Ok(!database
+        .select(sql, [id.to_string()], |_| Ok(()))?
+        .is_empty())
 }
 
 fn move_to_finished(
@@ -648,15 +666,16 @@ fn move_to_finished(
         ref task,
         ..
     } = item;
-    // A copy rejects its migrations out of their turn. The writes ahead of one must not count
-    // as passed, or they would be rejected too, and their content would be in no conflict.
+    // A copy rejects its migrations out of their turn, and may learn a verdict so. The writes ahead
+    // must not count as passed, or they would be rejected too, and their content would be in no conflict.
     let mut ahead = database.outbox.items.iter().take_while(|it| it.seq < seq);
-    let is_out_of_turn = state == ItemState::Rejected
-        && ahead.any(|it| it.write_sequence.is_some() && it.saved.is_none());
+    let is_unsent = item.saved.is_none();
+    let is_out_of_turn =
+        is_unsent && ahead.any(|it| it.write_sequence.is_some() && it.saved.is_none());
     if !is_out_of_turn {
         pass_write_sequence(database, write_sequence);
     }
-    if state == ItemState::Rejected {
+    if is_unsent || state == ItemState::Rejected {
         identity::note_rejected(database.connection(), item)?;
     }
     database.progress.latest_item_time = database

@@ -67,10 +67,10 @@ CREATE TABLE circlestore__awaited (
   losses_seen INTEGER NOT NULL,
   PRIMARY KEY (id, circle)
 ) WITHOUT ROWID;
--- `rejected` tells the app that an item never entered the log. One that this copy of the device has
--- given up, and that another copy may have sent, is therefore shown as lost.
+-- `lost` and `rejected` tell the app that an item has not applied. One that this copy of the device has
+-- given up, and that another copy may have sent, is therefore shown as `unknown`.
 CREATE VIEW circlestore_outbox AS
-  SELECT seq, id, kind, iif(error IS 'DeviceCopied', 'lost', state) AS state, error, content FROM circlestore__finished
+  SELECT seq, id, kind, iif(error IS 'DeviceCopied', 'unknown', state) AS state, error, content FROM circlestore__finished
   UNION ALL
   SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
     iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue

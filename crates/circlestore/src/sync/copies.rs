@@ -486,3 +486,27 @@ pub(in crate::sync) fn is_by_a_relative(
     let roster = sync_state.rosters.store();
     author != identity.id() && roster.first_id(author) == roster.first_id(identity.id())
 }
+
+/// Another id of this device has logged a write, which has ended so. If this copy holds the same write,
+/// that is its verdict too, and there is nothing left to send.
+pub(in crate::sync) fn adopt_verdict(
+    batch: &mut ReceiveBatch<'_>,
+    id: WriteId,
+    state: ItemState,
+    error: Option<&'static str>,
+) -> Result<()> {
+    let is_final = match batch.database.outbox().item(id) {
+        // The other copy did not know either.
+        _ if error == Some(Loss::DeviceCopied.name()) => false,
+        // The other copy may have withdrawn it, while an entry of this one's is on its way to apply.
+        Some(item) => state == ItemState::Applied || (!item.may_be_signed && item.saved.is_none()),
+        None => state == ItemState::Applied && outbox::is_unknown(batch.database, id)?,
+    };
+    if is_final {
+        batch.finish_item(id, state, error)?;
+        if state != ItemState::Applied {
+            batch.withdraw_dependents(&[id].into())?;
+        }
+    }
+    Ok(())
+}

@@ -81,7 +81,14 @@ impl Ward {
 
     pub fn copy(&self, from: &str, to: &str) -> Device {
         std::fs::copy(self.path(from), self.path(to)).unwrap();
-        Device::open_in(Connection::open(self.path(to)).unwrap(), self.clock.clone()).unwrap()
+        self.open(to, |_| {})
+    }
+
+    /// Opens a file as another process would.
+    pub fn open(&self, name: &str, prepare: impl FnOnce(&mut Connection)) -> Device {
+        let mut connection = Connection::open(self.path(name)).unwrap();
+        prepare(&mut connection);
+        Device::open_in(connection, self.clock.clone()).unwrap()
     }
 
     /// The sum of what has been taken, once every device is current and all agree on it.
@@ -207,7 +214,7 @@ fn a_backup_older_than_the_receipts_applies_its_new_write_and_sets_aside_the_one
     assert_eq!(ward.taken(&[&restored]), 131);
     assert_eq!(
         [pending, new].map(|id| outcome(&restored, id)),
-        ["lost DeviceCopied", "applied"]
+        ["unknown DeviceCopied", "applied"]
     );
     assert_eq!(
         column(&ward.stage.ada, "SELECT error FROM circlestore_conflicts"),
@@ -277,7 +284,7 @@ fn a_relay_that_hides_a_copys_write_cannot_have_it_sent_again_under_the_new_id()
     assert_eq!(ward.taken(&[&second]), 11);
     assert_eq!(
         (outcome(&second, hidden).as_str(), ward.copies_enrolled()),
-        ("lost DeviceCopied", 1)
+        ("unknown DeviceCopied", 1)
     );
 }
 
@@ -292,10 +299,7 @@ fn a_write_that_two_further_copies_hold_applies_once() {
     assert_eq!(ward.taken(&[&restored]), 11);
     let new = take(&again, 100);
     assert_eq!(ward.taken(&[&again, &restored]), 111);
-    assert_eq!(
-        [shared, new].map(|id| outcome(&again, id)),
-        ["lost DeviceCopied", "applied"]
-    );
+    assert_eq!([shared, new].map(|id| outcome(&again, id)), ["applied"; 2]);
 }
 
 #[test]

@@ -236,7 +236,7 @@ fn a_relay_that_pretends_to_have_forgotten_receipts_gets_no_new_id_or_sequence_n
         &stage.ada,
         "SELECT concat_ws(' ', kind, state, error) FROM circlestore_outbox WHERE error NOT NULL",
     );
-    assert_eq!(given_up, ["write lost DeviceCopied"].map(Value::from));
+    assert_eq!(given_up, ["write unknown DeviceCopied"].map(Value::from));
 }
 
 #[test]

@@ -130,12 +130,32 @@ impl Stage {
     pub fn sync_with(
         &mut self,
         device: &Device,
+        meddle: impl FnMut(&mut Self, &mut Vec<ToRelay>),
+    ) -> Result<SyncStatus> {
+        self.drive(device, meddle, None)
+    }
+
+    /// As [`Self::sync_with`], but stays connected for so many steps, with or without work.
+    pub fn follow(
+        &mut self,
+        device: &Device,
+        steps: u64,
+        meddle: impl FnMut(&mut Self, &mut Vec<ToRelay>),
+    ) {
+        let ended = self.drive(device, meddle, Some(steps));
+        assert_eq!(ended.unwrap_err().name(), "SyncTimeout");
+    }
+
+    fn drive(
+        &mut self,
+        device: &Device,
         mut meddle: impl FnMut(&mut Self, &mut Vec<ToRelay>),
+        stays_for: Option<u64>,
     ) -> Result<SyncStatus> {
         let (mut syncer, mut connection) = (Syncer::new(device)?, self.relay.connect());
         syncer.set_checkpoint_rules(self.rules);
         syncer.confirm();
-        for now in (0..STEPS).map(|step| step * STEP_MS) {
+        for now in (0..stays_for.unwrap_or(STEPS)).map(|step| step * STEP_MS) {
             meddle(self, &mut Vec::new());
             self.deliver(connection, &mut syncer, now)?;
             let mut messages = syncer.poll(now)?;
@@ -145,6 +165,9 @@ impl Stage {
                 .for_each(|message| self.relay.send(connection, encode(message)));
             match syncer.standing() {
                 SyncStatus::Greeting | SyncStatus::Working => {
+                    self.relay.advance(Duration::from_millis(STEP_MS))
+                }
+                SyncStatus::Current if stays_for.is_some() => {
                     self.relay.advance(Duration::from_millis(STEP_MS))
                 }
                 SyncStatus::Reconnect => {

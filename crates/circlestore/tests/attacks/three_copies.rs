@@ -126,6 +126,6 @@ fn a_copy_that_loads_past_the_shared_write_withdraws_it_and_applies_its_own_late
     assert_eq!(copies.ward.taken(&[&copies.mover]), 1101);
     assert_eq!(
         [copies.shared, own].map(|id| outcome(&copies.mover, id)),
-        ["lost DeviceCopied", "applied"]
+        ["unknown DeviceCopied", "applied"]
     );
 }

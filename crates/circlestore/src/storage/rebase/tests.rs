@@ -84,6 +84,23 @@ struct Entry {
     parts: Vec<(Audience, OpenedPart)>,
 }
 
+impl Entry {
+    fn at(&self, position: Position) -> FoldInput<'_> {
+        let audiences = self.parts.iter().map(|(audience, _)| *audience);
+        FoldInput {
+            id: self.id,
+            device: self.device,
+            author: UserId(self.device.0),
+            by_admin: false,
+            rosters: &circlestore_rows::NoRosters,
+            withdrawn: self.withdrawn,
+            part_count: self.parts.len(),
+            parts: (self.parts.iter().map(|(of, part)| (*of, Some(part)))).collect(),
+            lengths: audiences.map(|it| (it, position.0)).collect(),
+        }
+    }
+}
+
 struct Phone {
     database: Database,
     id: DeviceId,
@@ -163,18 +180,7 @@ impl Phone {
             let mut losses = Vec::new();
             for entry in entries {
                 self.position = self.position.next();
-                let audiences = entry.parts.iter().map(|(audience, _)| *audience);
-                let write = FoldInput {
-                    id: entry.id,
-                    device: entry.device,
-                    author: UserId(entry.device.0),
-                    by_admin: false,
-                    rosters: &circlestore_rows::NoRosters,
-                    withdrawn: entry.withdrawn,
-                    part_count: entry.parts.len(),
-                    parts: (entry.parts.iter().map(|(of, part)| (*of, Some(part)))).collect(),
-                    lengths: audiences.map(|it| (it, self.position.0)).collect(),
-                };
+                let write = entry.at(self.position);
                 if self.is_simple {
                     rebase::take_writes_off(database)?;
                 }
@@ -453,4 +459,89 @@ fn draining_a_queue_four_times_as_long_changes_four_times_as_many_rows() {
         let [short, long] = [25, 100].map(|length| cost_of_draining(length, own, others));
         assert!(long <= short * 9 / 2, "{own}: {short}, then {long}");
     }
+}
+
+/// Counts what a fold asks to have cleared, which is about what it has read.
+struct Counted<'a>(&'a dyn LaterWrites, std::cell::Cell<usize>);
+
+impl LaterWrites for Counted<'_> {
+    fn make_way(
+        &self,
+        rows: circlestore_rows::ShownRows<'_>,
+        accesses: &[Access],
+    ) -> circlestore_rows::Result<bool> {
+        self.1.set(self.1.get() + accesses.len());
+        self.0.make_way(rows, accesses)
+    }
+}
+
+#[test]
+fn a_large_write_that_beats_many_queued_ones_is_not_folded_again_for_each() {
+    const BEDS: u64 = 400;
+    let (mut phone, mut other) = (Phone::new(ME, false), Phone::new(OTHER, true));
+    let beds = format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {BEDS})
+         INSERT INTO bed (id) SELECT i FROM n"
+    );
+    let [beds, claims] = [(0, &*beds), (BEDS + 1, "UPDATE bed SET taken = 2")].map(|(id, sql)| {
+        assert!(other.commit(id_of(id), sql, false));
+        let entry = other.entry_for(&other.database.outbox.items()[0], false);
+        other.read([&entry]);
+        entry
+    });
+    phone.read([&beds]);
+    for bed in 1..=BEDS {
+        let claim = format!("UPDATE bed SET taken = 1 WHERE id = {bed}");
+        assert!(phone.commit(id_of(bed), &claim, false));
+    }
+    let fold = |database: &mut Database| {
+        let later = database.overlay.writes_after(&database.outbox, BEFORE_ALL);
+        let later = later.unwrap();
+        let counted = Counted(&later, 0.into());
+        let (position, write) = (Position(2), claims.at(Position(2)));
+        let verdicts = (database.rows).fold_beneath(position, &write, Some(&counted))?;
+        assert!(verdicts.applied());
+        let count = counted.1.get();
+        rebase::put_writes_back(database, ME).map(|()| count)
+    };
+    let count = phone.database.write(Durability::Recomputable, fold);
+    assert!(count.unwrap() < 10 * BEDS as usize);
+    let items = phone.database.outbox.items();
+    assert!(items.iter().all(|item| !item.showing.is_shown()));
+}
+
+/// SQLite's limit on a row is lowered, so that megabytes stand for gigabytes.
+#[test]
+fn a_queued_delete_may_reach_more_than_fits_in_one_row() {
+    let (mut phone, mut other) = (Phone::new(ME, false), Phone::new(OTHER, true));
+    let connection = phone.database.rows.connection();
+    let length = rusqlite::limits::Limit::SQLITE_LIMIT_LENGTH;
+    connection.set_limit(length, 2 << 20).unwrap();
+    let mut by_other = |id, sql: &str| {
+        assert!(other.commit(id_of(id), sql, false));
+        let entry = other.entry_for(&other.database.outbox.items()[0], false);
+        other.read([&entry]);
+        entry
+    };
+    let add_note = |id: u64| {
+        let (circle, text) = (CIRCLES[0], "hex(zeroblob(150000))");
+        format!("INSERT INTO note VALUES ('{circle}', {id}, 1, NULL, 'n{id}' || {text})")
+    };
+    phone.read([&by_other(1, "INSERT INTO bed (id) VALUES (1)")]);
+    // The notes come under the first delete, and are there before the second.
+    assert!(phone.commit(id_of(2), "DELETE FROM bed", false));
+    (10..22).for_each(|id| drop(phone.read([&by_other(id, &add_note(id))])));
+    let notes = |phone: &Phone| {
+        let rows = phone.database.rows.query("SELECT id FROM note", &[]);
+        rows.unwrap().rows.len()
+    };
+    assert_eq!(notes(&phone), 0);
+    phone.reject(id_of(2));
+    assert_eq!(notes(&phone), 12);
+    assert!(phone.commit(id_of(3), "DELETE FROM bed", false));
+    let delete = phone.entry_for(&phone.database.outbox.items()[0], false);
+    for phone in [&mut phone, &mut other] {
+        assert_eq!(phone.read([&delete]), [None]);
+    }
+    assert!(phone.state() == other.state());
 }

@@ -360,6 +360,8 @@ fn conclude(
         Ok(())
     } else if copies::is_own_in_block(batch, author, id) {
         batch.finish_item(id, state, error)
+    } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, author) {
+        copies::adopt_verdict(batch, id, state, error)
     } else {
         Ok(())
     }

@@ -286,7 +286,7 @@ impl SendPlanner<'_> {
         let mut plan = self.plan_task(item, first, pipeline)?;
         let Some(SendPlan::Write {
             write_sequence,
-            withdrawn: false,
+            withdrawn,
             parts,
         }) = &mut plan
         else {
@@ -297,6 +297,19 @@ impl SendPlanner<'_> {
             return Ok(plan);
         };
         let audiences: Vec<_> = parts.iter().map(|part| part.audience).collect();
+        let in_doubt = Vec::from_iter(audiences.iter().map(|it| (*it, Loss::DeviceCopied)));
+        if *withdrawn {
+            // It may fail here only because it has applied already.
+            return match shared_writes::may_be_in_the_rows(
+                self.database,
+                &others,
+                item,
+                &audiences,
+            )? {
+                true => self.withdrawn(item, &in_doubt).map(Some),
+                false => Ok(plan),
+            };
+        }
         if !self.is_level_with(&audiences) {
             return Ok(None);
         }
@@ -309,8 +322,7 @@ impl SendPlanner<'_> {
         if matches!(item.task, Task::Migrate(_)) {
             return Ok(self.reject(Rejection::Superseded));
         }
-        let losses = Vec::from_iter(audiences.iter().map(|it| (*it, Loss::DeviceCopied)));
-        first.then(|| self.withdrawn(item, &losses)).transpose()
+        first.then(|| self.withdrawn(item, &in_doubt)).transpose()
     }
 
     fn plan_task(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Result<Option<SendPlan>> {
@@ -320,6 +332,10 @@ impl SendPlanner<'_> {
             }
             Task::Change(intent) if self.trusts_old_keys(item, intent) => {
                 self.reject(Rejection::KeysChanged)
+            }
+            // The writes to the circle were rejected with it.
+            Task::Change(Intent::Create { .. }) if self.was_kept_from_creating(item) => {
+                self.reject(Rejection::NotPermitted)
             }
             Task::Change(intent) => Some(SendPlan::Change(intent.clone())),
             Task::Code(code) => Some(SendPlan::Code(code.clone())),
@@ -399,12 +415,11 @@ impl SendPlanner<'_> {
         } else if circles().any(|circle| circle.closed_since(since)) {
             Some(Rejection::CircleClosed)
         } else if audiences.iter().any(is_read_only)
-            || circles().any(|circle| circle.was_read_only_since(user, since))
+            || circles().any(|circle| circle.demoted_since(user, since))
         {
             Some(Rejection::NotPermitted)
         } else {
-            // The one other cause for which a write is rejected, and then passed, is that its circle's
-            // creation was.
+            // A later write has passed it, so it was rejected for a cause that the rosters no longer show.
             outbox::is_passed(self.database, item).then_some(Rejection::AccessLost)
         }
     }
@@ -446,6 +461,12 @@ impl SendPlanner<'_> {
             waiting == Some(Waiting::KeysChanged)
                 && rosters.role(me, circle.into(), Rosters::NOW) == Some(Role::Manager)
         })
+    }
+
+    fn was_kept_from_creating(&self, item: &Item) -> bool {
+        let user = self.database.progress().user.unwrap_or_default();
+        let store = self.sync_state.rosters.store();
+        store.has_stopped_creating_since(user, item.rights_needed_after())
     }
 
     /// As with [a write](Self::cause_to_reject), a migration does not outlast the loss of its right.

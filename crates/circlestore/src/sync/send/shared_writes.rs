@@ -19,18 +19,28 @@ pub(super) fn may_be_logged(
     item: &Item,
     audiences: &[Audience],
 ) -> Result<bool> {
+    // Of a circle that cannot be loaded, the device can name nothing.
+    let is_hidden = |it| sync_state.loading.contains(&it) || !sync_state.held.contains_key(&it);
+    let mut circles = audiences.iter().filter_map(|it| it.circle());
+    Ok(circles.any(is_hidden) || may_be_in_the_rows(database, others, item, audiences)?)
+}
+
+/// The same, as far as the audiences that are in view tell.
+pub(super) fn may_be_in_the_rows(
+    database: &Database,
+    others: &OtherCopies,
+    item: &Item,
+    audiences: &[Audience],
+) -> Result<bool> {
     let (sequence, time) = (item.write_sequence.unwrap_or(0), database.time_of(item));
     let may_hold_it = |moved| identity::may_hold(database, moved, item.id, sequence);
-    let may_be_shared = others.moved().iter().any(may_hold_it);
+    if !others.moved().iter().any(may_hold_it) {
+        return Ok(false);
+    }
     for audience in audiences {
-        // Of a circle that cannot be loaded, the device can name nothing.
-        let is_hidden = |it| sync_state.loading.contains(&it) || !sync_state.held.contains_key(&it);
-        if audience.circle().is_some_and(is_hidden) {
-            return Ok(true);
-        }
         for author in others.enrolments() {
             let sequences = database.rows().sequences();
-            if may_be_shared && sequences.may_have(*audience, *author, sequence, time)? {
+            if sequences.may_have(*audience, *author, sequence, time)? {
                 return Ok(true);
             }
         }

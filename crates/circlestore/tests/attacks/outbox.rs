@@ -1,0 +1,276 @@
+//! An outbox sends every item once and in order, and is never stuck behind an honest relay.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use circlestore::{CircleId, Device, Invitation, UserId, Value, WriteId};
+use circlestore_protocol::message::{ToDevice, ToRelay};
+
+use crate::{
+    backups::{Ward, outcome, take},
+    script::{Script, force},
+    stage::{Stage, column, run},
+};
+
+/// The device's writes are saved, and it is cut off before it reads any of them.
+fn save_without_reading(stage: &mut Stage, device: &Device) {
+    let (mut script, mut sent) = Script::begin(stage, device, Vec::new());
+    while !sent.is_empty() {
+        let entry = sent.remove(0);
+        force(stage, entry.clone());
+        script.head = script.head.next();
+        sent.extend(script.save(entry.stamp));
+    }
+    let waiting = "SELECT DISTINCT state FROM circlestore_outbox WHERE state <> 'applied'";
+    assert_eq!(column(device, waiting), ["saved".into()]);
+}
+
+#[test]
+fn writes_that_follow_a_dismissal_are_sent_on_the_same_connection() {
+    let (mut ward, ben) = Ward::new(false);
+    let other_process = ward.open("ben", |_| {});
+    let first = take(&ben, 1);
+    let mut later = Vec::new();
+    let dismiss_and_write = |_: &mut Stage, _: &mut Vec<ToRelay>| {
+        if later.is_empty() && outcome(&ben, first) == "applied" {
+            assert!(other_process.dismiss(first).unwrap());
+            later = vec![take(&ben, 10), take(&ben, 100)];
+        }
+    };
+    ward.stage.follow(&ben, 100, dismiss_and_write);
+    let outcomes: Vec<_> = later.iter().map(|id| outcome(&ben, *id)).collect();
+    assert_eq!(outcomes, ["applied"; 2]);
+    assert_eq!(ward.taken(&[&ben]), 111);
+}
+
+#[test]
+fn a_device_syncs_although_the_relay_has_forgotten_the_receipts_of_its_undecided_writes() {
+    let (mut ward, ben) = Ward::new(false);
+    let writes = [1, 10, 100].map(|masks| take(&ben, masks));
+    save_without_reading(&mut ward.stage, &ben);
+    ward.forget_receipts();
+    take(&ben, 1000);
+    assert_eq!(ward.taken(&[&ben]), 1111);
+    assert_eq!(writes.map(|id| outcome(&ben, id)), ["applied"; 3]);
+}
+
+#[test]
+fn a_relay_that_has_lost_a_devices_latest_saved_write_is_still_caught() {
+    let (mut ward, ben) = Ward::new(false);
+    let [_, latest] = [1, 10].map(|masks| take(&ben, masks));
+    save_without_reading(&mut ward.stage, &ben);
+    ward.stage.lie = Box::new(move |message| {
+        if let ToDevice::Own(receipts) = message {
+            receipts.retain(|it| it.stamp.id != latest);
+        }
+    });
+    let error = ward.stage.sync_with(&ben, |_, _| {}).unwrap_err();
+    assert_eq!(error.name(), "RelayRolledBack");
+}
+
+/// A relay of version 5 sends a former admin nothing of other people's circles.
+#[test]
+fn a_former_admin_who_was_never_sent_her_own_change_goes_on_syncing() {
+    let (mut ward, ben) = Ward::new(true);
+    let ada = ward.stage.ada.clone();
+    let cleo = ward.stage.hire("Cleo");
+    let team = ward.stage.circle(&ada, &[&cleo]);
+    ward.stage.sync(&[&ben]);
+    let removal = ben.remove_members(team, &[cleo.user().unwrap()]).unwrap();
+    ward.stage.lie = Box::new(move |message| {
+        if let ToDevice::Rosters { entries, .. } = message {
+            entries.retain(|it| it.entry.stamp.id != removal);
+        }
+    });
+    ward.stage.follow(&ben, 100, |_, _| {});
+    ward.stage.lie = Box::new(|_| {});
+    ward.stage.sync(&[&ada]);
+    ada.set_admin(ben.user().unwrap(), false).unwrap();
+    ward.stage.sync(&[&ada]);
+    // She has read past her change, so no relay sends it again.
+    take(&ben, 1);
+    assert_eq!(ward.taken(&[&ben]), 1);
+    assert_eq!(outcome(&ben, removal), "saved NoVerdict");
+}
+
+#[test]
+fn a_backup_of_a_copy_shows_the_verdict_that_the_copy_got_and_sends_nothing() {
+    let (mut ward, ben) = Ward::new(false);
+    let new = ward.copy("ben", "new");
+    take(&ben, 1);
+    run(&ben, "INSERT INTO stock (id) VALUES ('gloves')");
+    ward.stage.sync(&[&ben]);
+    let applies = take(&new, 10);
+    let loses = new.execute("INSERT INTO stock (id) VALUES ('gloves')", &[]);
+    let loses = loses.unwrap().write.unwrap();
+    let backup = ward.copy("new", "backup");
+    ward.stage.sync(&[&new]);
+    run(&backup, "UPDATE stock SET taken = 5 WHERE id = 'gloves'");
+    assert_eq!(ward.taken(&[&backup]), 11);
+    assert_eq!(
+        [applies, loses].map(|id| outcome(&backup, id)),
+        ["applied", "lost DuplicateKey"]
+    );
+    assert_eq!(
+        column(
+            &backup,
+            "SELECT error FROM circlestore_conflicts ORDER BY position"
+        ),
+        ["DuplicateKey", "DependsOnLostWrite"].map(Value::from)
+    );
+}
+
+#[test]
+fn a_write_that_another_copy_may_have_sent_is_shown_as_unknown_and_nobody_can_restore_it() {
+    let (mut ward, ben) = Ward::new(false);
+    let pending = take(&ben, 1);
+    let restored = ward.copy("ben", "restored");
+    (0..3).for_each(|_| _ = take(&ben, 10));
+    ward.stage.sync(&[&ben]);
+    ward.forget_receipts();
+    assert_eq!(ward.taken(&[&restored]), 31);
+    for device in [&restored, &ward.stage.ada] {
+        let refusal = device.restore_conflicts(pending, None).unwrap_err();
+        assert_eq!(refusal.name(), "CannotRestore");
+    }
+    assert_eq!(outcome(&restored, pending), "unknown DeviceCopied");
+    restored.dismiss_conflicts(pending, None).unwrap();
+    assert_eq!(ward.taken(&[&restored]), 31);
+}
+
+/// Ben's item is rejected while he lacks a right. He gets it back, and restores a backup.
+fn reject_and_restore(
+    make: impl Fn(&Device, &str) -> WriteId,
+    set_right: impl Fn(&Device, CircleId, UserId, bool),
+    expected: &str,
+) {
+    let (mut ward, ben) = Ward::new(true);
+    let (ada, user) = (ward.stage.ada.clone(), ben.user().unwrap());
+    let team = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    let item = make(&ben, &team.to_string());
+    let backup = ward.copy("ben", "backup");
+    for (has_right, device) in [(false, &ben), (true, &backup)] {
+        set_right(&ada, team, user, has_right);
+        ward.stage.sync(&[&ada, device]);
+        assert_eq!(outcome(device, item), expected);
+    }
+    let again = make(&backup, &team.to_string());
+    ward.stage.sync(&[&backup]);
+    assert_eq!(outcome(&backup, again), "applied");
+}
+
+fn insert(device: &Device, circle: &str) -> WriteId {
+    let sql = "INSERT INTO stock VALUES (?, 'dose', 1)";
+    let committed = device.execute(sql, &[circle.into()]).unwrap();
+    committed.write.unwrap()
+}
+
+#[test]
+fn a_backup_does_not_send_a_write_that_was_rejected_while_its_circle_was_closed() {
+    let set_open = |ada: &Device, team, _, is_open| match is_open {
+        true => _ = ada.reopen_circle(team).unwrap(),
+        false => _ = ada.close_circle(team).unwrap(),
+    };
+    reject_and_restore(insert, set_open, "rejected CircleClosed");
+}
+
+#[test]
+fn a_backup_does_not_send_a_write_that_was_rejected_while_its_author_was_read_only() {
+    let set_writer = |ada: &Device, team, ben, may_write| match may_write {
+        true => _ = ada.add_members(team, &[ben], false).unwrap(),
+        false => _ = ada.add_read_only(team, &[ben]).unwrap(),
+    };
+    reject_and_restore(insert, set_writer, "rejected NotPermitted");
+}
+
+#[test]
+fn a_backup_does_not_send_a_migration_that_was_rejected_while_its_author_was_no_admin() {
+    let migrate = |ben: &Device, _: &str| ben.migrate("ALTER TABLE stock ADD shelf TEXT").unwrap();
+    let set_admin = |ada: &Device, _, ben, is_admin| _ = ada.set_admin(ben, is_admin).unwrap();
+    reject_and_restore(migrate, set_admin, "rejected NotPermitted");
+}
+
+#[test]
+fn a_backup_does_not_send_a_write_to_a_circle_whose_creation_was_rejected() {
+    let insert_in_own =
+        |ben: &Device, _: &str| insert(ben, &ben.create_circle("Own").unwrap().to_string());
+    let let_create = |ada: &Device, _, ben, may_create: bool| {
+        ada.set_admin(ben, false).unwrap();
+        ada.limit_circle_creators(!may_create).unwrap();
+    };
+    reject_and_restore(insert_in_own, let_create, "rejected AccessLost");
+}
+
+// Known issue admitted-14.
+#[test]
+#[should_panic(expected = "left: \"applied\"")]
+fn a_backup_does_not_send_a_change_of_members_that_was_rejected() {
+    let invite = |ben: &Device, _: &str| ben.invite("Cleo", false, Invitation::WEEK).unwrap().id;
+    let set_admin = |ada: &Device, _, ben, is_admin| _ = ada.set_admin(ben, is_admin).unwrap();
+    reject_and_restore(invite, set_admin, "rejected NotPermitted");
+}
+
+#[test]
+fn a_write_applies_that_is_made_as_soon_as_its_device_has_read_the_reopening_of_its_circle() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let team = ward.stage.circle(&ada, &[&ben]);
+    ada.close_circle(team).unwrap();
+    ward.stage.sync(&[&ada, &ben]);
+    ada.reopen_circle(team).unwrap();
+    ward.stage.sync(&[&ada]);
+    // The link breaks between the rosters and the welcome.
+    let mut has_rosters = false;
+    ward.stage.lie = Box::new(move |message| match message {
+        ToDevice::Rosters { .. } => has_rosters = true,
+        _ if has_rosters => *message = ToDevice::Own(Vec::new()),
+        _ => {}
+    });
+    ward.stage.follow(&ben, 10, |_, _| {});
+    ward.stage.lie = Box::new(|_| {});
+    let write = insert(&ben, &team.to_string());
+    ward.stage.sync(&[&ben]);
+    assert_eq!(outcome(&ben, write), "applied");
+}
+
+/// How many rows SQLite changes while a removed member's queue is rejected.
+fn cost_of_rejecting(count: usize, each: &str) -> u64 {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let team = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    insert(&ben, &team.to_string());
+    for number in 0..count {
+        let sql = each.replace('$', &number.to_string());
+        for write in sql.replace('@', &format!("'{team}'")).split(';') {
+            run(&ben, write);
+        }
+    }
+    ada.remove_members(team, &[ben.user().unwrap()]).unwrap();
+    ward.stage.sync(&[&ada]);
+    let changes = Arc::new(AtomicU64::new(0));
+    let counted = changes.clone();
+    let count = move |_, _: &str, _: &str, _| _ = counted.fetch_add(1, Relaxed);
+    let ben = ward.open("ben", |it| it.update_hook(Some(count)).unwrap());
+    ward.stage.sync(&[&ben]);
+    assert_eq!(ben.status().unwrap().pending, 0);
+    changes.load(Relaxed)
+}
+
+#[test]
+fn rejecting_a_queue_four_times_as_long_changes_four_times_as_many_rows() {
+    for each in [
+        "INSERT INTO stock VALUES (@, '$', 0)",
+        "UPDATE stock SET taken = taken + 1 WHERE id = 'dose'",
+        "INSERT INTO stock VALUES (@, '$', 0); INSERT INTO stock VALUES ('store', '$', 0)",
+    ] {
+        let [short, long] = [25, 100].map(|count| cost_of_rejecting(count, each));
+        assert!(
+            0 < short && long <= short * 9 / 2,
+            "{each}: {short}, then {long}"
+        );
+    }
+}
