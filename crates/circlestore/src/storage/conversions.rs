@@ -11,27 +11,28 @@ use crate::Result;
 /// The first stable format.
 const OLDEST: u32 = 5;
 
-/// The first leads from the oldest format to the next, and so on.
+/// The first leads from the oldest format to the next, and so on. SQLite keeps the text of a `CREATE`, so
+/// each is laid out as in `tables.sql`.
 const STEPS: [&str; 1] = ["
     CREATE INDEX circlestore__members_by_user ON circlestore__members (user);
     INSERT INTO circlestore_settings SELECT 'format', 5 FROM circlestore_settings LIMIT 1;
     CREATE TABLE circlestore__formats (position INTEGER PRIMARY KEY, format INTEGER NOT NULL);
     INSERT INTO circlestore__formats VALUES (0, 5);
-    CREATE TABLE circlestore__undo_pieces (
-      seq   INTEGER NOT NULL,
-      piece INTEGER NOT NULL,
-      bytes BLOB NOT NULL,
-      PRIMARY KEY (seq, piece)
-    );
+CREATE TABLE circlestore__undo_pieces (
+  seq   INTEGER NOT NULL,
+  piece INTEGER NOT NULL,
+  bytes BLOB NOT NULL,
+  PRIMARY KEY (seq, piece)
+);
     -- What an item has seen ends with a position in the rosters. 0 stands for its `made_at`.
     UPDATE circlestore__queue SET losses_seen = unhex(hex(losses_seen) || '00');
     DROP VIEW circlestore_outbox;
-    CREATE VIEW circlestore_outbox AS
-      SELECT seq, id, kind, iif(error IS 'DeviceCopied', 'unknown', state) AS state, error, content FROM circlestore__finished
-      UNION ALL
-      SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
-        iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
-      ORDER BY seq;
+CREATE VIEW circlestore_outbox AS
+  SELECT seq, id, kind, iif(error IS 'DeviceCopied', 'unknown', state) AS state, error, content FROM circlestore__finished
+  UNION ALL
+  SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
+    iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
+  ORDER BY seq;
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 

@@ -1,0 +1,15 @@
+# After a dismissal, the next writes were passed over and then thrown away
+
+Status: fixed.
+
+**How it showed.** While a device was connected, the app dismissed its last item and wrote again. The new write stayed `pending`, a later one passed it, and the next
+connection rejected it.
+
+**Cause.** Each time that the outbox was read from disk, it took its highest `seq` from the items that were left. A dismissal made that go back. The syncer skips every `seq` that it has sent.
+
+**Fix.** `outbox::dismiss` is the one place that deletes an item on request, and it records the highest `seq` in the same transaction. A related fault went with it: if the app dismissed a saved write that was
+waiting for its verdict, the queued writes that built on it never heard of that verdict. That was found by reading, and has no test of its own.
+
+**Test.** `writes_that_follow_a_dismissal_are_sent_on_the_same_connection`, in `crates/circlestore/tests/attacks/outbox.rs`. It failed before the fix.
+
+**Cost.** One more row is written with each dismissal.

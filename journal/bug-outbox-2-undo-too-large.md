@@ -1,0 +1,15 @@
+# A queued delete with a large cascade stopped its device for good
+
+Status: fixed.
+
+**How it showed.** A delete that reached hundreds of megabytes in the device's circles failed as `StorageFailed`. If the rows came after the delete was queued, every sync failed so.
+
+**Cause.** All that a queued write had done was kept in one column, with each row that it set aside a second time as JSON. SQLite allows a row 10⁹ bytes.
+
+**Fix.** An undo of over 1 MB is kept in pieces, in a table of its own (`storage/stored_undo.rs`). More than 1 MB of conflicts is left out of it, and the write is then folded like any other when the log confirms it.
+
+**Test.** `a_queued_delete_may_reach_more_than_fits_in_one_row`, in `storage/rebase/tests.rs`. It lowers SQLite's limit to 2 MB, and failed before the fix.
+
+**Cost.** The folder has one more table, and a commit runs one more small statement.
+
+**What is left.** The fold of one write still holds all the rows that it reaches in memory, on every reader, and a queued write's undo is encoded in memory before it is cut.
