@@ -43,11 +43,11 @@ pub(super) fn register(
         if is_seed && largest.is_some() {
             return Ok(None);
         }
-        Ok(Some(state.new_keys.next(
-            table,
-            largest.unwrap_or(0),
-            &*source,
-        )))
+        let key = state.new_keys.next(table, largest.unwrap_or(0), &*source);
+        if let Some(recording) = &mut state.recording {
+            recording.made_keys.insert((table, key));
+        }
+        Ok(Some(key))
     })?;
 
     let (shared, last_tick) = (sandbox.clone(), Cell::new(0));

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rusqlite::Connection;
 
 use crate::{
-    Entropy, Result,
+    Entropy, OpenedPart, Read, Result, RowChange, Value,
     schema::{
-        TableId,
+        LATEST, Schema, TableId,
         new_keys::{DEVICE_BITS, HIGHEST_FOLLOWED_TICK},
     },
 };
@@ -63,6 +63,31 @@ impl NewKeys {
     pub(super) fn take_unsaved(&mut self) -> Vec<(TableId, i64)> {
         let unsaved = std::mem::take(&mut self.unsaved).into_iter();
         unsaved.map(|id| (id, self.last_ticks[&id])).collect()
+    }
+}
+
+/// Has each insert under one of the `made` keys say that its author read no row there, if its table
+/// merges inserts. A copy of the device can make the same key, and the two rows have nothing to do with
+/// each other. The later insert then loses, as it would in any other table.
+pub(super) fn mark_inserts(
+    schema: &Schema,
+    made: &BTreeSet<(TableId, i64)>,
+    part: &mut OpenedPart,
+) {
+    for (index, change) in part.changes.iter().enumerate() {
+        let table = &schema[change.table()];
+        let (RowChange::Insert { values, .. }, true) = (change, table.merges_inserts) else {
+            continue;
+        };
+        let is_made = |(column, value): &(_, &Value)| {
+            table.is_key(*column)
+                && matches!(value, Value::Integer(key) if made.contains(&(table.id, *key)))
+        };
+        if let Some((column, _)) = table.sent_columns(LATEST).zip(values).find(is_made) {
+            let reads = &mut part.terms.reads;
+            reads.resize(reads.len().max(index + 1), Read::new());
+            reads[index] = vec![(column, Value::Null)];
+        }
     }
 }
 

@@ -42,6 +42,8 @@ pub(super) struct Recording {
     pub(super) stage: WriteStage,
     /// What `uuid7()` returned.
     pub(super) minted: BTreeSet<[u8; 16]>,
+    /// The integer keys that the library made.
+    pub(super) made_keys: BTreeSet<(TableId, i64)>,
 }
 
 /// Whose statements a write is running.
@@ -59,6 +61,7 @@ pub(crate) enum WriteStage {
 pub(super) struct Captured {
     pub edits: Vec<RowEdit>,
     minted: BTreeSet<[u8; 16]>,
+    made_keys: BTreeSet<(TableId, i64)>,
     strict: bool,
 }
 
@@ -200,6 +203,7 @@ pub(crate) fn start_capture(
         strict: false,
         stage: WriteStage::App,
         minted: BTreeSet::new(),
+        made_keys: BTreeSet::new(),
     });
     Ok(())
 }
@@ -228,9 +232,14 @@ pub(crate) fn finish_capture(
     let Captured {
         edits,
         minted,
+        made_keys,
         strict,
     } = take_edits(tables, sandbox, local_tables)?;
-    Draft::new(tables, edits, &minted, strict)
+    let mut draft = Draft::new(tables, edits, &minted, strict)?;
+    for part in draft.parts.values_mut() {
+        new_keys::mark_inserts(tables.catalog().schema(), &made_keys, part);
+    }
+    Ok(draft)
 }
 
 /// Ends the capture, and takes its statements back.
@@ -281,6 +290,7 @@ pub(super) fn take_edits(
     Ok(Captured {
         edits,
         minted: recording.minted,
+        made_keys: recording.made_keys,
         strict,
     })
 }

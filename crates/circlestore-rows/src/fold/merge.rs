@@ -141,7 +141,7 @@ impl<'a> RowMerge<'a> {
         self.permit_change(table, (change, source), &row, old.as_ref())?;
         self.check_read(table, change, read, old.as_ref())?;
         let new = match (change, &old) {
-            (RowChange::Insert { values, .. }, Some(old)) if table.merges_inserts => {
+            (RowChange::Insert { values, .. }, Some(old)) if self.merges_insert(table, read)? => {
                 let merged = self.merged_insert(table, old, (&row, values.len()))?;
                 self.permit_upsert(table, old, &merged)?;
                 self.note_links(table, &key, &merged, |_| true)?;

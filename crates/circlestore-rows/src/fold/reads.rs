@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, StoreFormat};
 
 use super::merge::RowMerge;
 use crate::{
@@ -98,6 +98,14 @@ impl RowMerge<'_> {
             written,
         };
         (column.merge.merge(update)).map_err(|failure| failed_merge(table, id, failure))
+    }
+
+    /// Whether an insert is merged into a row that has its key. One whose key the library made has a
+    /// `read`, and was never meant to meet a row.
+    pub(super) fn merges_insert(&self, table: &Table, read: &Read) -> Result<bool> {
+        Ok(table.merges_inserts
+            && (read.is_empty()
+                || self.fold.tables.format_at(self.fold.position)? < StoreFormat::SIX))
     }
 
     /// The row after an insert of its key, in a table that merges those. The insert carries `count`

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position, StoreFormat};
 use circlestore_rows::{
     Entropy, Loss, OpenedPart, RowChange, Rows, Value,
     schema::{Schema, TableId},
@@ -292,4 +292,33 @@ fn an_insert_can_select_all_columns_of_a_circle_table_that_has_no_key() {
         ["one|5"]
     );
     assert_eq!(device.read("SELECT count(*) FROM log, numbered"), ["2"]);
+}
+
+/// Two copies of one device insert into a table that merges inserts. Returns the second's loss, and the
+/// rows.
+fn insert_on_two_copies(format: StoreFormat, key: &str) -> (Option<Loss>, Vec<String>) {
+    let [mut original, mut copy] = [(); 2].map(|()| {
+        let mut device = Device::new("", &[]);
+        reopened(&mut device, Connection::open_in_memory().unwrap(), 7, NOW);
+        let schema = "CREATE TABLE note ( /* merge: upsert */ id INTEGER PRIMARY KEY, body TEXT)";
+        device.rows.install(schema).unwrap();
+        let formats = [(Position::START, format)];
+        device.rows.set_formats(&formats).unwrap();
+        device
+    });
+    // A chosen key comes first, so that the mark must be on the right change.
+    let insert = |body| format!("INSERT INTO note VALUES (1, NULL), ({key}, '{body}')");
+    original.write(&insert("first"));
+    let loss = original.loss(&copy.make(&insert("second")));
+    (loss, original.read("SELECT body FROM note WHERE id > 1"))
+}
+
+#[test]
+fn an_insert_whose_key_the_library_made_is_not_merged_into_a_copys_row() {
+    let kept = (Some(Loss::DuplicateKey), vec!["first".into()]);
+    let merged = (None, vec!["second".into()]);
+    assert_eq!(insert_on_two_copies(StoreFormat::SIX, "NULL"), kept);
+    assert_eq!(insert_on_two_copies(StoreFormat::SIX, "2"), merged);
+    // A log of format 5 replays to the rows that it has always had.
+    assert_eq!(insert_on_two_copies(StoreFormat::FIRST, "NULL"), merged);
 }
