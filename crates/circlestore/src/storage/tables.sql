@@ -17,7 +17,7 @@ CREATE TABLE circlestore__held (circle TEXT PRIMARY KEY, held BLOB NOT NULL);
 CREATE TABLE circlestore__authors (device BLOB PRIMARY KEY, write_sequence INTEGER NOT NULL) WITHOUT ROWID;
 
 -- The queue has no index, so that a local commit adds one page to those of its rows. The large columns come last, so
--- that reading the others does not read them.
+-- that reading the others does not read them. `losses_seen` ends with how far the device had seen the rosters.
 CREATE TABLE circlestore__queue (
   seq            INTEGER PRIMARY KEY,
   id             TEXT NOT NULL,
@@ -27,7 +27,7 @@ CREATE TABLE circlestore__queue (
   may_be_signed  INTEGER NOT NULL,
   over_budget    INTEGER NOT NULL, -- a budget has held it back
   made_at        INTEGER NOT NULL,
-  losses_seen    BLOB NOT NULL, -- and how far it had seen the rosters
+  losses_seen    BLOB NOT NULL,
   task           BLOB NOT NULL,
   showing        BLOB NOT NULL,
   inserted       BLOB NOT NULL,
