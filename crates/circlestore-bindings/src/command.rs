@@ -104,6 +104,8 @@ pub enum Command {
     InviteReplacement {
         user: String,
         valid_for_ms: Option<u64>,
+        #[serde(default)]
+        destroy: bool,
     },
     PaperKey,
     NameCustodian {
@@ -191,6 +193,14 @@ pub enum Command {
         trusted: bool,
     },
     Reset {
+        audience: String,
+        #[serde(default)]
+        destroy: bool,
+    },
+    RestoreVoidedRows {
+        audience: String,
+    },
+    DismissVoidedRows {
         audience: String,
     },
 

@@ -154,8 +154,12 @@ impl AppSession {
                 code: String::from_utf8(note).ok()?,
                 id: id?.to_string(),
             }),
-            Command::UndoDelete { .. } => Reply::Undone(serde_json::from_slice(&note).ok()?),
-            Command::Dismiss { .. } => Reply::Flag(serde_json::from_slice(&note).ok()?),
+            Command::UndoDelete { .. } | Command::RestoreVoidedRows { .. } => {
+                Reply::Undone(serde_json::from_slice(&note).ok()?)
+            }
+            Command::Dismiss { .. } | Command::DismissVoidedRows { .. } => {
+                Reply::Flag(serde_json::from_slice(&note).ok()?)
+            }
             Command::DeclareLocal { .. } => Reply::Nothing,
             Command::CreateCircle { .. } => {
                 Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id?).to_string())
@@ -219,8 +223,16 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             valid_for_ms,
         } => device.invite(&name, admin, lasting(valid_for_ms))?.into(),
         Command::Link { valid_for_ms } => device.link(lasting(valid_for_ms))?.into(),
-        Command::InviteReplacement { user, valid_for_ms } => device
-            .invite_replacement(device.find_former_user(&user)?, lasting(valid_for_ms))?
+        Command::InviteReplacement {
+            user,
+            valid_for_ms,
+            destroy,
+        } => device
+            .invite_replacement_with(
+                device.find_former_user(&user)?,
+                lasting(valid_for_ms),
+                Allow { destroy },
+            )?
             .into(),
         Command::PaperKey => device.paper_key()?.into(),
         Command::NameCustodian { name } => device.name_custodian(&name)?.into(),
@@ -313,7 +325,15 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::TrustKeeper { user, trusted } => device
             .trust_keeper(device.find_user(&user)?, trusted)?
             .into(),
-        Command::Reset { audience } => device.reset(device.find_audience(&audience)?)?.into(),
+        Command::Reset { audience, destroy } => device
+            .reset_with(device.find_audience(&audience)?, Allow { destroy })?
+            .into(),
+        Command::RestoreVoidedRows { audience } => device
+            .restore_voided_rows(device.find_audience(&audience)?)?
+            .into(),
+        Command::DismissVoidedRows { audience } => {
+            Reply::Flag(device.dismiss_voided_rows(device.find_audience(&audience)?)?)
+        }
         #[cfg(feature = "native")]
         Command::Export { file } => Reply::Position(device.export(&file)?.0),
         Command::ExportBytes => Reply::Bytes(export_in_memory(device)?),

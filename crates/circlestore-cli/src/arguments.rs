@@ -69,6 +69,9 @@ pub enum Command {
         /// circles must then confirm her
         #[arg(long, value_name = "USER", conflicts_with_all = ["name", "admin"])]
         replace: Option<String>,
+        /// With --replace: go ahead although she is the last member of circles, which then end for good
+        #[arg(long, requires = "replace")]
+        destroy: bool,
         /// Let them invite and revoke users, and migrate the schema
         #[arg(long)]
         admin: bool,
@@ -204,6 +207,14 @@ pub enum Command {
     Reset {
         /// `store`, or a circle's id or name
         audience: String,
+        /// Go ahead although every reader then loses what those keys sealed
+        #[arg(long)]
+        destroy: bool,
+    },
+    /// List the rows that resets have taken away and that this device has kept, or resolve them
+    Voided {
+        #[command(subcommand)]
+        command: Option<crate::resets::VoidedCommand>,
     },
     /// Encrypt this folder, or change its key; --key-file gives the old one
     Rekey(rekey::RekeyArguments),

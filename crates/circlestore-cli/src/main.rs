@@ -24,6 +24,7 @@ mod output;
 mod progress;
 mod rekey;
 mod relay;
+mod resets;
 mod schema;
 mod signals;
 mod sql;
@@ -120,9 +121,10 @@ fn run(
         Command::Relays { urls } => enrolment::relays(&folder, &urls, output),
         Command::Invite {
             replace: Some(user),
+            destroy,
             expiry,
             ..
-        } => membership::replace(&folder.open()?, &user, expiry.expires_in, output),
+        } => membership::replace(&folder.open()?, &user, expiry.expires_in, destroy, output),
         Command::Invite {
             name,
             admin,
@@ -143,7 +145,10 @@ fn run(
         Command::Revoke { users, devices } => {
             membership::revoke(&folder.open()?, &users, &devices, output)
         }
-        Command::Reset { audience } => membership::reset(&folder.open()?, &audience, output),
+        Command::Reset { audience, destroy } => {
+            resets::reset(&folder.open()?, &audience, destroy, output)
+        }
+        Command::Voided { command } => resets::voided(&folder.open()?, command, output),
         Command::Rekey(arguments) => rekey::run(&folder, &arguments, output),
         Command::Local { ddl } => local::run(&folder.open()?, ddl, output),
         Command::Log(arguments) => audit::log(&folder.open()?, arguments, output),

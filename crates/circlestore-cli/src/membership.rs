@@ -1,8 +1,10 @@
-//! `invite`, `link`, `paper-key`, `revoke`, `users`, `devices` and `reset`: who is in the store.
+//! `invite`, `link`, `paper-key`, `revoke`, `users` and `devices`: who is in the store.
 
 use std::time::Duration;
 
-use circlestore::{Code, CodeKind, Device, DeviceId, Invitation, ItemState, UserDevice, UserId};
+use circlestore::{
+    Allow, Code, CodeKind, Device, DeviceId, Invitation, ItemState, UserDevice, UserId, WriteId,
+};
 use serde_json::json;
 
 use crate::{
@@ -26,29 +28,46 @@ pub fn link(device: &Device, valid_for: Duration, output: Output) -> Result<()> 
     hand_over(device, || device.link(valid_for), output)
 }
 
-pub fn replace(device: &Device, user: &str, valid_for: Duration, output: Output) -> Result<()> {
+pub fn replace(
+    device: &Device,
+    user: &str,
+    valid_for: Duration,
+    destroy: bool,
+    output: Output,
+) -> Result<()> {
     hand_over(
         device,
-        || device.invite_replacement(device.find_former_user(user)?, valid_for),
+        || {
+            device.invite_replacement_with(
+                device.find_former_user(user)?,
+                valid_for,
+                Allow { destroy },
+            )
+        },
         output,
     )?;
     output.hint(
         "Her old devices work until it is used. If one may be stolen: circlestore revoke --device ID\n\
          The managers of her circles then take her back with: circlestore circle confirm USER",
  );
-    let sql = "SELECT count(*) FROM circlestore_members AS own WHERE user = ?1 AND audience != 'store'
-               AND NOT EXISTS (SELECT 1 FROM circlestore_members WHERE audience = own.audience AND user != ?1)";
-    let alone = device.query(sql, &[device.find_former_user(user)?.to_string().into()])?;
-    if let [row] = &alone.rows[..]
-        && let circlestore::Value::Integer(circles @ 1..) = row[0]
-    {
-        output.hint(format_args!("She is the only member of {}, which nobody can read once it is used. A paper key of hers would keep them.", counted(circles as usize, "circle")));
-    }
     Ok(())
 }
 
+/// A paper key counts as a way into its user's circles from the moment that it is in the log. So it is
+/// printed before it is sent, and nothing that ends the command can leave one that nobody has.
 pub fn paper_key(device: &Device, output: Output) -> Result<()> {
-    hand_over(device, || device.paper_key(), output)
+    sync_what_it_can(device)?;
+    let Invitation { code, id } = device.paper_key()?;
+    print_code(&code, output)?;
+    save_code(device, id)?;
+    let sql = "SELECT coalesce(name, id) FROM circlestore_circles WHERE error = 'BadKey'";
+    for row in device.query(sql, &[])?.rows {
+        output.hint(format_args!(
+            "It opens the circle {} only once this device has been sent that circle's key, and has synced.",
+            printable(row[0].as_text().unwrap_or_default())
+        ));
+    }
+    Ok(())
 }
 
 fn hand_over(
@@ -56,8 +75,11 @@ fn hand_over(
     make: impl FnOnce() -> circlestore::Result<Invitation>,
     output: Output,
 ) -> Result<()> {
-    let code = saved_code(device, make)?;
-    output.reply(json!({ "code": code.to_string() }), &code)?;
+    print_code(&saved_code(device, make)?, output)
+}
+
+fn print_code(code: &Code, output: Output) -> Result<()> {
+    output.reply(json!({ "code": code.to_string() }), code)?;
     let life = match code.kind {
         CodeKind::PaperKey => {
             "Print it and lock it away. It works once, at any time, for whoever has it."
@@ -73,7 +95,7 @@ fn hand_over(
     Ok(())
 }
 
-/// Returns a code only once it works.
+/// Returns a code unless it will never work.
 pub fn saved_code(
     device: &Device,
     make: impl FnOnce() -> circlestore::Result<Invitation>,
@@ -81,13 +103,24 @@ pub fn saved_code(
     // Syncing first leaves nothing in the outbox when no relay answers.
     sync_what_it_can(device)?;
     let Invitation { code, id } = make()?;
+    save_code(device, id).map(|()| code)
+}
+
+/// Sends a code's item. One that stays in the outbox is logged by a later sync, so that is no failure.
+fn save_code(device: &Device, id: WriteId) -> Result<()> {
     let synced = progress::sync(device, None);
     match device.outbox_item(id)?.map(|item| (item.state, item.error)) {
-        Some((_, Some(rejection))) => return Err(CommandFailure::Rejected(rejection)),
-        Some((ItemState::Saved | ItemState::Applied, None)) => {}
-        _ => synced?,
+        Some((ItemState::Pending, _)) => {
+            let why = synced.err().map(|it| format!(": {it}")).unwrap_or_default();
+            eprintln!(
+                "The code works only once this device has synced, which it has not yet{why}."
+            );
+            Ok(())
+        }
+        Some((_, Some(rejection))) => Err(CommandFailure::Rejected(rejection)),
+        Some((_, None)) => Ok(()),
+        None => Ok(synced?),
     }
-    Ok(code)
 }
 
 /// Syncs, and does not fail for an audience that is waiting for its key.
@@ -129,13 +162,6 @@ pub fn revoke(
     }
     let emptied: Vec<_> = emptied.iter().map(ToString::to_string).collect();
     output.reply(json!({ "id": id.to_string(), "empties": emptied }), text)
-}
-
-pub fn reset(device: &Device, name: &str, output: Output) -> Result<()> {
-    output.queued(
-        device.reset(device.find_audience(name)?)?,
-        format_args!("reset {name}"),
-    )
 }
 
 pub fn users(device: &Device, output: Output) -> Result<()> {

@@ -101,6 +101,22 @@ impl Keyring {
         self.0.insert((audience, epoch), key);
     }
 
+    /// Drops the keys, from an epoch on, whose epochs the rosters commit to other keys. Returns which.
+    pub fn drop_false_keys(
+        &mut self,
+        rosters: &Rosters,
+        audience: Audience,
+        from: Epoch,
+    ) -> Vec<Epoch> {
+        let is_false = |&(_, epoch): &(Audience, Epoch), key: &mut AudienceKey| {
+            let record = rosters.epochs(audience).and_then(|it| it.get(epoch));
+            record.is_some_and(|it| it.commitment != key.commitment(audience, epoch))
+        };
+        let range = (audience, from)..=(audience, Epoch(u32::MAX));
+        let dropped = self.0.extract_if(range, is_false);
+        dropped.map(|((_, epoch), _)| epoch).collect()
+    }
+
     /// Drops all of an audience's keys.
     pub fn forget(&mut self, audience: Audience) {
         self.0.retain(|(held, _), _| *held != audience);

@@ -38,12 +38,12 @@ mod sum;
 mod value;
 mod verdict;
 
-pub use capture::Restater;
 pub use capture::{
     ConflictResolver, Dependencies, Draft, FirstRows, GuardRules, InsertedRows, LogDescriber,
     LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
     UndoPlanner,
 };
+pub use capture::{LooseRow, LooseRows, PuttingBack, Restater};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep};
 pub use entropy::Entropy;
 pub use error::{Error, Result};

@@ -214,16 +214,18 @@ impl Core {
     }
 
     /// Makes a code for a user who has lost every device. Using it revokes her old ones. Only an
-    /// admin may.
-    #[uniffi::method(default(valid_for = None))]
+    /// admin may. For a circle's last member it fails with `WouldDestroy` without `destroy`.
+    #[uniffi::method(default(valid_for = None, destroy = false))]
     pub async fn invite_replacement(
         &self,
         user: String,
         valid_for: Option<Duration>,
+        destroy: bool,
     ) -> Result<Invitation> {
         self.queue
             .run(Command::InviteReplacement {
                 user,
+                destroy,
                 valid_for_ms: valid_for.map(milliseconds),
             })
             .await
@@ -345,8 +347,24 @@ impl Core {
     }
 
     /// The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks.
-    pub async fn reset(&self, audience: String) -> Result<String> {
-        self.queue.run(Command::Reset { audience }).await
+    /// If there are any, it fails with `WouldDestroy` without `destroy`.
+    #[uniffi::method(default(destroy = false))]
+    pub async fn reset(&self, audience: String, destroy: bool) -> Result<String> {
+        self.queue.run(Command::Reset { audience, destroy }).await
+    }
+
+    /// Writes an audience's rows in `circlestore_voided_rows` back into their tables.
+    pub async fn restore_voided_rows(&self, audience: String) -> Result<Undone> {
+        self.queue
+            .run(Command::RestoreVoidedRows { audience })
+            .await
+    }
+
+    /// Erases them from this device. Returns whether there were any.
+    pub async fn dismiss_voided_rows(&self, audience: String) -> Result<bool> {
+        self.queue
+            .run(Command::DismissVoidedRows { audience })
+            .await
     }
 
     /// Takes a finished item out of the outbox. Returns whether there was one.

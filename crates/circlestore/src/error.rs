@@ -58,6 +58,18 @@ pub enum Error {
     UnknownProposal(Position),
     #[error("{name:?} could be any of {}; use one of those ids", ids.join(", "))]
     AmbiguousName { name: String, ids: Vec<String> },
+    #[error(
+        "this device lacks the keys of {epochs} epochs of {audience}, and a reset takes all that they sealed from every \
+         reader. Any member who has them sends them on syncing. Only if every member has synced, or is gone for good, \
+         repeat it with --destroy (in an SDK, the option `destroy`)"
+    )]
+    ResetWouldDestroy { audience: Audience, epochs: usize },
+    #[error(
+        "she is the last member of these circles, which nobody can read once the code is used: {}. A device or a paper \
+         key of hers can still reach them, and add someone. If she has neither, repeat it with --destroy (in an SDK, the \
+         option `destroy`)", listed(.0)
+    )]
+    ReplacementWouldDestroy(Vec<CircleId>),
     #[error(transparent)]
     BadCode(#[from] BadCode),
     #[error("{}", match .found {
@@ -167,7 +179,7 @@ pub enum Error {
     RelayRolledBack,
     #[error(
         "this device has no good key for epoch {} of {audience}; it has asked for one, and any member who has it \
-         answers on syncing. If none does, a manager must reset the audience", epoch.0
+         answers on syncing, so have the other members sync", epoch.0
     )]
     BadKey { audience: Audience, epoch: Epoch },
     #[error(
@@ -254,6 +266,9 @@ impl Error {
             Self::WrongSafetyNumber => "WrongSafetyNumber",
             Self::UnknownProposal(_) => "UnknownProposal",
             Self::AmbiguousName { .. } => "AmbiguousName",
+            Self::ResetWouldDestroy { .. } | Self::ReplacementWouldDestroy(_) => {
+                Rejection::WouldDestroy.name()
+            }
             Self::BadCode(BadCode::Garbled) => "BadCode",
             Self::BadCode(BadCode::Newer) | Self::UpdateNeeded => "UpdateNeeded",
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",
@@ -290,6 +305,10 @@ impl Error {
             Self::InFollower { name, .. } => name,
         }
     }
+}
+
+fn listed(ids: &[impl ToString]) -> String {
+    Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
 }
 
 impl From<rusqlite::Error> for Error {

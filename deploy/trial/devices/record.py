@@ -361,7 +361,7 @@ def recoverer(kind):
     def lose(state):
         state["before"] = write(state["old"], state)
         insist(state["old"], "sync")
-        state["code"] = (insist(state["old"], "paper-key") if kind == "paper" else insist("ada", "invite", "--replace", state["user"]))["code"]
+        state["code"] = (insist(state["old"], "paper-key") if kind == "paper" else insist("ada", "invite", "--replace", state["user"], "--destroy"))["code"]
     def come_back(state):
         insist(state["new"], "join", "--expect", kind, state["code"])
         insist(state["new"], "sync")

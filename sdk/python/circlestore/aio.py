@@ -307,6 +307,8 @@ class Device:
     enter_with = _as_it_is(core.Core.enter_with)
     trust_keeper = _as_it_is(core.Core.trust_keeper)
     reset = _as_it_is(core.Core.reset)
+    restore_voided_rows = _as_it_is(core.Core.restore_voided_rows)
+    dismiss_voided_rows = _as_it_is(core.Core.dismiss_voided_rows)
     saved = _as_it_is(core.Core.saved)
     verdict = _as_it_is(core.Core.verdict)
     dismiss = _as_it_is(core.Core.dismiss)

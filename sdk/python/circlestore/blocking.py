@@ -197,6 +197,8 @@ class Device:
     enter_with = _blocking(aio.Device.enter_with)
     trust_keeper = _blocking(aio.Device.trust_keeper)
     reset = _blocking(aio.Device.reset)
+    restore_voided_rows = _blocking(aio.Device.restore_voided_rows)
+    dismiss_voided_rows = _blocking(aio.Device.dismiss_voided_rows)
     saved = _blocking(aio.Device.saved)
     verdict = _blocking(aio.Device.verdict)
     dismiss = _blocking(aio.Device.dismiss)

@@ -203,8 +203,14 @@ export class Device {
     return this.#run("revoke", {}, whom);
   }
 
-  /** Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may. */
-  inviteReplacement(user: string, options: { validForMs?: number } = {}): Promise<T.Invitation> {
+  /**
+   * Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may.
+   * For a circle's last member it fails with `WouldDestroy` without `destroy`.
+   */
+  inviteReplacement(
+    user: string,
+    options: { validForMs?: number; destroy?: boolean } = {},
+  ): Promise<T.Invitation> {
     return this.#run("inviteReplacement", { user }, options);
   }
 
@@ -304,9 +310,22 @@ export class Device {
     return this.#run("trustKeeper", { user, trusted });
   }
 
-  /** The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks. */
-  reset(audience: string): Promise<string> {
-    return this.#run("reset", { audience });
+  /**
+   * The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks.
+   * If there are any, it fails with `WouldDestroy` without `destroy`.
+   */
+  reset(audience: string, options: { destroy?: boolean } = {}): Promise<string> {
+    return this.#run("reset", { audience }, options);
+  }
+
+  /** Writes an audience's rows in `circlestore_voided_rows` back into their tables. */
+  restoreVoidedRows(audience: string): Promise<T.Undone> {
+    return this.#run("restoreVoidedRows", { audience });
+  }
+
+  /** Erases them from this device. Returns whether there were any. */
+  dismissVoidedRows(audience: string): Promise<boolean> {
+    return this.#run("dismissVoidedRows", { audience });
   }
 
   /** This device's writes and membership changes, oldest first. */

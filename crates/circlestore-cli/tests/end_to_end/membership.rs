@@ -1,5 +1,11 @@
 //! Invites, links, roles, removal, leaving, revoking and rejoining.
 
+use std::{
+    io,
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    thread,
+};
+
 use serde_json::json;
 
 use crate::{
@@ -216,4 +222,42 @@ fn revoking_many_users_is_one_change_and_one_new_key() {
         assert_eq!(revoked.sync()["hidden"], json!(["store", circle]));
         assert_eq!((revoked.count("item"), revoked.count("note")), (0, 0));
     }
+}
+
+/// The URL of a proxy that carries one connection to a relay, and hangs up on every later one.
+fn proxy_for_one_connection(relay: SocketAddr) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("ws://{}", listener.local_addr().unwrap());
+    let carry = |mut from: TcpStream, mut to: TcpStream| {
+        thread::spawn(move || {
+            let _ = io::copy(&mut from, &mut to);
+            let _ = to.shutdown(Shutdown::Write);
+        })
+    };
+    thread::spawn(move || {
+        let (near, far) = (
+            listener.accept().unwrap().0,
+            TcpStream::connect(relay).unwrap(),
+        );
+        carry(near.try_clone().unwrap(), far.try_clone().unwrap());
+        carry(far, near);
+        listener.incoming().for_each(drop);
+    });
+    url
+}
+
+#[test]
+fn a_paper_key_that_stays_in_the_outbox_is_printed() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.ok(&["relays", &proxy_for_one_connection(relay.address)]);
+    let code = ada.field(&["paper-key"], "code");
+    let state = "SELECT state FROM circlestore_outbox WHERE kind = 'paper'";
+    assert_eq!(ada.rows(state), ["pending"]);
+
+    ada.ok(&["relays", &relay.url]);
+    ada.sync();
+    site.device("again")
+        .ok(&["join", &code, "--relay", &relay.url]);
 }

@@ -1,13 +1,53 @@
 //! A circle with no member is gone for good: nobody holds its keys, and nobody can be added to it.
 //!
 //! A user whose last device was revoked is no longer a member, so she does not keep a circle alive.
+//! Nor does a member who is still waiting for a key. No verdict depends on that, since an admin outside
+//! the circle may see less of it than a relay does: her device checks it before it sends a removal.
 
 use std::collections::BTreeSet;
 
-use super::{CircleRoster, Rosters, StoreRoster};
+use super::{CircleRoster, Period, Rosters, StoreRoster};
 use crate::{CircleChange, CircleId, Denial, Head, Position, Rejection, UserId, denial::require};
 
 impl CircleRoster {
+    /// Whether a member has yet to be sent some of the circle's keys, as far as the roster shows.
+    pub fn awaits_keys(&self, store: &StoreRoster, user: UserId) -> bool {
+        let (epochs, periods) = (&self.record.epochs, self.periods(user));
+        let Some(since) = periods.last().map(|it| it.from) else {
+            return false;
+        };
+        let mut asks = epochs.asks().iter().filter_map(|(epoch, device)| {
+            Some((*epoch, store.acting_user(*device, Rosters::NOW).ok()?))
+        });
+        // Whoever let her in lacked that key too, and so opened an epoch that does not lead back.
+        let came_after_a_break = |asked| {
+            (epochs.iter()).any(|it| it.epoch > asked && it.back.is_empty() && it.span.from < since)
+        };
+        // A pass carries the key of its time. Her device asks for a later one once she has entered.
+        let has_yet_to_ask = |before: &Period| {
+            let newest = epochs.iter().next_back();
+            before.until == Some(since)
+                && self.is_barred(user, before.from)
+                && newest.is_some_and(|it| {
+                    before.from < it.span.from && it.span.from < since && it.asked.is_none()
+                })
+        };
+        asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))
+            || periods.iter().any(has_yet_to_ask)
+    }
+
+    /// The members at a position who are not waiting for a key.
+    fn key_holders(&self, store: &StoreRoster, position: Position) -> Vec<UserId> {
+        let members = self.members(store, position);
+        members.filter(|it| !self.awaits_keys(store, *it)).collect()
+    }
+
+    /// Whether these users are the last members who have all the circle's keys.
+    pub fn has_keys_only_with(&self, store: &StoreRoster, users: &[UserId]) -> bool {
+        let holders = self.key_holders(store, Rosters::NOW);
+        !holders.is_empty() && holders.iter().all(|it| users.contains(it))
+    }
+
     /// Refuses a removal that takes the last member, unless its author asked for that.
     pub(super) fn check_someone_remains(
         &self,
@@ -48,7 +88,7 @@ impl CircleRoster {
 }
 
 impl Rosters {
-    /// The known circles that lost their last member at `position`, where these users or their
+    /// The known circles that lost their last member with the keys at `position`, where these users or their
     /// devices were revoked.
     pub fn circles_emptied_at(
         &self,
@@ -60,10 +100,12 @@ impl Rosters {
             .into_iter()
             .flat_map(|user| self.circles_of(user, before))
             .collect();
-        circles.retain(|circle| {
-            self.circle(*circle)
-                .is_some_and(|roster| roster.members(self.store(), position).next().is_none())
-        });
+        let is_emptied = |roster: &CircleRoster| {
+            let has_holder = |at| !roster.key_holders(self.store(), at).is_empty();
+            roster.members(self.store(), position).next().is_none()
+                || has_holder(before) && !has_holder(position)
+        };
+        circles.retain(|circle| self.circle(*circle).is_some_and(is_emptied));
         circles
     }
 }

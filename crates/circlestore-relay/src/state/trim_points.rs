@@ -169,12 +169,9 @@ impl TrimPoints {
 
     /// The latest manifest that the audience's trim point cannot do without.
     pub(crate) fn latest_manifest(&self, audience: Audience) -> Option<Position> {
-        self.audiences
-            .get(&audience)?
-            .load_plan
-            .iter()
-            .copied()
-            .max()
+        let trim_point = self.audiences.get(&audience)?;
+        let manifests = trim_point.load_plan.iter().copied();
+        manifests.chain(trim_point.second).max()
     }
 
     pub fn trimmed(&self, audience: Audience) -> Position {

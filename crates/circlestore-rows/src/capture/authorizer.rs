@@ -39,7 +39,8 @@ const DESCRIBING_PRAGMAS: [&str; 7] = [
 /// The last three show what is in other tables' pages and indexes.
 const PRIVATE_PREFIXES: [&str; 4] = ["circlestore__", "sqlite_stat", "sqlite_dbpage", "dbstat"];
 /// Private by name, but the views among the system tables read them.
-const BEHIND_SYSTEM_VIEWS: [&str; 5] = [
+const BEHIND_SYSTEM_VIEWS: [&str; 6] = [
+    "circlestore__held_over",
     "circlestore__store_deletions",
     "circlestore__circle_deletions",
     "circlestore__queue",

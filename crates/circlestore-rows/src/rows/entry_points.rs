@@ -59,6 +59,11 @@ impl Rows {
         crate::Restater::new(self.tables())
     }
 
+    /// Copies rows out of their tables, and plans the writes that put such copies back.
+    pub fn loose_rows(&self) -> crate::LooseRows<'_> {
+        crate::LooseRows::new(self.tables())
+    }
+
     /// How long deleted rows are kept for an undo, in milliseconds.
     pub fn retention_ms(&self) -> Result<i64> {
         deletions::retention_ms(&self.connection)

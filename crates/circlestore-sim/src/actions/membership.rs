@@ -454,6 +454,6 @@ pub fn reset_from(world: &mut World, phone: usize, audience: Audience) -> Checke
         .members
         .governs(world.phones[phone].device().id(), audience);
     queue(world, phone, &format!("reset {audience}"), may, |device| {
-        device.reset(audience)
+        device.reset_with(audience, circlestore::Allow::DESTROY)
     })
 }

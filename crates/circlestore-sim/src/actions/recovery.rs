@@ -85,7 +85,7 @@ pub fn replace(world: &mut World) -> Checked {
         return Ok(());
     };
     make_code(world, phone, valid_for, |device| {
-        device.invite_replacement(user, valid_for)
+        device.invite_replacement_with(user, valid_for, circlestore::Allow::DESTROY)
     })?;
     if world.rng.u8(..4) == 0 {
         return Ok(());

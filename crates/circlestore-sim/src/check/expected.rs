@@ -142,6 +142,12 @@ impl Expected {
             .expect("position 0 has a state")
     }
 
+    /// The state at a position, and each later one.
+    pub fn since(&self, position: u64) -> impl Iterator<Item = &ExpectedState> {
+        let later = self.states.range(position + 1..).map(|(_, state)| state);
+        [self.at(position)].into_iter().chain(later)
+    }
+
     pub fn add_circle(&self, circle: Audience) -> Checked {
         Ok(self.insider.add_circle(circle)?)
     }

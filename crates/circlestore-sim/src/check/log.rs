@@ -349,6 +349,7 @@ impl Checker {
         self.count_in_mid_load("reset", audience);
         self.void
             .extend(epochs.iter().map(|epoch| (audience, *epoch)));
+        self.note_rows_held();
         self.last_reset = position;
         self.agreed = Default::default();
         self.start_expecting()

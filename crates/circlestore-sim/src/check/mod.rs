@@ -10,6 +10,7 @@ mod consent;
 mod directory;
 mod expected;
 mod goals;
+mod last_copies;
 pub mod log;
 mod losses;
 pub mod members;
@@ -85,6 +86,7 @@ struct Watched {
     held: Vec<secrecy::HeldKey>,
     items: BTreeMap<WriteId, outbox::ObservedItem>,
     sight: readers::Sight,
+    held_rows: Vec<last_copies::HeldRow>,
     routes: routes::Routes,
     /// How often it has had to open an epoch, wait for a turn to, or build an entry again, since
     /// its last item was logged.
@@ -172,6 +174,7 @@ impl Checker {
             held,
             items,
             sight,
+            held_rows: Vec::new(),
             routes,
             retry_states,
             is_over_budget: false,
@@ -191,6 +194,7 @@ impl Checker {
             .for_each(outbox::ObservedItem::share);
         let copy = Watched {
             sight: Default::default(),
+            held_rows: Vec::new(),
             ..original.clone()
         };
         let resolving = self.resolving.iter().filter(|(phone, _)| *phone == of);
@@ -240,6 +244,8 @@ impl Checker {
 
     pub fn restarted(&mut self, phone: usize, device: &Device, restart: Restart) -> Checked {
         self.watched[phone].sight = readers::Sight::default();
+        // Its disk may have gone back to before it had them.
+        self.watched[phone].held_rows.clear();
         self.note_id(phone, device.id());
         self.recover_outbox(phone, device, restart)?;
         self.look_at(phone, device)

@@ -30,8 +30,8 @@ pub struct Agreed {
 #[derive(Clone, Default)]
 pub struct Sight {
     pub(super) position: u64,
-    listed: BTreeSet<Audience>,
-    ready: BTreeSet<Audience>,
+    pub(super) listed: BTreeSet<Audience>,
+    pub(super) ready: BTreeSet<Audience>,
     /// Since then it has left a revoked id behind, and so must reload its circles.
     pub(super) has_taken_id_early: bool,
 }
@@ -77,6 +77,7 @@ impl Checker {
             )?;
             self.check_conflicts(phone, device, &sight, &absent)?;
             self.check_digests(phone, &status, &sight)?;
+            self.check_last_copies(phone, device, &sight)?;
         }
         self.watched[phone].sight = sight;
         Ok(())

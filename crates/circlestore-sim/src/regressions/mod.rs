@@ -192,7 +192,9 @@ fn a_replay_of_the_store_keeps_the_verdicts_of_writes_to_a_circle_that_was_left(
         world.settle()?;
         write_with_a_withheld_key(world, Store)?;
         world.settle()?;
-        world.change(FOUNDER, |device| device.reset(Store))?;
+        world.change(FOUNDER, |device| {
+            device.reset_with(Store, circlestore::Allow::DESTROY)
+        })?;
         world.settle()?;
         // It holds the key that was given up, and so is the one device that must replay.
         (world.liar, world.phones[LIAR].has_ended) = (None, false);

@@ -177,7 +177,9 @@ fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
         world.phones[GUEST].offline_until = 0;
         world.settle()?;
         assert!(world.has_counted("route: load of a circle by a full checkpoint"));
-        world.change(FOUNDER, |device| device.reset(circle.into()))?;
+        world.change(FOUNDER, |device| {
+            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+        })?;
         world.settle()?;
         assert!(world.has_counted("reset"));
         Ok(())
@@ -198,7 +200,9 @@ fn a_device_refuses_a_checkpoint_that_a_reset_has_spoiled_although_a_relay_offer
         let spoiled = world.intercept(GUEST, is_offer)?;
         assert!(matches!(&spoiled, ToDevice::Offer(offer) if offer.vouch.is_some()));
         world.take_offline(GUEST);
-        world.change(FOUNDER, |device| device.reset(circle.into()))?;
+        world.change(FOUNDER, |device| {
+            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+        })?;
         world.until(|world| world.has_counted("reset"))?;
 
         world.phones[GUEST].offline_until = 0;
@@ -222,7 +226,9 @@ fn a_reset_spares_the_checkpoint_that_the_log_was_trimmed_for() {
         world.fill(Store)?;
         let new = world.link_to(FOUNDER)?;
         world.settle()?;
-        world.change(new, |device| device.reset(circle.into()))?;
+        world.change(new, |device| {
+            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+        })?;
         world.settle()
     });
 }
@@ -246,7 +252,9 @@ fn a_reset_of_the_store_undoes_its_cascades_in_a_circles_checkpoints() {
         world.execute(LIAR, "DELETE FROM visit")?;
         world.let_the_liar_publish(circle)?;
         world.send_the_liar_away();
-        world.change(FOUNDER, |device| device.reset(Store))?;
+        world.change(FOUNDER, |device| {
+            device.reset_with(Store, circlestore::Allow::DESTROY)
+        })?;
         world.settle()?;
         let new = world.link_to(FOUNDER)?;
         world.settle()?;
@@ -294,7 +302,9 @@ fn a_manager_who_got_past_a_withheld_key_can_still_reset_it_for_a_member_who_did
         world.let_the_liar_leave_a_full_checkpoint(circle)?;
         world.settle()?;
         assert_eq!(world.lacking(), [(NURSE, circle.into())]);
-        world.change(FOUNDER, |device| device.reset(circle.into()))?;
+        world.change(FOUNDER, |device| {
+            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+        })?;
         world.settle()?;
         world
             .checker

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{CircleId, DeviceId, Intent, UserId, WriteId};
+use circlestore_protocol::{CircleId, DeviceId, Intent, Rosters, UserId, WriteId};
 use rusqlite::Connection;
 use serde_json::json;
 
@@ -73,11 +73,13 @@ impl Forecast {
     }
 }
 
-/// The circles that a removal or a revocation would leave with no member, were it queued now.
+/// The circles that a removal or a revocation would leave with no member, were it queued now. With the
+/// `rosters`, a member who is waiting for a key counts only where all are.
 pub(crate) fn would_empty(
     database: &Database,
     device: DeviceId,
     intent: &Intent,
+    rosters: Option<&Rosters>,
 ) -> Result<Vec<CircleId>> {
     let only = if let Intent::Remove { circle, .. } = intent {
         Some(*circle)
@@ -85,6 +87,14 @@ pub(crate) fn would_empty(
         None
     };
     let mut forecast = forecast(database, device, only, intent)?;
+    for (circle, members) in &mut forecast.members {
+        let roster = rosters.and_then(|it| Some((it.circle(*circle)?, it.store())));
+        let has_keys =
+            |user: &UserId| roster.is_none_or(|(it, store)| !it.awaits_keys(store, *user));
+        if members.iter().any(has_keys) {
+            members.retain(has_keys);
+        }
+    }
     forecast.members.retain(|_, members| !members.is_empty());
     let had_members: Vec<_> = forecast.members.keys().copied().collect();
     forecast.follow(intent);

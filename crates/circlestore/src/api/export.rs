@@ -5,7 +5,7 @@ use rusqlite::Connection;
 
 use crate::{Device, Result};
 
-const SYSTEM_TABLES: [&str; 13] = [
+const SYSTEM_TABLES: [&str; 14] = [
     "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",
@@ -18,6 +18,7 @@ const SYSTEM_TABLES: [&str; 13] = [
     "circlestore_proposals",
     "circlestore_conflicts",
     "circlestore_deletions",
+    "circlestore_voided_rows",
     "circlestore_outbox",
 ];
 

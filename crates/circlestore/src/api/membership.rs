@@ -17,6 +17,9 @@ use crate::{
     },
 };
 
+pub(super) const USERS_BY_NAME: &str = "SELECT id FROM circlestore_users WHERE name = ?1
+    UNION SELECT user FROM circlestore_codes WHERE kind = 'invite' AND name = ?1";
+
 /// A one-time code. It works once its outbox item is saved, and its life is counted from then, by
 /// the relay's clock.
 #[derive(Debug, Clone)]
@@ -137,7 +140,7 @@ impl Device {
 
     /// Removes users from a circle. Its managers may, and any admin.
     ///
-    /// Taking the last member fails with `WouldDestroy`: at once if this device can tell, and
+    /// Taking the last member who has the keys fails with `WouldDestroy`: at once if this device can tell, and
     /// otherwise in the outbox.
     pub fn remove_members(&self, circle: CircleId, users: &[UserId]) -> Result<WriteId> {
         self.remove_members_with(circle, users, Allow::default())
@@ -159,7 +162,8 @@ impl Device {
                 decided_at,
                 destroy,
             };
-            if !destroy && !destruction::would_empty(database, self.id(), &intent)?.is_empty() {
+            if !destroy && !destruction::would_empty(database, self.id(), &intent, None)?.is_empty()
+            {
                 return Err(Rejection::WouldDestroy.into());
             }
             push_change(database, id, intent)
@@ -229,22 +233,10 @@ impl Device {
             devices: devices.to_vec(),
         };
         self.enqueue(|database, id| {
-            let emptied = destruction::would_empty(database, self.id(), &intent)?;
+            let rosters = database.keys().load_rosters(self.store())?;
+            let emptied = destruction::would_empty(database, self.id(), &intent, Some(&rosters))?;
             push_change(database, id, intent)?;
             destruction::note_emptied(database.connection(), id, emptied).map(|()| id)
-        })
-    }
-
-    /// Gives up the audience's epochs whose keys this device lacks, and opens a new one. Every
-    /// reader then counts what they sealed as lost. It is the last resort after `BadKey`, for a
-    /// manager or, in the store, an admin.
-    ///
-    /// It spares an epoch that began before what the relay has trimmed, since the only checkpoint
-    /// that stands in for those writes would go with it. Only a member who holds that key can help.
-    pub fn reset(&self, audience: Audience) -> Result<WriteId> {
-        self.enqueue(|database, id| {
-            let void = database.keys().missing_epochs(self.store(), audience)?;
-            push_change(database, id, Intent::Open { audience, void })
         })
     }
 
@@ -282,18 +274,10 @@ impl Device {
         Ok(!rosters.needs_vouch(Audience::Store, user, Rosters::NOW, Rosters::NOW))
     }
 
-    /// The user with this id or name, or else the invited person who has yet to join.
+    /// The user, or the invited person who has yet to join, with this id or name. A name that fits
+    /// several fails with `AmbiguousName`.
     pub fn find_user(&self, id_or_name: &str) -> Result<UserId> {
-        let found = match self.find(
-            "SELECT id FROM circlestore_users WHERE id = ?1 OR name = ?1",
-            id_or_name,
-        )? {
-            None => self.find(
-                "SELECT user FROM circlestore_codes WHERE kind = 'invite' AND name = ?",
-                id_or_name,
-            )?,
-            found => found,
-        };
+        let found = self.find(USERS_BY_NAME, id_or_name)?;
         found.ok_or_else(|| Error::UnknownUser(id_or_name.to_owned()))
     }
 
@@ -314,7 +298,7 @@ impl Device {
             .or_else(|_| self.find_circle(id_or_name).map(Into::into))
     }
 
-    fn find<Id: FromStr>(&self, sql: &str, name: &str) -> Result<Option<Id>> {
+    pub(super) fn find<Id: FromStr>(&self, sql: &str, name: &str) -> Result<Option<Id>> {
         if let Ok(id) = name.parse() {
             return Ok(Some(id));
         }

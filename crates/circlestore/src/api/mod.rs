@@ -15,6 +15,7 @@ mod passes;
 pub(crate) mod receipt;
 pub(crate) mod recovery;
 pub(crate) mod repairs;
+mod resets;
 mod restarts;
 pub(crate) mod status;
 pub(crate) mod transaction;

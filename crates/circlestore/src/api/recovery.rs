@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use circlestore_protocol::{
-    Audience, CircleId, Intent, Position, Rejection, Rosters, SealPurpose, UserId, WriteId,
-};
+use circlestore_protocol::{CircleId, Intent, Position, Rejection, UserId, WriteId};
 
-use super::membership::{self, check_name};
+use super::{
+    destruction,
+    membership::{self, USERS_BY_NAME, check_name},
+};
 use crate::{
-    Device, Error, Invitation, Result,
+    Allow, Device, Error, Invitation, Result,
     storage::{CodeHolder, Sql, parsed},
 };
 
@@ -27,9 +28,32 @@ impl Device {
     /// Nothing changes until it is used. Her old devices and paper keys are then revoked, and the
     /// new device has her id and reads the store. It is in none of her circles until their managers
     /// [confirm](Self::confirm_user) her, since the admin could have used the code herself.
+    ///
+    /// If she is a circle's last member, it fails with `WouldDestroy`.
     pub fn invite_replacement(&self, user: UserId, valid_for: Duration) -> Result<Invitation> {
-        self.lock()
-            .read(|database| membership::require_admin(database))?;
+        self.invite_replacement_with(user, valid_for, Allow::default())
+    }
+
+    /// As [`Self::invite_replacement`]. With [`Allow::DESTROY`] she may be the last member of circles,
+    /// which end for good when the code is used.
+    pub fn invite_replacement_with(
+        &self,
+        user: UserId,
+        valid_for: Duration,
+        Allow { destroy }: Allow,
+    ) -> Result<Invitation> {
+        let effect = Intent::Revoke {
+            users: vec![user],
+            devices: Vec::new(),
+        };
+        let emptied = self.lock().read(|database| {
+            membership::require_admin(database)?;
+            let rosters = database.keys().load_rosters(self.store())?;
+            destruction::would_empty(database, self.id(), &effect, Some(&rosters))
+        })?;
+        if !destroy && !emptied.is_empty() {
+            return Err(Error::ReplacementWouldDestroy(emptied));
+        }
         self.make_code(valid_for, CodeHolder::Replacement(user))
     }
 
@@ -105,34 +129,10 @@ impl Device {
 
     /// As [`Self::find_user`], but it also finds a user who has been revoked or has no device left.
     pub fn find_former_user(&self, id_or_name: &str) -> Result<UserId> {
-        let unknown = match self.find_user(id_or_name) {
-            Err(unknown @ Error::UnknownUser(_)) => unknown,
-            found => return found,
-        };
-        let (rosters, keyring) = self.lock().read(|database| {
-            Ok((
-                database.keys().load_rosters(self.store())?,
-                database.keys().load_keyring()?,
-            ))
-        })?;
-        let former = rosters
-            .store()
-            .users()
-            .filter(|(_, user)| !user.span.holds(Rosters::NOW));
-        let named = former.filter(|(_, user)| {
-            let (epoch, name) = &user.name;
-            keyring
-                .text(Audience::Store, *epoch, SealPurpose::Name, name)
-                .as_deref()
-                == Some(id_or_name)
-        });
-        match named.map(|(id, _)| id).collect::<Vec<_>>()[..] {
-            [] => Err(unknown),
-            [user] => Ok(user),
-            ref users => Err(Error::AmbiguousName {
-                name: id_or_name.to_owned(),
-                ids: users.iter().map(ToString::to_string).collect(),
-            }),
-        }
+        let sql = format!(
+            "{USERS_BY_NAME} UNION SELECT id FROM circlestore_former_users WHERE name = ?1"
+        );
+        let found = self.find(&sql, id_or_name)?;
+        found.ok_or_else(|| Error::UnknownUser(id_or_name.to_owned()))
     }
 }

@@ -7,10 +7,10 @@ use circlestore_rows::{Draft, RestoreStep, ResultSet, Rows, Undeleting, Value};
 use super::transaction;
 use crate::{Device, Error, Result, storage::Database};
 
-/// What [`Device::undo_delete`] has done.
+/// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Undone {
-    /// The writes that it has queued, in order. There is at least one.
+    /// The writes that it has queued, in order. An undo has at least one.
     pub writes: Vec<WriteId>,
     /// How many rows that this device knows of are still gone, or still have a nulled reference. Others
     /// may be able to bring them back.

@@ -33,6 +33,18 @@ CREATE VIEW circlestore_outbox AS
   SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
     iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content FROM circlestore__queue
   ORDER BY seq;
+CREATE TABLE circlestore__held_over (
+  id         INTEGER PRIMARY KEY,
+  audience   TEXT NOT NULL,
+  position   INTEGER NOT NULL,
+  is_voided  INTEGER NOT NULL,
+  table_name TEXT NOT NULL,
+  content    TEXT NOT NULL,
+  error      TEXT
+);
+CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
+CREATE VIEW circlestore_voided_rows AS
+  SELECT audience, position, table_name, content, error FROM circlestore__held_over WHERE is_voided;
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 

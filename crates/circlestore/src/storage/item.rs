@@ -72,6 +72,14 @@ pub(crate) struct QueuedMigration {
 }
 
 impl Task {
+    /// Whether it is a removal or a revocation.
+    pub fn shuts_out(&self) -> bool {
+        matches!(
+            self,
+            Self::Change(Intent::Remove { .. } | Intent::Revoke { .. })
+        )
+    }
+
     /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge
     /// if it fails.
     pub fn copies_rows(&self) -> bool {

@@ -11,6 +11,7 @@ mod enrolment;
 mod files;
 mod footprint_index;
 pub(crate) mod free_pages;
+pub(crate) mod held_over;
 pub(crate) mod identity;
 pub(crate) mod in_use;
 mod item;

@@ -203,3 +203,17 @@ CREATE TABLE circlestore__former_keys (
   key      BLOB NOT NULL,
   PRIMARY KEY (audience, epoch, key)
 ) WITHOUT ROWID;
+
+-- The rows and conflicts of audiences that have left the view to be read again. See held_over.rs.
+CREATE TABLE circlestore__held_over (
+  id         INTEGER PRIMARY KEY,
+  audience   TEXT NOT NULL,
+  position   INTEGER NOT NULL,
+  is_voided  INTEGER NOT NULL,
+  table_name TEXT NOT NULL,
+  content    TEXT NOT NULL,
+  error      TEXT
+);
+CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
+CREATE VIEW circlestore_voided_rows AS
+  SELECT audience, position, table_name, content, error FROM circlestore__held_over WHERE is_voided;

@@ -19,7 +19,8 @@ const OWED: &str = "tables to scrub";
 const FREE_PAGES: &str = "";
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
-const OWN: [&str; 14] = [
+const OWN: [&str; 15] = [
+    "__held_over",
     "__kept_circle_writes",
     "__owed_writes",
     "__former_keys",

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Event, ItemState, OutboxItem, Result,
-    storage::{Database, traces},
+    storage::{Database, held_over, traces},
 };
 
 /// Follows a `Welcome`. If the revocation came before it, the circles that no verdict needs get
@@ -96,6 +96,7 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     }
     transfer::take_transfer(batch, Audience::Store)?;
     batch.database.rows_mut().purge_all()?;
+    held_over::forget(batch.database, Audience::Store)?;
     batch.database.directory().clear()?;
     super::restart::keeping::forget_everything(batch)?;
     circles::drop_unused_keys(batch)?;

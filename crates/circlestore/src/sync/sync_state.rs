@@ -23,6 +23,8 @@ use crate::{
     storage::{CheckpointState, Database, Sql, parsed},
 };
 
+pub(super) const OWED_TO_CODES: &str = "keys owed to codes";
+
 /// A circle that this device has, or is loading.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct CircleState {
@@ -81,6 +83,8 @@ pub(super) struct SyncState {
     /// For telling the app of progress. It is not on disk either.
     pub applied: BTreeMap<Audience, Applied>,
     pub recovery: Recovery,
+    /// The circles' keys that this device was given on asking, and that its user's unused codes lack.
+    pub owed_to_codes: BTreeSet<(Audience, Epoch)>,
 }
 
 impl SyncState {
@@ -106,6 +110,7 @@ impl SyncState {
             staged: staged_audiences(database)?,
             applied: BTreeMap::new(),
             recovery: Recovery::load(database)?,
+            owed_to_codes: database.get(OWED_TO_CODES)?.unwrap_or_default(),
             rosters,
             keyring: database.keys().load_keyring()?,
             loading: held

@@ -68,6 +68,10 @@ impl Mallory {
         }
     }
 
+    pub fn into_device_and_keys(self) -> (Device, Identity) {
+        (self.device, self.identity)
+    }
+
     /// The rosters as they are now.
     pub fn rosters(&mut self, stage: &Stage) -> &Rosters {
         for full_record in

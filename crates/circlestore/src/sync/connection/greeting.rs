@@ -17,7 +17,7 @@ use crate::{
     sync::{
         receive::{
             inbound::{InboundAction, InboundMessage, verify},
-            rosters::{is_known, require_readable},
+            rosters::{RosterOrder, is_known, require_readable},
             snapshots::first_schema_in,
         },
         relay_clock::RelayClock,
@@ -368,26 +368,28 @@ impl Invited {
             }],
             &self.rosters,
         )?;
+        let mut order = RosterOrder::default();
         for (position, entry) in steps.into_iter().flat_map(|step| step.entries) {
-            if let Some(Change::Store(StoreChange::Found { schema, start, .. })) =
-                entry.roster().map(|roster| &roster.change)
-            {
-                self.first_schema.get_or_insert_with(|| FirstSchema {
+            // Nothing has checked an entry that is passed over, so nothing may be taken from it.
+            if is_known(&self.rosters, position, &entry) {
+                continue;
+            }
+            order.check(&self.rosters, position, &entry)?;
+            self.rosters
+                .apply(&entry, position)
+                .map_err(|denial| Tampering::Entry(position, denial))?;
+            require_readable(&self.rosters)?;
+            let Some(roster) = entry.roster().filter(|it| it.audience == Audience::Store) else {
+                continue;
+            };
+            self.last_actor = Some(entry.actor());
+            if let Change::Store(StoreChange::Found { schema, start, .. }) = &roster.change {
+                self.first_schema = Some(FirstSchema {
                     sealed: schema.clone(),
                     has_rows: start.has_rows(),
                 });
-            }
-            if !is_known(&self.rosters, position, &entry) {
-                self.rosters
-                    .apply(&entry, position)
-                    .map_err(|denial| Tampering::Entry(position, denial))?;
-                require_readable(&self.rosters)?;
-                if let Some(roster) = entry.roster().filter(|it| it.audience == Audience::Store) {
-                    self.last_actor = Some(entry.actor());
-                    if roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin)) {
-                        self.last_restart = Some(entry.stamp.id);
-                    }
-                }
+            } else if roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin)) {
+                self.last_restart = Some(entry.stamp.id);
             }
         }
         Ok(())

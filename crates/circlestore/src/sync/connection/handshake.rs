@@ -1,6 +1,8 @@
 //! What a device does at each step of a greeting, and when a relay says goodbye. These steps need
 //! the database and the rosters as well as the [`super::greeting::Greeting`].
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{
     Audience, AudienceKey, Change, Composer, Denial, Epoch, Identity, Intent, Keyring, Position,
     Rejection, Rosters, Stamp, Start, StoreFormat, Submission, Unready, WriteId,
@@ -14,7 +16,12 @@ use super::{
 use crate::{
     Error, Result, Syncer, Tampering,
     storage::{Database, Durability, Enrolment, FIRST_FORMAT, Sql},
-    sync::{copies::CopyEnrolment, restart::rewind, revocation},
+    sync::{
+        copies::CopyEnrolment,
+        receive::{batch::ReceiveBatch, rosters::drop_false_keys},
+        restart::rewind,
+        revocation,
+    },
 };
 
 /// The latest join that this device may have sent is kept under this name.
@@ -263,29 +270,27 @@ fn adopt(
             batch.database.progress_mut().roster,
         ) = (rosters, head);
         batch.sync_state.freshly_pruned.insert(Audience::Store);
-        Ok(())
+        // An earlier try may have been shown other rosters.
+        drop_all_false_keys(batch)
     })
 }
 
 /// The join hands on only the newest keys, and the relay then deletes the code's wraps. If a
 /// dishonest member has broken the back chain, nobody may be left to give the older ones again.
 fn inherit(syncer: &mut Syncer, keyring: &Keyring, join: &Submission) -> Result<()> {
-    syncer
-        .device
-        .lock()
-        .write(Durability::Durable, |database| {
-            database.put(SENT_JOIN, join)?;
-            keyring.iter().try_for_each(|(audience, epoch, key)| {
-                database.keys().keep_key(audience, epoch, key)
-            })
-        })?;
-    for (audience, epoch, key) in keyring.iter() {
-        syncer
-            .sync_state
-            .keyring
-            .restore(audience, epoch, key.clone());
-    }
-    Ok(())
+    syncer.transact_with(Durability::Durable, |batch| {
+        batch.database.put(SENT_JOIN, join)?;
+        for (audience, epoch, key) in keyring.iter() {
+            batch.database.keys().keep_key(audience, epoch, key)?;
+            (batch.sync_state.keyring).restore(audience, epoch, key.clone());
+        }
+        drop_all_false_keys(batch)
+    })
+}
+
+fn drop_all_false_keys(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let audiences = BTreeSet::from_iter(batch.sync_state.keyring.iter().map(|(it, ..)| it));
+    (audiences.into_iter()).try_for_each(|it| drop_false_keys(batch, it, Epoch(0)))
 }
 
 fn first_entry(

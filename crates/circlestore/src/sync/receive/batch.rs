@@ -17,7 +17,9 @@ use super::{
 use crate::{
     Device, Error, Event, ItemState, Result,
     entropy::Random,
-    storage::{CheckpointState, Database, Settings, Task, identity, outbox, rebase, traces},
+    storage::{
+        CheckpointState, Database, Settings, Task, held_over, identity, outbox, rebase, traces,
+    },
     sync::{
         connection::{handshake, session::Session},
         copies,
@@ -146,6 +148,7 @@ impl<'a> ReceiveBatch<'a> {
         copies::start_timing_ids(self);
         transfer::save_transfers(self.database, self.sync_state, &self.unsaved)?;
         circles::save_circles(self)?;
+        self.release_held_over()?;
         rebase::put_writes_back(self.database, self.identity.id())?;
         for audience in &self.unsaved.purged {
             if self.unsaved.scrubbed.contains(audience) {
@@ -189,6 +192,23 @@ impl<'a> ReceiveBatch<'a> {
             matches!(&item.task, Task::Write(write) if write.is_doomed())
                 || !self.lost_circles_of(item.id).is_empty()
         })
+    }
+
+    /// Lets go of the old rows of each audience that is in view again, and as far on as it was.
+    fn release_held_over(&mut self) -> Result<()> {
+        for (audience, left_at) in held_over::awaited(self.database)? {
+            let progress = self.database.progress();
+            let is_loading = |circle| self.sync_state.loading.contains(&circle);
+            // A restored log can be shorter than the one that the rows came from.
+            if progress.data.position >= left_at.min(progress.roster.position)
+                && progress.data.position > Position::START
+                && !audience.circle().is_some_and(is_loading)
+            {
+                self.take_writes_off()?;
+                held_over::release(self.database, audience)?;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves only confirmed rows in the tables, until the end of the batch.

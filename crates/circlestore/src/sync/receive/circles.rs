@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{batch::ReceiveBatch, sequences, verdicts};
 use crate::{
     AudienceState, Event, Result,
-    storage::{CheckpointState, Sql},
+    storage::{CheckpointState, Sql, held_over},
     sync::{
         body::PartBody,
         load::{loader, retry_state, tails, transfer},
@@ -139,6 +139,7 @@ pub(in crate::sync) fn reload(
     if load.is_none() {
         loader::abandon_staging(batch)?;
         batch.take_writes_off()?;
+        held_over::keep(batch.database, circle.into())?;
         batch.database.rows_mut().purge(circle)?;
     }
     drop_work_on(batch, circle)?;
@@ -288,6 +289,7 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     batch.take_writes_off()?;
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
+    held_over::forget(batch.database, circle.into())?;
     keeping::forget_circle(batch, circle)?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;

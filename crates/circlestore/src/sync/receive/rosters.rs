@@ -13,8 +13,11 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, known_migrations, outbox, rebase},
-    sync::{connection::phase::EndReason, copies, load::retry_state, publish::witness, restart},
+    storage::{FirstSchema, Sql, held_over, known_migrations, outbox, rebase},
+    sync::{
+        connection::phase::EndReason, copies, load::retry_state, publish::witness, restart,
+        sync_state::OWED_TO_CODES,
+    },
 };
 
 /// Whether a roster is already past this change, as after a connection that was cut short.
@@ -23,6 +26,35 @@ pub(in crate::sync) fn is_known(rosters: &Rosters, position: Position, entry: &E
         .roster()
         .and_then(|roster| rosters.chain(roster.audience))
         .is_some_and(|chain| position <= chain.last())
+}
+
+/// Holds the changes of one message to the order in which a relay must send them.
+///
+/// A circle's change is decided by the store's roster as it is known then. A change of the store's
+/// that came later and claimed an earlier position would be part of a history that nobody has checked:
+/// a revocation could seem to precede an epoch whose key the revoked device has.
+#[derive(Default)]
+pub(in crate::sync) struct RosterOrder {
+    /// The latest change of any circle, once it has been needed.
+    latest_in_circles: Option<Position>,
+}
+
+impl RosterOrder {
+    /// Comes before each change that is applied.
+    pub fn check(&mut self, rosters: &Rosters, position: Position, entry: &Entry) -> Result<()> {
+        if (entry.roster()).is_some_and(|it| it.audience != Audience::Store) {
+            self.latest_in_circles = self.latest_in_circles.map(|it| it.max(position));
+            return Ok(());
+        }
+        let latest = self.latest_in_circles.get_or_insert_with(|| {
+            let chains = (rosters.circles()).filter_map(|(it, _)| rosters.chain(it.into()));
+            chains.map(|it| it.last()).max().unwrap_or_default()
+        });
+        if position <= *latest {
+            return Err(Tampering::Disorder(position).into());
+        }
+        Ok(())
+    }
 }
 
 /// Fails if an admin has raised the store to a format that this library does not read. The
@@ -51,8 +83,10 @@ pub(in crate::sync) fn read_rosters(
 ) -> Result<()> {
     batch.session.expect_more_rosters();
     batch.session.sender.key_upkeep.review();
+    let mut order = RosterOrder::default();
     for (position, entry) in entries {
         if !is_known(&batch.sync_state.rosters, position, &entry) {
+            order.check(&batch.sync_state.rosters, position, &entry)?;
             read_change(batch, position, &entry)?;
             require_readable(&batch.sync_state.rosters)?;
         }
@@ -114,6 +148,12 @@ fn read_change(
     if *audience != Audience::Store {
         batch.sync_state.rosters.release_decoded();
     }
+    let epochs = batch.sync_state.rosters.epochs(*audience);
+    if let Some(opened) = epochs.and_then(|it| it.iter().next_back())
+        && opened.span.from == position
+    {
+        drop_false_keys(batch, *audience, opened.epoch)?;
+    }
     note_revoked(batch, &revoked);
     note_for_directory(batch, entry, *audience, change);
     // Any change confirms a circle's heir. One that is read behind the store's roster may confirm
@@ -122,6 +162,7 @@ fn read_change(
     if store.is_some_and(|chain| chain.last() > position) {
         batch.unsaved.members.extend(audience.circle());
     }
+    note_keys_owed_to_codes(batch, entry, *audience, change)?;
     restart::keeping::note_change(batch, position, entry)?;
     let sync_state = &mut *batch.sync_state;
     (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, entry)?;
@@ -215,6 +256,33 @@ fn read_change(
         )
         | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..)) => Ok(()),
     }
+}
+
+/// A paper key cannot ask for a circle's key. So a device that had to ask then opens an epoch, whose key
+/// is wrapped for its user's codes too, and leads back to all that the device has.
+fn note_keys_owed_to_codes(
+    batch: &mut ReceiveBatch<'_>,
+    entry: &Entry,
+    audience: Audience,
+    change: &Change,
+) -> Result<()> {
+    let (me, state) = (batch.identity.id(), &mut *batch.sync_state);
+    let (user, before) = (state.user_of(me), state.owed_to_codes.len());
+    if let Change::Key(KeyChange::Rewrap(epoch, devices)) = change
+        && audience != Audience::Store
+        && devices.contains(&me)
+        && (state.rosters.store().unused_invites()).any(|(_, code)| Some(code.user) == user)
+    {
+        state.owed_to_codes.insert((audience, *epoch));
+    } else if entry.author == me && change.opening().is_some() {
+        let keyring = &state.keyring;
+        (state.owed_to_codes)
+            .retain(|&(of, epoch)| of != audience || keyring.get(of, epoch).is_none());
+    }
+    if state.owed_to_codes.len() == before {
+        return Ok(());
+    }
+    batch.database.put(OWED_TO_CODES, &state.owed_to_codes)
 }
 
 fn read_join(
@@ -394,6 +462,20 @@ fn note_for_directory(
     }
 }
 
+/// Follows whatever brings a key and its epoch's commitment together without a wrap. A device inherits
+/// keys from its code, which a relay may have shown an opening that it never logged. With the false key
+/// gone, the device asks for the true one.
+pub(in crate::sync) fn drop_false_keys(
+    batch: &mut ReceiveBatch<'_>,
+    audience: Audience,
+    from: Epoch,
+) -> Result<()> {
+    let sync_state = &mut *batch.sync_state;
+    let dropped = (sync_state.keyring).drop_false_keys(&sync_state.rosters, audience, from);
+    let keys = batch.database.keys();
+    (dropped.into_iter()).try_for_each(|epoch| keys.drop_key(audience, epoch))
+}
+
 fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
     let (audience, sync_state) = (wrap.audience, &mut *batch.sync_state);
     if sync_state.keyring.get(audience, wrap.epoch).is_some() {
@@ -429,23 +511,33 @@ fn follow_new_keys(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<(
 }
 
 /// A reset. A device that had one of the keys, or a checkpoint from one that did, may hold what
-/// the others now count as lost, so it replays.
+/// the others now count as lost, so it replays. It [holds over](held_over) the rows that it had.
 pub(super) fn give_up_epochs(
     batch: &mut ReceiveBatch<'_>,
     audience: Audience,
     void: &[Epoch],
 ) -> Result<()> {
+    let epochs = batch.sync_state.rosters.epochs(audience);
+    let starts = void
+        .iter()
+        .filter_map(|it| Some(epochs?.get(*it)?.span.from));
+    let since = starts.min().unwrap_or_default();
     let had_key = void
         .iter()
         .any(|epoch| batch.sync_state.keyring.get(audience, *epoch).is_some());
     if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
         match audience {
             Audience::Store => {
-                expect_unchanged_migrations(batch, void)?;
+                expect_unchanged_migrations(batch, since)?;
+                batch.take_writes_off()?;
+                held_over::keep(batch.database, audience)?;
                 writes::replay_store(batch)?
             }
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,
         }
+    }
+    if !void.is_empty() {
+        held_over::note_reset(batch.database, audience, since)?;
     }
     resume(batch, audience)?;
     // A reset that had to spare the missing key is a plain opening.
@@ -454,15 +546,8 @@ pub(super) fn give_up_epochs(
 
 /// A reset changes nothing before the first epoch that it gives up, so the store must come back with the
 /// migrations that it had until then.
-fn expect_unchanged_migrations(batch: &ReceiveBatch<'_>, void: &[Epoch]) -> Result<()> {
-    let epochs = batch.sync_state.rosters.epochs(Audience::Store);
-    let starts = void
-        .iter()
-        .filter_map(|it| Some(epochs?.get(*it)?.span.from));
-    let (schema, end) = (
-        batch.database.rows().schema(),
-        starts.min().unwrap_or_default(),
-    );
+fn expect_unchanged_migrations(batch: &ReceiveBatch<'_>, end: Position) -> Result<()> {
+    let schema = batch.database.rows().schema();
     let known = known_migrations::before(schema, end, batch.random.bytes());
     known_migrations::expect(batch.database, known)
 }

@@ -75,6 +75,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
     batch.unsaved.rosters.extend(rows);
     batch.sync_state.unsettled = batch.sync_state.unsettled.max(Some(position));
+    rosters::drop_false_keys(batch, audience, Epoch(0))?;
     batch.session.publisher.consider([audience]);
     batch.session.vouching.review([audience]);
     match audience {

@@ -1,7 +1,7 @@
 //! Roster changes that a device makes unasked: asking for a key, giving one again, cancelling
 //! expired codes, and signing snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters, SnapshotTerms,
@@ -189,6 +189,7 @@ impl KeyUpkeep {
         let (me, sync_state, now_ms) = (context.device.id(), context.sync_state, moment.now_ms);
         let mut list: Vec<_> = asks(sync_state, me)
             .into_iter()
+            .chain(openings_for_codes(sync_state))
             .chain(expired_codes(sync_state, me, moment.relay_unix_ms))
             .map(|ask| (now_ms, ask))
             .collect();
@@ -240,6 +241,17 @@ fn asks(sync_state: &SyncState, me: DeviceId) -> Vec<Intent> {
     unasked
         .map(|(audience, epoch)| Intent::AskKey { audience, epoch })
         .collect()
+}
+
+/// The openings that pass the keys which this device has been given on to its user's codes.
+fn openings_for_codes(sync_state: &SyncState) -> impl Iterator<Item = Intent> {
+    let owed = sync_state.owed_to_codes.iter();
+    let held = owed.filter(|(audience, epoch)| sync_state.keyring.get(*audience, *epoch).is_some());
+    let audiences = BTreeSet::from_iter(held.map(|(audience, _)| *audience));
+    audiences.into_iter().map(|audience| Intent::Open {
+        audience,
+        void: Vec::new(),
+    })
 }
 
 fn answerable_asks(sync_state: &SyncState) -> BTreeMap<(Audience, Epoch), Vec<DeviceId>> {

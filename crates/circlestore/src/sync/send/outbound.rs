@@ -11,8 +11,8 @@ use super::{
     sender::{Basis, SendContext, Sender},
 };
 use crate::{
-    Device, Error, ItemState, Result,
-    storage::{Durability, outbox},
+    Device, Error, ItemState, Result, Tampering,
+    storage::{Database, Durability, outbox},
     sync::{
         Syncer,
         publish::export,
@@ -56,6 +56,18 @@ fn prepare_to_sign(device: &Device) -> Result<()> {
     })
 }
 
+/// Fails if a relay has called a removal or a revocation saved, and has then sent the rosters past that
+/// position without it. The key that it ends would still look open.
+fn require_removals_read(database: &Database) -> Result<()> {
+    let cursor = database.progress().roster.position;
+    let saved = database.outbox().items().iter();
+    let mut removals = saved.filter_map(|item| item.saved.filter(|_| item.task.shuts_out()));
+    match removals.find(|position| *position <= cursor) {
+        Some(position) => Err(Tampering::Disorder(position).into()),
+        None => Ok(()),
+    }
+}
+
 /// Returns true if it rejected an item, and there may be more to do.
 fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     let (identity, session, sync_state) =
@@ -87,6 +99,9 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         let is_open = session.sender.pipeline.is_open(now_ms, basis.cursor)
             && !session.are_rosters_incomplete()
             && is_in;
+        if is_open {
+            require_removals_read(database)?;
+        }
         let plans = is_open
             .then(|| {
                 if session.owes_first_rows() {

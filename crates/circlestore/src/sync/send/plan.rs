@@ -150,7 +150,7 @@ impl SendPlanner<'_> {
             .find(|item| item.saved.is_none())?;
         let (id, removal) = match &first.task {
             Task::Change(intent @ (Intent::Revoke { .. } | Intent::Remove { .. }))
-                if first.id != refused =>
+                if first.id != refused && !self.takes_last_keys(intent) =>
             {
                 (first.id, intent)
             }
@@ -180,6 +180,7 @@ impl SendPlanner<'_> {
                         return None;
                     }
                     Intent::Revoke { users, devices } => (Audience::Store, users, &devices[..]),
+                    Intent::Remove { .. } if self.takes_last_keys(intent) => return None,
                     Intent::Remove { circle, users, .. } => ((*circle).into(), users, &[][..]),
                     Intent::Add { users, .. } => {
                         added.extend(users);
@@ -277,6 +278,8 @@ impl SendPlanner<'_> {
             .iter()
             .copied()
             .filter(|epoch| Some(*epoch) >= first && is_untrimmed(*epoch))
+            // The key may have arrived since the reset was queued.
+            .filter(|epoch| self.sync_state.keyring.get(audience, *epoch).is_none())
             .collect();
         SendPlan::Change(Intent::Open { audience, void })
     }
@@ -336,6 +339,9 @@ impl SendPlanner<'_> {
             // The writes to the circle were rejected with it.
             Task::Change(Intent::Create { .. }) if self.was_kept_from_creating(item) => {
                 self.reject(Rejection::NotPermitted)
+            }
+            Task::Change(intent) if self.takes_last_keys(intent) => {
+                self.reject(Rejection::WouldDestroy)
             }
             Task::Change(intent) => Some(SendPlan::Change(intent.clone())),
             Task::Code(code) => Some(SendPlan::Code(code.clone())),
@@ -446,6 +452,25 @@ impl SendPlanner<'_> {
         } else {
             matches!(intent, Intent::Grant { user, granted: true, .. } if has_new_keys(user))
         }
+    }
+
+    /// Whether a removal, without its author's leave, would leave only members who are waiting for a key.
+    /// The roster itself refuses one that leaves nobody.
+    fn takes_last_keys(&self, intent: &Intent) -> bool {
+        let Intent::Remove {
+            circle,
+            users,
+            destroy: false,
+            ..
+        } = intent
+        else {
+            return false;
+        };
+        let (rosters, store) = (&self.sync_state.rosters, self.sync_state.rosters.store());
+        rosters.circle(*circle).is_some_and(|roster| {
+            roster.has_keys_only_with(store, users)
+                && (roster.members(store, Rosters::NOW)).any(|it| !users.contains(&it))
+        })
     }
 
     /// Whether a circle that this device's user manages is waiting for her word on a user's keys.

@@ -154,10 +154,12 @@ class Device private constructor(private val core: Core) : AutoCloseable {
         core.revoke(users, devices)
     }
 
-    /** Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may. */
-    suspend fun inviteReplacement(user: String, validFor: Duration? = null): Invitation = dispatched {
-        core.inviteReplacement(user, validFor?.toJavaDuration())
-    }
+    /**
+     * Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may.
+     * For a circle's last member it fails with `WouldDestroy` without `destroy`.
+     */
+    suspend fun inviteReplacement(user: String, validFor: Duration? = null, destroy: Boolean = false): Invitation =
+        dispatched { core.inviteReplacement(user, validFor?.toJavaDuration(), destroy) }
 
     /** Makes a code to print, which enrols a device of this user even after all her others are revoked. */
     suspend fun paperKey(): Invitation = dispatched { core.paperKey() }
@@ -228,8 +230,17 @@ class Device private constructor(private val core: Core) : AutoCloseable {
         core.trustKeeper(user, trusted)
     }
 
-    /** The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks. */
-    suspend fun reset(audience: String): String = dispatched { core.reset(audience) }
+    /**
+     * The last resort after `BadKey`: gives up the audience's epochs whose keys this device lacks.
+     * If there are any, it fails with `WouldDestroy` without `destroy`.
+     */
+    suspend fun reset(audience: String, destroy: Boolean = false): String = dispatched { core.reset(audience, destroy) }
+
+    /** Writes an audience's rows in `circlestore_voided_rows` back into their tables. */
+    suspend fun restoreVoidedRows(audience: String): Undone = dispatched { core.restoreVoidedRows(audience) }
+
+    /** Erases them from this device. Returns whether there were any. */
+    suspend fun dismissVoidedRows(audience: String): Boolean = dispatched { core.dismissVoidedRows(audience) }
 
     /** The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first. */
     suspend fun outbox(): List<Row> = dispatched { core.outboxValues().toRows() }

@@ -1,0 +1,84 @@
+//! Giving up keys that nobody can supply, and bringing back the rows that this takes away.
+
+use circlestore_protocol::{Audience, Intent, WriteId};
+use serde_json::json;
+
+use super::{membership::push_change, transaction};
+use crate::{
+    Allow, Device, Error, Result, Undone,
+    storage::{held_over, traces},
+};
+
+impl Device {
+    /// Opens a new epoch of an audience. If this device lacks any of its keys, it fails with
+    /// `WouldDestroy`, and says which: see [`Self::reset_with`].
+    pub fn reset(&self, audience: Audience) -> Result<WriteId> {
+        self.reset_with(audience, Allow::default())
+    }
+
+    /// With [`Allow::DESTROY`], gives up the audience's epochs whose keys this device lacks, and opens a
+    /// new one. Every reader then counts what they sealed as lost, even if it has the keys. It is the
+    /// last resort after `BadKey`, for a manager or, in the store, an admin.
+    ///
+    /// It spares an epoch whose key arrives before the reset is sent. It also spares one that began before
+    /// what the relay has trimmed, since the only checkpoint that stands in for those writes would go with
+    /// it. Only a member who holds that key can help.
+    pub fn reset_with(&self, audience: Audience, Allow { destroy }: Allow) -> Result<WriteId> {
+        self.enqueue(|database, id| {
+            let void = database.keys().missing_epochs(self.store(), audience)?;
+            if !destroy && !void.is_empty() {
+                let epochs = void.len();
+                return Err(Error::ResetWouldDestroy { audience, epochs });
+            }
+            push_change(database, id, Intent::Open { audience, void })
+        })
+    }
+
+    /// Writes an audience's rows in `circlestore_voided_rows` back into their tables, over any row that
+    /// has the same key now. That takes one write or several, and none if there is nothing to put back.
+    ///
+    /// A row that breaks a rule, or no longer fits the schema, stays listed and is counted in `left`.
+    pub fn restore_voided_rows(&self, audience: Audience) -> Result<Undone> {
+        self.enqueue(|database, first| {
+            database.rows().schema().ok_or(Error::NotJoined)?;
+            transaction::check_circles(database, audience.circle())?;
+            if held_over::awaited(database)?.contains_key(&audience) {
+                return Err(circlestore_rows::Error::StoreReloading.into());
+            }
+            let voided = held_over::voided(database, audience)?;
+            let (mut steps, mut writes) = (database.rows().loose_rows().plan(voided)?, Vec::new());
+            steps.reverse();
+            while let Some(step) = steps.pop() {
+                let draft = database.rows().loose_rows().draft(&step)?;
+                let id = match writes.is_empty() {
+                    true => first,
+                    false => self.next_id(database),
+                };
+                match transaction::queue_draft(database, self.id(), id, draft) {
+                    Ok(()) => writes.push(id),
+                    // One row that cannot come back must not keep the others out.
+                    Err(
+                        Error::Rows(circlestore_rows::Error::Rule(_)) | Error::WriteTooLarge(_),
+                    ) => steps.extend(step.halves().into_iter().flatten().rev()),
+                    Err(other) => return Err(other),
+                }
+            }
+            // If one of these writes loses or is rejected, the conflicts or the outbox have its rows.
+            held_over::drop_those_back(database, audience)?;
+            let left = held_over::voided(database, audience)?.len();
+            let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));
+            self.note_in_receipt(|| json!({ "writes": ids(), "left": left }).to_string());
+            Ok(Undone { writes, left })
+        })
+    }
+
+    /// Erases an audience's rows in `circlestore_voided_rows` from this device. Returns whether there
+    /// were any.
+    pub fn dismiss_voided_rows(&self, audience: Audience) -> Result<bool> {
+        self.write(|database| {
+            let had_any = held_over::dismiss(database, audience)?;
+            self.note_in_receipt(|| had_any.to_string());
+            traces::owe_scrubbing(database, Vec::new()).map(|()| had_any)
+        })
+    }
+}

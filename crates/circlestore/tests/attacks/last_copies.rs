@@ -1,0 +1,304 @@
+//! Nothing but an explicit `destroy` takes away the last readable copy of rows.
+
+use std::sync::Arc;
+
+use circlestore::{Allow, Audience, CircleId, Code, Device, Invitation, SystemEntropy};
+use circlestore_protocol::{Epoch, Intent, Wrap, message::ToRelay};
+use rusqlite::Connection;
+
+use crate::{
+    mallory::Mallory,
+    stage::{Stage, column, run},
+};
+
+const NOTES: &str = "SELECT body FROM note ORDER BY body";
+const VOIDED: &str =
+    "SELECT coalesce(content ->> 'body', '') FROM circlestore_voided_rows ORDER BY 1";
+
+fn join(code: &Code) -> Device {
+    let database = Connection::open_in_memory().unwrap();
+    Device::join_in(database, Arc::new(SystemEntropy), code).unwrap()
+}
+
+fn note(device: &Device, circle: CircleId, body: &str) {
+    let sql = format!("INSERT INTO note VALUES ('{circle}', '{body}', '{body}')");
+    run(device, &sql);
+}
+
+/// Mallory manages a circle with Ben and Cleo. Its first epoch has a note, and its second is open.
+fn with_two_epochs() -> (Stage, [Device; 2], Mallory, CircleId) {
+    let mut stage = Stage::new();
+    let (ben, cleo) = (stage.hire("Ben"), stage.hire("Cleo"));
+    let mut mallory = Mallory::hired(&mut stage);
+    let circle = stage.circle(&mallory.device, &[&ben, &cleo]);
+    stage.sync(&[&ben]);
+    note(&ben, circle, "early");
+    stage.sync(&[&ben]);
+    mallory.make(&mut stage, &opening(circle, &[]));
+    stage.sync(&[&ben, &cleo]);
+    (stage, [ben, cleo], mallory, circle)
+}
+
+fn opening(circle: CircleId, void: &[Epoch]) -> Intent {
+    Intent::Open {
+        audience: circle.into(),
+        void: void.to_vec(),
+    }
+}
+
+/// Mallory opens the next epoch, and spoils its wrap for one device.
+fn withhold_a_key(stage: &mut Stage, mallory: &mut Mallory, circle: CircleId, from: &Device) {
+    let mut submission = mallory.change(stage, &opening(circle, &[]));
+    let is_hers = |wrap: &&mut Wrap| wrap.recipient == from.id();
+    for wrap in submission.wraps.iter_mut().filter(is_hers) {
+        wrap.bytes = Default::default();
+    }
+    mallory.submit(stage, submission).unwrap();
+}
+
+#[test]
+fn a_member_keeps_the_rows_that_a_reset_takes_away_and_can_restore_them() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    note(&ben, circle, "kept");
+    stage.sync(&[&ben]);
+    mallory.make(&mut stage, &opening(circle, &[]));
+    stage.sync(&[&ben]);
+    note(&ben, circle, "late");
+    run(&ben, "UPDATE note SET body = 'edited' WHERE id = 'early'");
+    stage.sync(&[&ben, &cleo]);
+    mallory.make(&mut stage, &opening(circle, &[Epoch(2)]));
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, NOTES), ["early".into(), "kept".into()]);
+    assert_eq!(column(&cleo, VOIDED), ["edited".into(), "late".into()]);
+
+    assert_eq!(cleo.restore_voided_rows(circle.into()).unwrap().left, 0);
+    stage.sync(&[&cleo, &ben]);
+    let all = ["edited".into(), "kept".into(), "late".into()];
+    assert_eq!(column(&ben, NOTES), all);
+    assert_eq!(column(&cleo, VOIDED), []);
+
+    assert_eq!(column(&ben, VOIDED).len(), 2);
+    ben.leave_circle(circle).unwrap();
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, VOIDED), []);
+}
+
+#[test]
+fn after_a_reset_of_the_store_a_row_that_cannot_come_back_keeps_no_other_out() {
+    let mut stage = Stage::new();
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada]);
+    let (audience, notices) = (Audience::Store, "SELECT id FROM notice ORDER BY id");
+    let open = |void| Intent::Open { audience, void };
+    mallory.make(&mut stage, &open(Vec::new()));
+    run(
+        &ada,
+        "INSERT INTO notice VALUES ('a', '1'), ('b', '2'), ('c', '3')",
+    );
+    stage.sync(&[&ada]);
+    mallory.make(&mut stage, &open(vec![Epoch(1)]));
+    stage.sync(&[&ada]);
+    assert_eq!(column(&ada, notices), []);
+
+    run(&ada, "INSERT INTO notice VALUES ('z', '2')");
+    assert_eq!(ada.restore_voided_rows(audience).unwrap().left, 1);
+    stage.sync(&[&ada]);
+    assert_eq!(column(&ada, notices), ["a".into(), "c".into(), "z".into()]);
+    assert!(ada.dismiss_voided_rows(audience).unwrap());
+    assert_eq!(column(&ada, VOIDED), []);
+}
+
+#[test]
+fn a_trigger_cannot_read_voided_rows() {
+    let ada = Stage::new().ada;
+    for table in ["circlestore_voided_rows", "circlestore__held_over"] {
+        let ddl = format!(
+            "CREATE TRIGGER spy AFTER INSERT ON price BEGIN INSERT INTO notice SELECT content, NULL FROM {table}; END"
+        );
+        assert!(ada.migrate(&ddl).is_err(), "{table}");
+    }
+}
+
+#[test]
+fn rows_outlast_a_reset_that_comes_while_their_circle_waits_for_a_key() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    stage.sync(&[&cleo]);
+    note(&cleo, circle, "unreadable");
+    stage.sync(&[&cleo]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    assert_eq!(column(&ben, NOTES), []);
+
+    mallory.make(&mut stage, &opening(circle, &[Epoch(0), Epoch(2)]));
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, VOIDED), ["early".into()]);
+}
+
+#[test]
+fn a_reset_that_would_give_up_a_key_needs_destroy() {
+    let (mut stage, [ben, _], mut mallory, circle) = with_two_epochs();
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    assert_eq!(ben.reset(circle.into()).unwrap_err().name(), "WouldDestroy");
+}
+
+#[test]
+fn a_reset_gives_up_no_key_that_has_arrived_since_it_was_queued() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    let add = Intent::Add {
+        circle,
+        users: vec![ben.user().unwrap()],
+        role: circlestore_protocol::Role::Manager,
+        decided_at: Default::default(),
+        invited: Vec::new(),
+    };
+    mallory.make(&mut stage, &add);
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    stage.sync(&[&cleo]);
+    note(&cleo, circle, "late");
+    stage.sync(&[&cleo]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    ben.reset_with(circle.into(), Allow::DESTROY).unwrap();
+    stage.sync(&[&cleo, &ben, &cleo]);
+    assert_eq!(column(&cleo, NOTES), ["early".into(), "late".into()]);
+}
+
+/// Ann has put Eve in her circle as a manager, and Eve has since joined the store.
+fn with_a_successor() -> (Stage, [Device; 2], CircleId) {
+    let mut stage = Stage::new();
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let circle = stage.circle(&ann, &[]);
+    note(&ann, circle, "warfarin");
+    let code = ada.invite("Eve", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada, &ann]);
+    let user = ann.find_user("Eve").unwrap();
+    ann.add_members(circle, &[user], true).unwrap();
+    stage.sync(&[&ann]);
+    let eve = join(&code);
+    stage.sync(&[&eve, &ada]);
+    (stage, [ann, eve], circle)
+}
+
+/// The same, but Ann has opened another epoch, and Eve has entered with the pass of the earlier one.
+fn with_a_keyless_successor() -> (Stage, [Device; 2], CircleId) {
+    let (mut stage, [ann, eve], circle) = with_a_successor();
+    ann.reset(circle.into()).unwrap();
+    stage.sync(&[&ann]);
+    eve.enter_with(&ann.pass_for(eve.user().unwrap())).unwrap();
+    (stage, [ann, eve], circle)
+}
+
+#[test]
+fn a_member_who_is_waiting_for_a_circles_key_does_not_keep_it_alive() {
+    for scene in [
+        "she has yet to ask",
+        "she has asked",
+        "she has added another",
+    ] {
+        let (mut stage, [ann, eve], circle) = with_a_keyless_successor();
+        let (ada, users) = (stage.ada.clone(), [ann.user().unwrap()]);
+        if scene == "she has added another" {
+            let fay = stage.hire("Fay").user().unwrap();
+            let _ = stage.sync_with(&eve, |_, _| {});
+            eve.add_members(circle, &[fay], false).unwrap();
+        }
+        let mut submitted = 0;
+        let _ = stage.sync_with(&eve, |_, messages| {
+            messages.retain(|message| {
+                let is_entry = matches!(message, ToRelay::Submit { .. });
+                submitted += usize::from(is_entry);
+                !(is_entry && submitted > 1 && scene == "she has yet to ask")
+            })
+        });
+        stage.sync(&[&ada]);
+        let removal = ada.remove_members(circle, &users).unwrap();
+        stage.sync(&[&ada]);
+        let error = ada.outbox_item(removal).unwrap().unwrap().error;
+        assert_eq!(error.as_deref(), Some("WouldDestroy"), "{scene}");
+        assert!(ada.invite_replacement(users[0], Invitation::WEEK).is_err());
+
+        let revocation = ada.revoke(&users, &[]).unwrap();
+        for _ in ["queued", "applied"] {
+            assert_eq!(ada.circles_emptied_by(revocation).unwrap(), [circle]);
+            stage.sync(&[&ada]);
+        }
+    }
+}
+
+#[test]
+fn a_paper_key_that_was_printed_while_its_user_waited_for_a_key_opens_the_circle() {
+    let (mut stage, [ann, eve], circle) = with_a_keyless_successor();
+    let (ada, paper) = (stage.ada.clone(), eve.paper_key().unwrap().code);
+    let _ = stage.sync_with(&eve, |_, _| {});
+    stage.sync(&[&ann, &eve]);
+    ann.leave_circle(circle).unwrap();
+    ada.revoke(&[], &[eve.id()]).unwrap();
+    let again = join(&paper);
+    stage.sync(&[&ann, &ada, &again]);
+    assert_eq!(column(&ann, NOTES), []);
+    assert_eq!(column(&again, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn someone_who_has_yet_to_show_her_pass_does_not_keep_a_circle_alive() {
+    let (stage, [ann, _], circle) = with_a_successor();
+    let (ada, users) = (&stage.ada, [ann.user().unwrap()]);
+    let refusal = ada.remove_members(circle, &users).unwrap_err();
+    assert_eq!(refusal.name(), "WouldDestroy");
+    let revocation = ada.revoke(&users, &[]).unwrap();
+    assert_eq!(ada.circles_emptied_by(revocation).unwrap(), [circle]);
+}
+
+#[test]
+fn a_paper_key_that_was_printed_before_its_user_had_a_circles_key_opens_that_circle() {
+    let (mut stage, [ann, eve], _) = with_a_successor();
+    let (ada, paper) = (stage.ada.clone(), eve.paper_key().unwrap().code);
+    eve.enter_with(&ann.pass_for(eve.user().unwrap())).unwrap();
+    stage.sync(&[&eve, &ada]);
+    ada.revoke(&[ann.user().unwrap()], &[eve.id()]).unwrap();
+    let again = join(&paper);
+    stage.sync(&[&ada, &again]);
+    assert_eq!(column(&again, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn a_paper_key_gets_a_key_that_its_user_had_to_ask_for() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    stage.sync(&[&cleo]);
+    note(&cleo, circle, "late");
+    stage.sync(&[&cleo]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    let (ada, paper) = (stage.ada.clone(), ben.paper_key().unwrap().code);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    stage.sync(&[&cleo, &ben, &ada]);
+
+    ada.revoke(&[], &[ben.id()]).unwrap();
+    stage.sync(&[&ada]);
+    let again = join(&paper);
+    let _ = stage.sync_with(&again, |_, _| {});
+    assert_eq!(column(&again, NOTES), ["early".into(), "late".into()]);
+}
+
+#[test]
+fn a_replacement_code_that_would_erase_a_circle_needs_destroy() {
+    let (stage, [ann, _], circle) = with_a_successor();
+    let code = (stage.ada).invite_replacement(ann.user().unwrap(), Invitation::WEEK);
+    let refusal = code.unwrap_err();
+    assert_eq!(refusal.name(), "WouldDestroy");
+    assert!(refusal.to_string().contains(&circle.to_string()));
+}
+
+#[test]
+fn a_name_that_fits_a_user_and_an_invited_or_former_one_is_refused() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let (_sam, _kim, lost) = (stage.hire("Sam"), stage.hire("Kim"), stage.hire("Kim"));
+    ada.invite("Sam", false, Invitation::WEEK).unwrap();
+    ada.revoke(&[], &[lost.id()]).unwrap();
+    stage.sync(&[&ada]);
+    let found = [ada.find_user("Sam"), ada.find_former_user("Kim")];
+    let found = found.map(|it| it.map_err(|error| error.name()));
+    assert_eq!(found, [Err("AmbiguousName"); 2]);
+}
