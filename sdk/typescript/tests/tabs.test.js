@@ -279,3 +279,75 @@ test("a device rests only while all of its tabs are off screen, also after its o
   await second.run(({ device }) => device.sync());
   await until(1);
 });
+
+test("a script without the key learns nothing from the tabs' channels, and can make the device do nothing", async () => {
+  const [owner, other, stranger] = [
+    await browser.openTab(),
+    await browser.openTab(),
+    await browser.openTab(),
+  ];
+  const code = await first.run(async ({ device }) => {
+    const { id, code } = await device.link();
+    return device.saved(id).then(() => code);
+  });
+  await stranger.run(() => {
+    globalThis.heard = [];
+    globalThis.channels = ["requests", "caller/x"].map(
+      (name) => new BroadcastChannel(`circlestore-keyed/${name}`),
+    );
+    for (const channel of channels) channel.onmessage = ({ data }) => heard.push(data);
+  });
+  await owner.run(async (context, code) => {
+    context.device = await context.sdk.join("keyed", code, {
+      key: new Uint8Array(32).fill(7),
+      expect: "link",
+    });
+  }, code);
+  await other.run(async ({ sdk }, ADD) => {
+    const device = await sdk.open("keyed", { key: new Uint8Array(32).fill(7) });
+    await device.execute(ADD, ["SECRET"]);
+    await device.execute(ADD, ["SECRET"]);
+    await device.close();
+  }, ADD);
+
+  // She plays again all that she has heard, and then asks for herself. The owner answers in order.
+  await stranger.run(() => {
+    heard.forEach((message) => channels[0].postMessage(message));
+    globalThis.recorded = heard.length;
+    const command = JSON.stringify({ command: "query", sql: "SELECT nurse FROM claim", parameters: [] });
+    channels[0].postMessage({ call: "run", command, caller: "x", request: 1, oldest: 1 });
+  });
+  await stranger.page.waitForFunction(() => heard.length > recorded);
+  const heard = await stranger.run(() => JSON.stringify(heard));
+  assert.deepEqual(
+    ["BwcHBwcH", code, "SECRET"].filter((it) => heard.includes(it)),
+    [],
+  );
+  assert.equal((await owner.run(({ device }) => device.query("SELECT * FROM claim"))).length, 2);
+  const failures = await stranger.run(({ sdk }) =>
+    Promise.all(
+      [{}, { key: new Uint8Array(32) }].map((options) => sdk.open("keyed", options).catch((it) => it.name)),
+    ),
+  );
+  assert.deepEqual(failures, ["WrongKey", "WrongKey"]);
+});
+
+test("a device that has a key is handed over under load, and each acknowledged write applies once", async () => {
+  await first.run(async (context, store) => {
+    context.device = await context.sdk.create("keyed", store, { key: new Uint8Array(32) });
+  }, newStore(relay));
+  const [heir, writer] = [await browser.openTab(), await browser.openTab()];
+  for (const tab of [heir, writer])
+    await tab.run(
+      async (context) => void (context.device = await context.sdk.open("keyed", { key: new Uint8Array(32) })),
+    );
+  await writer.run(keepWriting, { label: "tab", ADD });
+  for (const owner of [first, heir]) {
+    await writer.run(async ({ acknowledged }) => {
+      for (const { length } = acknowledged; acknowledged.length < length + 5;) await new Promise(setTimeout);
+    });
+    await crash(owner);
+  }
+  const acknowledged = (await writer.run(stopWriting)).sort();
+  assert.deepEqual(await writer.run(everythingWritten), acknowledged);
+});

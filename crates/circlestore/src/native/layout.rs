@@ -182,7 +182,7 @@ pub(super) fn sync_names(folder: &Path) -> io::Result<()> {
 pub(super) fn is_own_name(name: &str) -> bool {
     let (file, suffix) = name.split_once('-').unwrap_or((name, ""));
     match file {
-        PAGE_FILE => matches!(
+        PAGE_FILE | ENCRYPTED => matches!(
             suffix,
             "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "append.lock"
         ),

@@ -6,6 +6,7 @@ export class Caller {
   /** Whether it has shown that it may use the device. */
   isAttached = false;
   isOnScreen = true;
+  readonly challenge = crypto.randomUUID();
   readonly watches = new Set<string>();
   readonly #seen = new Set<number>();
   #oldest = 0;

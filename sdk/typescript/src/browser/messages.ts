@@ -3,7 +3,7 @@
 import type { Opening } from "../host.js";
 
 export type Call =
-  | { call: "attach"; opening: Opening; onScreen: boolean }
+  | { call: "attach"; enrols: boolean; onScreen: boolean }
   /** The secret encrypts what the receipt keeps of the answer. */
   | { call: "run"; command: string; secret?: string }
   | { call: "sync"; timeoutMs: number | undefined }
@@ -18,6 +18,8 @@ export type Request = Call & {
   request: number;
   /** The tab will never repeat a request before this one. */
   oldest: number;
+  /** The owner's latest, if the device has a key. */
+  challenge?: string;
 };
 
 /** The first message from a tab to its own worker. */
@@ -34,10 +36,16 @@ export interface Start {
 export type ToTab =
   | { request: number; answer: string }
   | { notice: string }
+  /** The owner has ignored a request, and wants it again with this. So a recorded request cannot be played again. */
+  | { challenge: string }
   /** The app's latest choice, for whichever tab is the next owner. */
   | { online: boolean }
   /** Only to a worker's own tab: whether the device has opened, and later whether the core has crashed. */
   | { opened: string }
-  | { crashed: string };
+  | { crashed: string }
+  | typeof WRONG_KEY;
 
 export const NOTHING = '{"value":null}';
+
+/** The one message that is never encrypted. The owner sends it to a tab whose request it could not read. */
+export const WRONG_KEY = { isWrongKey: true };

@@ -1,11 +1,12 @@
 /** The one worker that has a device's database. It serves every tab, and runs the core's socket and timer. */
 
-import type { Command, Failure, Opening } from "../host.js";
+import type { Command, Failure } from "../host.js";
 import { IDLE_TRANSACTION_MS } from "../transaction.js";
 import { Caller } from "./caller.js";
+import { Channel } from "./channel.js";
 import { Chunks } from "./chunks.js";
 import type { Core } from "./core/circlestore_wasm.js";
-import { NOTHING, type Request, type Start, type ToTab } from "./messages.js";
+import { NOTHING, type Request, type Start, type ToTab, WRONG_KEY } from "./messages.js";
 import { callerLock, ownerChannel, requestChannel } from "./names.js";
 import { Reading } from "./reading.js";
 import { Socket } from "./socket.js";
@@ -82,7 +83,14 @@ export class Owner {
     const { name, online } = this.#start;
     this.#core = core;
     if (online !== undefined) this.#setOnline(core, online);
-    new BroadcastChannel(requestChannel(name)).onmessage = ({ data }) => this.receive(data);
+    new Channel<Request>(requestChannel(name), this.#start.opening.key).listen(
+      (request) => this.#receiveFromAnotherTab(request),
+      (foreign) => {
+        const reply = new BroadcastChannel(callerLock(name, String(foreign?.caller)));
+        reply.postMessage(WRONG_KEY);
+        reply.close();
+      },
+    );
     new BroadcastChannel(ownerChannel(name)).postMessage(null);
     void this.#dropOldReceipts();
     this.#workSoon();
@@ -95,10 +103,16 @@ export class Owner {
     this.#work();
   }
 
+  #receiveFromAnotherTab(request: Request): void {
+    const { challenge, tell } = this.#callers.get(request.caller) ?? this.#meet(request.caller);
+    if (this.#start.opening.key === undefined || request.challenge === challenge) this.receive(request);
+    else tell({ challenge });
+  }
+
   #meet(id: string): Caller {
     const lock = callerLock(this.#start.name, id);
-    const channel = new BroadcastChannel(lock);
-    const caller = new Caller(id, (message) => channel.postMessage(message));
+    const channel = new Channel<ToTab>(lock, this.#start.opening.key);
+    const caller = new Caller(id, (message) => channel.post(message));
     this.#callers.set(id, caller);
     void navigator.locks.request(lock, () => {
       this.#callers.delete(id);
@@ -161,7 +175,7 @@ export class Owner {
     switch (request.call) {
       case "attach":
         caller.isOnScreen = request.onScreen;
-        return reply(this.#attach(caller, request.opening));
+        return reply(this.#attach(caller, request.enrols));
       case "run":
         return reply(this.#run(core, caller, request));
       case "setOnline":
@@ -184,12 +198,9 @@ export class Owner {
     }
   }
 
-  #attach(caller: Caller, opening: Opening): string {
+  #attach(caller: Caller, enrols: boolean): string {
     const refuse = (failure: Failure) => JSON.stringify({ failure });
-    if (opening.key !== this.#start.opening.key) {
-      return refuse({ name: "WrongKey", message: "the key does not open this device; give its own" });
-    }
-    if (opening.enrolment.how !== "open" && caller !== this.#own) {
+    if (enrols && caller !== this.#own) {
       return refuse({
         name: "DeviceExists",
         message: "a device of this name is open; open it, or use another name",

@@ -19,6 +19,7 @@ import {
   toError,
   unwrap,
 } from "../host.js";
+import { Channel } from "./channel.js";
 import type { Call, Request, Start, ToTab } from "./messages.js";
 import { callerLock, ownerChannel, ownerLock, requestChannel } from "./names.js";
 
@@ -35,8 +36,8 @@ class Tab implements Host {
   readonly #caller = crypto.randomUUID();
   readonly #name: string;
   readonly #hear: (notice: Notice) => void;
-  readonly #requests: BroadcastChannel;
-  readonly #listening: BroadcastChannel[];
+  readonly #requests: Channel<Request>;
+  readonly #listening: { close(): void }[];
   readonly #unanswered = new Map<number, { call: Call; settle(answer: Answer): void }>();
   /** Aborting it gives up both locks. */
   readonly #life = new AbortController();
@@ -46,15 +47,20 @@ class Tab implements Host {
   #onScreen = true;
   #worker?: Worker;
   #isOwner = false;
+  #isAttached = false;
+  #challenge?: string;
   #count = 0;
   #failure?: Failure;
 
   constructor(name: string, opening: Opening, hear: (notice: Notice) => void) {
     [this.#name, this.#opening, this.#hear] = [name, opening, hear];
-    this.#requests = new BroadcastChannel(requestChannel(name));
-    const replies = new BroadcastChannel(callerLock(name, this.#caller));
+    this.#requests = new Channel(requestChannel(name), opening.key);
+    const replies = new Channel<ToTab>(callerLock(name, this.#caller), opening.key);
     const owners = new BroadcastChannel(ownerChannel(name));
-    replies.onmessage = ({ data }) => this.#receive(data);
+    replies.listen(
+      (message) => this.#receive(message),
+      () => this.#noteWrongKey(),
+    );
     owners.onmessage = () => this.#worker || this.#meetOwner();
     this.#listening = [replies, owners];
   }
@@ -62,9 +68,10 @@ class Tab implements Host {
   async attach(): Promise<void> {
     try {
       await new Promise<void>((held) => this.#hold(callerLock(this.#name, this.#caller), held));
-      const attached = this.#ask({ call: "attach", opening: this.#opening, onScreen: this.#onScreen });
+      const attached = this.#askToAttach();
       this.#hold(ownerLock(this.#name), () => this.#startWorker());
       await attached;
+      this.#isAttached = true;
       this.#opening = { ...this.#opening, enrolment: { how: "open" } };
     } catch (error) {
       await this.close();
@@ -99,6 +106,21 @@ class Tab implements Host {
     await Promise.allSettled(this.#locks);
   }
 
+  /** It names neither the key nor a code, since any script of the origin may be listening. */
+  #askToAttach(): Promise<unknown> {
+    return this.#ask({
+      call: "attach",
+      enrols: this.#opening.enrolment.how !== "open",
+      onScreen: this.#onScreen,
+    });
+  }
+
+  /** Anyone could have sent that, so it ends no tab whose key has already worked. */
+  #noteWrongKey(): void {
+    if (!this.#isAttached && !this.#worker)
+      this.#end({ name: "WrongKey", message: "the key does not open this device; give its own" });
+  }
+
   #hold(lock: string, onHeld: () => void): void {
     const { signal } = this.#life;
     const held = navigator.locks.request(lock, { signal }, async () => {
@@ -128,7 +150,10 @@ class Tab implements Host {
   }
 
   #receive(message: ToTab): void {
-    if ("answer" in message) this.#settle(message.request, JSON.parse(message.answer));
+    if (this.#failure) return;
+    if ("isWrongKey" in message) this.#noteWrongKey();
+    else if ("challenge" in message) this.#takeChallenge(message.challenge);
+    else if ("answer" in message) this.#settle(message.request, JSON.parse(message.answer));
     else if ("notice" in message) this.#hear(JSON.parse(message.notice));
     else if ("online" in message) this.#online = message.online;
     else if ("crashed" in message) this.#end({ name: "Crashed", message: message.crashed });
@@ -140,10 +165,20 @@ class Tab implements Host {
     }
   }
 
-  #meetOwner(): void {
+  #takeChallenge(challenge: string): void {
+    if (challenge === this.#challenge) return;
+    this.#challenge = challenge;
+    this.#repeatUnanswered();
+  }
+
+  #repeatUnanswered(): void {
     this.#unanswered.forEach(({ call }, request) => this.#send(call, request));
+  }
+
+  #meetOwner(): void {
+    this.#repeatUnanswered();
     // Whether or not it asks anything else, the new owner has to know of this tab, to send it events.
-    this.#ask({ call: "attach", opening: this.#opening, onScreen: this.#onScreen }).catch(() => {});
+    this.#askToAttach().catch(() => {});
     this.#hear({ type: "handedOver" });
   }
 
@@ -157,9 +192,9 @@ class Tab implements Host {
 
   #send(call: Call, request: number): void {
     const [oldest = request] = this.#unanswered.keys();
-    const message: Request = { ...call, caller: this.#caller, request, oldest };
+    const message: Request = { ...call, caller: this.#caller, request, oldest, challenge: this.#challenge };
     if (this.#isOwner) this.#worker?.postMessage(message);
-    else if (!this.#worker) this.#requests.postMessage(message);
+    else if (!this.#worker) this.#requests.post(message);
   }
 
   #settle(request: number, answer: Answer): void {
