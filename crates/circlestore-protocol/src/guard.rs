@@ -74,16 +74,18 @@ impl Summary<Subject> {
     }
 }
 
-/// The condition on which a relay admits a spanning write. It is in a circle's part, so outsiders
-/// never see it.
+/// The condition on which a relay admits a spanning write. Outsiders never see that of a circle's
+/// part. The store's part has the same one in every spanning write, which lists no tags and so fails on
+/// a migration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guard<T = Tag> {
-    /// The last write to the circle that the author had folded.
+    /// The last write to the part's audience that the author had folded.
     pub after: Position,
     /// The guard fails on a later write that has one of these tags, or has no summary that can be
     /// compared with the guarded part's. If there is no list, it fails on any later write.
     pub tags: Option<Vec<T>>,
-    /// Set by an author who may be far behind the store, or has earlier writes that are undecided.
+    /// Set by an author who may be far behind the store or has earlier writes that are undecided, and
+    /// by one whose write has no store part that could carry its own guard.
     pub store: Option<StoreGuard>,
 }
 
@@ -98,7 +100,23 @@ pub struct StoreGuard {
     pub tables: Vec<Tag>,
 }
 
+impl StoreGuard {
+    /// No table has this tag.
+    const OF_A_CURRENT_AUTHOR: Tag = Tag(1 << 16);
+
+    /// One that names no table, by an author who is current.
+    pub fn against_migrations(after: Position) -> Self {
+        let tables = vec![Self::OF_A_CURRENT_AUTHOR];
+        Self { after, tables }
+    }
+}
+
 impl<T> Guard<T> {
+    /// Whether its author says that it is current, and so can try again at once.
+    pub fn is_prompt(&self) -> bool {
+        (self.store.as_ref()).is_none_or(|it| it.tables == [StoreGuard::OF_A_CURRENT_AUTHOR])
+    }
+
     /// A guard that fails on any write to the circle after this position.
     pub fn against_any_write(after: Position) -> Self {
         Self {

@@ -186,7 +186,7 @@ pub const REQUIRED: &[&str] = &[
     "rewrite that loses",
     "row set aside by a migration",
     "late write converted",
-    "spanning write overtaken by a rewrite: part set aside",
+    "spanning write from before a rewrite: applied",
     "move",
     "orphan rule",
     "published: a full checkpoint of a circle",

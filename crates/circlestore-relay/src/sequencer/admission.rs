@@ -251,9 +251,8 @@ impl Admission {
         match verdict {
             Ok(()) => self.guard_reservations.admitted(entry.author, now),
             Err(Denial::GuardFailed) => {
-                // An author who guards the store too is behind, and would not be back within its reservation.
-                let is_prompt =
-                    |part: &&Part| part.guard.as_ref().is_some_and(|it| it.store.is_none());
+                // An author who is behind would not be back within its reservation.
+                let is_prompt = |part: &&Part| part.guard.as_ref().is_some_and(|it| it.is_prompt());
                 let circles = write.parts().filter(is_prompt);
                 let circles: Vec<_> = circles.filter_map(|it| it.audience.circle()).collect();
                 if !circles.is_empty() {

@@ -96,6 +96,45 @@ impl<'a> GuardRules<'a> {
         })
     }
 
+    /// Adds to a spanning write's `guards` what makes a relay refuse it if a migration has come since
+    /// its device looked. A circle's part could break that migration's rules, and outsiders could not
+    /// learn of it. The device then reads the migration, and tries the write under the new schema.
+    ///
+    /// `seen` gives the last write to an audience that the device has folded.
+    pub fn guard_against_migrations(
+        &self,
+        draft: &Draft,
+        guards: &mut BTreeMap<Audience, Guard<Subject>>,
+        seen: impl Fn(Audience) -> Position,
+    ) {
+        // A migration has no summary, so it makes even a guard fail that lists no tags.
+        let without_tags = |audience| Guard {
+            after: seen(audience),
+            tags: Some(Vec::new()),
+            store: None,
+        };
+        let summary = |part| self.catalog.schema().summarise(Audience::Store, part);
+        if draft
+            .parts
+            .get(&Audience::Store)
+            .and_then(summary)
+            .is_some()
+        {
+            guards.insert(Audience::Store, without_tags(Audience::Store));
+            return;
+        }
+        let changes_rows = |part: &OpenedPart| {
+            !part.changes.is_empty() || !part.terms.purpose.restored().is_empty()
+        };
+        let mut circles = draft.parts.iter().filter(|(it, _)| it.circle().is_some());
+        let changed = circles.find(|(_, part)| changes_rows(part)).map(|it| it.0);
+        if let Some(&circle) = guards.keys().next().or(changed) {
+            let guard = guards.entry(circle).or_insert_with(|| without_tags(circle));
+            let against_migrations = || StoreGuard::against_migrations(seen(Audience::Store));
+            guard.store.get_or_insert_with(against_migrations);
+        }
+    }
+
     /// The keys that another write would have to take to make this part lose. `None` if it could lose
     /// to a write whose summary does not show that.
     fn contested_keys(&self, draft: &Draft, part: &OpenedPart) -> Option<Vec<Subject>> {

@@ -62,9 +62,10 @@ impl<'a> Fold<'a> {
 
     /// The conflicts that keep a circle's part of a spanning write, if it fails and yet may not lose.
     ///
-    /// Its writer made sure that it could not lose under the rules that it knew. A rewrite may have
-    /// brought others since, and outsiders could not learn of a loss. So the write applies, and the
-    /// part is set aside as its rows would have been if it had come just before the migration.
+    /// A guard keeps such a write from passing a migration that its device has not read. This is for one
+    /// that has no such guard, as in format 5, or whose relay has ignored it. Outsiders could not learn
+    /// of a loss. So the write applies, and the part is set aside as its rows would have been if it
+    /// had come just before the migration.
     pub(super) fn spare(
         &self,
         audience: Audience,

@@ -99,6 +99,8 @@ pub struct Expected {
     /// The position of the write that took each place's conflicts away.
     pub(super) resolved: BTreeMap<(u64, Audience), u64>,
     pub orphans: usize,
+    /// How many parts of applied writes were set aside because a rewrite had overtaken them.
+    pub spared: usize,
     pub merged_inserts: usize,
 }
 
@@ -130,6 +132,7 @@ impl Expected {
             may_keep: BTreeSet::new(),
             resolved: BTreeMap::new(),
             orphans: 0,
+            spared: 0,
             merged_inserts: 0,
         })
     }
@@ -159,6 +162,7 @@ impl Expected {
 
     pub fn decide(&mut self, position: u64, write: &Opened) -> Checked<ExpectedVerdicts> {
         let overtaken = self.overtaken_parts(write);
+        let is_late = !overtaken.is_empty();
         let (converted, unconvertible) = self.rewrites.convert(write, &self.numbering);
         if converted.parts != write.parts {
             self.events.push("late write converted");
@@ -237,6 +241,11 @@ impl Expected {
             self.owe_stranded(position, stranded, &verdicts);
             self.owe_casualties(position, &translated, &verdicts, effect);
         }
+        if is_late && verdicts.values().all(|applied| *applied) {
+            self.events
+                .push("spanning write from before a rewrite: applied");
+        }
+        self.spared += spared.len();
         for circle in spared {
             self.events
                 .push("spanning write overtaken by a rewrite: part set aside");

@@ -426,6 +426,7 @@ impl Checker {
             .as_mut()
             .ok_or_else(|| violation!(Order, "the log starts with a write"))?;
         let (orphans, merged_inserts) = (expected.orphans, expected.merged_inserts);
+        let spared = expected.spared;
         let is_too_old = opened.parts.iter().any(|(audience, part)| {
             !opened.withdrawn
                 && part
@@ -444,15 +445,17 @@ impl Checker {
             .drain(..)
             .for_each(|it| self.diary.count(it));
         let has_orphans = expected.orphans > orphans;
-        let guards = || write.parts().filter_map(|part| part.guard.as_ref());
-        let guards_the_store = guards().any(|guard| guard.store.is_some());
+        let is_spared = expected.spared > spared;
+        let in_circles = || write.parts().filter(|it| it.audience.circle().is_some());
+        let guards = || in_circles().filter_map(|part| part.guard.as_ref());
+        let guards_the_store = guards().any(|guard| !guard.is_prompt());
         let needs_rows = opened
             .parts
             .values()
             .flatten()
             .any(|it| it.terms.needs_rows);
         let went_early = guards_the_store || needs_rows;
-        let passes_writes = write.parts().any(|part| {
+        let passes_writes = in_circles().any(|part| {
             let after = part.guard.as_ref().map_or(position, |it| it.after.0);
             let between = self
                 .log
@@ -480,10 +483,7 @@ impl Checker {
             (opened.withdrawn, "withdrawn write"),
             (is_too_old, "write that is older than the loss window"),
             (write.is_spanning(), "spanning write"),
-            (
-                write.parts().any(|part| part.guard.is_some()),
-                "guarded write",
-            ),
+            (guards().next().is_some(), "guarded write"),
             (
                 write.parts().any(|part| part.other_copies.is_some()),
                 "write that names other copies' writes",
@@ -511,6 +511,11 @@ impl Checker {
                 is_whole,
                 Order,
                 "the write at {position} applies in part: {verdicts:?}"
+            );
+            ensure!(
+                !is_spared,
+                Order,
+                "the write at {position} has passed a migration, and a part of it is set aside"
             );
             ensure!(
                 !(went_early && has_orphans),

@@ -82,8 +82,8 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "late-writes-are-not-converted", breaks: Agreement, edits: &[
         edit(LATE, "translated.to_mut().changes[index] = change;", "let _ = (index, change);"),
     ]},
-    Mutant { name: "an-overtaken-part-loses-alone", breaks: Outcome, edits: &[
-        edit(LATE, "&& is_overtaken)", "&& is_overtaken && false)"),
+    Mutant { name: "spanning-writes-pass-migrations", breaks: Order, edits: &[
+        edit("circlestore/src/sync/send/plan.rs", "(draft, &mut guards, |it|", "(draft, &mut guards.clone(), |it|"),
     ]},
     Mutant { name: "a-row-that-breaks-a-new-rule-is-dropped", breaks: Agreement, edits: &[
         edit(REWRITING, "failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;", ""),

@@ -25,6 +25,11 @@ impl World {
         self.execute(NURSE, &clock_in)?;
         self.execute(FOUNDER, missed)?;
         self.insert(FOUNDER, &[Store])?;
+        self.connect_nurse_without_writes()
+    }
+
+    /// The nurse connects, and is given everything but the log's writes.
+    pub(super) fn connect_nurse_without_writes(&mut self) -> Checked {
         self.settle()?;
         let position = self.phones[NURSE].device().status()?.position;
         self.phones[NURSE].offline_until = 0;

@@ -8,6 +8,7 @@ mod conversions;
 mod copies;
 mod imports;
 mod loads;
+mod overtaken_writes;
 mod pockets;
 mod purges;
 mod returns;

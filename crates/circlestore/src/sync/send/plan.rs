@@ -618,10 +618,8 @@ impl SendPlanner<'_> {
             let mut earlier = items.take_while(|it| it.seq < item.seq);
             earlier.any(|it| it.task.may_delete_in_store())
         };
-        let may_go = guards.is_empty()
-            || folded >= pipeline.guard_failed_at()
-                && guards.iter().all(is_enough)
-                && !follows_a_delete();
+        let may_go = folded >= pipeline.guard_failed_at()
+            && (guards.is_empty() || guards.iter().all(is_enough) && !follows_a_delete());
         may_go.then(|| self.guarded(item, &draft, guards))
     }
 
@@ -642,6 +640,8 @@ impl SendPlanner<'_> {
     }
 
     fn guarded(&self, item: &Item, draft: &Draft, mut guards: Guards) -> SendPlan {
+        let rules = self.database.rows().guard_rules();
+        rules.guard_against_migrations(draft, &mut guards, |it| self.last_folded(it));
         let mut parts = self.parts(draft);
         for part in &mut parts {
             part.guard = guards.remove(&part.audience);
