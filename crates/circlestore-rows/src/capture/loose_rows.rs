@@ -16,7 +16,12 @@ use crate::{
     Result,
     key::Key,
     schema::LATEST,
-    state::{conflicts::row_content, edit::RowEdit, kept::Content, tables::Tables},
+    state::{
+        conflicts::row_content,
+        edit::RowEdit,
+        kept::{Content, Redoing},
+        tables::Tables,
+    },
     value::pack,
 };
 
@@ -112,8 +117,9 @@ impl<'a> LooseRows<'a> {
             position: loose.position,
             table: &loose.table,
             columns: &columns,
+            is_a_whole_row: true,
         };
-        let Ok(Some(redo)) = content.redo("insert", self.tables.catalog(), LATEST) else {
+        let Ok(Some(redo)) = content.redo("insert", self.tables, Redoing::Drafting)? else {
             return Ok(None);
         };
         let (table, row) = row_of(self.tables, loose.audience, &redo.change);

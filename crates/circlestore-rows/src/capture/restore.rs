@@ -25,7 +25,7 @@ use crate::{
     schema::{LATEST, OnDelete, Table},
     state::{
         edit::RowEdit,
-        kept::{Content, Kept, Redo, Unreadable},
+        kept::{Content, Kept, Redo, Redoing, Unreadable},
         position_at, sql,
         tables::Tables,
     },
@@ -33,7 +33,9 @@ use crate::{
     value::Row,
 };
 
-const UNREADABLE: Error = Error::CannotRestore("its content does not fit the schema");
+const UNREADABLE: Error = Error::CannotRestore(
+    "its content does not fit the schema, or a migration has changed that in a way that it cannot follow",
+);
 const NOT_WHOLE: Error = Error::CannotRestore(
     "the write spanned several audiences, and can only be restored in all of them at once, by someone who reads \
      them all and before any part is dismissed",
@@ -341,12 +343,17 @@ impl<'a> Restoration<'a> {
 
     fn redo(&mut self, conflict: &Kept) -> Result<()> {
         let tables = self.tables;
-        let Some(Redo { change, amounts }) = conflict.redo(tables.catalog(), LATEST)? else {
+        let redo = conflict.redo(tables, Redoing::Drafting)??;
+        // After a migration, readers may make something else of a conflict that is only named.
+        let folding = || Ok::<_, Error>(Redoing::Folding(LATEST, tables.format_at(LATEST)?));
+        let is_read_alike = tables.catalog().schema().latest_position() <= conflict.position
+            || (conflict.redo(tables, folding()?)?).is_ok_and(|it| it == redo);
+        let Some(Redo { change, amounts }) = redo else {
             return Ok(());
         };
         let (table, row) = row_of(tables, conflict.audience, &change);
         let key = Key::primary(table, &row);
-        let mut is_nameable = !self.edits.contains_key(&key);
+        let mut is_nameable = is_read_alike && !self.edits.contains_key(&key);
         let (edit, mut read) = (self.edit_of(table, &row)?, Read::new());
         match (change, &mut edit.new) {
             (RowChange::Delete { .. }, new) => *new = None,
@@ -440,11 +447,21 @@ impl<'a> Restoration<'a> {
             position,
             table: &parent.table,
             columns: &parent.content,
+            is_a_whole_row: true,
         };
-        if let Some(Redo { change, .. }) = content.redo("insert", self.tables.catalog(), LATEST)? {
+        if let Some(Redo { change, .. }) =
+            content.redo("insert", self.tables, Redoing::Drafting)??
+        {
             let (table, row) = row_of(self.tables, Audience::Store, &change);
             self.nameable.remove(&Key::primary(table, &row));
-            self.edit_of(table, &row)?.new.get_or_insert(row);
+            // A migration keeps some of the rows that it deletes as they were before its conversion.
+            let mut rewrites = self.tables.catalog().schema().rewrites_at(position);
+            let is_in_doubt = rewrites.any(|it| it.table == table.id && it.conversion.is_some());
+            let edit = self.edit_of(table, &row)?;
+            if edit.new.is_none() && is_in_doubt {
+                return Err(UNREADABLE);
+            }
+            edit.new.get_or_insert(row);
         }
         Ok(())
     }

@@ -19,8 +19,9 @@ use super::{
 };
 use crate::{Value, value::pack};
 
-/// More than any table has.
-const MAX_COLUMNS: usize = 512;
+/// More than any table has had. In format 5 a table could come to have up to three times the checker's
+/// limit, counting those that a rebuild had left out.
+const MAX_COLUMNS: usize = 2048;
 
 #[derive(Serialize, Deserialize)]
 struct Header {

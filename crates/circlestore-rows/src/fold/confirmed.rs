@@ -177,13 +177,11 @@ impl Confirmed<'_> {
                 self.record(audience, merged).map(Ok)
             }
             Err(failure) => {
-                let translated = part.map(|part| verdict(self.fold.translated(audience, part)));
-                let translated = translated.transpose()?.and_then(Result::ok);
-                let part = translated.as_deref().or(part);
+                let kept = part.map(|part| self.fold.as_kept(audience, part, failure.loss));
+                let (kept, kept_as) = kept.transpose()?.unzip();
+                let (part, kept_as) = (kept.as_deref(), kept_as.unwrap_or(failure.loss));
                 let spared = part.filter(|_| is_admitted);
-                if let Some(kept) =
-                    spared.and_then(|it| self.fold.spare(audience, it, failure.loss))
-                {
+                if let Some(kept) = spared.and_then(|it| self.fold.spare(audience, it, kept_as)) {
                     self.follow(audience, store_deaths, kept)?;
                     return Ok(Ok(Merged::default()));
                 }
@@ -203,7 +201,7 @@ impl Confirmed<'_> {
                     self.fold.tables.catalog().schema(),
                     self.origin.position,
                     part,
-                    failure.loss,
+                    kept_as,
                     if has_lost_whole { write.part_count } else { 1 },
                 );
                 self.follow(audience, store_deaths, lost)?;

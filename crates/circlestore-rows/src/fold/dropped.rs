@@ -2,7 +2,8 @@
 //! it.
 //!
 //! They make no part lose: outsiders could not learn that a spanning write's circle part had. The
-//! rest of the write applies, and what had no effect is kept as a conflict.
+//! rest of the write applies, and what had no effect is kept as a conflict. That is for what was meant
+//! to go: a change whose values live on elsewhere has been converted, or has lost, before it gets here.
 
 use super::{Fold, merge::RowMerge};
 use crate::{

@@ -1,12 +1,15 @@
 //! Parts that were made before a migration rewrote their tables, and reach the log after it.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, StoreFormat};
 
-use super::Fold;
+use super::{Fold, verdict};
 use crate::{
-    Loss, OpenedPart, Result, RowChange, key::Key, schema::Rewrite, state::conflicts::Conflict,
+    Loss, OpenedPart, Read, Result, RowChange,
+    key::Key,
+    schema::Rewrite,
+    state::{conflicts::Conflict, translation::Translator},
     value::Row,
 };
 
@@ -28,36 +31,81 @@ impl<'a> Fold<'a> {
         audience: Audience,
         part: &'p OpenedPart,
     ) -> Result<Cow<'p, OpenedPart>> {
-        let missed = self.missed_by(part).filter(|it| it.conversion.is_some());
-        let converted: Vec<_> = missed.map(|it| it.table).collect();
-        let (mut translated, since) = (
-            Cow::Borrowed(part),
-            (part.terms.rewrites_seen, self.position),
-        );
-        let changes = part.changes.iter().enumerate();
-        for (index, change) in changes.filter(|(_, it)| converted.contains(&it.table())) {
-            let stored = self.row_updated_by(audience, change)?;
-            if let Some(change) = self
-                .tables
-                .catalog()
-                .translate(audience, change, since, stored)?
-            {
+        let (schema, mut translated) = (self.tables.catalog().schema(), Cow::Borrowed(part));
+        if schema.rewrites().len() <= part.terms.rewrites_seen as usize {
+            return Ok(translated);
+        }
+        let translator = Translator {
+            tables: self.tables,
+            audience,
+            seen: part.terms.rewrites_seen,
+            position: self.position,
+            format: self.tables.format_at(self.position)?,
+        };
+        let tables: BTreeSet<_> = part.changes.iter().map(RowChange::table).collect();
+        let concerned: Vec<_> = tables
+            .into_iter()
+            .filter(|it| translator.concerns(*it))
+            .collect();
+        let changes = part.changes_and_reads().enumerate();
+        for (index, (change, read)) in changes.filter(|(_, it)| concerned.contains(&it.0.table())) {
+            let table = &schema[change.table()];
+            let stored = self.row_met_by(audience, change, part.terms.strict)?;
+            let is_read = part.terms.strict && !matches!(change, RowChange::Insert { .. });
+            if let Some(change) = translator.translate(change, read, stored.as_ref())? {
                 translated.to_mut().changes[index] = change;
+            }
+            if let Some(stored) =
+                stored.filter(|_| is_read && translator.format >= StoreFormat::SIX)
+            {
+                let reads = &mut translated.to_mut().terms.reads;
+                reads.resize(reads.len().max(index + 1), Read::new());
+                reads[index] = translator.translate_read(table, read, &stored)?;
             }
         }
         Ok(translated)
     }
 
-    fn row_updated_by(&self, audience: Audience, change: &RowChange) -> Result<Option<Row>> {
+    /// The stored row that has a change's key, if its values matter to the change.
+    fn row_met_by(
+        &self,
+        audience: Audience,
+        change: &RowChange,
+        strict: bool,
+    ) -> Result<Option<Row>> {
         let table = &self.tables.catalog().schema()[change.table()];
-        let (RowChange::Update { key, .. }, true) = (change, table.can_hold(audience)) else {
-            return Ok(None);
+        let (columns, values): (Vec<_>, _) = match change {
+            _ if !table.can_hold(audience) || table.since > self.position => return Ok(None),
+            RowChange::Insert { values, .. } if table.merges_inserts => {
+                (table.sent_columns(self.position).collect(), values)
+            }
+            RowChange::Update { key, .. } => (table.sent_key().collect(), key),
+            RowChange::Delete { key, .. } if strict => (table.sent_key().collect(), key),
+            RowChange::Insert { .. } | RowChange::Delete { .. } => return Ok(None),
         };
         let mut like = self.tables.catalog().blank_row(table, audience);
-        (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value.clone());
+        (columns.into_iter().zip(values)).for_each(|(id, value)| like[id] = value.clone());
         self.note_row(&Key::primary(table, &like));
         self.make_way()?;
         self.tables.row(table, &like)
+    }
+
+    /// A part that has failed with `loss` as its conflicts are to keep it, and the name that they get.
+    /// That is `SchemaChanged` if its values are still those of the older schema, so that nobody
+    /// restores them as if they were not.
+    pub(super) fn as_kept<'p>(
+        &self,
+        audience: Audience,
+        part: &'p OpenedPart,
+        loss: Loss,
+    ) -> Result<(Cow<'p, OpenedPart>, Loss)> {
+        Ok(match verdict(self.translated(audience, part))? {
+            Ok(translated) => (translated, loss),
+            Err(_) if self.tables.format_at(self.position)? >= StoreFormat::SIX => {
+                (Cow::Borrowed(part), Loss::SchemaChanged)
+            }
+            Err(_) => (Cow::Borrowed(part), loss),
+        })
     }
 
     /// The conflicts that keep a circle's part of a spanning write, if it fails and yet may not lose.

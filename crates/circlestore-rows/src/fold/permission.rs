@@ -10,7 +10,9 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use circlestore_protocol::{Audience, CircleId, DeviceId, Position, Role, Rosters, UserId};
+use circlestore_protocol::{
+    Audience, CircleId, DeviceId, Position, Role, Rosters, StoreFormat, UserId,
+};
 use rusqlite::Connection;
 
 use super::{Fold, merge::RowMerge};
@@ -19,6 +21,7 @@ use crate::{
     key::Key,
     schema::{ColumnId, Table, WriteRules},
     state::kept::Kept,
+    state::kept::Redoing,
     value::Row,
 };
 
@@ -219,7 +222,9 @@ impl RowMerge<'_> {
             let conflicts = self.reach.read(&self.fold, self.audience, kept)?;
             let is_left = |it: &&Kept| it.is_a_former_row() && !purpose.names(position, it.ordinal);
             for conflict in conflicts.iter().filter(is_left) {
-                if let Ok(Some(redo)) = conflict.redo(self.catalog, self.fold.position)
+                // Whose row it is can be told by the older rules even if it cannot be restored.
+                let by = Redoing::Folding(self.fold.position, StoreFormat::FIRST);
+                if let Ok(Some(redo)) = conflict.redo(self.fold.tables, by)?
                     && self
                         .rules(&self.catalog.schema()[redo.change.table()])
                         .restricts()

@@ -5,7 +5,7 @@
 use circlestore_protocol::Audience;
 
 use super::{Fold, permission::Source};
-use crate::{Loss, OpenedPart, Restored, Result, RowChange, WritePurpose};
+use crate::{Loss, OpenedPart, Restored, Result, RowChange, WritePurpose, state::kept::Redoing};
 
 /// Refuses a restore that has not paid for the rows that it names, before any of them is read.
 pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> {
@@ -41,6 +41,7 @@ impl Fold<'_> {
         let malformed =
             || Loss::Malformed.because("a restore names conflicts that it cannot restore");
         let (mut changes, mut next) = (Vec::new(), 0);
+        let by = Redoing::Folding(self.position, self.tables.format_at(self.position)?);
         for ordinals in named {
             // Each conflict is read once at most, so the work is bounded by what the audience
             // holds.
@@ -53,9 +54,7 @@ impl Fold<'_> {
                 return Err(malformed());
             }
             for conflict in kept {
-                let redo = conflict
-                    .redo(self.tables.catalog(), self.position)
-                    .map_err(|_| malformed())?;
+                let redo = conflict.redo(self.tables, by)?.map_err(|_| malformed())?;
                 let source = match conflict.is_a_former_row() {
                     true => Source::KeptRow,
                     false => Source::Writer,

@@ -13,14 +13,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, CircleId, Position};
+use circlestore_protocol::{Audience, CircleId, Position, StoreFormat};
 use rusqlite::Connection;
 
 use super::{Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, merge::Merged, verdict};
 use crate::{
     Error, Loss, Result, Value,
     key::Key,
-    schema::{OnDelete, ReferenceId, Rewrite, Table, TableId, quote},
+    schema::{OnDelete, ReferenceId, Rewrite, SideEffectKind, Table, TableId, quote},
     state::{
         catalog::{Catalog, can_cross},
         conflicts::{Conflict, Origin},
@@ -103,7 +103,7 @@ impl Folding<'_> {
     ) -> Result<()> {
         let latest = self.tables.catalog();
         let confirmed = self.confirmed(Origin::of_migration(position), false, behind);
-        let mut rewriting = Rewriting::new(confirmed, audience);
+        let mut rewriting = Rewriting::new(confirmed, audience)?;
         earlier
             .iter()
             .try_for_each(|rows| rewriting.compare(rows))?;
@@ -159,6 +159,8 @@ fn next_audience(connection: &Connection, table: &Table, after: &str) -> Result<
 struct GivenUp {
     references: Vec<ReferenceId>,
     values: Vec<Value>,
+    /// Whether that row is still there, with another value.
+    is_changed: bool,
 }
 
 struct Rewriting<'a> {
@@ -166,6 +168,10 @@ struct Rewriting<'a> {
     tables: Tables<'a>,
     audience: Audience,
     position: Position,
+    /// False under the rules of format 5, by which a migration could spoil rows that it did not name.
+    is_careful: bool,
+    /// The rows, before and after, that wait for others to give up a unique value.
+    lifted: Vec<(Row, Row)>,
     /// Those that have been set aside and are not yet stored.
     conflicts: Vec<Conflict>,
     /// The values whose children have yet to be looked at. Another row may have taken one over.
@@ -180,10 +186,13 @@ struct Rewriting<'a> {
 }
 
 impl<'a> Rewriting<'a> {
-    fn new(confirmed: Confirmed<'a>, audience: Audience) -> Self {
-        Self {
-            tables: confirmed.fold.tables,
-            position: confirmed.fold.position,
+    fn new(confirmed: Confirmed<'a>, audience: Audience) -> Result<Self> {
+        let (tables, position) = (confirmed.fold.tables, confirmed.fold.position);
+        Ok(Self {
+            tables,
+            position,
+            is_careful: tables.format_at(position)? >= StoreFormat::SIX,
+            lifted: Vec::new(),
             confirmed,
             audience,
             conflicts: Vec::new(),
@@ -192,7 +201,7 @@ impl<'a> Rewriting<'a> {
             taken: BTreeSet::new(),
             deaths: Vec::new(),
             remains: BTreeMap::new(),
-        }
+        })
     }
 
     fn table(&self, id: TableId) -> &'a Table {
@@ -200,10 +209,27 @@ impl<'a> Rewriting<'a> {
     }
 
     fn doubt_new_references(&mut self, table: &Table) {
-        let new = table
-            .references_with_ids()
-            .filter(|(_, it)| it.since == self.position);
-        self.doubtful.extend(new.map(|(id, _)| id));
+        for (id, reference) in table.references_with_ids() {
+            // Its parents' values may have changed too, and not in the same way.
+            let is_converted = self.is_careful && table.audience.is_some() && self.may_rewrite(id);
+            if reference.since == self.position || is_converted {
+                self.doubtful.insert(id);
+            }
+        }
+    }
+
+    /// Whether the migration may have given a reference's columns new values.
+    fn may_rewrite(&self, id: ReferenceId) -> bool {
+        let (catalog, table) = (self.tables.catalog(), self.table(id.child));
+        let mut rewrites =
+            (catalog.schema().rewrites_at(self.position)).filter(|it| it.table == table.id);
+        if table.audience.is_none() {
+            return rewrites.any(|it| it.may_change_rows);
+        }
+        let mut outputs = rewrites
+            .flat_map(|it| &it.conversion)
+            .flat_map(|it| &it.outputs);
+        outputs.any(|it| !it.only_fills && catalog.reference(id).columns.contains(&it.column))
     }
 
     /// Finds the edits that SQLite has made to a table.
@@ -214,8 +240,25 @@ impl<'a> Rewriting<'a> {
             old,
             new,
         };
+        let mut effects = tables.catalog().schema().side_effects().iter();
+        let may_change_keys = effects.any(|it| {
+            (it.position, it.table) == (self.position, table.id)
+                && it.kind == SideEffectKind::KeyAssigned
+        });
+        let must_stay = self.is_careful && may_change_keys && table.past.dropped.is_none();
         earlier.scan(tables, |old| {
             let new = tables.row(table, &old)?;
+            // Which row has become which cannot be told, since two may have swapped their keys.
+            if must_stay && new.as_ref() != Some(&old) {
+                let detail = format!("it updates the primary key of rows of {}", table.name);
+                return Err(Loss::SchemaChanged.because(detail));
+            }
+            if let Some(new) = &new
+                && self.claims_unseen(table, &old, new)?
+            {
+                (self.confirmed)
+                    .revise(self.audience, &[edit(Some(old.clone()), Some(new.clone()))])?;
+            }
             self.note(edit(Some(old), new))
         })?;
         earlier.scan_newcomers(tables, |new| match table.audience_of(&new) {
@@ -223,6 +266,32 @@ impl<'a> Rewriting<'a> {
             _ => Err(Loss::CheckFailed
                 .because(format!("a new row of {} is not the store's", table.name))),
         })
+    }
+
+    /// Whether a `first` column has got a value by a statement that late writes do not go through. They
+    /// must then lose to it, as they would to a write.
+    fn claims_unseen(&self, table: &Table, old: &Row, new: &Row) -> Result<bool> {
+        let is_claimed = |&id: &usize| {
+            old[id] != new[id]
+                && table.columns[id].merge.insists_on_version()
+                && table.keeps(id, self.position)
+        };
+        let mut claimed: Vec<_> = (0..new.len()).filter(is_claimed).collect();
+        if !self.is_careful || claimed.is_empty() {
+            return Ok(false);
+        }
+        let catalog = self.tables.catalog();
+        let mut rewrites = catalog.schema().rewrites().iter().enumerate();
+        if let Some((index, rewrite)) =
+            rewrites.find(|(_, it)| (it.position, it.table) == (self.position, table.id))
+            && let Some(conversion) = &rewrite.conversion
+            && let Ok(converted) = verdict(catalog.convert(index, conversion, old))?
+        {
+            for (output, value) in conversion.outputs.iter().zip(converted.values) {
+                claimed.retain(|&id| id != output.column || new[id] != value);
+            }
+        }
+        Ok(!claimed.is_empty())
     }
 
     /// Converts the audience's rows in the order of their keys, so the first to claim a unique value
@@ -255,9 +324,27 @@ impl<'a> Rewriting<'a> {
                 self.convert(source, index, rewrite, row)?;
             }
             if last.is_none() {
-                return Ok(());
+                return self.put_back(self.table(rewrite.table));
             }
         }
+    }
+
+    /// Tries the lifted rows again, now that every other row has its new values.
+    fn put_back(&mut self, table: &Table) -> Result<()> {
+        for (old, new) in std::mem::take(&mut self.lifted) {
+            let mut edit = RowEdit {
+                table: table.id,
+                old: None,
+                new: Some(new.clone()),
+            };
+            if let Err(failure) = verdict(self.write(&edit))? {
+                self.keep(table, &new, failure.loss)?;
+                edit.new = None;
+            }
+            edit.old = Some(old);
+            self.note(edit)?;
+        }
+        Ok(())
     }
 
     fn convert(
@@ -306,6 +393,11 @@ impl<'a> Rewriting<'a> {
             return self.note(edit(Some(old), Some(new)));
         }
         self.tables.write_one(&edit(stored, None))?;
+        // A row that has yet to be converted in place may still give the value up.
+        if self.is_careful && !rewrite.is_rebuilt && failure == Some(Loss::UniqueTaken) {
+            self.lifted.push((old, new));
+            return Ok(());
+        }
         failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;
         self.note(edit(Some(old), None))
     }
@@ -347,8 +439,12 @@ impl<'a> Rewriting<'a> {
                 && table.since < self.position;
             self.taken.extend(new.map(|it| it.0).filter(|_| is_history));
             if let Some((value, values)) = old {
-                let references = key.references.clone();
-                self.given_up.insert(value, GivenUp { references, values });
+                let given_up = GivenUp {
+                    references: key.references.clone(),
+                    values,
+                    is_changed: edit.new.is_some(),
+                };
+                self.given_up.insert(value, given_up);
                 let deleted = edit.old.iter().filter(|_| is_history && edit.new.is_none());
                 self.remains
                     .extend(deleted.map(|row| (Key::primary(table, row), (table.id, row.clone()))));
@@ -370,8 +466,18 @@ impl<'a> Rewriting<'a> {
     /// Does to the children of each value that has died what their references say.
     fn follow_given_up(&mut self) -> Result<()> {
         let catalog = self.tables.catalog();
-        while let Some((value, GivenUp { references, values })) = self.given_up.pop_first() {
-            if self.taken.remove(&value) || self.is_claimed(&references, &values)? {
+        while let Some((value, given_up)) = self.given_up.pop_first() {
+            let GivenUp {
+                references,
+                values,
+                is_changed,
+            } = given_up;
+            let is_claimed = self.taken.remove(&value) || self.is_claimed(&references, &values)?;
+            if is_changed && self.is_careful {
+                (references.iter())
+                    .try_for_each(|&id| self.follow_change(id, &values, is_claimed))?;
+            }
+            if is_claimed {
                 continue;
             }
             for id in references {
@@ -392,6 +498,31 @@ impl<'a> Rewriting<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Deals with the rows that reference a value which their parent has changed for another. Nobody has
+    /// deleted that parent, so no delete action is due, and they must not pass to a row that has
+    /// [claimed](Self::is_claimed) the value unless the migration has changed them too.
+    fn follow_change(&mut self, id: ReferenceId, values: &[Value], is_claimed: bool) -> Result<()> {
+        let catalog = self.tables.catalog();
+        let (table, reference) = (self.table(id.child), catalog.reference(id));
+        if reference.since == self.position || !reference.holds_at(self.position) {
+            return Ok(());
+        }
+        let is_rewritten = self.may_rewrite(id);
+        let mut children = match table.can_hold(self.audience) && !(is_rewritten && is_claimed) {
+            true => self.tables.children(id, values, self.audience)?,
+            false => Vec::new(),
+        };
+        let reaches_circles = self.audience == Audience::Store && can_cross(catalog.schema(), id);
+        if reaches_circles && !is_rewritten || table.audience.is_none() && !children.is_empty() {
+            return Err(Loss::RowStillReferenced.because(format!(
+                "{}, and the migration changes the value on only one side",
+                catalog.describe_reference(id)
+            )));
+        }
+        children.sort_by_cached_key(|row| Key::primary(table, row));
+        (children.into_iter()).try_for_each(|row| self.set_aside(table, row, Loss::ParentMissing))
     }
 
     /// Whether some row has a referenced value. One whose column a rebuild has left out has none.

@@ -10,7 +10,6 @@ use crate::{
     local::create_planned,
     schema::{Schema, edition, quote, search},
     state::{catalog::INSTALLING, deletions, sql},
-    value::pack,
 };
 
 /// How many more threads SQLite may use to sort an index.
@@ -79,7 +78,7 @@ impl Rows {
             .try_for_each(|statement| self.connection.execute_batch(statement))?;
         (schema.search_plans().iter()).try_for_each(|it| create_planned(&self.connection, it))?;
         let save = "REPLACE INTO circlestore__schema (rowid, body) VALUES (1, ?)";
-        self.connection.execute(save, [pack(Vec::new(), schema)])?;
+        self.connection.execute(save, [schema.encode()])?;
         self.list_circle_migrations(schema)?;
         self.load_catalog()?;
         let mut erased = BTreeSet::new();

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, StoreFormat};
 use rusqlite::Connection;
 
 use super::budget::{Budget, too_costly};
@@ -12,7 +12,8 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
     schema::{
-        Column, MigrationStep, Rewrite, Schema, SchemaChecker, SchemaErrors, Table, edition, quote,
+        Column, MigrationStep, Rewrite, Schema, SchemaChecker, SchemaErrors, Table, edition,
+        new_keys, quote,
     },
     state::{
         earlier_rows::EarlierRows,
@@ -43,11 +44,16 @@ impl Rows {
         destroy: bool,
     ) -> Result<Result<(), SchemaErrors>> {
         edition::require_known(ddl)?;
-        let (schema, steps) = match self.migrated_schema(ddl, position) {
+        let (schema, mut steps) = match self.migrated_schema(ddl, position) {
             Ok(migrated) => migrated,
             Err(errors) => return Ok(Err(errors)),
         };
         if !destroy && let Err(errors) = schema.check_spares_circles(ddl) {
+            return Ok(Err(errors));
+        }
+        if self.format_at(position)? < StoreFormat::SIX {
+            (steps.iter_mut()).for_each(|step| step.sql = new_keys::in_format_5(&step.sql));
+        } else if let Err(errors) = schema.check_continuity(self.catalog.schema(), ddl) {
             return Ok(Err(errors));
         }
         let attempt = (
@@ -92,7 +98,9 @@ impl Rows {
                 schema = migrated;
             }
         }
-        Ok(schema.migrate_with(checker, ddl, position)?.0)
+        let (migrated, _) = schema.migrate_with(checker, ddl, position)?;
+        migrated.check_continuity(&schema, ddl)?;
+        Ok(migrated)
     }
 
     /// The schema that these statements lead to, and the steps that get there. Nothing is changed.

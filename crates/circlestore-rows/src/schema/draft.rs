@@ -26,6 +26,7 @@ pub(super) struct DeclaredSchema {
     /// The tables that devices have really dropped. They have no ids, and only `storage` knows them.
     pub gone: Vec<DraftTable>,
     pub rewrites: Vec<Rewrite>,
+    pub side_effects: Vec<super::SideEffect>,
     /// The position of the text that is being read.
     pub position: Position,
     /// Whether that text does nothing but set write rules. Its rebuilds then change no row.

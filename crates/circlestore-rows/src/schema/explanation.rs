@@ -128,6 +128,14 @@ impl Problem {
                 "no device can read on until it has run the migration, so its work is limited by the size of its tables",
                 "give each join an index, leave very long values to a statement of their own, or use several migrations",
             ),
+            Self::BrokenByRows(LossDetail {
+                loss: Loss::SchemaChanged,
+                detail,
+            }) => unsupported(
+                detail,
+                "a write that is on its way names its row by the old key",
+                "insert the row under its new key, and delete the old one",
+            ),
             Self::NotADefinition => unsupported(
                 "this statement does not define a table, an index, a view or a trigger",
                 "every device runs the definitions, and nothing else",
@@ -213,6 +221,18 @@ impl Problem {
                 ),
                 "anyone could then write it, and apps would not notice",
                 "state its rules in its CREATE TABLE or by a later SET RULES, or say `write: anyone`",
+            ),
+            Self::MergeRuleLeftBehind => unsupported(
+                &format!(
+                    "`{subject}` takes the name of something with a merge rule, and cannot inherit it"
+                ),
+                "concurrent writes would then overwrite each other, and apps would not notice",
+                "state the rule in its definition, or drop the old one in an earlier migration",
+            ),
+            Self::ChangesKeyOfCircles(demand) => unsupported(
+                &format!("`{subject}` must {demand}, since circles' rows have referenced it"),
+                "a device that joins a circle looks up the parents of its older rows by that column",
+                "add another column, and use that from now on",
             ),
             Self::RepeatedKeyColumn => unsupported(
                 &format!("a key or a reference of `{subject}` names a column twice"),

@@ -60,7 +60,8 @@ pub(crate) use self::migrate::{
     clock,
     lengths::{MEASURE, QueryLengths},
     price::Work,
-    rewrite::{Conversion, Converted, Converter, Rewrite},
+    rewrite::{Conversion, Converted, Converter, Output, Rewrite},
+    side_effects::{SideEffect, SideEffectKind},
 };
 pub(crate) use self::parse::statement::unquote;
 pub use crate::merge_rule::MergeRule;
@@ -102,6 +103,9 @@ pub struct Schema {
     history: Vec<(Position, String)>,
     loss_window: u64,
     key_history: key_history::KeyHistory,
+    /// A device stores them after all the rest, where folders of version 5 have nothing.
+    #[serde(skip)]
+    side_effects: Vec<SideEffect>,
 }
 
 /// One of the statements that take a device through a migration.
@@ -319,6 +323,19 @@ impl Schema {
         let rewrites = self.rewrites.iter();
         rewrites
             .filter(|it| self[it.table].audience.is_some() && self[it.table].since < it.position)
+    }
+
+    /// The bytes in which a device stores it.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        crate::value::pack(Vec::new(), &(self, &self.side_effects))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut schema, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        if !rest.is_empty() {
+            schema.side_effects = postcard::from_bytes(rest).ok()?;
+        }
+        Some(schema)
     }
 
     /// The statements that create this schema in an empty database.

@@ -17,3 +17,25 @@ pub(crate) fn expression(table: &Table, key: &str) -> String {
     let bound = HIGHEST_FOLLOWED_TICK << DEVICE_BITS;
     format!("{FUNCTION}({id}, (SELECT max({key}) FROM main.{name} WHERE {key} < {bound}))")
 }
+
+/// In a migration's statement, the condition on which it keeps clear of devices' keys.
+const KEEPS_CLEAR: &str = "/* keeps clear of devices */ 1";
+
+/// SQL for the key of a migration's row, given its `number` among the statement's. The rows follow the
+/// table's largest key, as in SQLite. If a device has made that, they take whole ticks and the last
+/// device number, since the keys just above it are those of other devices.
+pub(crate) fn in_a_migration(table: &Table, key: &str, number: &str) -> String {
+    let (name, tick) = (quote(&table.name), 1 << DEVICE_BITS);
+    let largest = format!("(SELECT coalesce(max({key}), 0) FROM {name})");
+    let (least, most) = (1_i64 << 32, HIGHEST_FOLLOWED_TICK << DEVICE_BITS);
+    format!(
+        "CASE WHEN {KEEPS_CLEAR} AND {largest} BETWEEN {least} AND {most} \
+         THEN ({largest} | {}) + {tick} * {number} ELSE {largest} + {number} END",
+        tick - 1
+    )
+}
+
+/// A migration's statement as format 5 has it, where its keys always go up by one.
+pub(crate) fn in_format_5(statement: &str) -> String {
+    statement.replace(KEEPS_CLEAR, "0")
+}

@@ -125,6 +125,7 @@ impl Schema {
         let mut schema = Self {
             tables: self.tables.clone(),
             rewrites: self.rewrites.clone(),
+            side_effects: self.side_effects.clone(),
             loss_window: self.loss_window,
             ..Self::default()
         };

@@ -56,6 +56,9 @@ pub(super) enum Problem {
     RulesContradict,
     NoRulesToSet,
     RulesLeftBehind,
+    MergeRuleLeftBehind,
+    /// What the column must do.
+    ChangesKeyOfCircles(&'static str),
     RepeatedKeyColumn,
     /// What an audience column must be.
     BadAudienceColumn(&'static str),

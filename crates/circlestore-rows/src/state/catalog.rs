@@ -83,7 +83,7 @@ impl Catalog {
                 ..Self::default()
             });
         };
-        let schema: Schema = postcard::from_bytes(&body).map_err(|_| Error::Damaged("schema"))?;
+        let schema = Schema::decode(&body).ok_or(Error::Damaged("schema"))?;
         let changes = schema.changes_of_circle_rules().into_iter();
         let earlier = changes.map(|it| (it, OnceLock::new())).collect();
         Ok(Self {
@@ -132,7 +132,8 @@ impl Catalog {
         })
     }
 
-    /// Takes a row through the conversion of the rewrite that has this index.
+    /// Takes a row through the conversion of the rewrite that has this index. The side effects are
+    /// counted after the rewrites.
     pub(crate) fn convert(
         &self,
         rewrite: usize,

@@ -14,7 +14,7 @@ use serde_json::{Map, Value as Json};
 use super::{
     conflicts::{self, Origin},
     edit::RowEdit,
-    kept::Content,
+    kept::{Content, Redoing},
     position_at, sql,
     tables::Tables,
 };
@@ -276,9 +276,10 @@ pub(crate) fn reversals(
             position,
             table: &table,
             columns: &serde_json::from_str(&columns).map_err(|_| DAMAGED)?,
+            is_a_whole_row: kind == "delete",
         };
         let kind = if kind == "delete" { "insert" } else { "update" };
-        match content.redo(kind, tables.catalog(), LATEST) {
+        match content.redo(kind, tables, Redoing::Drafting)? {
             Ok(redo) => reversals.extend(redo.map(|it| Some(it.change))),
             Err(_) => reversals.push(None),
         }

@@ -6,13 +6,14 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use circlestore_protocol::{Audience, Position, UserId};
+use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
 use serde_json::{Map, Value as Json};
 
-use super::{catalog::Catalog, position_at, sql, tables::Tables};
+use super::{position_at, sql, tables::Tables, translation::Translator};
 use crate::{
-    Error, Result, RowChange, Value,
-    schema::{ColumnId, Table},
+    Error, Loss, Read, Result, RowChange, Value,
+    part::brief,
+    schema::{ColumnId, LATEST, Rewrite, Table},
     sum::Number,
 };
 
@@ -33,10 +34,33 @@ pub(crate) struct Kept {
     content: String,
 }
 
-/// The content does not fit the schema. It may come from a dishonest writer.
+/// The content does not fit the schema, or cannot be converted to it. It may come from a dishonest
+/// writer.
 pub(crate) struct Unreadable;
 
+/// A change that restores something, unless all that it would bring back has been dropped.
+pub(crate) type Redone = Result<Option<Redo>, Unreadable>;
+
+/// By what a conflict is turned back into a change.
+#[derive(Clone, Copy)]
+pub(crate) enum Redoing {
+    /// By a device that drafts a write. It goes by the newest rules, and by the rows in view.
+    Drafting,
+    /// By the fold at this position, under this format's rules. It reads no row.
+    Folding(Position, StoreFormat),
+}
+
+impl Redoing {
+    fn position_and_format(self) -> (Position, StoreFormat) {
+        match self {
+            Self::Drafting => (LATEST, StoreFormat::NEWEST),
+            Self::Folding(position, format) => (position, format),
+        }
+    }
+}
+
 /// A change that restores a conflict.
+#[derive(PartialEq)]
 pub(crate) struct Redo {
     pub(crate) change: RowChange,
     /// The `sum` columns for which an update holds an amount to add, as if its author had read
@@ -96,29 +120,66 @@ impl Kept {
         self.is_set_aside() || self.is_by_a_migration
     }
 
-    /// The change that restores it at `now`. There is none if all that it would bring back has been
-    /// dropped.
-    pub(crate) fn redo(
-        &self,
-        catalog: &Catalog,
-        now: Position,
-    ) -> Result<Option<Redo>, Unreadable> {
+    /// The change that restores it.
+    pub(crate) fn redo(&self, tables: Tables<'_>, by: Redoing) -> Result<Redone> {
         // Such a change applied, but for its dropped columns.
         if self.error == "ColumnDropped" {
-            return Ok(None);
+            return Ok(Ok(None));
         }
-        let kind = if self.is_set_aside() {
-            "insert"
-        } else {
-            self.change.as_deref().ok_or(Unreadable)?
+        let kind = match self.is_set_aside() {
+            true => Some("insert"),
+            false => self.change.as_deref(),
+        };
+        let (Some(kind), Some(table), Ok(columns)) =
+            (kind, &self.table, serde_json::from_str(&self.content))
+        else {
+            return Ok(Err(Unreadable));
         };
         let content = Content {
             audience: self.audience,
             position: self.position,
-            table: self.table.as_deref().ok_or(Unreadable)?,
-            columns: &serde_json::from_str(&self.content).map_err(|_| Unreadable)?,
+            table,
+            columns: &columns,
+            is_a_whole_row: false,
         };
-        content.redo(kind, catalog, now)
+        if by.position_and_format().1 >= StoreFormat::SIX
+            && self.is_unconverted(tables, &content)?
+        {
+            return Ok(Err(Unreadable));
+        }
+        content.redo(kind, tables, by)
+    }
+
+    /// Whether its values are those of an older schema than its position had. A migration keeps a row as
+    /// it was if the conversion fails on it, and then that fails again.
+    fn is_unconverted(&self, tables: Tables<'_>, content: &Content<'_>) -> Result<bool> {
+        let failures = [Loss::CheckFailed, Loss::TooCostly].map(Loss::name);
+        if !self.is_by_a_migration || !failures.contains(&&*self.error) {
+            return Ok(self.error == Loss::SchemaChanged.name());
+        }
+        let catalog = tables.catalog();
+        let Some(table) = catalog
+            .schema()
+            .table_named_at(content.table, self.position)
+        else {
+            return Ok(false);
+        };
+        let mut row = catalog.blank_row(table, self.audience);
+        for (name, json) in content.columns {
+            let value = table
+                .column_named_at(name, self.position)
+                .zip(Value::from_json(json));
+            value.into_iter().for_each(|(id, value)| row[id] = value);
+        }
+        let mut rewrites = catalog.schema().rewrites().iter().enumerate();
+        let own = rewrites.find(|(_, it)| it.position == self.position && it.table == table.id);
+        let convert = |(index, it): (_, &Rewrite)| {
+            Some(catalog.convert(index, it.conversion.as_ref()?, &row))
+        };
+        match own.and_then(convert).transpose() {
+            Err(Error::Rule(_)) => Ok(true),
+            converted => converted.map(|_| false),
+        }
     }
 }
 
@@ -128,28 +189,89 @@ pub(crate) struct Content<'a> {
     pub(crate) position: Position,
     pub(crate) table: &'a str,
     pub(crate) columns: &'a Map<String, Json>,
+    /// Whether it had every column at first, so that a missing one has been erased.
+    pub(crate) is_a_whole_row: bool,
 }
 
 impl Content<'_> {
-    /// It as an `insert`, an `update` or a `delete` at `now`, without what has been dropped by
-    /// then.
-    pub(crate) fn redo(
+    /// It as an `insert`, an `update` or a `delete`: converted as a late write would be, and
+    /// then without what has been dropped. The rules of format 5 leave that out first.
+    pub(crate) fn redo(&self, kind: &str, tables: Tables<'_>, by: Redoing) -> Result<Redone> {
+        let (now, format) = by.position_and_format();
+        let schema = tables.catalog().schema();
+        let Some(table) = schema.table_named_at(self.table, self.position) else {
+            return Ok(Err(Unreadable));
+        };
+        let translator = Translator {
+            tables,
+            audience: self.audience,
+            seen: schema.rewrites_through(self.position),
+            position: now,
+            format,
+        };
+        let is_exact = format >= StoreFormat::SIX;
+        let may_live_on = is_exact && translator.concerns(table.id);
+        let kept_at = if may_live_on { self.position } else { now };
+        if table.past.is_dropped_at(kept_at) {
+            return Ok(Ok(None));
+        }
+        let last = table
+            .past
+            .dropped
+            .map_or(now, |it| now.min(Position(it.0 - 1)));
+        let Redo { change, amounts } = match self.change(kind, tables, table, (kept_at, last)) {
+            Ok(Some(redo)) => redo,
+            other => return Ok(other),
+        };
+        for id in table.changeable_columns(self.position) {
+            let is_erased =
+                || !(self.columns).contains_key(&*table.columns[id].name_at(self.position));
+            if may_live_on
+                && self.is_a_whole_row
+                && is_erased()
+                && translator.has_drawn_on(table, id)?
+            {
+                return Ok(Err(Unreadable));
+            }
+        }
+        let stored = match &change {
+            RowChange::Update { key, .. } if may_live_on && matches!(by, Redoing::Drafting) => {
+                let mut like = tables.catalog().blank_row(table, self.audience);
+                (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value.clone());
+                tables.row(table, &like)?
+            }
+            _ => None,
+        };
+        // It is made as if its author had just read the row, and zero where it holds an amount.
+        let read = stored.iter().flatten().enumerate();
+        let read = read.filter(|(id, _)| !amounts.contains(id));
+        let read = read.map(|(id, value)| (id, brief(value).into_owned()));
+        let zeros = amounts.iter().map(|&id| (id, Value::Integer(0)));
+        let read: Read = read.chain(zeros).collect();
+        let change = match translator.translate(&change, &read, stored.as_ref()) {
+            Err(Error::Rule(_)) => return Ok(Err(Unreadable)),
+            translated => translated?.unwrap_or(change),
+        };
+        let change = match may_live_on {
+            true => without_dropped(&schema[change.table()], change, now),
+            false => Some(change),
+        };
+        Ok(Ok(change.map(|change| Redo { change, amounts })))
+    }
+
+    /// It as a change to the columns that its table has at `last`, with the values of those that
+    /// remain at `kept_at`.
+    fn change(
         &self,
         kind: &str,
-        catalog: &Catalog,
-        now: Position,
-    ) -> Result<Option<Redo>, Unreadable> {
-        let table = catalog
-            .schema()
-            .table_named_at(self.table, self.position)
-            .ok_or(Unreadable)?;
-        if table.past.is_dropped_at(now) {
-            return Ok(None);
-        }
+        tables: Tables<'_>,
+        table: &Table,
+        (kept_at, last): (Position, Position),
+    ) -> Redone {
         if !table.can_hold(self.audience) {
             return Err(Unreadable);
         }
-        let (mut values, amounts) = self.values(table, now, kind == "update")?;
+        let (mut values, amounts) = self.values(table, kept_at, kind == "update")?;
         let mut key = || {
             table
                 .sent_key()
@@ -175,24 +297,19 @@ impl Content<'_> {
                 }
             }
             "insert" => {
-                let defaults = catalog.defaults(table.id);
+                let defaults = tables.catalog().defaults(table.id);
                 let value = |id| match values.remove(&id) {
                     Some(value) => value,
-                    None if table.keeps(id, now) => defaults[id].clone(),
+                    None if table.keeps(id, kept_at) => defaults[id].clone(),
                     None => Value::Null,
                 };
                 RowChange::Insert {
                     table: table.id,
-                    values: table.sent_columns(now).map(value).collect(),
+                    values: table.sent_columns(last).map(value).collect(),
                 }
             }
             _ => return Err(Unreadable),
         };
-        // A migration since then may have converted the table's values.
-        let rewrites = catalog.schema().rewrites();
-        let seen = rewrites.partition_point(|it| it.position <= self.position) as u32;
-        let translated = catalog.translate(self.audience, &change, (seen, now), None);
-        let change = translated.map_err(|_| Unreadable)?.unwrap_or(change);
         Ok(Some(Redo { change, amounts }))
     }
 
@@ -231,4 +348,21 @@ impl Content<'_> {
         }
         Ok((values, amounts))
     }
+}
+
+/// The change without what has been dropped by `now`, unless nothing is left.
+fn without_dropped(table: &Table, mut change: RowChange, now: Position) -> Option<RowChange> {
+    match &mut change {
+        _ if table.past.is_dropped_at(now) => return None,
+        RowChange::Insert { values, .. } => {
+            let values = table.sent_columns(now).zip(values);
+            (values.filter(|(id, _)| !table.keeps(*id, now))).for_each(|it| *it.1 = Value::Null);
+        }
+        RowChange::Update { values, .. } => {
+            values.retain(|(id, _)| table.keeps(*id, now));
+            values.first()?;
+        }
+        RowChange::Delete { .. } => {}
+    }
+    Some(change)
 }

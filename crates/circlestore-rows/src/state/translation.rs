@@ -1,18 +1,34 @@
 //! Converting a change that was made before a migration, as if it had come just before that.
 //!
 //! Only the statements that work on each row by itself are repeated. A row is never deleted here,
-//! even if the migration would have deleted it: a write must not apply and leave nothing.
+//! even if the migration would have deleted it: a write must not apply and leave nothing. Where the
+//! outcome cannot be known, the change loses as `SchemaChanged`.
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, StoreFormat};
 
-use super::catalog::Catalog;
+use super::{catalog::Catalog, tables::Tables};
 use crate::{
-    Loss, Result, RowChange, Value,
-    schema::{ColumnId, Conversion, Table},
+    Error, Loss, Read, Result, RowChange, Value,
+    merge_rule::ColumnUpdate,
+    part::{brief, value_read},
+    schema::{ColumnId, Conversion, Output, SideEffectKind, Table, TableId},
     value::Row,
 };
+
+/// Converts the changes of one part, or of one conflict.
+#[derive(Clone, Copy)]
+pub(crate) struct Translator<'a> {
+    pub(crate) tables: Tables<'a>,
+    pub(crate) audience: Audience,
+    /// How many rewrites their author had seen.
+    pub(crate) seen: u32,
+    /// Where they are to be folded.
+    pub(crate) position: Position,
+    /// Whose rules apply. Those of format 5 convert some changes whose outcome cannot be known.
+    pub(crate) format: StoreFormat,
+}
 
 /// A conversion that a change has missed.
 struct Missed<'a> {
@@ -22,21 +38,102 @@ struct Missed<'a> {
     conversion: &'a Conversion,
 }
 
-impl Catalog {
-    /// The change as it is to be folded at `position`, if its author had `seen` so many rewrites.
-    /// `None` means that it needs no conversion. `stored` is the row that an update changes.
+impl<'a> Translator<'a> {
+    /// Whether any change to the table could need converting, or lose for what it has missed.
+    pub(crate) fn concerns(&self, table: TableId) -> bool {
+        let schema = self.tables.catalog().schema();
+        let mut effects = schema.side_effects_missed(table, (self.seen, self.position));
+        !self.conversions_of(table).is_empty() || effects.next().is_some()
+    }
+
+    /// The change as it is to be folded. `None` means that it needs no conversion. `stored` is the
+    /// row that has its key, and `read` is what its author read of that.
     ///
     /// A change that has the wrong shape is left for the fold to refuse.
     pub(crate) fn translate(
         &self,
-        audience: Audience,
         change: &RowChange,
-        (seen, position): (u32, Position),
-        stored: Option<Row>,
+        read: &Read,
+        stored: Option<&Row>,
     ) -> Result<Option<RowChange>> {
-        let rewrites = self.schema().rewrites_missed(seen, position);
-        let missed = rewrites.filter(|(_, it)| it.table == change.table());
-        let missed: Vec<_> = missed
+        let Some(table) = self.tables.catalog().schema().table(change.table()) else {
+            return Ok(None);
+        };
+        if let Some(dropped) = table.past.dropped.filter(|it| *it <= self.position) {
+            return self.follow_copy(table, dropped, change);
+        }
+        let translation = self.translation(table, stored);
+        let translated = match change {
+            _ if translation.missed.is_empty() => None,
+            RowChange::Insert { values, .. } => translation.insert(values)?,
+            RowChange::Update { key, values, .. } => translation.update(key, values, read)?,
+            RowChange::Delete { .. } => None,
+        };
+        self.check_nothing_is_left_behind(table, translated.as_ref().unwrap_or(change))?;
+        Ok(translated)
+    }
+
+    /// What a strict write would have read after the conversions that only add values: those that fill
+    /// NULLs, and those that fill new columns. Any other has changed the row, as a write would have.
+    pub(crate) fn translate_read(&self, table: &Table, read: &Read, stored: &Row) -> Result<Read> {
+        let (catalog, mut read) = (self.tables.catalog(), read.clone());
+        // A long value is read as its hash, and the stored row has it if it is unchanged.
+        let value = |(id, stored): (ColumnId, &Value)| match value_read(&read, id) {
+            _ if table.is_key(id) => stored.clone(),
+            Some(value) if *value == *brief(stored) => stored.clone(),
+            Some(value) => value.clone(),
+            None => catalog.defaults(table.id)[id].clone(),
+        };
+        let mut row: Row = stored.iter().enumerate().map(value).collect();
+        for missed in self.conversions_of(table.id) {
+            let converted = match catalog.convert(missed.index, missed.conversion, &row) {
+                Err(Error::Rule(_)) => break,
+                converted => converted?,
+            };
+            for (output, value) in missed.conversion.outputs.iter().zip(converted.values) {
+                let id = output.column;
+                let only_adds = output.only_fills || table.columns[id].since == missed.position;
+                if only_adds && !table.is_key(id) {
+                    read.retain(|(column, _)| *column != id);
+                    read.push((id, brief(&value).into_owned()));
+                    row[id] = value;
+                }
+            }
+        }
+        Ok(read)
+    }
+
+    /// Whether a missed migration has made other values out of this column's.
+    pub(crate) fn has_drawn_on(&self, table: &Table, id: ColumnId) -> Result<bool> {
+        let conversions = self.conversions_of(table.id);
+        let mut outputs = conversions.iter().flat_map(|it| &it.conversion.outputs);
+        Ok(outputs.any(|it| it.other_inputs().any(|it| it == id))
+            || self.columns_read(table)?.contains(&id))
+    }
+
+    fn is_exact(&self) -> bool {
+        self.format >= StoreFormat::SIX
+    }
+
+    fn translation<'t>(&self, table: &'t Table, stored: Option<&'t Row>) -> Translation<'t>
+    where
+        'a: 't,
+    {
+        Translation {
+            catalog: self.tables.catalog(),
+            table,
+            audience: self.audience,
+            position: self.position,
+            is_exact: self.is_exact(),
+            stored,
+            missed: self.conversions_of(table.id),
+        }
+    }
+
+    fn conversions_of(&self, table: TableId) -> Vec<Missed<'a>> {
+        let schema = self.tables.catalog().schema();
+        let rewrites = schema.rewrites_missed(self.seen, self.position);
+        (rewrites.filter(|(_, it)| it.table == table))
             .filter_map(|(index, it)| {
                 Some(Missed {
                     index,
@@ -44,54 +141,155 @@ impl Catalog {
                     conversion: it.conversion.as_ref()?,
                 })
             })
-            .collect();
-        let table = self.schema().table(change.table());
-        let Some(table) = table.filter(|it| !missed.is_empty() && !it.past.is_dropped_at(position))
-        else {
-            return Ok(None);
-        };
-        let translation = Translation {
-            catalog: self,
-            table,
-            position,
-            missed,
-        };
-        let blank = self.blank_row(table, audience);
-        match change {
-            RowChange::Insert { values, .. } => translation.insert(blank, values),
-            RowChange::Update { key, values, .. } => {
-                let mut row = stored.unwrap_or(blank);
-                (table.sent_key().zip(key)).for_each(|(id, value)| row[id] = value.clone());
-                let values = translation.update(row, values)?;
-                Ok(values.map(|values| RowChange::Update {
-                    table: table.id,
-                    key: key.clone(),
-                    values,
-                }))
+            .collect()
+    }
+
+    /// A device that folded a migration in format 5 has no record of its side effects.
+    fn side_effects_on(&self, table: &Table) -> Result<Vec<(usize, &'a SideEffectKind)>> {
+        let (schema, mut effects) = (self.tables.catalog().schema(), Vec::new());
+        for (index, effect) in schema.side_effects_missed(table.id, (self.seen, self.position)) {
+            if self.is_exact() && self.tables.format_at(effect.position)? >= StoreFormat::SIX {
+                effects.push((index, &effect.kind));
             }
-            RowChange::Delete { .. } => Ok(None),
         }
+        Ok(effects)
+    }
+
+    fn columns_read(&self, table: &Table) -> Result<BTreeSet<ColumnId>> {
+        let effects = self.side_effects_on(table)?.into_iter();
+        let read = effects.filter_map(|(_, kind)| match kind {
+            SideEffectKind::Read(columns) => Some(columns),
+            SideEffectKind::Copied { .. } | SideEffectKind::KeyAssigned => None,
+        });
+        Ok(read.flatten().copied().collect())
+    }
+
+    /// A value for a column that was meant to go is kept as a conflict, and the rest of its write
+    /// applies. That would be half a write if the column's values live on elsewhere.
+    fn check_nothing_is_left_behind(&self, table: &Table, change: &RowChange) -> Result<()> {
+        let written: Vec<_> = match change {
+            RowChange::Insert { values, .. } => {
+                let values = table.sent_columns(self.position).zip(values);
+                values.filter(|it| !it.1.is_null()).map(|it| it.0).collect()
+            }
+            RowChange::Update { values, .. } => values.iter().map(|it| it.0).collect(),
+            RowChange::Delete { .. } => Vec::new(),
+        };
+        let mut read = self.columns_read(table)?.into_iter();
+        match read.find(|&id| !table.keeps(id, self.position) && written.contains(&id)) {
+            Some(id) => Err(converted(table, id, self.position)),
+            None => Ok(()),
+        }
+    }
+
+    /// The same for a dropped table. An insert can follow its rows, if each was copied by itself.
+    fn follow_copy(
+        &self,
+        table: &Table,
+        dropped: Position,
+        change: &RowChange,
+    ) -> Result<Option<RowChange>> {
+        let (catalog, effects) = (self.tables.catalog(), self.side_effects_on(table)?);
+        let lost = || {
+            let name = table.name_at(Position(dropped.0 - 1));
+            Loss::SchemaChanged.because(format!(
+                "a migration has taken the rows of {name} elsewhere since this write was made"
+            ))
+        };
+        let (index, into, conversion, values) = match (effects.last(), change) {
+            (None, _) => return Ok(None),
+            (
+                Some((index, SideEffectKind::Copied { into, conversion })),
+                RowChange::Insert { values, .. },
+            ) if self.audience == Audience::Store => (index, into, conversion, values),
+            _ => return Err(lost()),
+        };
+        let before = Self {
+            position: Position(dropped.0 - 1),
+            ..*self
+        };
+        let translated = before.translate(change, &Read::new(), None)?;
+        let values = match &translated {
+            Some(RowChange::Insert { values, .. }) => values,
+            _ => values,
+        };
+        let mut row = catalog.blank_row(table, self.audience);
+        let mut sent = table.sent_columns(before.position);
+        for value in values {
+            // No conflict would keep a value that the copy leaves out. Only a key may be replaced.
+            let is_carried = |id: &ColumnId| {
+                value.is_null() || conversion.inputs.contains(id) || table.is_key(*id)
+            };
+            row[sent.next().filter(is_carried).ok_or_else(lost)?] = value.clone();
+        }
+        let converter = catalog.schema().rewrites().len() + index;
+        let copied = catalog.convert(converter, conversion, &row)?.values;
+        let into = &catalog.schema()[*into];
+        let mut row = catalog.blank_row(into, self.audience);
+        (conversion.outputs.iter().zip(copied)).for_each(|(it, value)| row[it.column] = value);
+        let lacks_a_key = into.primary_key.iter().any(|it| row[it.column].is_null());
+        if lacks_a_key || into.audience_of(&row) != Some(self.audience) {
+            return Err(lost());
+        }
+        let values = into.sent_columns(dropped);
+        let insert = RowChange::Insert {
+            table: into.id,
+            values: values.map(|id| std::mem::take(&mut row[id])).collect(),
+        };
+        let after = Self {
+            seen: catalog.schema().rewrites_through(dropped),
+            ..*self
+        };
+        // It cannot tell whether it will be merged into a row, and so must not count on that.
+        let stored = Some(&row).filter(|_| into.merges_inserts);
+        let translated = after.translate(&insert, &Read::new(), stored)?;
+        Ok(Some(translated.unwrap_or(insert)))
     }
 }
 
+fn converted(table: &Table, id: ColumnId, position: Position) -> Error {
+    Loss::SchemaChanged.because(format!(
+        "a migration has converted {}.{} since this write was made",
+        table.name_at(position),
+        table.columns[id].name_at(position)
+    ))
+}
+
+/// The conversions that one change has missed, in a table that is still there.
 struct Translation<'a> {
     catalog: &'a Catalog,
     table: &'a Table,
+    audience: Audience,
     position: Position,
+    /// False under the rules of format 5.
+    is_exact: bool,
+    /// It has been converted already.
+    stored: Option<&'a Row>,
     missed: Vec<Missed<'a>>,
 }
 
 impl Translation<'_> {
-    fn insert(&self, mut row: Row, values: &[Value]) -> Result<Option<RowChange>> {
+    fn insert(&self, values: &[Value]) -> Result<Option<RowChange>> {
         let sent: Vec<_> = self.table.sent_columns(self.position).collect();
         let Some(omitted) = sent.get(values.len()..) else {
             return Ok(None);
         };
+        let mut row = self.catalog.blank_row(self.table, self.audience);
         (sent.iter().zip(values)).for_each(|(&id, value)| row[id] = value.clone());
+        let is_merged = self.is_exact && self.table.merges_inserts && self.stored.is_some();
         // A dropped column's value is no loss if it has gone into another, or was never written.
         let mut used: BTreeSet<_> = omitted.iter().copied().collect();
         let mut count = values.len();
         for missed in &self.missed {
+            // What a rule would have made of the two values cannot be told from the converted ones.
+            for output in missed.conversion.outputs.iter().filter(|_| is_merged) {
+                let is_unchanged =
+                    |id: ColumnId| output.only_fills && id == output.column && !row[id].is_null();
+                let mut inputs = output.inputs.iter();
+                if let Some(&id) = inputs.find(|&&id| self.has_a_rule(id) && !is_unchanged(id)) {
+                    return Err(converted(self.table, id, self.position));
+                }
+            }
             let converted = self
                 .catalog
                 .convert(missed.index, missed.conversion, &row)?;
@@ -112,12 +310,12 @@ impl Translation<'_> {
         }))
     }
 
-    /// `row` is as it is stored, and so has been converted already.
     fn update(
         &self,
-        mut row: Row,
+        key: &[Value],
         values: &[(ColumnId, Value)],
-    ) -> Result<Option<Vec<(ColumnId, Value)>>> {
+        read: &Read,
+    ) -> Result<Option<RowChange>> {
         let is_known = |id: ColumnId| {
             self.table
                 .columns
@@ -127,48 +325,23 @@ impl Translation<'_> {
         if !values.iter().all(|(id, _)| is_known(*id)) {
             return Ok(None);
         }
+        let blank = || self.catalog.blank_row(self.table, self.audience);
+        let mut row = self.stored.cloned().unwrap_or_else(blank);
+        (self.table.sent_key().zip(key)).for_each(|(id, value)| row[id] = value.clone());
         let (mut written, mut used) = (BTreeSet::new(), BTreeSet::<ColumnId>::new());
         for (id, value) in values {
             row[*id] = value.clone();
             written.insert(*id);
         }
         for (index, missed) in self.missed.iter().enumerate() {
-            let mut outputs = self.missed[index..]
-                .iter()
-                .flat_map(|it| &it.conversion.outputs);
-            let converted: BTreeSet<_> = outputs.by_ref().map(|it| it.column).collect();
-            // The stored row still has the value that the conversion would have read.
-            let is_at_hand =
-                |id: &ColumnId| written.contains(id) || self.keeps(*id) && !converted.contains(id);
-            let mut affected = Vec::new();
-            for (place, output) in missed.conversion.outputs.iter().enumerate() {
-                let (id, column) = (output.column, &self.table.columns[output.column]);
-                let mut changed = output.inputs.intersection(&written).peekable();
-                // Either its new value is converted, or it is made from other columns' new values.
-                let is_converted = written.contains(&id) && output.inputs.contains(&id);
-                let is_derived = !written.contains(&id) && !output.inputs.contains(&id);
-                if !is_converted && (!is_derived || changed.peek().is_none()) {
-                    continue;
-                }
-                // An amount that was added, or a version that was read, cannot be converted.
-                let is_plain = column.merge.name().is_none()
-                    || is_converted && (output.only_fills || !self.keeps(id));
-                if output.inputs.iter().all(is_at_hand) && is_plain && !column.immutable {
-                    affected.push((place, output));
-                } else if is_converted || changed.any(|&id| !self.table.keeps(id, missed.position))
-                {
-                    return Err(Loss::SchemaChanged.because(format!(
-                        "a migration has converted {}.{} since this write was made",
-                        self.table.name_at(self.position),
-                        column.name_at(self.position)
-                    )));
-                }
-            }
+            let affected = self.affected_outputs(index, &written, read)?;
             if affected.is_empty() {
                 continue;
             }
             let needed: BTreeSet<_> = affected.iter().flat_map(|(_, it)| &it.inputs).collect();
+            let is_output = |id| affected.iter().any(|(_, it)| it.column == id);
             let given = |(id, value): (ColumnId, &Value)| match needed.contains(&id) {
+                true if written.contains(&id) && !is_output(id) => self.merged(id, read, value),
                 true => value.clone(),
                 false => Value::Null,
             };
@@ -186,7 +359,102 @@ impl Translation<'_> {
         let values = written
             .into_iter()
             .map(|id| (id, std::mem::take(&mut row[id])));
-        Ok(Some(values.collect()))
+        Ok(Some(RowChange::Update {
+            table: self.table.id,
+            key: key.to_vec(),
+            values: values.collect(),
+        }))
+    }
+
+    /// The outputs of one missed conversion that an update of the `written` columns changes, each with
+    /// its place among them all.
+    fn affected_outputs(
+        &self,
+        index: usize,
+        written: &BTreeSet<ColumnId>,
+        read: &Read,
+    ) -> Result<Vec<(usize, &Output)>> {
+        let (missed, mut affected) = (&self.missed[index], Vec::new());
+        let outputs = self.missed[index..].iter();
+        let outputs = outputs.flat_map(|it| &it.conversion.outputs);
+        let converted_since: BTreeSet<_> = outputs.map(|it| it.column).collect();
+        // The stored row still has the value that the conversion would have read.
+        let is_as_it_was = |id: ColumnId| {
+            let has_row = self.stored.is_some() || self.table.is_key(id) || !self.is_exact;
+            has_row && self.keeps(id) && !converted_since.contains(&id)
+        };
+        // A value with a rule counts only once it has been merged with the stored one.
+        let is_at_hand = |output: &Output, id: ColumnId| match written.contains(&id) {
+            true if self.is_exact && id != output.column && self.has_a_rule(id) => is_as_it_was(id),
+            true => true,
+            false => is_as_it_was(id),
+        };
+        let gone_by = match self.is_exact {
+            true => self.position,
+            false => missed.position,
+        };
+        for (place, output) in missed.conversion.outputs.iter().enumerate() {
+            let id = output.column;
+            let changed: Vec<_> = output.inputs.intersection(written).collect();
+            let leaves_a_value = changed.iter().any(|&&id| !self.table.keeps(id, gone_by));
+            // Either its new value is converted, or it is made from other columns' new values.
+            let is_converted = written.contains(&id) && output.inputs.contains(&id);
+            let is_derived =
+                !written.contains(&id) && !output.inputs.contains(&id) && !changed.is_empty();
+            // An amount that was added, or a version that was read, cannot be converted.
+            let is_plain = !self.has_a_rule(id)
+                || is_converted && !self.keeps(id)
+                || is_converted
+                    && output.only_fills
+                    && !self.adds_to_a_filling(missed, place, read)?;
+            let can_convert = output.inputs.iter().all(|&id| is_at_hand(output, id))
+                && is_plain
+                && !self.table.columns[id].immutable;
+            let must_convert = is_converted
+                || leaves_a_value && (is_derived || self.is_exact && !written.contains(&id));
+            if (is_converted || is_derived) && can_convert {
+                affected.push((place, output));
+            } else if must_convert {
+                return Err(converted(self.table, id, self.position));
+            }
+        }
+        Ok(affected)
+    }
+
+    /// Whether an update adds to a column in which its author read NULL, and a conversion has put
+    /// something other than zero there.
+    fn adds_to_a_filling(&self, missed: &Missed<'_>, place: usize, read: &Read) -> Result<bool> {
+        let id = missed.conversion.outputs[place].column;
+        let is_an_amount = self.table.columns[id].merge.is_kept_as_amount();
+        if !self.is_exact || !is_an_amount || value_read(read, id).is_some_and(|it| !it.is_null()) {
+            return Ok(false);
+        }
+        let nulls = vec![Value::Null; self.table.columns.len()];
+        let filled = self
+            .catalog
+            .convert(missed.index, missed.conversion, &nulls)?;
+        Ok(![Value::Null, Value::Integer(0), Value::Real(0.0)].contains(&filled.values[place]))
+    }
+
+    /// What a column will hold once `written` has been merged into the stored row. If that fails, the
+    /// update loses whatever is made of it here.
+    fn merged(&self, id: ColumnId, read: &Read, written: &Value) -> Value {
+        let column = &self.table.columns[id];
+        let merged = self.stored.filter(|_| self.is_exact).map(|stored| {
+            column.merge.merge(ColumnUpdate {
+                affinity: column.affinity,
+                stored: &stored[id],
+                read: value_read(read, id).unwrap_or(&Value::Null),
+                written,
+            })
+        });
+        merged
+            .and_then(Result::ok)
+            .unwrap_or_else(|| written.clone())
+    }
+
+    fn has_a_rule(&self, id: ColumnId) -> bool {
+        self.table.columns[id].merge.name().is_some()
     }
 
     fn keeps(&self, id: ColumnId) -> bool {

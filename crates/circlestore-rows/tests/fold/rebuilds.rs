@@ -502,10 +502,10 @@ fn a_table_with_another_key_is_a_new_one_and_late_writes_to_the_old_one_are_kept
         "word",
         "word",
     ));
-    assert_eq!(witness.fold(late), None);
+    assert_eq!(witness.fold(late), Some(Loss::SchemaChanged));
     assert_eq!(witness.device.read("SELECT * FROM tag"), ["1|new", "2|new"]);
     assert!(
-        witness.device.conflicts()[0].starts_with(r#"TableDropped|tag (dropped)|{"word":"late""#)
+        witness.device.conflicts()[0].starts_with(r#"SchemaChanged|tag (dropped)|{"word":"late""#)
     );
     witness.assert_every_route_agrees();
 }

@@ -42,6 +42,8 @@ impl Member {
     /// A device that has followed the store joins the circle, and replays it from its start.
     pub fn assert_a_newcomer_agrees(&self) {
         let mut newcomer = Device::new(&self.schema, &[]);
+        let formats = self.device.rows.formats().unwrap();
+        newcomer.rows.set_formats(&formats).unwrap();
         for logged in &self.log {
             match logged {
                 Ok(entry) => drop(newcomer.fold(entry)),

@@ -28,7 +28,7 @@ const DELETE: &str = "DELETE FROM ward WHERE id = 'w'";
 
 impl Device {
     /// Folds each write of an undo at once. Returns how many there were, and how many rows are left.
-    fn undo(&mut self, delete: &Entry, author: UserId) -> (usize, usize) {
+    pub fn undo(&mut self, delete: &Entry, author: UserId) -> (usize, usize) {
         let undo = self
             .rows
             .undo_planner()

@@ -144,6 +144,7 @@ fn checked(draft: DeclaredSchema, steps: Vec<InstallStep>) -> Schema {
         search_plans: feeds::plans(&draft),
         unique_indexes: unique_indexes.chain(constraints).collect(),
         rewrites: draft.rewrites,
+        side_effects: draft.side_effects,
         tables: draft.tables.into_iter().map(|draft| draft.table).collect(),
         install,
         installs,

@@ -21,6 +21,7 @@ use crate::schema::{
     Column, ColumnId, ROWID, Rowid, Table,
     check::{limits, rehearsal::with_system_tables},
     draft::Alteration,
+    new_keys,
     parse::{reader::StatementReader, source::SchemaSource, statement::Statement},
     problem::Problem,
     quote,
@@ -58,6 +59,9 @@ impl StatementReader {
         let is_converted = |it: &Lineage| self.is_of_circles(it) && !it.is_incomplete;
         if !followed.as_ref().is_some_and(is_converted) {
             self.leave_to_sqlite(statement, &parts, target, followed.as_ref())?;
+        }
+        if followed.as_ref().is_none_or(|it| it.is_incomplete) {
+            self.note_side_effects(&parts, target);
         }
         let unfollowed = || {
             let mut lineage = self.lineage_of(target, position)?;
@@ -442,12 +446,7 @@ impl StatementReader {
             };
             let default = match (takes_default, is_numbered) {
                 (false, _) => continue,
-                // As SQLite would number the rows, but never at random.
-                (true, true) => format!(
-                    "(SELECT coalesce(max({}), 0) FROM {}) + {ROW_NUMBER}",
-                    quote(&column.name),
-                    quote(&table.name)
-                ),
+                (true, true) => new_keys::in_a_migration(table, &quote(&column.name), ROW_NUMBER),
                 (true, false) if column.default.is_none() => continue,
                 (true, false) => default_of(column, time)?,
             };

@@ -5,10 +5,12 @@
 //! INSERT, an UPDATE or a DELETE apart, and `data` decides how devices will run it. Meanwhile
 //! `lineage` follows where each table's values come from. At the end, `succession` finds the new
 //! tables that are copies of dropped ones, and gives each the identity of the table that it replaces.
-//! What is left for the fold to do is a list of `rewrite`s.
+//! What is left for the fold to do is a list of `rewrite`s, and of the `side_effects` that a late write
+//! must not ignore. `continuity` refuses what the fold could not follow.
 
 pub(super) mod added_column;
 pub(crate) mod clock;
+mod continuity;
 mod data;
 pub(super) mod drops;
 mod implied_rebuilds;
@@ -20,5 +22,6 @@ pub(super) mod renames;
 pub(super) mod rewrite;
 mod row_statement;
 mod rule_changes;
+pub(super) mod side_effects;
 mod spelling;
 mod succession;

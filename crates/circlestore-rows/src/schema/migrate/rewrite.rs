@@ -114,6 +114,11 @@ impl Schema {
         later.filter(move |(_, it)| it.position <= position && self.concerns_writes(it))
     }
 
+    /// How many rewrites the migrations up to `position` have made.
+    pub(crate) fn rewrites_through(&self, position: Position) -> u32 {
+        self.rewrites.partition_point(|it| it.position <= position) as u32
+    }
+
     /// What a part that is made now says of the rewrites that it has seen.
     pub(crate) fn rewrites_seen(&self) -> u32 {
         let mut rewrites = self.rewrites.iter();

@@ -76,6 +76,8 @@ impl StatementReader {
         self.check_rules_are_carried(position, |old| successions.iter().any(|it| it.old == old));
         let repointed = self.draft.repoint_references(&successions, position);
 
+        let copies = self.remaining_copies(&Vec::from_iter(successions.iter().map(|it| it.new)));
+
         // Until the last step, a rewrite knows its tables by their indexes now.
         let mut rewrites = Vec::new();
         for &index in self.migration.written.clone().union(&repointed) {
@@ -93,6 +95,7 @@ impl StatementReader {
             rewrites.push(self.succeed(succession, position));
         }
         self.draft.remove_passing_tables(rewrites, position);
+        self.note_copies(&copies);
         let own = self
             .draft
             .rewrites
@@ -322,7 +325,7 @@ pub(super) fn name_left_by(table: &Table, position: Position) -> String {
     }
 }
 
-fn output(column: ColumnId, index: usize, flow: &Flow) -> Output {
+pub(super) fn output(column: ColumnId, index: usize, flow: &Flow) -> Output {
     Output {
         column,
         index,

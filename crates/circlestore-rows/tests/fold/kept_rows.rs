@@ -1,0 +1,235 @@
+//! A migration spoils neither the rows that it does not name, nor those that conflicts keep.
+
+use circlestore_protocol::{Audience, Position, StoreFormat, WriteId};
+use circlestore_rows::{ImportMode, Loss};
+
+use crate::{
+    device::{BEN, Device, Entry},
+    replays::{CIRCLE, Member, rebuilt},
+};
+
+impl Member {
+    /// Restores a write's conflicts, or says by which name that fails.
+    fn restore(&mut self, write: WriteId) -> Result<(), &'static str> {
+        let draft = self.device.rows.resolver().draft_restoration(write, None);
+        let entry = Entry::new(draft.map_err(|it| it.name())?.parts);
+        self.fold(&entry).map_or(Ok(()), |loss| Err(loss.name()))
+    }
+}
+
+const MOVE_COLUMNS: &str =
+    "ALTER TABLE patient ADD name TEXT; UPDATE patient SET name = given || ' ' || family;
+    ALTER TABLE patient DROP given;
+    ALTER TABLE med ADD mg REAL; UPDATE med SET mg = grams * 1000; ALTER TABLE med DROP grams;";
+
+fn patients() -> Member {
+    let mut member = Member::new(&format!(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY, given TEXT, family TEXT, mrn TEXT UNIQUE);
+         CREATE TABLE med ({CIRCLE}, patient TEXT REFERENCES patient ON DELETE CASCADE, grams REAL,
+           PRIMARY KEY (circle, patient))"
+    ));
+    member.write("INSERT INTO patient VALUES ('p', 'Rosa', 'Diaz', NULL); INSERT INTO med VALUES ($A, 'p', 0.5)");
+    member
+}
+
+#[test]
+fn a_restore_converts_the_values_of_a_column_that_has_been_moved() {
+    for format in [StoreFormat::FIRST, StoreFormat::NEWEST] {
+        let mut member = patients();
+        let formats = [(Position::START, format)];
+        member.device.rows.set_formats(&formats).unwrap();
+        let delete = member.write("DELETE FROM patient");
+        member.migrate(MOVE_COLUMNS);
+        assert_eq!(member.restore(delete.id), Ok(()));
+        let rows = member.device.read("SELECT name, mg FROM patient, med");
+        assert_eq!(rows, ["Rosa Diaz|500.0"]);
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn a_restored_update_is_converted_with_the_rest_of_its_row() {
+    let mut member = patients();
+    let lost = (member.device).make("UPDATE patient SET given = 'Rose', mrn = '1'");
+    member.write("INSERT INTO patient (id, mrn) VALUES ('q', '1')");
+    assert_eq!(member.fold(&lost), Some(Loss::UniqueTaken));
+    member.write("DELETE FROM patient WHERE id = 'q'");
+    member.migrate(MOVE_COLUMNS);
+    assert_eq!(member.restore(lost.id), Ok(()));
+    assert_eq!(
+        member.device.read("SELECT name FROM patient"),
+        ["Rose Diaz"]
+    );
+}
+
+#[test]
+fn an_undo_counts_a_row_as_left_if_a_value_that_it_needs_has_been_erased() {
+    let mut member = patients();
+    member.write("DELETE FROM med");
+    let delete = member.write("DELETE FROM patient");
+    member.migrate(MOVE_COLUMNS);
+    assert_eq!(member.device.undo(&delete, BEN), (0, 1));
+}
+
+#[test]
+fn a_conflict_whose_values_could_not_be_converted_is_kept_and_not_restored() {
+    for withdrawn in [false, true] {
+        let mut member = Member::new(
+            "CREATE TABLE account (id TEXT PRIMARY KEY, balance INTEGER /* merge: sum */);
+             CREATE TABLE payment (id TEXT PRIMARY KEY, amount INTEGER)",
+        );
+        member.write("INSERT INTO account VALUES ('a', 10)");
+        let late = "UPDATE account SET balance = balance + 5; INSERT INTO payment VALUES ('p', 5)";
+        let late = Entry {
+            withdrawn,
+            ..member.device.make(late)
+        };
+        member.migrate(
+            "UPDATE account SET balance = balance * 100; UPDATE payment SET amount = amount * 100",
+        );
+        assert!(member.fold(&late).is_some());
+        assert_eq!(member.restore(late.id), Err("CannotRestore"));
+        assert_eq!(member.device.conflicts().len(), 2);
+    }
+}
+
+#[test]
+fn a_row_that_a_migration_took_away_unconverted_is_not_restored_as_if_it_were_converted() {
+    for ddl in [
+        "UPDATE med SET grams = json(grams || 'x')",
+        "DELETE FROM patient; UPDATE patient SET given = upper(given)",
+    ] {
+        let mut member = patients();
+        member.migrate(ddl);
+        let migration = WriteId(2_u64.to_be_bytes());
+        assert_eq!(member.restore(migration), Err("CannotRestore"), "{ddl}");
+    }
+}
+
+const PATIENT: &str = "id TEXT PRIMARY KEY, mrn TEXT UNIQUE";
+const REFERENCE: &str = "REFERENCES patient (mrn) ON UPDATE CASCADE ON DELETE SET NULL";
+
+fn child(in_circles: bool) -> String {
+    match in_circles {
+        true => {
+            format!("{CIRCLE}, id TEXT NOT NULL, mrn TEXT {REFERENCE}, PRIMARY KEY (circle, id)")
+        }
+        false => format!("circle TEXT, id TEXT PRIMARY KEY, mrn TEXT {REFERENCE}"),
+    }
+}
+
+fn referenced(in_circles: bool) -> Member {
+    let child = child(in_circles);
+    let mut member = Member::new(&format!(
+        "CREATE TABLE patient ({PATIENT}); CREATE TABLE note ({child})"
+    ));
+    member.write(
+        "INSERT INTO patient VALUES ('p', 'a'), ('q', 'b'); INSERT INTO note VALUES ($A, 'n', 'a')",
+    );
+    member
+}
+
+#[test]
+fn a_migration_changes_a_referenced_value_only_together_with_the_references_to_it() {
+    let swap =
+        "UPDATE patient SET mrn = mrn || '!'; UPDATE patient SET mrn = iif(mrn = 'a!', 'b', 'a')";
+    let upper = "UPDATE patient SET mrn = upper(mrn)";
+    for in_circles in [false, true] {
+        for ddl in [upper, swap] {
+            let errors = referenced(in_circles).device.try_migrate(ddl);
+            assert_eq!(errors.unwrap_err().name(), "RowStillReferenced", "{ddl}");
+        }
+        let mut member = referenced(in_circles);
+        member.migrate(&format!("{upper}; UPDATE note SET mrn = upper(mrn)"));
+        assert_eq!(member.device.read("SELECT mrn FROM note"), ["A"]);
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn a_circles_row_that_misses_the_new_value_of_its_parent_is_set_aside_and_not_nulled() {
+    let mut member = referenced(true);
+    member.migrate("UPDATE patient SET mrn = upper(mrn); UPDATE note SET mrn = trim(mrn)");
+    let kept = r#"ParentMissing|note|{"id":"n","mrn":"a"}"#;
+    assert_eq!(member.device.conflicts(), [kept]);
+    member.assert_a_newcomer_agrees();
+}
+
+#[test]
+fn a_migration_loses_if_it_changes_the_primary_key_of_a_row() {
+    let mut member = Member::new("CREATE TABLE login (email TEXT PRIMARY KEY, name TEXT)");
+    member.write("INSERT INTO login VALUES ('rosa@example.org', 'Rosa')");
+    member.migrate("UPDATE login SET email = lower(email)");
+    for ddl in [
+        "UPDATE login SET email = upper(email)",
+        "UPDATE login SET (name, email) = (SELECT 'Rosa', 'new')",
+        "INSERT INTO login SELECT * FROM login WHERE 1 ON CONFLICT DO UPDATE SET email = 'new'",
+    ] {
+        let errors = member.device.try_migrate(ddl).unwrap_err();
+        assert!(errors.to_string().contains("primary key"), "{errors}");
+    }
+    member
+        .device
+        .migrate("UPDATE login SET name = (SELECT 1 WHERE email = 'x')");
+}
+
+#[test]
+fn a_column_that_circles_have_referenced_keeps_its_type_and_stays_unique() {
+    let retyped = |it: &str| it.replace("mrn TEXT", "mrn INTEGER");
+    let unlinked = rebuilt("note", &child(true).replace(REFERENCE, ""), "*");
+    let ambiguous = rebuilt("patient", &PATIENT.replace(" UNIQUE", ""), "*");
+    let both =
+        rebuilt("note", &retyped(&child(true)), "*") + &rebuilt("patient", &retyped(PATIENT), "*");
+    let mut device = referenced(true).device;
+    let mut assert_refused = |ddl: &str| {
+        let errors = device.try_migrate(ddl).unwrap_err();
+        assert!(errors.to_string().contains("have referenced"), "{errors}");
+    };
+    assert_refused(&both);
+    assert_refused(&(unlinked.clone() + &ambiguous));
+    device.migrate(&unlinked);
+    assert!(device.try_migrate(&ambiguous).is_err());
+}
+
+#[test]
+fn a_unique_column_of_a_circles_table_can_be_shifted() {
+    let mut member = Member::new(&format!(
+        "CREATE TABLE step ({CIRCLE}, id TEXT NOT NULL, place INTEGER, PRIMARY KEY (circle, id), UNIQUE (circle, place))"
+    ));
+    member.write("INSERT INTO step VALUES ($A, 'a', 1), ($A, 'b', 2), ($A, 'c', 3)");
+    member.migrate("UPDATE step SET place = -place; UPDATE step SET place = 1 - place");
+    let places = "SELECT place FROM step ORDER BY id";
+    assert_eq!(member.device.read(places), ["2", "3", "4"]);
+    member.migrate("UPDATE step SET place = max(place, 3)");
+    assert_eq!(member.device.read(places), ["3", "4"]);
+    assert_eq!(member.device.conflicts().len(), 1);
+    member.assert_a_newcomer_agrees();
+}
+
+#[test]
+fn a_table_cannot_come_to_have_had_too_many_columns_and_one_that_has_still_loads() {
+    let columns = |year| {
+        (0..300)
+            .map(|it| format!(", a{year}_{it}"))
+            .collect::<String>()
+    };
+    let mut device = Device::new(
+        &format!("CREATE TABLE survey (id TEXT PRIMARY KEY {})", columns(1)),
+        &[],
+    );
+    device.write("INSERT INTO survey (id) VALUES ('rosa')");
+    let ddl = rebuilt(
+        "survey",
+        &format!("id TEXT PRIMARY KEY {}", columns(2)),
+        "id",
+    );
+    let ddl = ddl.replace("INTO fresh", "INTO fresh (id)");
+    assert!(device.try_migrate(&ddl).is_err());
+    let formats = [(Position::START, StoreFormat::FIRST)];
+    device.rows.set_formats(&formats).unwrap();
+    device.migrate(&ddl);
+    let mut loader = Device::blank(&[]);
+    let full = device.publish(Audience::Store, None);
+    loader.load(&full, ImportMode::Install).unwrap();
+    loader.assert_agrees(&device, Audience::Store);
+}
