@@ -178,7 +178,12 @@ struct Build {
     functions: BTreeSet<(String, i32)>,
     /// In the order of [`LIMITS`].
     limits: Vec<i32>,
+    /// Whether its C compiler has fused multiplications with additions, which then round only once.
+    fuses_arithmetic: bool,
 }
+
+/// True on a build that fuses, where this instant falls on the day before.
+const FUSES_ARITHMETIC: &str = "SELECT date(1798847999.9994843, 'unixepoch') != '2027-01-02'";
 
 impl Build {
     fn of(connection: &Connection) -> rusqlite::Result<Self> {
@@ -190,12 +195,16 @@ impl Build {
                 .iter()
                 .map(|&(limit, _)| connection.limit(limit))
                 .collect::<Result<_, _>>()?,
+            fuses_arithmetic: connection.query_one(FUSES_ARITHMETIC, [], |row| row.get(0))?,
         })
     }
 
     fn difference(&self) -> Option<String> {
         if self.version != VERSION {
             return Some(format!("is version {}, not {VERSION}", self.version));
+        }
+        if self.fuses_arithmetic {
+            return Some("was compiled without -ffp-contract=off".into());
         }
         let is_refused = |option: &&String| {
             REFUSED_OPTIONS
@@ -260,7 +269,8 @@ mod tests {
     #[test]
     fn a_build_whose_differences_cannot_be_undone_is_refused() {
         assert_eq!(this_build().difference(), None);
-        let changes: [fn(&mut Build); 5] = [
+        let changes: [fn(&mut Build); 6] = [
+            |build| build.fuses_arithmetic = true,
             |build| build.version = "3.54.0".into(),
             |build| build.options.push("CASE_SENSITIVE_LIKE".into()),
             |build| build.options.push("OMIT_WINDOWFUNC".into()),
