@@ -11,6 +11,9 @@ pub enum Undecodable {
     /// They go on after the value's end.
     #[error("{0} bytes follow the end of the value")]
     Trailing(usize),
+    /// They hold a value whose own encoding is another.
+    #[error("the bytes are not their value's own encoding")]
+    NotCanonical,
     /// They are one row of a larger value, and are out of order or lack a row that they depend on.
     #[error("a row is missing or out of order")]
     Misplaced,
@@ -38,6 +41,22 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),
         (_, rest) => Err(Undecodable::Trailing(rest.len())),
+    }
+}
+
+/// Decodes bytes whose meaning every reader must agree on. They must be the value's own encoding,
+/// because postcard accepts a padded length of up to as many bits as the machine has.
+///
+/// ```
+/// # use circlestore_protocol::codec::decode_canonical;
+/// assert_eq!(decode_canonical(&[1, 7]), Ok(vec![7_u8]));
+/// assert!(decode_canonical::<Vec<u8>>(&[0x81, 0x80, 0x80, 0x80, 0x80, 0, 7]).is_err());
+/// ```
+pub fn decode_canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
+    let value = decode(bytes)?;
+    match encode_with_room(&value, bytes.len()) == bytes {
+        true => Ok(value),
+        false => Err(Undecodable::NotCanonical),
     }
 }
 

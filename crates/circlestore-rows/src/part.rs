@@ -218,8 +218,22 @@ impl OpenedPart {
         }
     }
 
-    /// Parses bytes from a peer.
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, BadPart> {
+    /// Parses bytes from a peer. They must be the part's own encoding, with column numbers of 32 bits,
+    /// so that machines of every width accept the same.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BadPart> {
+        let part = Self::parse(bytes)?;
+        let updates = part.changes.iter().filter_map(|change| match change {
+            RowChange::Update { values, .. } => Some(values),
+            RowChange::Insert { .. } | RowChange::Delete { .. } => None,
+        });
+        let mut columns = updates.chain(&part.terms.reads).flatten();
+        match columns.all(|(id, _)| u32::try_from(*id).is_ok()) && part.encode() == bytes {
+            true => Ok(part),
+            false => Err(BadPart),
+        }
+    }
+
+    fn parse(mut bytes: &[u8]) -> Result<Self, BadPart> {
         let mut part = Self {
             changes: take(&mut bytes)?,
             ..Self::default()

@@ -192,7 +192,7 @@ struct ColumnReader {
 impl BlockReader {
     /// `None` unless a block with some records begins at `start`.
     pub(super) fn new(chunk: &[u8], start: usize) -> Option<Self> {
-        let (header, rest): (Header, _) = postcard::take_from_bytes(chunk.get(start..)?).ok()?;
+        let (header, rest): (Header, _) = take_value(chunk.get(start..)?)?;
         if header.records == 0 || header.columns.len() > MAX_COLUMNS {
             return None;
         }
@@ -231,7 +231,7 @@ impl BlockReader {
 
 impl ColumnReader {
     fn read(&mut self, chunk: &[u8]) -> Option<Value> {
-        let (tag, rest) = postcard::take_from_bytes(&chunk[self.tags.clone()]).ok()?;
+        let (tag, rest) = take_value(&chunk[self.tags.clone()])?;
         self.tags.start = self.tags.end - rest.len();
         let mut bytes = |length| take(&mut self.bytes, length).map(|range| &chunk[range]);
         Some(match tag {
@@ -262,6 +262,30 @@ impl ColumnReader {
     }
 }
 
+/// Splits off a value. Its numbers may not be padded, since a 32-bit machine accepts less of that.
+fn take_value<T: Serialize + serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    let length = postcard::serialize_with_flavor(&value, postcard::ser_flavors::Size::default());
+    (length == Ok(bytes.len() - rest.len())).then_some((value, rest))
+}
+
+/// Whether these bytes are whole blocks that a loader can read.
+pub(super) fn can_be_read(blocks: &[u8]) -> bool {
+    let mut start = 0;
+    while start < blocks.len() {
+        let Some(mut reader) = BlockReader::new(blocks, start) else {
+            return false;
+        };
+        while !reader.is_finished() {
+            if reader.read(blocks).is_none() {
+                return false;
+            }
+        }
+        start = reader.end;
+    }
+    true
+}
+
 /// Splits off the start of a range.
 fn take(range: &mut Range<usize>, length: usize) -> Option<Range<usize>> {
     let taken = range.start
@@ -271,4 +295,23 @@ fn take(range: &mut Range<usize>, length: usize) -> Option<Range<usize>> {
             .filter(|&end| end <= range.end)?;
     range.start = taken.end;
     Some(taken)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_with_a_padded_number_is_read_on_no_machine() {
+        let (mut writer, mut block) = (
+            BlockWriter::new(Section::Schema, StoreFormat::SIX),
+            Vec::new(),
+        );
+        writer.push(false, &["a".into()]);
+        writer.finish(&mut block);
+        assert!(can_be_read(&block));
+        // The count of records follows the section.
+        block.splice(1..2, [0x81, 0x80, 0x80, 0x80, 0x80, 0]);
+        assert!(!can_be_read(&block));
+    }
 }

@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use circlestore_protocol::{Audience, Position, StoreFormat};
 
 use super::{
-    block::BlockWriter, compressors::Compressors, padding::PaddedRun, section::Section, versions,
+    block::{self, BlockWriter},
+    compressors::Compressors,
+    padding::PaddedRun,
+    section::Section,
+    versions,
 };
 use crate::{
     Error, Result, Rows, Value,
@@ -225,6 +229,11 @@ impl RunWriter {
             }
             records -= room.block.records();
             room.block.finish(&mut blocks);
+        }
+        if !block::can_be_read(&blocks) {
+            return Err(Error::BadCheckpoint(
+                "this device cannot read what it has written",
+            ));
         }
         match &mut self.padded {
             _ if blocks.is_empty() => Ok(VecDeque::new()),

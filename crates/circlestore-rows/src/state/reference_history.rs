@@ -61,11 +61,15 @@ impl HistoryPage {
             reference.is_some_and(|it| it.columns.len() == values.len())
                 && can_cross(catalog.schema(), *id)
         };
-        postcard::from_bytes(body).ok().filter(|page| match page {
-            Self::Born(keys) => keys.len() <= EVENTS_IN_A_PAGE,
-            Self::Died { gone, .. } => gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses),
-            Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
-        })
+        circlestore_protocol::codec::decode_canonical(body)
+            .ok()
+            .filter(|page| match page {
+                Self::Born(keys) => keys.len() <= EVENTS_IN_A_PAGE,
+                Self::Died { gone, .. } => {
+                    gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses)
+                }
+                Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
+            })
     }
 
     pub(crate) fn is_deaths(&self) -> bool {
@@ -188,15 +192,15 @@ impl ReferenceHistory<'_> {
         Ok(())
     }
 
-    /// Visits the pages after `after` and up to `through`, in order.
+    /// Visits the pages after `after` and up to `through`, in order, each with its position and ordinal.
     pub(crate) fn scan(
         &self,
         after: Position,
         through: Position,
-        mut visit: impl FnMut(Position, HistoryPage),
+        mut visit: impl FnMut((Position, u32), HistoryPage),
     ) -> Result<()> {
         let mut select = self.0.prepare_cached(
-            "SELECT position, body FROM circlestore__reference_history WHERE position > ? AND position <= ? \
+            "SELECT position, body, ordinal FROM circlestore__reference_history WHERE position > ? AND position <= ? \
              ORDER BY position, ordinal",
         )?;
         let mut rows = select.query((sql(after), sql(through)))?;
@@ -207,11 +211,20 @@ impl ReferenceHistory<'_> {
                 .ok()
                 .and_then(|body| postcard::from_bytes(body).ok());
             visit(
-                position_at(row, 0)?,
+                (position_at(row, 0)?, row.get(2)?),
                 page.ok_or(Error::Damaged("reference_history"))?,
             );
         }
         Ok(())
+    }
+
+    /// One page of one write.
+    pub(crate) fn page(&self, (position, ordinal): (Position, u32)) -> Result<HistoryPage> {
+        let select =
+            "SELECT body FROM circlestore__reference_history WHERE position = ? AND ordinal = ?";
+        let mut select = self.0.prepare_cached(select)?;
+        let body: Vec<u8> = select.query_one((sql(position), ordinal), |row| row.get(0))?;
+        postcard::from_bytes(&body).or(Err(Error::Damaged("reference_history")))
     }
 
     /// Visits the pages of one write.

@@ -39,8 +39,8 @@ pub(crate) struct ValueLifetimes {
 struct Segment {
     first: Position,
     last: Position,
-    /// A value's hash, and its event's distance from `first`.
-    events: Vec<(u32, u32)>,
+    /// A value's hash, its event's distance from `first`, and the ordinal of its page.
+    events: Vec<(u32, u32, u32)>,
 }
 
 impl ValueLifetimes {
@@ -92,23 +92,20 @@ impl ValueLifetimes {
         let later = &self.segments[self
             .segments
             .partition_point(|segment| segment.last <= after)..];
-        for position in later
-            .iter()
-            .flat_map(|segment| segment.positions(hash))
-            .filter(|&at| at > after)
-        {
-            let mut found = None;
-            ReferenceHistory(tables.connection()).scan_at(position, |page| {
-                let died = page.is_deaths();
-                if page.into_keys(tables.catalog()).contains(key) {
-                    found = Some(ValueEvent { position, died });
-                }
-            })?;
-            if found.is_some() {
-                return Ok(found);
+        let places = later.iter().flat_map(|segment| segment.places(hash));
+        let mut found: Option<ValueEvent> = None;
+        for (position, ordinal) in places.filter(|&(at, _)| at > after) {
+            // Of a migration's several events at one position, the last counts.
+            if found.is_some_and(|it| it.position < position) {
+                break;
+            }
+            let page = ReferenceHistory(tables.connection()).page((position, ordinal))?;
+            let died = page.is_deaths();
+            if page.into_keys(tables.catalog()).contains(key) {
+                found = Some(ValueEvent { position, died });
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
     /// The position of each value's death after `after`, in order.
@@ -122,20 +119,24 @@ impl ValueLifetimes {
 
     fn read(&mut self, tables: Tables<'_>, after: Position, through: Position) -> Result<()> {
         let unchanged = self.segments.len().saturating_sub(1);
-        ReferenceHistory(tables.connection()).scan(after, through, |position, page| {
-            let died = page.is_deaths();
-            for key in page.into_keys(tables.catalog()) {
-                self.push(short_hash(&key), position);
-                self.deaths.extend(died.then_some(position));
-            }
-        })?;
+        ReferenceHistory(tables.connection()).scan(
+            after,
+            through,
+            |(position, ordinal), page| {
+                let died = page.is_deaths();
+                for key in page.into_keys(tables.catalog()) {
+                    self.push(short_hash(&key), position, ordinal);
+                    self.deaths.extend(died.then_some(position));
+                }
+            },
+        )?;
         self.segments[unchanged..]
             .iter_mut()
             .for_each(|segment| segment.events.sort());
         Ok(())
     }
 
-    fn push(&mut self, hash: u32, position: Position) {
+    fn push(&mut self, hash: u32, position: Position, ordinal: u32) {
         let open = self
             .segments
             .last_mut()
@@ -145,24 +146,24 @@ impl ValueLifetimes {
         {
             Some((distance, segment)) => {
                 segment.last = position;
-                segment.events.push((hash, distance));
+                segment.events.push((hash, distance, ordinal));
             }
             None => self.segments.push(Segment {
                 first: position,
                 last: position,
-                events: vec![(hash, 0)],
+                events: vec![(hash, 0, ordinal)],
             }),
         }
     }
 }
 
 impl Segment {
-    fn positions(&self, hash: u32) -> impl Iterator<Item = Position> {
-        let from = self.events.partition_point(|&(other, _)| other < hash);
+    fn places(&self, hash: u32) -> impl Iterator<Item = (Position, u32)> {
+        let from = self.events.partition_point(|&(other, ..)| other < hash);
         let same = self.events[from..]
             .iter()
-            .take_while(move |&&(other, _)| other == hash);
-        same.map(|&(_, distance)| Position(self.first.0 + u64::from(distance)))
+            .take_while(move |&&(other, ..)| other == hash);
+        same.map(|&(_, distance, ordinal)| (Position(self.first.0 + u64::from(distance)), ordinal))
     }
 }
 

@@ -43,7 +43,11 @@ impl Version {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        let fits_everywhere =
+            |it: &Self| it.columns.iter().all(|(id, _)| u32::try_from(*id).is_ok());
+        circlestore_protocol::codec::decode_canonical(bytes)
+            .ok()
+            .filter(fits_everywhere)
     }
 
     fn after(mut self, table: &Table, edit: &RowEdit, write: WriteId) -> Option<Self> {

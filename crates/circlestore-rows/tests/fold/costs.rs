@@ -416,3 +416,45 @@ fn a_long_value_in_a_circle_does_not_make_a_query_dearer_that_has_its_tables_nam
         )
     });
 }
+
+#[test]
+fn replaying_a_circle_past_a_large_delete_is_work_in_proportion_to_its_rows() {
+    let steps = |rows: usize| {
+        let (mut member, mut joiner) = (Device::new(FAMILY, &[A]), Device::new(FAMILY, &[]));
+        let log = [
+            format!(
+                "{} INSERT INTO parent SELECT i FROM series",
+                series(rows as _)
+            ),
+            "INSERT INTO note SELECT $A, id, id FROM parent".into(),
+            "DELETE FROM parent".into(),
+        ];
+        let log = log.map(|sql| member.write(&sql));
+        log.iter().for_each(|entry| drop(joiner.fold(entry)));
+        take_steps(joiner.rows.connection());
+        crate::late_circles::fold_lagging(&mut joiner, 2, &log[1]);
+        let steps = take_steps(joiner.rows.connection());
+        joiner.rows.end_lag(A, joiner.position).unwrap();
+        joiner.assert_agrees(&member, A);
+        steps
+    };
+    let (few, many) = (steps(1000), steps(4000));
+    assert!(few > 0 && many < 5 * few, "{few} and {many}");
+}
+
+/// How many steps the connection's prepared statements have taken since the last call.
+#[allow(unsafe_code)]
+fn take_steps(connection: &Connection) -> i32 {
+    use rusqlite::ffi;
+    let (mut statement, mut steps) = (std::ptr::null_mut(), 0);
+    loop {
+        // SAFETY: the connection is open, and no statement is finalised meanwhile.
+        unsafe {
+            statement = ffi::sqlite3_next_stmt(connection.handle(), statement);
+            if statement.is_null() {
+                return steps;
+            }
+            steps += ffi::sqlite3_stmt_status(statement, ffi::SQLITE_STMTSTATUS_VM_STEP, 1);
+        }
+    }
+}

@@ -145,10 +145,10 @@ fn a_part_that_does_not_parse_loses_and_the_log_goes_on() {
     }
     assert_eq!(device.conflicts(), ["Malformed|null|{}"; 2]);
     assert!(
-        OpenedPart::decode(&[1, 0, 0, 1, 3, 1, 0xff, 0, 0]).is_err(),
+        OpenedPart::decode(&[1, 0, 0, 1, 3, 1, 0xff]).is_err(),
         "text must be UTF-8"
     );
-    assert!(OpenedPart::decode(&[1, 0, 0, 1, 3, 1, b'a', 0, 0]).is_ok());
+    assert!(OpenedPart::decode(&[1, 0, 0, 1, 3, 1, b'a']).is_ok());
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use circlestore_protocol::{
     Audience, AudienceKey, Migration, Position, ReturnedWrite, StoreFormat, StoreId, Write,
     WriteKind,
-    codec::{decode, encode},
+    codec::{decode_canonical, encode},
 };
 use circlestore_rows::{Loss, OpenedPart};
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ impl ReturnedPart {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode(bytes.strip_prefix(&[RETURNED])?).ok()
+        decode_canonical(bytes.strip_prefix(&[RETURNED])?).ok()
     }
 
     /// What its first author wrote to the audience, if this is the write that `header` names. The
@@ -110,9 +110,11 @@ impl PartBody {
         match bytes {
             [CHANGES, part @ ..] => OpenedPart::decode(part).map_or(Self::Malformed, Self::Changes),
             [MIGRATION, migration @ ..] => {
-                decode(migration).map_or(Self::Malformed, Self::Migration)
+                decode_canonical(migration).map_or(Self::Malformed, Self::Migration)
             }
-            [CONTENTS, contents @ ..] => decode(contents).map_or(Self::Malformed, Self::Contents),
+            [CONTENTS, contents @ ..] => {
+                decode_canonical(contents).map_or(Self::Malformed, Self::Contents)
+            }
             _ => Self::Malformed,
         }
     }

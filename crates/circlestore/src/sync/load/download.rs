@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Chunk, Hash, Position, SealPurpose, codec::decode, message::ToRelay,
+    Audience, AudienceKey, Chunk, Hash, Position, SealPurpose, codec::decode_canonical,
+    message::ToRelay,
 };
 
 use super::{retry_state, transfer::Transfer};
@@ -144,8 +145,9 @@ pub(in crate::sync) fn read_chunk(
         run.manifest,
         sealed.filter(|sealed| Chunk::of(sealed).hash == hash),
     );
-    let open =
-        |sealed| AudienceKey::from_slice(&run.key)?.open(SealPurpose::Chunk, &decode(sealed).ok()?);
+    let open = |sealed| {
+        AudienceKey::from_slice(&run.key)?.open(SealPurpose::Chunk, &decode_canonical(sealed).ok()?)
+    };
     let Some(plain) = sealed.and_then(open) else {
         return retry_state::give_up_transfer(batch, audience, &[manifest], sealed.is_some());
     };

@@ -505,6 +505,18 @@ impl Publisher {
             Err(error) => return self.give_up_export(context.events, audience, error),
             Ok(patch) => (patch, export.rows()),
         };
+        // Relays trim for a full checkpoint, and no loader accepts one whose rows are not those of its
+        // digest. An import has only just hashed its rows.
+        let is_import = context.database.progress().unpublished_rows.is_some();
+        if publication.due.from.is_none()
+            && !is_import
+            && context.database.rows().recompute_digest(audience)? != digest
+        {
+            let error = circlestore_rows::Error::BadCheckpoint(
+                "this device's rows do not match their digest",
+            );
+            return self.give_up_export(context.events, audience, error);
+        }
         publication.runs.push(Vec::new());
         for plain in patch {
             publication.add_chunk(&plain, context.random);
