@@ -197,6 +197,14 @@ impl<'de> Deserialize<'de> for Value {
     }
 }
 
+/// The length of the texts and blobs among these values.
+pub(crate) fn bytes_in<'v>(values: impl IntoIterator<Item = &'v Value>) -> u64 {
+    let long = values
+        .into_iter()
+        .filter(|it| matches!(it, Value::Text(_) | Value::Blob(_)));
+    long.map(|it| it.size() as u64).sum()
+}
+
 /// Appends postcard's encoding, which cannot fail for this crate's types.
 pub(crate) fn pack(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, bytes).expect("every sequence knows its length, and a Vec has room")

@@ -3,7 +3,8 @@
 //!
 //! This is only so that the transaction sees them. Every reader derives them again in the fold, so
 //! the write leaves them out. The exception is a parent that is there again at the commit: readers
-//! never hear that it was deleted, and so what happened to its children is sent.
+//! never hear that it was deleted, and so what happened to its children is sent. That holds within one
+//! audience only: [what a delete in the store does to circles](super::into_circles) is never sent.
 //!
 //! The actions of a [key update](super::key_updates) run here too. No reader derives those, so they are sent.
 
@@ -12,7 +13,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use circlestore_protocol::Audience;
 use rusqlite::params_from_iter;
 
-use super::{Sandbox, authorizer::StatementOrigin, key_updates::KeyUpdate};
+use super::{
+    Sandbox, authorizer::StatementOrigin, into_circles::Reached, key_updates::KeyUpdate,
+    recorder::Recording,
+};
 use crate::{
     Error, Loss, Result, Value,
     key::Key,
@@ -24,6 +28,10 @@ use crate::{
     },
     value::Row,
 };
+
+/// How often a trigger that an action has fired may set off more actions, one within the other. Each
+/// action is a statement of its own, so SQLite does not stop such a trigger from firing itself.
+const MOST_NESTED: u32 = 1000;
 
 /// What a capture has to know in order to run delete actions, and to leave them out of its write.
 #[derive(Default)]
@@ -39,7 +47,7 @@ pub(super) struct DeleteActions {
 /// What has happened to a row whose children have yet to be visited.
 enum DueActions {
     OnDelete(Deletion),
-    OnUpdate(KeyUpdate),
+    OnUpdate(KeyUpdate, Cause),
 }
 
 /// A deleted row whose children have yet to be visited.
@@ -48,27 +56,53 @@ struct Deletion {
     /// Only its immutable columns are filled in.
     row: Row,
     at: u64,
-    fires_triggers: bool,
+    cause: Cause,
+}
+
+/// What has led to a change.
+#[derive(Clone, Copy, Default)]
+struct Cause {
+    /// Whether it is a delete in the store that has reached into a circle.
+    is_from_the_store: bool,
+    /// How many triggers lie between the app's statement and it, of those that actions have fired.
+    nested: u32,
 }
 
 struct RunningAction {
     /// The row that a delete action changes.
     child: Option<Key>,
-    fires_triggers: bool,
+    cause: Cause,
 }
 
 /// It is not taken back with a savepoint. That can only make a write spell out more than it must.
 #[derive(Clone, Copy, Default)]
 struct RowHistory {
     last_changed_at: u64,
+    last_inserted_at: u64,
     changed_by_action: bool,
     deleted_by_app: bool,
 }
 
 impl DeleteActions {
-    /// Whether an action is changing a row, and if so whether that fires the row's triggers.
+    /// Whether an action is changing a row, and if so whether that fires the row's triggers. An
+    /// outsider's delete could not fire a circle's triggers, so nobody's does.
     pub(super) fn running_fires_triggers(&self) -> Option<bool> {
-        self.running.as_ref().map(|it| it.fires_triggers)
+        self.running.as_ref().map(|it| !it.cause.is_from_the_store)
+    }
+
+    /// Whether a delete in the store is changing a circle's row.
+    pub(super) fn is_reaching_into_a_circle(&self) -> bool {
+        self.running
+            .as_ref()
+            .is_some_and(|it| it.cause.is_from_the_store)
+    }
+
+    /// The cause of the change that is being made to this row.
+    fn cause(&self, key: &Key) -> Cause {
+        self.running.as_ref().map_or(Cause::default(), |it| Cause {
+            nested: it.cause.nested + u32::from(it.child.as_ref().is_some_and(|it| it != key)),
+            ..it.cause
+        })
     }
 
     pub(super) fn has_changed(&self, key: &Key) -> bool {
@@ -76,9 +110,15 @@ impl DeleteActions {
     }
 
     /// The row with this key is being inserted or updated.
-    pub(super) fn note_write(&mut self, table: &Table, key: &Key) {
+    pub(super) fn note_write(&mut self, table: &Table, key: &Key, is_insert: bool) {
         if !table.references.is_empty() {
             self.note_change(key, false);
+            if is_insert {
+                self.histories
+                    .entry(key.clone())
+                    .or_default()
+                    .last_inserted_at = self.clock;
+            }
         }
     }
 
@@ -95,13 +135,14 @@ impl DeleteActions {
                 table: table.id,
                 row: row(),
                 at: self.clock,
-                fires_triggers: self.running_fires_triggers().unwrap_or(true),
+                cause: self.cause(key),
             }));
         }
     }
 
-    pub(super) fn note_key_update(&mut self, update: KeyUpdate) {
-        self.due.push_back(DueActions::OnUpdate(update));
+    pub(super) fn note_key_update(&mut self, key: &Key, update: KeyUpdate) {
+        self.due
+            .push_back(DueActions::OnUpdate(update, self.cause(key)));
     }
 
     /// The statement that deleted those rows has been taken back.
@@ -125,8 +166,14 @@ impl DeleteActions {
         self.histories.get(key).copied().unwrap_or_default()
     }
 
-    /// Takes out of a write's edits what the fold will derive from the others.
-    pub(super) fn leave_out(&self, catalog: &Catalog, edits: &mut Vec<RowEdit>) -> Result<()> {
+    /// Takes out of a write's edits what the fold will derive from the others. They include the rows
+    /// that were touched and are as they were. `gone` has the values that go without an edit.
+    pub(super) fn leave_out(
+        &self,
+        catalog: &Catalog,
+        edits: &mut [RowEdit],
+        mut gone: BTreeSet<Key>,
+    ) -> Result<()> {
         if edits.iter().all(|edit| edit.new.is_some()) {
             return Ok(());
         }
@@ -147,10 +194,14 @@ impl DeleteActions {
         // row at which the cascade entered is not explained by the others, and is sent.
         let mut ordered: Vec<_> = edits.iter_mut().map(|it| (history(it), it)).collect();
         ordered.sort_by_key(|(history, edit)| (edit.new.is_some(), history.last_changed_at));
-        let mut gone = BTreeSet::new();
+        gone.retain(|value| !standing.contains(value));
         for (history, RowEdit { table, old, new }) in ordered {
             if let Some(new) = new {
-                refuse_late_child(catalog, &catalog.schema()[*table], new, &gone)?;
+                let loss = match old.as_ref() == Some(new) {
+                    true => Loss::RowStillReferenced,
+                    false => Loss::ParentMissing,
+                };
+                refuse_child_left(catalog, &catalog.schema()[*table], new, &gone, loss)?;
             }
             let Some(old) = old else { continue };
             let lost_parent = |reference: &&Reference| {
@@ -166,6 +217,7 @@ impl DeleteActions {
                 let is_nulled = |it: &&Reference| {
                     it.on_delete == OnDelete::SetNull
                         && it.columns.iter().all(|&id| new[id].is_null())
+                        && !shares_a_column(&catalog.schema()[*table], it)
                 };
                 let nulled: Vec<_> = broken.filter(is_nulled).collect();
                 for &id in nulled.iter().flat_map(|it| &it.columns) {
@@ -179,18 +231,26 @@ impl DeleteActions {
             let values = catalog.referenced_values(*table, old);
             gone.extend(values.filter(|value| !standing.contains(value)));
         }
-        edits.retain(|edit| edit.old != edit.new);
         Ok(())
     }
 }
 
-/// A row that still references a deleted parent was written after the delete. The fold would take it
-/// for an earlier child, and quietly delete it or null its reference.
-fn refuse_late_child(
+/// Nulling such a reference cuts another. The fold runs all cascades first, and would not see that.
+fn shares_a_column(table: &Table, reference: &Reference) -> bool {
+    let overlaps = |it: &&Reference| {
+        it.dropped.is_none() && it.columns.iter().any(|id| reference.columns.contains(id))
+    };
+    table.references.iter().filter(overlaps).count() > 1
+}
+
+/// A row that still references a deleted parent was written after the delete, or kept by a trigger.
+/// The fold would take it for an ordinary child, and quietly delete it or null its reference.
+fn refuse_child_left(
     catalog: &Catalog,
     table: &Table,
     row: &Row,
     gone: &BTreeSet<Key>,
+    loss: Loss,
 ) -> Result<()> {
     for (id, reference) in table.references_with_ids().filter(|(_, it)| has_action(it)) {
         let parent = reference
@@ -198,9 +258,7 @@ fn refuse_late_child(
             .map(|it| Key::referenced(reference, &it));
         if parent.is_some_and(|it| gone.contains(&it)) {
             let reference = catalog.describe_reference(id);
-            return Err(
-                Loss::ParentMissing.because(format!("{reference}, which this write deletes"))
-            );
+            return Err(loss.because(format!("{reference}, which this write deletes")));
         }
     }
     Ok(())
@@ -224,7 +282,7 @@ impl ActionRunner<'_> {
             let _entered = self.sandbox.enter(StatementOrigin::Library);
             match due {
                 DueActions::OnDelete(deletion) => self.follow_delete(&deletion)?,
-                DueActions::OnUpdate(update) => self.follow_key_update(&update)?,
+                DueActions::OnUpdate(update, cause) => self.follow_key_update(&update, cause)?,
             }
         }
         Ok(())
@@ -239,17 +297,14 @@ impl ActionRunner<'_> {
         Ok(())
     }
 
-    fn follow_key_update(&self, update: &KeyUpdate) -> Result<()> {
+    fn follow_key_update(&self, update: &KeyUpdate, cause: Cause) -> Result<()> {
         let catalog = self.tables.catalog();
         for (id, _) in update.references(catalog) {
             let Some((sql, values)) = update.action(catalog, id) else {
                 continue;
             };
             for child in update.children(self.tables, id)? {
-                let action = RunningAction {
-                    child: None,
-                    fires_triggers: true,
-                };
+                let action = RunningAction { child: None, cause };
                 let key = primary_key(&catalog.schema()[id.child], &child);
                 self.act(action, &sql, values.iter().chain(key))?;
             }
@@ -275,16 +330,39 @@ impl ActionRunner<'_> {
         for audience in audiences {
             for child in tables.children(id, &values, audience)? {
                 let key = Key::primary(table, &child);
-                let changed_at = self.with_actions(|it| it.history(&key).last_changed_at)?;
-                if !is_back || changed_at < deletion.at {
-                    // An outsider's delete could not fire a circle's triggers, so nobody's does.
-                    let action = RunningAction {
-                        child: Some(key),
-                        fires_triggers: deletion.fires_triggers && audience == home,
-                    };
-                    let sql = &tables.statements(table).references[id.index].action;
-                    self.act(action, sql, primary_key(table, &child))?;
+                let history = self.with_actions(|it| it.history(&key))?;
+                // A row that came after the delete was never that parent's child.
+                let came_at = if is_back {
+                    history.last_changed_at
+                } else {
+                    history.last_inserted_at
+                };
+                if came_at > deletion.at {
+                    continue;
                 }
+                let cause = Cause {
+                    is_from_the_store: deletion.cause.is_from_the_store || audience != home,
+                    ..deletion.cause
+                };
+                let action = RunningAction {
+                    child: Some(key.clone()),
+                    cause,
+                };
+                let sql = &tables.statements(table).references[id.index].action;
+                self.act(action, sql, primary_key(table, &child))?;
+                self.with_recording(|recording| {
+                    // The hook hears of no row that a trigger keeps with RAISE(IGNORE).
+                    recording.touch(table, &key, &child);
+                    if cause.is_from_the_store {
+                        recording.note_reached(
+                            key,
+                            Reached {
+                                reference: id,
+                                row: child,
+                            },
+                        );
+                    }
+                })?;
             }
         }
         Ok(())
@@ -296,6 +374,10 @@ impl ActionRunner<'_> {
         sql: &str,
         values: impl Iterator<Item = &'v Value>,
     ) -> Result<()> {
+        if action.cause.nested > MOST_NESTED {
+            return Err(Loss::CheckFailed
+                .because("triggers and the actions of references set each other off without end"));
+        }
         let connection = self.tables.connection();
         let total_before = connection.total_changes();
         self.with_actions(|it| it.running = Some(action))?;
@@ -308,8 +390,11 @@ impl ActionRunner<'_> {
     }
 
     fn with_actions<T>(&self, work: impl FnOnce(&mut DeleteActions) -> T) -> Result<T> {
+        self.with_recording(|recording| work(&mut recording.actions))
+    }
+
+    fn with_recording<T>(&self, work: impl FnOnce(&mut Recording) -> T) -> Result<T> {
         let mut state = self.sandbox.state();
-        let recording = state.recording.as_mut().ok_or(Error::RolledBack)?;
-        Ok(work(&mut recording.actions))
+        Ok(work(state.recording.as_mut().ok_or(Error::RolledBack)?))
     }
 }

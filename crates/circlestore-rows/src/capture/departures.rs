@@ -5,11 +5,9 @@
 //! statement its departures are noted in a table, where SQLite takes them back together with the
 //! rows.
 
-use std::collections::BTreeMap;
-
 use rusqlite::Connection;
 
-use super::key_updates::KeyUpdate;
+use super::{into_circles::Reached, key_updates::KeyUpdate};
 use crate::{Result, key::Key};
 
 /// How a row left its key.
@@ -18,6 +16,8 @@ pub(super) enum Departure {
     Rekeyed(KeyUpdate),
     /// A row that the write had touched before was deleted.
     Deleted,
+    /// A delete in the store removed a circle's row, or nulled its reference.
+    Reached(Reached),
 }
 
 #[derive(Default)]
@@ -38,8 +38,8 @@ impl Departures {
         (first < self.settled).then_some((first as i64, self.settled as i64))
     }
 
-    /// The last departure from each key, of those that were not rolled back.
-    pub(super) fn standing(self, connection: &Connection) -> Result<BTreeMap<Key, Departure>> {
+    /// Those that were not rolled back, in order.
+    pub(super) fn standing(self, connection: &Connection) -> Result<Vec<(Key, Departure)>> {
         let mut stands = vec![false; self.all.len()];
         if !self.all.is_empty() {
             let mut select =

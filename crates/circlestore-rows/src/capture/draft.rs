@@ -217,13 +217,35 @@ fn read(tables: Tables<'_>, audience: Audience, edit: &RowEdit, strict: bool) ->
             Some((table.version_column(), version()?.of_row())).filter(|(_, it)| !it.is_null()),
         );
     } else if let Some(new) = &edit.new {
-        for id in columns.filter(|&id| old[id] != new[id]) {
+        let sent = columns_to_send(table, old, new);
+        for id in columns.filter(|id| sent.contains(id)) {
             let version = || Ok(version()?.of_column(id));
             read.push((id, table.columns[id].merge.read(&old[id], version)?));
         }
         read.retain(|(_, it)| !it.is_null());
     }
     Ok(read)
+}
+
+/// The columns that have changed, and the others of each reference that has. Merged column by column,
+/// a reference could name a parent that nobody chose.
+fn columns_to_send(table: &Table, old: &Row, new: &Row) -> BTreeSet<ColumnId> {
+    let mut sent: BTreeSet<_> = (0..new.len()).filter(|&id| old[id] != new[id]).collect();
+    let can_change = |id: &ColumnId| {
+        !table.columns[*id].immutable && table.changeable_columns(LATEST).any(|it| it == *id)
+    };
+    // References can share a column, so one may bring in another.
+    loop {
+        let count = sent.len();
+        for reference in table.references.iter().filter(|it| it.columns.len() > 1) {
+            if reference.holds_at(LATEST) && reference.columns.iter().any(|id| sent.contains(id)) {
+                sent.extend(reference.columns.iter().copied().filter(can_change));
+            }
+        }
+        if sent.len() == count {
+            return sent;
+        }
+    }
 }
 
 fn change(table: &Table, edit: RowEdit) -> Option<RowChange> {
@@ -241,10 +263,11 @@ fn change(table: &Table, edit: RowEdit) -> Option<RowChange> {
             }
         }
         (Some(old), Some(new)) => {
+            let sent = columns_to_send(table, &old, &new);
             let values = new
                 .into_iter()
                 .enumerate()
-                .filter(|(id, value)| old[*id] != *value)
+                .filter(|(id, _)| sent.contains(id))
                 .collect();
             RowChange::Update {
                 table: table.id,

@@ -133,14 +133,14 @@ fn values_of(reference: &Reference, parent: &Row) -> Vec<Value> {
 pub(super) fn check_edit(
     catalog: &Catalog,
     edit: &RowEdit,
-    departure: Option<Departure>,
+    departure: Option<&Departure>,
 ) -> Result<bool> {
     let (table, Some(old)) = (&catalog.schema()[edit.table], &edit.old) else {
         return Ok(false);
     };
     let update = match departure {
         Some(Departure::Rekeyed(update)) => Some(update),
-        Some(Departure::Deleted) | None => None,
+        Some(Departure::Deleted | Departure::Reached(_)) | None => None,
     };
     let changed_in_place = edit.new.as_ref().and_then(|new| {
         (0..old.len()).find(|&id| table.columns[id].immutable && old[id] != new[id])

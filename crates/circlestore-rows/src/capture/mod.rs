@@ -11,6 +11,7 @@ pub(crate) mod draft;
 mod functions;
 mod guard;
 mod history;
+mod into_circles;
 mod key_updates;
 mod loose_rows;
 pub(crate) mod moving;

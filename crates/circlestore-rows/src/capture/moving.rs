@@ -68,7 +68,18 @@ pub(crate) fn draft_move(
         following: BTreeMap::new(),
     };
     moving.gather(table, row)?;
-    let mut draft = Draft::new(tables, moving.edits(), &BTreeSet::new(), true)?;
+    let edits = moving.edits();
+    // Before format 6 the fold would merge such a row into the other, in a table that merges inserts.
+    for edit in &edits {
+        let table = &tables.catalog().schema()[edit.table];
+        if let (None, Some(row)) = (&edit.old, &edit.new)
+            && tables.row(table, row)?.is_some()
+        {
+            let taken = format!("{} already has a row with this key", table.name);
+            return Err(crate::Loss::DuplicateKey.because(taken));
+        }
+    }
+    let mut draft = Draft::new(tables, edits, &BTreeSet::new(), true)?;
     draft
         .parts
         .values_mut()

@@ -18,6 +18,7 @@ use super::{
     authorizer::StatementOrigin,
     counters::Counters,
     departures::{Departure, Departures},
+    into_circles::{Reached, ReachedRows},
     key_updates::{self, KeyUpdate},
     new_keys,
 };
@@ -67,7 +68,7 @@ pub(super) struct Captured {
 
 struct Touched {
     table: TableId,
-    /// A row with only its primary key filled in.
+    /// A row with at least its primary key filled in.
     key: Row,
 }
 
@@ -117,12 +118,12 @@ impl Recording {
                         new.get_new_column_value(at)
                     }),
                 };
-                self.actions.note_key_update(update.clone());
+                self.actions.note_key_update(from, update.clone());
                 self.departures
                     .push(from.clone(), Departure::Rekeyed(update));
             }
             (Some((key, _)), None, _) => {
-                if self.touched.contains_key(key) {
+                if self.touched.contains_key(key) && !self.actions.is_reaching_into_a_circle() {
                     self.departures.push(key.clone(), Departure::Deleted);
                 }
                 let row = || old_row().unwrap_or_default();
@@ -132,7 +133,7 @@ impl Recording {
             _ => {}
         }
         if let Some((key, _)) = &is {
-            self.actions.note_write(table, key);
+            self.actions.note_write(table, key, was.is_none());
         }
         for (name, key) in was.into_iter().chain(is) {
             self.touched.entry(name).or_insert(Touched {
@@ -140,6 +141,21 @@ impl Recording {
                 key,
             });
         }
+    }
+
+    /// Has the commit look at this row.
+    pub(super) fn touch(&mut self, table: &Table, key: &Key, row: &Row) {
+        if !self.touched.contains_key(key) {
+            let touched = Touched {
+                table: table.id,
+                key: row.clone(),
+            };
+            self.touched.insert(key.clone(), touched);
+        }
+    }
+
+    pub(super) fn note_reached(&mut self, key: Key, reached: Reached) {
+        self.departures.push(key, Departure::Reached(reached));
     }
 
     fn read_key<'v>(
@@ -255,17 +271,27 @@ pub(super) fn take_edits(
     let schema = &tables.catalog().schema();
     let read = |touched: &Touched| tables.row(&schema[touched.table], &touched.key);
     let after: Result<Vec<_>> = recording.touched.values().map(read).collect();
-    let departed = recording.departures.standing(tables.connection());
-    let children_left = departed.iter().flatten().try_for_each(|(_, it)| match it {
+    let (departures, departures_read) = match recording.departures.standing(tables.connection()) {
+        Ok(departures) => (departures, Ok(())),
+        Err(error) => (Vec::new(), Err(error)),
+    };
+    let is_the_apps = |(_, it): &&(Key, Departure)| !matches!(it, Departure::Reached(_));
+    let last_departures: BTreeMap<_, _> = departures
+        .iter()
+        .filter(is_the_apps)
+        .map(|(key, it)| (key, it))
+        .collect();
+    let children_left = last_departures.values().try_for_each(|it| match it {
         Departure::Rekeyed(update) => update.refuse_children_left(tables),
-        Departure::Deleted => Ok(()),
+        Departure::Deleted | Departure::Reached(_) => Ok(()),
     });
+    let reached = ReachedRows::new(tables, &departures);
     let local = local_tables.read(tables.connection(), recording.local);
     let mut rowids = WantedRowids::default();
     let mut touched = recording.touched.values();
     let rowids_read = touched.try_for_each(|it| rowids.read(tables, &schema[it.table], &it.key));
     let taken_back = take_back_capture(tables.connection()).and(rowids_read);
-    let (after, mut departed, ()) = (after?, departed?, taken_back?);
+    let (after, (), reached, ()) = (after?, departures_read?, reached?, taken_back?);
     local?.put_back(tables.connection())?;
     sandbox.state().rowids.add(rowids);
     let ticks = sandbox.state().new_keys.take_unsaved();
@@ -274,19 +300,27 @@ pub(super) fn take_edits(
         return Err(Error::InvalidText);
     }
     let (mut edits, mut strict) = (Vec::with_capacity(after.len()), recording.strict);
+    let (catalog, mut gone) = (tables.catalog(), BTreeSet::new());
     for ((key, touched), new) in recording.touched.iter().zip(after) {
-        let edit = RowEdit {
+        let mut edit = RowEdit {
             table: touched.table,
             old: read(touched)?,
             new,
         };
-        if edit.old != edit.new {
-            strict |= key_updates::check_edit(tables.catalog(), &edit, departed.remove(key))?;
-            edits.push(edit);
+        if !reached.undo_cascade(catalog, key, &mut edit, &mut gone) || edit.row().is_none() {
+            continue;
         }
+        if edit.old != edit.new {
+            strict |= key_updates::check_edit(catalog, &edit, last_departures.get(key).copied())?;
+        }
+        edits.push(edit);
     }
     children_left?;
-    recording.actions.leave_out(tables.catalog(), &mut edits)?;
+    recording.actions.leave_out(catalog, &mut edits, gone)?;
+    edits
+        .iter_mut()
+        .for_each(|edit| reached.undo_nulling(catalog, edit));
+    edits.retain(|edit| edit.old != edit.new);
     Ok(Captured {
         edits,
         minted: recording.minted,

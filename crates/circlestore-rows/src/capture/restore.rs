@@ -18,7 +18,7 @@ use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::{Map, Value as Json};
 
-use super::Draft;
+use super::{Draft, dependencies::Fingerprint};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     key::Key,
@@ -76,6 +76,8 @@ pub(super) struct Restoration<'a> {
     /// By row. The fold takes one change for each, so a row that several conflicts concern is not
     /// here.
     nameable: BTreeMap<Key, Nameable>,
+    /// The rows that were set aside and are there again, perhaps only by an undecided write.
+    present: Vec<(Audience, Fingerprint)>,
     /// Whether every row is taken to be absent.
     ignores_present_rows: bool,
 }
@@ -141,7 +143,9 @@ impl<'a> ConflictResolver<'a> {
         restoration.bring_back_parents(position, &audiences)?;
 
         let nameable = std::mem::take(&mut restoration.nameable);
+        let present = std::mem::take(&mut restoration.present);
         let mut draft = Draft::new(tables, restoration.finish()?, &BTreeSet::new(), false)?;
+        draft.used.extend(present);
         for audience in audiences {
             let restored = Restored {
                 position,
@@ -329,6 +333,7 @@ impl<'a> Restoration<'a> {
             tables,
             edits: BTreeMap::new(),
             nameable: BTreeMap::new(),
+            present: Vec::new(),
             ignores_present_rows: false,
         }
     }
@@ -398,6 +403,8 @@ impl<'a> Restoration<'a> {
                     return Err(Loss::DuplicateKey.because(taken));
                 }
                 is_nameable = false;
+                self.present
+                    .push((conflict.audience, Fingerprint::of(table, &row)));
             }
         }
         if is_nameable {

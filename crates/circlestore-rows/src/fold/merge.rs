@@ -61,6 +61,7 @@ pub(super) struct RowMerge<'a> {
     pub(super) has_nulled: bool,
     pub(super) set_aside: BTreeSet<Key>,
     is_a_move: bool,
+    is_an_edit: bool,
     lives: BTreeMap<Key, Life>,
     /// Whether the writer manages the audience, once a rule has asked.
     writer_manages: Option<bool>,
@@ -112,6 +113,7 @@ impl<'a> RowMerge<'a> {
             has_nulled: false,
             set_aside: BTreeSet::new(),
             is_a_move: terms.purpose == WritePurpose::Move,
+            is_an_edit: terms.purpose == WritePurpose::Edit,
             lives: BTreeMap::new(),
             links_cut_by_writer: BTreeSet::new(),
             writer_manages: None,
@@ -141,7 +143,9 @@ impl<'a> RowMerge<'a> {
         self.permit_change(table, (change, source), &row, old.as_ref())?;
         self.check_read(table, change, read, old.as_ref())?;
         let new = match (change, &old) {
-            (RowChange::Insert { values, .. }, Some(old)) if self.merges_insert(table, read)? => {
+            (RowChange::Insert { values, .. }, Some(old))
+                if self.merges_insert(table, read)? && self.may_merge()? =>
+            {
                 let merged = self.merged_insert(table, old, (&row, values.len()))?;
                 self.permit_upsert(table, old, &merged)?;
                 self.note_links(table, &key, &merged, |_| true)?;
@@ -197,6 +201,12 @@ impl<'a> RowMerge<'a> {
             },
         );
         Ok(())
+    }
+
+    /// Whether the part's inserts may be merged into rows. An undo, a restore or a move carries a
+    /// whole row, which would be counted twice or overwrite another.
+    fn may_merge(&self) -> Result<bool> {
+        Ok(self.is_an_edit || !self.fold.is_in_format_6()?)
     }
 
     /// Takes a row out of the merged rows, unless it is gone already.

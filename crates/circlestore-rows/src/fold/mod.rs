@@ -36,7 +36,7 @@ mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, DeviceId, Position, UserId, WriteId};
+use circlestore_protocol::{Audience, DeviceId, Position, StoreFormat, UserId, WriteId};
 
 use crate::{
     Error, Loss, LossDetail, OpenedPart, Result,
@@ -136,6 +136,11 @@ struct Fold<'a> {
 }
 
 impl<'a> Fold<'a> {
+    /// Whether the rules of format 6 hold at this position, whichever format the write names.
+    fn is_in_format_6(&self) -> Result<bool> {
+        Ok(self.tables.format_at(self.position)? >= StoreFormat::SIX)
+    }
+
     fn lost(&self) -> Lost<'a> {
         Lost(self.tables.connection())
     }
@@ -298,10 +303,10 @@ impl<'a> Fold<'a> {
         merge.settle_references(store_deaths)?;
         merge.permit_resolving(&part.terms.purpose)?;
         let merged = merge.finish();
-        merged
-            .edits
-            .iter()
-            .try_for_each(|edit| self.check_not_null(edit))?;
+        merged.edits.iter().try_for_each(|edit| {
+            self.check_not_null(edit)
+                .and_then(|()| self.check_size(edit))
+        })?;
         Ok(merged)
     }
 

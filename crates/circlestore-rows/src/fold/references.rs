@@ -69,6 +69,7 @@ impl RowMerge<'_> {
             let link = (id, Key::referenced(reference, &values));
             if reference.on_delete == OnDelete::Cascade {
                 for child in self.children(&link, &values)? {
+                    self.check_not_written(&child, id, removed)?;
                     let Some((table, row)) = self.remove(&child) else {
                         continue;
                     };
@@ -99,6 +100,18 @@ impl RowMerge<'_> {
                 self.links_cut_by_writer.insert(link.clone());
             }
             self.broken_links.insert(link, values);
+        }
+        Ok(())
+    }
+
+    /// From format 6, refuses to let a cascade take a row that the part itself writes. Its author saw
+    /// that row survive, and its new content would be kept nowhere. The orphan rule does keep it.
+    fn check_not_written(&self, child: &Key, id: ReferenceId, removed: Removed) -> Result<()> {
+        let edit = &self.rows[child];
+        let is_written = edit.new.is_some() && edit.new != edit.old;
+        let is_spared = removed == Removed::SetAside && self.fold.orphan_rule;
+        if is_written && !is_spared && self.fold.is_in_format_6()? {
+            return Err(self.broken(Loss::ParentMissing, id, "which this write deletes"));
         }
         Ok(())
     }

@@ -11,9 +11,12 @@ use crate::{
     Error, Loss, Result, RowChange, Value,
     key::as_integer,
     schema::{Affinity, ColumnId, Table},
-    state::tables::Tables,
-    value::Row,
+    state::{edit::RowEdit, tables::Tables},
+    value::{Row, bytes_in},
 };
+
+/// The most that a write may leave in one row's texts and blobs.
+const ROW_BYTES: u64 = 8 << 20;
 
 impl<'a> Fold<'a> {
     /// The change's table, and a row with its key. For an insert that is the whole row.
@@ -106,6 +109,22 @@ impl<'a> Fold<'a> {
 }
 
 impl Fold<'_> {
+    /// From format 6, refuses an edit that makes a large row larger still. Its text as a conflict, or
+    /// as a deleted row, could otherwise outgrow what SQLite or a checkpoint holds.
+    pub(super) fn check_size(&self, edit: &RowEdit) -> Result<()> {
+        let (old, new) = (
+            bytes_in(edit.old.iter().flatten()),
+            bytes_in(edit.new.iter().flatten()),
+        );
+        if new > ROW_BYTES && new > old && self.is_in_format_6()? {
+            let table = self.tables.catalog().schema()[edit.table].name_at(self.position);
+            return Err(
+                Loss::CheckFailed.because(format!("a row of {table} would hold more than 8 MiB"))
+            );
+        }
+        Ok(())
+    }
+
     /// Whether the column could be updated until a migration added a reference to it.
     fn has_come_to_be_referenced(&self, table: &Table, id: ColumnId) -> bool {
         let references = self
@@ -152,14 +171,15 @@ pub(crate) fn check_value(
     }
 }
 
-/// The comparison gives the text numeric affinity, exactly as storing it would.
+/// The comparison gives the text numeric affinity, exactly as storing it would, and text that stays
+/// text is above every number. Comparing with its own cast would not do, as the two can round apart.
 fn reads_as_number(tables: Tables<'_>, text: &str) -> Result<bool> {
     if cannot_be_a_number(text) {
         return Ok(false);
     }
     let mut compare = tables
         .connection()
-        .prepare_cached("SELECT CAST(?1 AS NUMERIC) = ?1")?;
+        .prepare_cached("SELECT ?1 <= CAST(9e999 AS NUMERIC)")?;
     Ok(compare.query_row([text], |row| row.get(0))?)
 }
 

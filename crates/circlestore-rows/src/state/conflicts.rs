@@ -3,7 +3,7 @@
 //! Conflicts are state, covered by the digest. So their text depends only on the log up to their
 //! position, and never on the columns, tables or names that a reader's newer schema has.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use rusqlite::{Connection, params_from_iter};
@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::{digest::Sum, tables::read_row};
 use crate::{
     Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
-    part::value_read,
     schema::{Affinity, ColumnId, Schema, Table},
     sum::Number,
     value::Row,
@@ -199,12 +198,14 @@ pub(crate) fn content(
         .map(|(index, value)| (columns.get(index).copied(), value));
     let listed = listed.filter(|(id, value)| !(value.is_null() && id.is_some_and(is_dropped)));
     let listed = listed.map(|(id, value)| (id, value, None));
+    // Both lists may be a dishonest writer's, and a million long. A column's first read counts.
+    let read: BTreeMap<_, _> = read.iter().rev().map(|(id, it)| (*id, it)).collect();
     let updated = updated.iter().map(|(id, value)| {
         let sums = column(*id).filter(|column| column.merge.is_kept_as_amount());
         (
             Some(*id),
             value,
-            sums.and_then(|_| amount(*id, read, value)),
+            sums.and_then(|_| amount(read.get(id).copied(), value)),
         )
     });
     let mut object = JsonObject::new();
@@ -220,9 +221,8 @@ pub(crate) fn content(
 }
 
 /// What an update adds to a `sum` column.
-fn amount(id: ColumnId, read: &Read, written: &Value) -> Option<Value> {
-    Number::between(value_read(read, id).unwrap_or(&Value::Null), written)?
-        .stored_as(Affinity::Numeric)
+fn amount(read: Option<&Value>, written: &Value) -> Option<Value> {
+    Number::between(read.unwrap_or(&Value::Null), written)?.stored_as(Affinity::Numeric)
 }
 
 /// The text of a JSON object of columns. Every local commit writes one, so it is built in place.

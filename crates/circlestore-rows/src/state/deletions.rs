@@ -22,7 +22,7 @@ use crate::{
     Entropy, Error, Read, Result, RowChange, Value,
     key::Key,
     schema::{LATEST, OnDelete, Table, TableId},
-    value::Row,
+    value::{Row, bytes_in},
 };
 
 /// Until a relay has said how long it keeps a write.
@@ -31,6 +31,9 @@ const DEFAULT_RETENTION_S: i64 = 7 * 24 * 60 * 60;
 const CLOCK_ERROR_MS: i64 = 24 * 60 * 60 * 1000;
 /// How many records one transaction forgets at most, so that it stays short.
 const FORGOTTEN_AT_ONCE: i64 = 10_000;
+/// A larger row is not noted, since its JSON can be six times as long, and SQLite holds 10^9 bytes.
+/// No write leaves such a row from format 6 on.
+const LARGEST_ROW_BYTES: u64 = 128 << 20;
 
 /// The two are apart so that the purge of a circle need not write the store's again.
 pub(crate) const OF_THE_STORE: &str = "circlestore__store_deletions";
@@ -74,6 +77,7 @@ impl Tables<'_> {
                     && deletions.set_aside.contains(&Key::primary(table, row))
             };
             let (change, kind) = match (&edit.old, &edit.new) {
+                (Some(old), None) if bytes_in(old) > LARGEST_ROW_BYTES => continue,
                 (Some(old), None) if !is_set_aside(old) => {
                     (reinsertion(table, old, position), "delete")
                 }

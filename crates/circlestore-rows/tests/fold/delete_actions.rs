@@ -63,14 +63,14 @@ fn an_insiders_delete_shows_its_cascade_at_once_and_is_the_same_write_as_an_outs
 }
 
 #[test]
-fn replacing_a_store_row_leaves_a_circles_rows_and_deleting_it_first_does_not() {
+fn replacing_a_store_row_leaves_a_circles_rows_and_so_does_deleting_it_first() {
     let (mut device, _) = larkspur(&[A]);
     device.write("INSERT INTO note (circle, visit, body) VALUES ($A, 'v', 'n')");
     let into = "INTO visit (id, patient, starts_at) VALUES ('v', 'p', '10:00')";
     device.write(&format!("REPLACE {into}"));
     assert_eq!(device.read("SELECT body FROM note"), ["n"]);
     device.write(&format!("DELETE FROM visit; INSERT {into}"));
-    assert_eq!(device.read("SELECT body FROM note"), [""; 0]);
+    assert_eq!(device.read("SELECT body FROM note"), ["n"]);
 }
 
 #[test]

@@ -181,10 +181,25 @@ fn fold_part(
             .position(|row| !dangling(rows, row, action, existed).is_empty())
     };
 
-    while let Some(index) = any(&rows, CASCADE, true) {
-        rows.remove(index);
-    }
     let tolerant = orphan_rule && store.is_some();
+    // Only the orphan rule may take a row that the part writes, and only for a delete in the store.
+    let mut set_aside = Vec::new();
+    while let Some(index) = rows.iter().position(|row| {
+        let broken = dangling(&rows, row, CASCADE, true);
+        links(row).any(|(column, reference)| {
+            broken.contains(&column)
+                && (crosses(reference).is_some() || names(&set_aside, reference, &row.1[column]))
+        })
+    }) {
+        set_aside.push(rows.remove(index));
+    }
+    let mut taken = if tolerant { Vec::new() } else { set_aside };
+    while let Some(index) = any(&rows, CASCADE, true) {
+        taken.push(rows.remove(index));
+    }
+    if taken.iter().any(|row| !before.contains(row)) {
+        return Err(vec![Loss::ParentMissing]);
+    }
     if any(&rows, RESTRICT, false).is_some() || (!tolerant && any(&rows, CASCADE, false).is_some())
     {
         return Err(vec![Loss::ParentMissing]);

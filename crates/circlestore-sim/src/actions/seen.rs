@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Result, Transaction};
+use circlestore::{Audience, Result, Transaction};
 
 use crate::{
     catalog::{ModelCatalog, ModelRow, texts},
@@ -22,6 +22,10 @@ pub struct Seen {
     /// A statement that deleted a row, and left a child as it was.
     late_action: Option<String>,
     has_seen_an_action: bool,
+    /// The circles' rows that statements on the store have removed or changed.
+    reached: Vec<ModelRow>,
+    /// The store's rows that those statements have removed.
+    parents: Vec<ModelRow>,
     /// The table and the key of each row that the library numbered.
     made_keys: Vec<(String, String)>,
 }
@@ -53,7 +57,7 @@ impl Seen {
         &mut self,
         transaction: &mut Transaction<'_>,
         catalog: &ModelCatalog,
-        sql: &str,
+        (audience, sql): (Audience, &str),
         awaiting: usize,
     ) -> Result<()> {
         let rows = transaction
@@ -64,6 +68,19 @@ impl Seen {
             &mut self.rows,
             rows.map(texts).map(ModelRow::from_texts).collect(),
         );
+        if audience == Audience::Store {
+            let changed = before.difference(&self.rows).cloned();
+            let (parents, reached): (Vec<_>, Vec<_>) =
+                changed.partition(|it| it.audience == audience);
+            if !reached.is_empty() {
+                self.reached.extend(reached);
+                self.parents.extend(
+                    parents
+                        .into_iter()
+                        .filter(|it| self.rows.iter().all(|row| row.key() != it.key())),
+                );
+            }
+        }
         let now_awaiting = Self::awaiting(transaction, catalog)?;
         self.has_dangling_row = now_awaiting > 0;
         if sql.starts_with("DELETE") {
@@ -91,8 +108,17 @@ impl Seen {
             "d{phone} still shows a child after {late:?}"
         );
         let (committed, user) = (catalog.rows_of(device)?, device.user()?);
+        // A circle's row is as if nothing had reached it if its parent in the store is back.
+        let is_among =
+            |rows: &[ModelRow], row: &ModelRow| rows.iter().any(|it| it.key() == row.key());
+        let has_parent_back = self.rows.iter().any(|row| is_among(&self.parents, row));
+        let has_returned = |row: &ModelRow| {
+            has_parent_back
+                && is_among(&self.reached, row)
+                && committed.iter().any(|it| it.key() == row.key())
+        };
         ensure!(
-            self.has_dangling_row || committed == self.rows,
+            self.has_dangling_row || committed.symmetric_difference(&self.rows).all(has_returned),
             Order,
             "d{phone} commits other rows than its transaction saw: {:?}",
             committed.symmetric_difference(&self.rows)

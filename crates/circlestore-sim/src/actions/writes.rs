@@ -152,7 +152,6 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     let is_strict = world.rng.u8(..8) == 0;
     let mut seen = Seen::new(writer.rows.clone());
     let rules = LocalRules::of(world, phone)?;
-    let (mut has_deleted, mut may_reinsert) = (false, false);
     let result = world.use_app(phone, |device| {
         device.transaction(|transaction| {
             if is_strict {
@@ -164,11 +163,6 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
             let mut touched = Vec::new();
             for audience in statements {
                 let sql = writer.statement(audience);
-                if audience == Audience::Store {
-                    may_reinsert |=
-                        sql.contains("REPLACE") || has_deleted && sql.starts_with("INSERT");
-                    has_deleted |= sql.starts_with("DELETE");
-                }
                 diary.note(|| {
                     format!(
                         "d{phone} runs {}",
@@ -184,7 +178,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
                         .map(texts)
                         .map(ModelRow::from_texts),
                 );
-                seen.note(transaction, &catalog, &sql, awaiting)?;
+                seen.note(transaction, &catalog, (audience, &sql), awaiting)?;
                 writer.rows.extend(
                     touched
                         .last()
@@ -203,16 +197,11 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
             "d{phone} commits its local rows and its synced rows apart"
         );
     }
-    // A write that deletes a store row and inserts it again carries the cascades in any circle.
-    let mut reached = audiences.to_vec();
-    if may_reinsert {
-        reached.extend(ready_audiences(world, phone)?);
-    }
-    let is_forbidden = rules.is_some_and(|it| it.forbid_changes(&reached, seen.rows()));
+    let is_forbidden = rules.is_some_and(|it| it.forbid_changes(audiences, seen.rows()));
     if matches!(result, Some(Ok(_))) {
         seen.check(world, phone, &catalog)?;
     }
-    take_outcome(world, phone, &reached, is_forbidden, result)
+    take_outcome(world, phone, audiences, is_forbidden, result)
 }
 
 /// `is_forbidden` says that the write breaks a write rule.

@@ -98,6 +98,8 @@ pub struct Expected {
     pub(super) may_keep: BTreeSet<(u64, Audience)>,
     /// The position of the write that took each place's conflicts away.
     pub(super) resolved: BTreeMap<(u64, Audience), u64>,
+    /// The position from which the store has format 6.
+    pub format_6_from: Option<u64>,
     pub orphans: usize,
     /// How many parts of applied writes were set aside because a rewrite had overtaken them.
     pub spared: usize,
@@ -131,6 +133,7 @@ impl Expected {
             owed: BTreeMap::new(),
             may_keep: BTreeSet::new(),
             resolved: BTreeMap::new(),
+            format_6_from: None,
             orphans: 0,
             spared: 0,
             merged_inserts: 0,
@@ -161,6 +164,9 @@ impl Expected {
     }
 
     pub fn decide(&mut self, position: u64, write: &Opened) -> Checked<ExpectedVerdicts> {
+        for oracle in [&mut self.outsider, &mut self.insider] {
+            oracle.is_in_format_6 = self.format_6_from.is_some_and(|from| from <= position);
+        }
         let overtaken = self.overtaken_parts(write);
         let is_late = !overtaken.is_empty();
         let (converted, unconvertible) = self.rewrites.convert(write, &self.numbering);
@@ -478,7 +484,9 @@ impl Expected {
             .filter(|row| !left.contains(&row.key()))
         {
             self.may_keep.insert((position, row.audience));
-            if row.audience != Audience::Store && !deletes(row.audience) {
+            // Nobody means to delete a row that she inserts.
+            let is_new = self.insider.is_in_format_6 && effect.inserted.contains(row);
+            if is_new || row.audience != Audience::Store && !deletes(row.audience) {
                 let is_untouched = changes(row.audience).next().is_none();
                 let texts = if is_untouched {
                     texts_in(row)

@@ -142,6 +142,12 @@ impl Checker {
             "change: {}",
             name.split(['(', ' ', ')']).nth(1).unwrap_or_default()
         ));
+        if roster.change.new_format().is_some_and(|it| it.0 >= 6) {
+            self.format_6_from = Some(position);
+            self.expected
+                .iter_mut()
+                .for_each(|it| it.format_6_from = Some(position));
+        }
         match &roster.change {
             Change::Store(StoreChange::Found {
                 commitment, schema, ..
@@ -358,6 +364,7 @@ impl Checker {
     fn start_expecting(&mut self) -> Checked {
         let mut expected =
             Expected::new(&self.schema, self.first_rows.as_deref().unwrap_or_default())?;
+        expected.format_6_from = self.format_6_from;
         self.members
             .users_ever()
             .try_for_each(|user| expected.add_user(user))?;

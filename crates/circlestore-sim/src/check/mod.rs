@@ -102,6 +102,8 @@ struct Watched {
 pub struct Checker {
     /// Where the store's format was raised.
     pub raised_at: Option<u64>,
+    /// Where the store got format 6, by its founding or by a raise.
+    format_6_from: Option<u64>,
     diary: Diary,
     /// Once a relay has begun to deceive, there is no one log to check against.
     pub is_watching: bool,

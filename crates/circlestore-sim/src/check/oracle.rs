@@ -59,6 +59,8 @@ pub struct Oracle {
     /// the column has been dropped.
     pub(super) given_up: Vec<(Option<String>, String)>,
     pub(super) writer: ModelWriter,
+    /// Whether the store has format 6 at the write that is being decided.
+    pub(super) is_in_format_6: bool,
     /// Everyone who has ever joined.
     pub(super) users: BTreeSet<String>,
     /// The tables whose write rules are off, by their first names.
@@ -88,6 +90,7 @@ impl Oracle {
             connection,
             given_up: Vec::new(),
             writer: ModelWriter::default(),
+            is_in_format_6: false,
             users: BTreeSet::new(),
             unruled: BTreeSet::new(),
             refusals: RefCell::default(),
@@ -226,7 +229,11 @@ impl Oracle {
                 .any(|(of, part)| *of == audience && part.terms.needs_rows)
         };
         let (mut effect, mut postponed) = (Effect::default(), Vec::new());
+        let mut written = Vec::new();
         for edit in others {
+            if self.is_in_format_6 && self.would_change_its_row(edit)? {
+                written.push(edit);
+            }
             if let RowChange::Insert { .. } = edit.change {
                 effect.inserted.push(self.insert_key(edit)?);
             }
@@ -257,13 +264,23 @@ impl Oracle {
                     .transpose()
             };
             let before = bystanders()?;
+            // Only the orphan rule may take a row that the write writes, for a delete in the store.
+            let count_written = || {
+                let guarded = written
+                    .iter()
+                    .filter(|it| it.audience == audience || !orphan_rule);
+                guarded
+                    .map(|it| self.has_row(it).map(usize::from))
+                    .sum::<rusqlite::Result<usize>>()
+            };
+            let written_before = count_written()?;
             for edit in deletes.iter().filter(|edit| edit.audience == audience) {
                 self.run(
                     &format!("DELETE FROM {} {}", edit.table.name, edit.filter()),
                     [edit.id],
                 )?;
             }
-            if bystanders()? != before {
+            if bystanders()? != before || count_written()? != written_before {
                 return Err(LossCause::Lost);
             }
             if let Some((rows, authors)) = rows_before.zip(authors.as_ref()) {
@@ -285,6 +302,25 @@ impl Oracle {
             )?;
         }
         Ok(effect)
+    }
+
+    fn has_row(&self, edit: &ModelEdit<'_>) -> rusqlite::Result<bool> {
+        let cell = self.cell(
+            edit.table,
+            edit.audience,
+            Some(edit.id),
+            &edit.table.columns[0],
+        )?;
+        Ok(cell.is_some())
+    }
+
+    fn would_change_its_row(&self, edit: &ModelEdit<'_>) -> rusqlite::Result<bool> {
+        for (column, value) in &edit.values {
+            if self.cell(edit.table, edit.audience, Some(edit.id), column)? != Some(stored(value)) {
+                return Ok(true);
+            }
+        }
+        Ok(!self.has_row(edit)?)
     }
 
     fn require(&self, is_permitted: bool, refusal: &'static str) -> Result<(), LossCause> {

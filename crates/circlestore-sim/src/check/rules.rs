@@ -81,6 +81,9 @@ impl Oracle {
         audience: Audience,
         part: &mut OpenedPart,
     ) -> rusqlite::Result<usize> {
+        if self.is_in_format_6 && part.terms.purpose != circlestore_rows::WritePurpose::Edit {
+            return Ok(0);
+        }
         let mut count = 0;
         for change in &mut part.changes {
             let RowChange::Insert {

@@ -152,7 +152,7 @@ fn a_false_schedule_stops_neither_its_loaders_sync_nor_its_checkpoints() {
 #[test]
 fn a_row_too_large_for_a_checkpoint_stops_nobodys_sync() {
     let columns: Vec<_> = (0..8).map(|number| format!("c{number}")).collect();
-    let mut stage = Stage::with_schema(&format!(
+    let mut stage = Stage::in_format(circlestore_protocol::StoreFormat::FIRST, &format!(
         "CREATE TABLE patient (id TEXT PRIMARY KEY);
          CREATE TABLE form (circle TEXT NOT NULL REFERENCES circlestore_circles,
              patient TEXT REFERENCES patient ON DELETE CASCADE, {}, PRIMARY KEY (circle, patient));",

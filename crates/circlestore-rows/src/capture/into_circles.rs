@@ -1,0 +1,125 @@
+//! Taking back what a delete in the store has done to circles' rows, before a write is made of them.
+//!
+//! The transaction sees those actions, and the write never carries them: an outsider's could not. If the
+//! store's row is gone at the commit, each circle's readers derive the actions and set the rows aside. If
+//! it is back, nothing has happened to them. The writer's own changes to a row that stays are sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::departures::Departure;
+use crate::{
+    Result,
+    key::Key,
+    schema::{OnDelete, Reference, ReferenceId},
+    state::{catalog::Catalog, edit::RowEdit, tables::Tables},
+    value::Row,
+};
+
+/// One delete action on a circle's row, of those that began in the store.
+pub(super) struct Reached {
+    pub(super) reference: ReferenceId,
+    /// As it was just before.
+    pub(super) row: Row,
+}
+
+/// For each row, the actions since the app last deleted it, in order. Each says whether the parent
+/// is back at the commit.
+pub(super) struct ReachedRows<'a>(BTreeMap<&'a Key, Vec<(&'a Reached, bool)>>);
+
+impl<'a> ReachedRows<'a> {
+    /// `tables` are as the write's statements have left them.
+    pub(super) fn new(tables: Tables<'_>, departures: &'a [(Key, Departure)]) -> Result<Self> {
+        let (catalog, mut rows) = (tables.catalog(), BTreeMap::<_, Vec<_>>::new());
+        // The values of the rows that will be put back. A parent's action precedes its children's.
+        let mut returning = BTreeSet::new();
+        for (key, departure) in departures {
+            let Departure::Reached(reached) = departure else {
+                rows.remove(key);
+                continue;
+            };
+            let reference = catalog.reference(reached.reference);
+            let values = reference.values(&reached.row).unwrap_or_default();
+            let is_back = returning.contains(&Key::referenced(reference, &values))
+                || tables.has_parent(reached.reference, &values)?;
+            if is_back && reference.on_delete == OnDelete::Cascade {
+                returning.extend(catalog.referenced_values(reached.reference.child, &reached.row));
+            }
+            rows.entry(key).or_default().push((reached, is_back));
+        }
+        Ok(Self(rows))
+    }
+
+    /// Takes back the cascade that has removed this row, if one has. Returns false if there is to be no
+    /// edit: the row is as it was, or readers will set it aside, and then its values go into `gone`.
+    pub(super) fn undo_cascade(
+        &self,
+        catalog: &Catalog,
+        key: &Key,
+        edit: &mut RowEdit,
+        gone: &mut BTreeSet<Key>,
+    ) -> bool {
+        let last = self.0.get(key).and_then(|actions| actions.last());
+        let Some(&(reached, is_back)) = last.filter(|_| edit.new.is_none()) else {
+            return true;
+        };
+        if is_back {
+            edit.new = Some(reached.row.clone());
+            // It may have another parent that has gone meanwhile.
+            let mut whole = edit.clone();
+            self.undo_nulling(catalog, &mut whole);
+            return whole.old != whole.new;
+        } else if had_that_parent(catalog.reference(reached.reference), edit, reached) {
+            gone.extend(
+                edit.old
+                    .iter()
+                    .flat_map(|old| catalog.referenced_values(edit.table, old)),
+            );
+            return false;
+        }
+        true
+    }
+
+    /// Gives a row that stays the references that were nulled, unless the app has set them since.
+    pub(super) fn undo_nulling(&self, catalog: &Catalog, edit: &mut RowEdit) {
+        let key = edit
+            .new
+            .as_ref()
+            .map(|row| Key::primary(&catalog.schema()[edit.table], row));
+        let actions = key.and_then(|key| self.0.get(&key));
+        for (index, &(reached, is_back)) in actions
+            .into_iter()
+            .flat_map(|it| it.iter().rev().enumerate())
+        {
+            let reference = catalog.reference(reached.reference);
+            if reference.on_delete == OnDelete::Cascade {
+                // Any earlier one removed another row with this key, and so did this one if the app
+                // has inserted the row since.
+                match index == 0 && edit.new.as_ref() == Some(&reached.row) {
+                    true => continue,
+                    false => return,
+                }
+            }
+            let is_derived = is_back || had_that_parent(reference, edit, reached);
+            if let Some(new) = edit.new.as_mut().filter(|_| is_derived)
+                && reference.columns.iter().all(|&id| new[id].is_null())
+            {
+                for &id in &reference.columns {
+                    new[id] = reached.row[id].clone();
+                }
+            }
+        }
+    }
+}
+
+/// Whether the row had this parent before the write. If not, it is the writer who has put it there, and
+/// no reader can derive what became of it.
+fn had_that_parent(reference: &Reference, edit: &RowEdit, reached: &Reached) -> bool {
+    let parent = |row: &Row| {
+        reference
+            .values(row)
+            .map(|it| Key::referenced(reference, &it))
+    };
+    edit.old
+        .as_ref()
+        .is_some_and(|old| parent(old) == parent(&reached.row))
+}
