@@ -2,13 +2,13 @@
 
 Status: fixed.
 
-**How it showed.** A circle referenced a unique column of the store's. After one of these migrations and a later write, a device that joined the circle found no parent for an old write, which lost there.
+**How it showed.** A circle referenced a unique column of the store's. After one of these migrations and a later write, a device that joined the circle found no parent for an old write, which lost there. It could also find one for a write that had lost.
 
-**Cause.** The reference history follows a value as one row gains and loses it, and tells `'1'` from `1`. Both migrations broke that.
+**Cause.** A replay takes a value to have existed if its next event in the reference history is a death, and asks today's table if there is none. The history tells `'1'` from `1`, and SQLite's lookup does not, so a change of type recorded no death.
+And once a column was not unique, a second row with a value recorded its birth.
 
-**Fix.** They are refused as `UnsupportedSchema` (`schema/migrate/continuity.rs`), as dropping such a column already was. That also holds once the reference itself has gone.
+**Fix.** The migration and the replay compare the value that SQLite finds with the one that they looked for. When a key that circles have referenced stops being unique, each of its values dies in the history, so no later event is asked about.
 
-**Test.** `a_column_that_circles_have_referenced_keeps_its_type_and_stays_unique`.
+**Tests.** The two in `crates/circlestore-rows/tests/fold/kept_rows.rs` that start with `a_replay_finds_the_parents_of_their_time`, and the one after them.
 
-**Cost.** Such a column keeps its type and its UNIQUE for good, and an app that needs otherwise adds another. A primary key, and a column that only the store references, can change as before. The admin's device refuses them in every format, and
-readers do from format 6. A store that has applied one is not mended.
+**Cost.** The reference history changes in format 6, and such a migration holds the key's values in memory. In format 5 the admin's device refuses both migrations. A store that has applied one is not mended.

@@ -3,7 +3,7 @@
 //! All cascades run to their end, then surviving children are nulled, then the rest may object.
 //! Each stage's result is a set, so it does not matter which of two paths reaches a row first.
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, StoreFormat};
 
 use super::{
     Fold,
@@ -13,7 +13,10 @@ use crate::{
     Error, Loss, Result, Value,
     key::Key,
     schema::{OnDelete, ReferenceId, Table},
-    state::{conflicts::Conflict, deleted_parents::parent_keys, reference_history::Gone},
+    state::{
+        conflicts::Conflict, deleted_parents::parent_keys, reference_history::Gone,
+        tables::StoredValue,
+    },
     value::Row,
 };
 
@@ -230,9 +233,25 @@ impl Fold<'_> {
             .later
             .map(|lives| lives.next_event(self.tables, &link.1, self.position));
         let Some(event) = next.transpose()?.flatten() else {
-            return self.tables.has_parent_in_store(link.0, values);
+            return match self.tables.parent_in_store(link.0, values)? {
+                StoredValue::Retyped => self.is_rebuilt_in_format_5(link.0),
+                stored => Ok(stored == StoredValue::Same),
+            };
         };
         foreseen.extend(event.died.then_some(event.position));
         Ok(event.died)
+    }
+
+    /// Whether a reference's parent has been rebuilt since in format 5. That recorded no death for a
+    /// value whose type it changed.
+    fn is_rebuilt_in_format_5(&self, id: ReferenceId) -> Result<bool> {
+        let catalog = self.tables.catalog();
+        let mut rewrites = catalog.schema().rewrites().iter();
+        let parent = catalog.reference(id).parent;
+        match rewrites.find(|it| it.table == parent && it.is_rebuilt && it.position > self.position)
+        {
+            Some(first) => Ok(self.tables.format_at(first.position)? < StoreFormat::SIX),
+            None => Ok(false),
+        }
     }
 }

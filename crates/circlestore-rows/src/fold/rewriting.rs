@@ -27,7 +27,7 @@ use crate::{
         earlier_rows::EarlierRows,
         edit::RowEdit,
         reference_history::{Gone, ReferenceHistory},
-        tables::Tables,
+        tables::{StoredValue, Tables},
     },
     value::Row,
 };
@@ -40,13 +40,15 @@ const CONFLICTS_IN_A_SLICE: usize = 256;
 
 impl Folding<'_> {
     /// Follows the migration at `position` in the store, once its statements have run. `earlier` has
-    /// the rows that those may have changed. It fails with the rule that makes the migration lose.
+    /// the rows that those may have changed, and `ended` the values that the reference history is to
+    /// follow no further. It fails with the rule that makes the migration lose.
     pub(crate) fn migrate_store(
         &mut self,
         position: Position,
         earlier: &[EarlierRows],
+        ended: Vec<Gone>,
     ) -> Result<()> {
-        self.rewrite(Audience::Store, position, earlier, false)?;
+        self.rewrite(Audience::Store, position, (earlier, ended), false)?;
         self.erase(Audience::Store, position)
     }
 
@@ -83,7 +85,7 @@ impl Folding<'_> {
         position: Position,
         behind: bool,
     ) -> Result<()> {
-        verdict(self.rewrite(circle.into(), position, &[], behind))?
+        verdict(self.rewrite(circle.into(), position, (&[], Vec::new()), behind))?
             .map_err(|_| Error::Damaged("schema"))?;
         self.erase(circle.into(), position)?;
         match ReferenceHistory(self.tables.connection()).deaths_at(position)? {
@@ -98,7 +100,7 @@ impl Folding<'_> {
         &mut self,
         audience: Audience,
         position: Position,
-        earlier: &[EarlierRows],
+        (earlier, ended): (&[EarlierRows], Vec<Gone>),
         behind: bool,
     ) -> Result<()> {
         let latest = self.tables.catalog();
@@ -130,6 +132,7 @@ impl Folding<'_> {
             }
         }
         rewriting.settle_references()?;
+        rewriting.end(ended);
         rewriting.finish()?;
         self.erased.extend(cut);
         Ok(())
@@ -489,9 +492,7 @@ impl<'a> Rewriting<'a> {
                     });
                 }
                 if table.can_hold(self.audience) && reference.holds_at(self.position) {
-                    let mut children = self.tables.children(id, &values, self.audience)?;
-                    children.sort_by_cached_key(|row| Key::primary(table, row));
-                    children
+                    self.children(id, &values)?
                         .into_iter()
                         .try_for_each(|row| self.bereave(id, row))?;
                 }
@@ -510,8 +511,8 @@ impl<'a> Rewriting<'a> {
             return Ok(());
         }
         let is_rewritten = self.may_rewrite(id);
-        let mut children = match table.can_hold(self.audience) && !(is_rewritten && is_claimed) {
-            true => self.tables.children(id, values, self.audience)?,
+        let children = match table.can_hold(self.audience) && !(is_rewritten && is_claimed) {
+            true => self.children(id, values)?,
             false => Vec::new(),
         };
         let reaches_circles = self.audience == Audience::Store && can_cross(catalog.schema(), id);
@@ -521,7 +522,6 @@ impl<'a> Rewriting<'a> {
                 catalog.describe_reference(id)
             )));
         }
-        children.sort_by_cached_key(|row| Key::primary(table, row));
         (children.into_iter()).try_for_each(|row| self.set_aside(table, row, Loss::ParentMissing))
     }
 
@@ -532,8 +532,32 @@ impl<'a> Rewriting<'a> {
             self.table(reference.parent),
             reference.parent_columns.iter(),
         );
-        Ok(columns.all(|key| parent.columns[key.column].is_stored())
-            && self.tables.has_parent(references[0], values)?)
+        if !columns.all(|key| parent.columns[key.column].is_stored()) {
+            return Ok(false);
+        }
+        let schema = self.tables.catalog().schema();
+        let is_history =
+            self.audience == Audience::Store && references.iter().any(|&id| can_cross(schema, id));
+        match self.is_careful && is_history {
+            true => Ok(self.tables.parent_in_store(references[0], values)? == StoredValue::Same),
+            false => self.tables.has_parent(references[0], values),
+        }
+    }
+
+    /// The audience's rows that reference these values, in the order of their keys.
+    fn children(&self, id: ReferenceId, values: &[Value]) -> Result<Vec<Row>> {
+        let (table, reference) = (self.table(id.child), self.tables.catalog().reference(id));
+        let mut children = self.tables.children(id, values, self.audience)?;
+        // SQLite also finds those whose values have only changed their type.
+        let key = |values: &[Value]| Key::referenced(reference, values);
+        let has_them = |row: &Row| {
+            reference
+                .values(row)
+                .is_some_and(|it| key(&it) == key(values))
+        };
+        children.retain(|row| !self.is_careful || has_them(row));
+        children.sort_by_cached_key(|row| Key::primary(table, row));
+        Ok(children)
     }
 
     /// Deals with a row whose parent has gone. The migration did not name the row, so it is kept.
@@ -642,6 +666,19 @@ impl<'a> Rewriting<'a> {
             ..Merged::default()
         };
         self.confirmed.record(self.audience, merged).map(drop)
+    }
+
+    /// Lets these values die in the reference history, whichever rows have them now.
+    fn end(&mut self, ended: Vec<Gone>) {
+        let catalog = self.tables.catalog();
+        let key = |it: &Gone| Key::referenced(catalog.reference(it.reference), &it.values);
+        // The order of their rows may be this device's own.
+        let mut ended: BTreeMap<_, _> = ended.into_iter().map(|it| (key(&it), it)).collect();
+        self.taken.retain(|it| !ended.contains_key(it));
+        self.deaths
+            .iter()
+            .for_each(|it| drop(ended.remove(&key(it))));
+        self.deaths.extend(ended.into_values());
     }
 
     fn finish(mut self) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::{
     state::{
         earlier_rows::EarlierRows,
         edit::{RowEdit, refusal},
+        reference_history::Gone,
         tables::{Tables, in_audience},
     },
     value::{Row, pack},
@@ -100,6 +101,12 @@ impl Rows {
         }
         let (migrated, _) = schema.migrate_with(checker, ddl, position)?;
         migrated.check_continuity(&schema, ddl)?;
+        if !self
+            .format_at(position)
+            .is_ok_and(|it| it >= StoreFormat::SIX)
+        {
+            migrated.check_keys_of_replays(&schema, ddl)?;
+        }
         Ok(migrated)
     }
 
@@ -164,6 +171,7 @@ impl Rows {
 
     fn run_migration(&mut self, schema: &Schema, steps: &[MigrationStep]) -> Result<()> {
         self.schema_version = None;
+        let ended = self.values_of_ended_keys(schema)?;
         let earlier = self.copy_earlier_rows(schema, |rewrite, table| {
             rewrite.may_change_rows && (table.audience.is_none() || table.since == rewrite.position)
         })?;
@@ -192,8 +200,32 @@ impl Rows {
         }
         self.change_schema(schema, &[])?;
         self.folding()
-            .migrate_store(schema.latest_position(), &earlier)?;
+            .migrate_store(schema.latest_position(), &earlier, ended)?;
         (earlier.into_iter()).try_for_each(|rows| rows.discard(&self.connection))
+    }
+
+    /// The store's values of each key that circles have referenced, and that is about to stop being
+    /// unique. The reference history cannot follow a value that several rows share, so they all die in it.
+    fn values_of_ended_keys(&self, schema: &Schema) -> Result<Vec<Gone>> {
+        let (before, mut ended) = (self.catalog.schema(), Vec::new());
+        if self.format_at(schema.latest_position())? < StoreFormat::SIX {
+            return Ok(ended);
+        }
+        for id in schema.references_to_ended_keys(before) {
+            let reference = self.catalog.reference(id);
+            self.tables()
+                .scan(&before[reference.parent], Audience::Store, |row| {
+                    let key = reference.parent_columns.iter();
+                    let values: Vec<_> = key.map(|it| row[it.column].clone()).collect();
+                    if !values.iter().any(Value::is_null) {
+                        ended.push(Gone {
+                            reference: id,
+                            values,
+                        });
+                    }
+                })?;
+        }
+        Ok(ended)
     }
 
     /// Copies the store's rows of some of the tables that the schema's last migration rewrites.

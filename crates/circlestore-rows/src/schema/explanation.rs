@@ -229,10 +229,12 @@ impl Problem {
                 "concurrent writes would then overwrite each other, and apps would not notice",
                 "state the rule in its definition, or drop the old one in an earlier migration",
             ),
-            Self::ChangesKeyOfCircles(demand) => unsupported(
-                &format!("`{subject}` must {demand}, since circles' rows have referenced it"),
-                "a device that joins a circle looks up the parents of its older rows by that column",
-                "add another column, and use that from now on",
+            Self::ChangesKeyOfCircles => unsupported(
+                &format!(
+                    "`{subject}` must keep its type and stay unique, since circles' rows have referenced it"
+                ),
+                "in format 5, a device that joins a circle would not find the parents of its older rows",
+                "raise the store's format with `upgrade` first",
             ),
             Self::RepeatedKeyColumn => unsupported(
                 &format!("a key or a reference of `{subject}` names a column twice"),

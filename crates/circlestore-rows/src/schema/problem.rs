@@ -57,8 +57,7 @@ pub(super) enum Problem {
     NoRulesToSet,
     RulesLeftBehind,
     MergeRuleLeftBehind,
-    /// What the column must do.
-    ChangesKeyOfCircles(&'static str),
+    ChangesKeyOfCircles,
     RepeatedKeyColumn,
     /// What an audience column must be.
     BadAudienceColumn(&'static str),

@@ -108,10 +108,12 @@ impl Statements {
 impl ReferenceStatements {
     fn new(schema: &Schema, latest: &Schema, table: &Table, reference: &Reference) -> Self {
         let name = quote(&table.name);
-        let parent_key = |parent: &Table| {
+        let is_referenced = |id| reference.parent_columns.iter().any(|it| it.column == id);
+        let parent_key = |parent: &Table, with_values: bool| {
             format!(
                 "SELECT {} FROM {} WHERE {}",
-                select_list(parent, |id| parent.is_key(id)),
+                select_list(parent, |id| parent.is_key(id)
+                    || with_values && is_referenced(id)),
                 quote(&parent.name),
                 matching(parent, reference.parent_columns.iter().copied())
             )
@@ -146,8 +148,8 @@ impl ReferenceStatements {
                     format!("UPDATE OR ABORT {name} SET {assignments} WHERE {by_key}")
                 }
             },
-            parent_key: parent_key(&schema[reference.parent]),
-            parent_key_in_store: parent_key(&latest[reference.parent]),
+            parent_key: parent_key(&schema[reference.parent], false),
+            parent_key_in_store: parent_key(&latest[reference.parent], true),
             children: format!("SELECT {selected} FROM {name} WHERE {by_reference}{in_audience}"),
             audiences_of_children: format!("SELECT {audience} FROM {name} WHERE {by_reference}"),
         }

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     Error, Result, Value,
+    key::Key,
     schema::{KeyColumn, ReferenceId, Table, quote},
     value::Row,
 };
@@ -87,11 +88,17 @@ impl<'a> Tables<'a> {
     }
 
     /// The same, for a circle's reference to one of the store's rows.
-    pub(crate) fn has_parent_in_store(&self, id: ReferenceId, values: &[Value]) -> Result<bool> {
-        Ok(self
-            .connection
-            .prepare_cached(&self.reference(id).parent_key_in_store)?
-            .exists(params_from_iter(values))?)
+    pub(crate) fn parent_in_store(&self, id: ReferenceId, values: &[Value]) -> Result<StoredValue> {
+        let select = &self.reference(id).parent_key_in_store;
+        let Some(row) = self.first_row(select, values.iter())? else {
+            return Ok(StoredValue::Missing);
+        };
+        let reference = self.catalog.reference(id);
+        let found = Key::of(reference.parent, &reference.parent_columns, &row);
+        Ok(match found == Key::referenced(reference, values) {
+            true => StoredValue::Same,
+            false => StoredValue::Retyped,
+        })
     }
 
     /// The rows of one audience that reference these values.
@@ -305,4 +312,14 @@ pub(crate) fn stored_columns(connection: &Connection, table: &str) -> Result<Vec
     Ok(select
         .query_map([table], |row| Ok(quote(row.get_ref(0)?.as_str()?)))?
         .collect::<Result<_, _>>()?)
+}
+
+/// What the store has of a referenced value.
+#[derive(PartialEq, Eq)]
+pub(crate) enum StoredValue {
+    Missing,
+    Same,
+    /// Only what its column would make of it, such as the number for a text. A migration has changed the
+    /// column's type.
+    Retyped,
 }

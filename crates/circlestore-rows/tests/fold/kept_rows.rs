@@ -173,22 +173,69 @@ fn a_migration_loses_if_it_changes_the_primary_key_of_a_row() {
         .migrate("UPDATE login SET name = (SELECT 1 WHERE email = 'x')");
 }
 
-#[test]
-fn a_column_that_circles_have_referenced_keeps_its_type_and_stays_unique() {
-    let retyped = |it: &str| it.replace("mrn TEXT", "mrn INTEGER");
-    let unlinked = rebuilt("note", &child(true).replace(REFERENCE, ""), "*");
-    let ambiguous = rebuilt("patient", &PATIENT.replace(" UNIQUE", ""), "*");
-    let both =
-        rebuilt("note", &retyped(&child(true)), "*") + &rebuilt("patient", &retyped(PATIENT), "*");
-    let mut device = referenced(true).device;
-    let mut assert_refused = |ddl: &str| {
-        let errors = device.try_migrate(ddl).unwrap_err();
-        assert!(errors.to_string().contains("have referenced"), "{errors}");
+/// A circle with a note on the patient 1, and one that lost since there was no patient 3.
+fn numbered_patients() -> Member {
+    let child = child(true).replace("SET NULL", "CASCADE");
+    let mut member = Member::new(&format!(
+        "CREATE TABLE patient ({PATIENT}); CREATE TABLE note ({child})"
+    ));
+    member.write("INSERT INTO patient VALUES ('p', '1'), ('q', '2'), ('r', '3'), ('s', 'x')");
+    member.write("INSERT INTO note VALUES ($A, 'n', '1'), ($A, 'o', '2'), ($A, 'u', 'x')");
+    let orphan = member
+        .device
+        .make("INSERT INTO note VALUES ($A, 'late', '3')");
+    member.write("DELETE FROM patient WHERE id = 'r'");
+    assert_eq!(member.fold(&orphan), Some(Loss::ParentMissing));
+    member
+}
+
+fn retyping() -> String {
+    let retyped = |it: &str| {
+        it.replace("mrn TEXT", "mrn INTEGER")
+            .replace("SET NULL", "CASCADE")
     };
-    assert_refused(&both);
-    assert_refused(&(unlinked.clone() + &ambiguous));
-    device.migrate(&unlinked);
-    assert!(device.try_migrate(&ambiguous).is_err());
+    rebuilt("note", &retyped(&child(true)), "*") + &rebuilt("patient", &retyped(PATIENT), "*")
+}
+
+fn unlinking() -> String {
+    rebuilt("note", &child(true).replace(REFERENCE, ""), "*")
+}
+
+fn without_unique(values: &str) -> String {
+    rebuilt("patient", &PATIENT.replace(" UNIQUE", ""), values)
+}
+
+#[test]
+fn a_replay_finds_the_parents_of_their_time_after_a_referenced_column_has_changed_its_type() {
+    let mut member = numbered_patients();
+    member.migrate(&retyping());
+    assert_eq!(member.device.read("SELECT count(*) FROM note"), ["3"]);
+    member.write("DELETE FROM patient WHERE id = 'p'; INSERT INTO patient VALUES ('r', 3)");
+    member.assert_a_newcomer_agrees();
+}
+
+#[test]
+fn a_replay_finds_the_parents_of_their_time_after_a_once_referenced_column_has_stopped_being_unique()
+ {
+    for values in ["*", "id, iif(mrn = '2', '1', mrn)"] {
+        let mut member = numbered_patients();
+        member.migrate(&unlinking());
+        member.migrate(&without_unique(values));
+        member.write("INSERT INTO patient VALUES ('twin', '1'), ('r', '3'), ('v', '3')");
+        member.write("DELETE FROM patient WHERE id IN ('r', 's')");
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn an_admin_of_a_store_in_format_5_cannot_queue_a_migration_that_its_replays_would_not_follow() {
+    let mut device = numbered_patients().device;
+    let formats = [(Position::START, StoreFormat::FIRST)];
+    device.rows.set_formats(&formats).unwrap();
+    for ddl in [retyping(), unlinking() + &without_unique("*")] {
+        let preview = (device.rows).preview_migration(&[], &ddl, Position(9));
+        assert!(preview.unwrap_err().to_string().contains("have referenced"));
+    }
 }
 
 #[test]

@@ -3,11 +3,13 @@
 //! A store in format 5 may have applied such a migration. So these are no rules of the checker, which
 //! also reads the migrations that have applied.
 
+use std::collections::BTreeMap;
+
 use circlestore_protocol::Position;
 
 use crate::schema::{
-    Column, ReferenceKind, Schema, SchemaErrors, Table, check::limits, problem::Problem,
-    report::ProblemReport,
+    Column, KeyColumn, Reference, ReferenceId, ReferenceKind, Schema, SchemaErrors, Table,
+    check::limits, problem::Problem, report::ProblemReport,
 };
 
 impl Schema {
@@ -20,7 +22,6 @@ impl Schema {
             if new.past.dropped.is_some() {
                 continue;
             }
-            check_keys_of_replays(before, old, new, &mut report);
             // A dropped column keeps its number, and a conversion takes a value for each number.
             if new.columns.len() > old.columns.len().max(limits::COLUMNS as usize) {
                 let limit = format!(
@@ -65,40 +66,63 @@ fn is_new_at(column: &Column, position: Position) -> bool {
 
 /// A circle that is replayed asks the reference history whether a value of the store's existed. That
 /// follows a value as one row gains and loses it, and tells a number from its text.
-fn check_keys_of_replays(before: &Schema, old: &Table, new: &Table, report: &mut ProblemReport) {
-    for (child, reference) in before.children(old) {
-        if child.audience.is_none() || reference.kind == ReferenceKind::SameAudience {
-            continue;
+impl Schema {
+    /// Of the references that circles' rows have had to the store under `before`, one for each key that
+    /// the latest migration has made ambiguous.
+    pub(crate) fn references_to_ended_keys(&self, before: &Self) -> Vec<ReferenceId> {
+        let mut ended = BTreeMap::new();
+        for (id, reference) in self.references_from_circles(before) {
+            let key = &reference.parent_columns;
+            if is_unique(&before[reference.parent], key) && !is_unique(&self[reference.parent], key)
+            {
+                ended.entry((reference.parent, key)).or_insert(id);
+            }
         }
-        let key = &reference.parent_columns;
-        let is_unique_in = |table: &Table| {
-            let uniques = table
-                .uniques
-                .iter()
-                .filter(|it| it.plain)
-                .map(|it| &it.columns);
-            let mut keys = uniques.chain([&table.primary_key]);
-            keys.any(|columns| columns.iter().all(|it| key.contains(it)))
-        };
-        let mut columns = key.iter().map(|it| it.column);
-        let is_retyped = |&id: &usize| {
-            !old.columns[id]
-                .affinity
-                .stores_like(new.columns[id].affinity)
-        };
-        if let Some(id) = columns.find(is_retyped) {
-            report.add_in(
-                0,
-                new,
-                Some(id),
-                Problem::ChangesKeyOfCircles("keep its type"),
-            );
-        } else if is_unique_in(old) && !is_unique_in(new) {
-            let id = key
-                .iter()
-                .map(|it| it.column)
-                .max_by_key(|&id| !new.is_audience_column(id));
-            report.add_in(0, new, id, Problem::ChangesKeyOfCircles("stay unique"));
-        }
+        ended.into_values().collect()
     }
+
+    /// Refuses the latest migration if the reference history of format 5 could not follow it.
+    pub(crate) fn check_keys_of_replays(
+        &self,
+        before: &Self,
+        ddl: &str,
+    ) -> Result<(), SchemaErrors> {
+        let (mut report, ended) = (
+            ProblemReport::default(),
+            self.references_to_ended_keys(before),
+        );
+        for (id, reference) in self.references_from_circles(before) {
+            let (old, new) = (&before[reference.parent], &self[reference.parent]);
+            let mut columns = reference.parent_columns.iter().map(|it| it.column);
+            let is_retyped = |id: usize| {
+                !old.columns[id]
+                    .affinity
+                    .stores_like(new.columns[id].affinity)
+            };
+            if ended.contains(&id) || columns.clone().any(is_retyped) {
+                let column = columns.find(|&id| !new.is_audience_column(id));
+                report.add_in(0, new, column, Problem::ChangesKeyOfCircles);
+            }
+        }
+        report.conclude(ddl)
+    }
+
+    /// Those that `before` has or has had, to tables that remain.
+    fn references_from_circles<'a>(
+        &self,
+        before: &'a Self,
+    ) -> impl Iterator<Item = (ReferenceId, &'a Reference)> {
+        let children = before.tables.iter().filter(|it| it.audience.is_some());
+        children
+            .flat_map(Table::references_with_ids)
+            .filter(|(_, it)| {
+                it.kind != ReferenceKind::SameAudience && self[it.parent].past.dropped.is_none()
+            })
+    }
+}
+
+fn is_unique(table: &Table, key: &[KeyColumn]) -> bool {
+    let uniques = table.uniques.iter().filter(|it| it.plain);
+    let mut keys = uniques.map(|it| &it.columns).chain([&table.primary_key]);
+    keys.any(|columns| columns.iter().all(|it| key.contains(it)))
 }
