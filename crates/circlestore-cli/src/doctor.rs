@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use circlestore::{AudienceState, Device, Error, Status};
+use circlestore::{Audience, AudienceState, Device, Error, Status};
 use console::style;
 use serde_json::json;
 
-use crate::{Output, Result, advice::advice, circle::Names, output::counted};
+use crate::{
+    Output, Result, advice::advice, circle::Names, folder::FolderArguments, output::counted,
+};
 
 /// How long it syncs before it reports where the device has got to.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -17,9 +19,28 @@ struct Finding {
     message: String,
 }
 
-pub fn run(device: &Device, output: Output) -> Result<()> {
-    // The rows are checked first, since a sync would build on damaged ones.
+/// Opens the device, and reads its rows and its outbox. Returns the audiences whose rows are damaged.
+fn examine(folder: &FolderArguments) -> circlestore::Result<(Device, Vec<Audience>)> {
+    let device = Device::open(&folder.path, folder.options())?;
+    device.status()?;
     let damaged = device.damaged_audiences()?;
+    Ok((device, damaged))
+}
+
+pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
+    // The rows are checked first, since a sync would build on damaged ones.
+    let examined = examine(folder);
+    let is_salvaged = match (&examined, folder.options().key) {
+        (Err(error), Some(key)) if error.name() == "DatabaseDamaged" => {
+            Device::salvage(&folder.path, &key)?
+        }
+        _ => false,
+    };
+    let (device, damaged) = &if is_salvaged {
+        examine(folder)
+    } else {
+        examined
+    }?;
     let names = Names::of(device)?;
     let mut findings = Vec::from_iter(damaged.iter().map(|audience| {
         let message = format!(
@@ -29,6 +50,11 @@ pub fn run(device: &Device, output: Output) -> Result<()> {
         );
         Finding::new("DatabaseDamaged", message)
     }));
+    if is_salvaged {
+        let message = "The encrypted file was damaged, and has been cut back to its last whole commit. \
+                       Later writes are lost, unless a relay has them.";
+        findings.push(Finding::new("DatabaseDamaged", message));
+    }
 
     let before = device.status()?;
     let outcome = device.sync(Some(PATIENCE));

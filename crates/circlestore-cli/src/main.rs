@@ -183,7 +183,7 @@ fn run(
             ..
         } => sync::run(&folder.open()?, timeout, output),
         Command::Status => status::status(&folder.open()?, output),
-        Command::Doctor => doctor::run(&folder.open()?, output),
+        Command::Doctor => doctor::run(&folder, output),
         Command::Outbox { all } => status::outbox(&folder.open()?, all, output),
         Command::Conflicts { command } => conflicts::run(&folder.open()?, command, output),
         Command::Undo(which) => conflicts::undo(&folder.open()?, which, output),

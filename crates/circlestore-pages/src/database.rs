@@ -6,7 +6,7 @@ use crate::{
     Error, PAGE_SIZE, Page, PageFile, Result,
     disk::{Lock, LockName},
     format::frame::{Batch, Durability},
-    log::Stop,
+    log::{Reach, Stop},
     page_map::{Location, PageMap, lower_cut},
     versions::{Prepared, Versions},
 };
@@ -52,7 +52,7 @@ impl Database {
         let log = &mut self.versions.log;
         // The file that a merge has replaced may be the last to have this database.
         let is_current = log.is_current()?;
-        let stop = log.follow(None)?;
+        let stop = log.follow(Reach::Settled)?;
         let is_removed = stop != Stop::TakenBack && log.catalog().is_removed(self.number);
         let was_reopened = !is_removed && (!is_current || stop == Stop::TakenBack);
         if was_reopened {
@@ -96,7 +96,7 @@ impl Database {
         // Its frames would be ignored anyway, but they may be what has filled the disk.
         if !transaction.appended.is_empty() && self.append_lock.lock().is_ok() {
             let log = &mut self.versions.log;
-            if matches!(log.follow(Some(self.number)), Ok(Stop::End))
+            if matches!(log.follow(Reach::Keeping(self.number)), Ok(Stop::End))
                 && log.end() == transaction.appended.end
             {
                 let _ = log.cut_back(transaction.appended.start);
@@ -203,8 +203,8 @@ impl Database {
         if !log.is_current()? {
             return Err(Error::Busy);
         }
-        match log.follow(Some(self.number))? {
-            Stop::Commit | Stop::TakenBack => Err(Error::Busy),
+        match log.follow(Reach::Keeping(self.number))? {
+            Stop::OutOfReach | Stop::TakenBack => Err(Error::Busy),
             Stop::End | Stop::BadFrame => Ok(Transaction {
                 batch: Batch {
                     database: self.number,

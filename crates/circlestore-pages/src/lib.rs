@@ -49,6 +49,7 @@ pub use self::disk::NativeDisk;
 pub use self::{
     error::{Error, Result},
     format::cipher::Key,
+    log::salvage,
     merge::Merge,
     page_file::{PageFile, Settings, Sizes},
     recovery::{RecoveredPage, recover_pages},

@@ -2,13 +2,14 @@
 //!
 //! A frame counts if it is whole, authentic, and names the frame before it. The first that fails is
 //! where the log ends. Frames are taken back in only two cases, both by their own writer and before
-//! any other has come after them: a transaction is rolled back, or a sync fails.
+//! any other has come after them: a transaction is rolled back, or a sync fails. A reader
+//! therefore leaves a durable commit alone while its writer is still waiting for the sync.
 
 use std::sync::Arc;
 
 use crate::{
     Error, Key, Result, Settings,
-    disk::{Disk, File},
+    disk::{Disk, File, LockName},
     format::{
         cipher::{Cipher, Purpose, Sealer, TAG_SIZE, Tag},
         frame::{Change, Frame, PREFIX_SIZE, Summary},
@@ -21,6 +22,10 @@ use crate::{
     page_map::{Catalog, Location, MergeProgress},
     parity::Parity,
 };
+
+mod salvage;
+
+pub use self::salvage::salvage;
 
 /// A durable commit syncs all that is unsynced, so no more than this is left to gather.
 const MOST_UNSYNCED: u64 = 1 << 20;
@@ -54,14 +59,27 @@ enum Name {
     Current,
 }
 
+/// How far a log is followed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// To its end. This is for whoever appends or merges, and so must know of every frame.
+    All,
+    /// Not into a durable commit that may yet fail.
+    Settled,
+    /// Not into a frame that commits to this database.
+    Keeping(u64),
+    /// Not beyond this offset.
+    UpTo(u64),
+}
+
 /// Why [`Log::follow`] stopped.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
     End,
     /// There are more bytes, which are no frame: one is being written, or was torn or damaged.
     BadFrame,
-    /// The next frame would change the snapshot that was to be kept.
-    Commit,
+    /// The next frame is whole, and beyond the [`Reach`] that was asked for.
+    OutOfReach,
     /// Frames that were taken in have been taken back, so the file must be opened again.
     TakenBack,
 }
@@ -101,10 +119,11 @@ impl Log {
             let mut log = Self::unread(disk, key)?;
             log.load_map()?;
             let has_map = log.map_end > 0;
-            match log.follow(None)? {
+            match log.follow(Reach::Settled)? {
                 Stop::TakenBack if log.end == FIRST_FRAME => return Err(log.damaged()),
                 Stop::TakenBack => continue,
-                Stop::BadFrame | Stop::End | Stop::Commit => log.refuse_damage().map(drop)?,
+                Stop::BadFrame | Stop::End => log.refuse_damage(Reach::Settled).map(drop)?,
+                Stop::OutOfReach => {}
             }
             // A file gets its name only after its base is whole and synced.
             if log.catalog.base_size().is_none() {
@@ -187,15 +206,15 @@ impl Log {
         Ok(self.file.size()?.saturating_sub(self.end))
     }
 
-    /// Takes in new frames, but none that commits to the database `keep`.
-    pub fn follow(&mut self, keep: Option<u64>) -> Result<Stop> {
-        self.follow_beyond(keep, 0, |_| {})
+    /// Takes in new frames.
+    pub fn follow(&mut self, reach: Reach) -> Result<Stop> {
+        self.follow_beyond(reach, 0, |_| {})
     }
 
     /// The same, where the file is known to have been synced as far as `proven`.
     pub fn follow_beyond(
         &mut self,
-        keep: Option<u64>,
+        reach: Reach,
         proven: u64,
         mut visit: impl FnMut(&Frame),
     ) -> Result<Stop> {
@@ -221,19 +240,24 @@ impl Log {
             }
             // A power cut can keep a summary and lose a record before it. A frame that was synced
             // is not torn, and damage to one of its records need only fail the reads of that page.
-            if frame.end() > proven.max(mark.unwrap_or(0))
-                && !self.frames().has_whole_records(&frame)?
-            {
+            let is_synced = frame.end() <= proven.max(mark.unwrap_or(0));
+            if !is_synced && !self.frames().has_whole_records(&frame)? {
                 break Stop::BadFrame;
             }
-            if keep.is_some() && frame.summary.change.commits_to() == keep {
-                break Stop::Commit;
+            let is_in_reach = match reach {
+                Reach::All => true,
+                Reach::Settled => is_synced || self.is_settled(&frame)?,
+                Reach::Keeping(database) => frame.summary.change.commits_to() != Some(database),
+                Reach::UpTo(offset) => frame.end() <= offset,
+            };
+            if !is_in_reach {
+                break Stop::OutOfReach;
             }
             self.take_in(&frame);
             visit(&frame);
         };
         self.synced = self.synced.max(mark.unwrap_or(0).min(self.end));
-        // The writer may not have synced yet, or may have been killed first. Nobody must act on a
+        // The writer may have been killed before it could sync. Nobody must act on a
         // durable commit that a power cut could undo. A failing disk must still be readable.
         if self.durable_end > self.synced.max(durable_before)
             && let Err(error) = self.sync()
@@ -241,6 +265,21 @@ impl Log {
             tracing::warn!(%error, "could not sync another connection's commit");
         }
         Ok(stop)
+    }
+
+    /// Whether a frame beyond the sync mark may be shown. A durable commit may not until its writer has
+    /// finished with it, which a later frame, a free append lock or a newer mark each prove.
+    fn is_settled(&self, frame: &Frame) -> Result<bool> {
+        let change = &frame.summary.change;
+        if !change.is_durable() || change.commits_to().is_none() {
+            return Ok(true);
+        }
+        let has_finished = self.file.size()? > frame.end()
+            || self.disk.open_lock(LockName::Append)?.try_lock()?
+            || self.frames().mark()? >= frame.end();
+        // The writer may have finished by taking it back.
+        let is_there = |found: Frame| found.tag == frame.tag;
+        Ok(has_finished && self.frames().frame_at(frame.offset)?.is_some_and(is_there))
     }
 
     /// Opens a record into `buffer`.
@@ -274,7 +313,7 @@ impl Log {
     /// Removes what a dead writer or a power cut left after the last frame. The caller holds the
     /// append lock.
     pub fn remove_bad_frame(&mut self) -> Result<()> {
-        if self.refuse_damage()? != Stop::BadFrame {
+        if self.refuse_damage(Reach::All)? != Stop::BadFrame {
             return Ok(());
         }
         tracing::info!(offset = self.end, "removing a torn frame");
@@ -338,9 +377,12 @@ impl Log {
             result = result.and_then(|()| self.sync());
         }
         if let Err(error) = result {
-            // The caller is told that it failed, so it must not show later. If this fails too, the
-            // frame may count, as after a crash.
-            let _ = self.cut_back(self.end);
+            // The caller is told that it failed, so it must not show later. If the disk refuses
+            // all of this too, the frame may count, as after a crash.
+            if self.file.truncate(self.end).is_err() {
+                let _ = self.file.write_at(&[0; PREFIX_SIZE], self.end);
+            }
+            let _ = self.file.sync();
             return Err(error);
         }
         self.take_in(&frame);
@@ -443,9 +485,7 @@ impl Log {
     /// Moves on to the latest saved map, if the pointer names one, and returns what it says of a
     /// merge.
     fn load_map(&mut self) -> Result<Option<MergeProgress>> {
-        let mut bytes = [0; POINTER_SIZE];
-        self.file.read_at(&mut bytes, POINTER_OFFSET)?;
-        let Some(MapPointer { offset, tag }) = MapPointer::open(bytes, &self.cipher) else {
+        let Some(MapPointer { offset, tag }) = self.map_pointer()? else {
             return Ok(None);
         };
         let mut frame = self.frames().frame_at(offset)?;
@@ -464,16 +504,22 @@ impl Log {
         Ok(progress)
     }
 
+    fn map_pointer(&self) -> Result<Option<MapPointer>> {
+        let mut bytes = [0; POINTER_SIZE];
+        self.file.read_at(&mut bytes, POINTER_OFFSET)?;
+        Ok(MapPointer::open(bytes, &self.cipher))
+    }
+
     /// Fails if the log ends before what is known to have been synced. Taking that for a torn write
     /// would silently drop commits. This may take in more frames.
-    pub fn refuse_damage(&mut self) -> Result<Stop> {
+    pub fn refuse_damage(&mut self, reach: Reach) -> Result<Stop> {
         let mut repaired_at = None;
         loop {
             let (end, mark) = (self.end, self.frames().mark()?);
             let proven = mark.max(self.synced_by_later_frames()?);
             // Without the append lock, the frame may only have been incomplete when it was read, and
             // the later frames may have been taken back since.
-            match self.follow_beyond(None, proven, |_| {})? {
+            match self.follow_beyond(reach, proven, |_| {})? {
                 Stop::BadFrame if self.end > end => {}
                 Stop::BadFrame if proven > end => {
                     // A disk that does not keep the repair must not be asked for ever.
@@ -483,7 +529,7 @@ impl Log {
                     }
                 }
                 Stop::End if mark > self.end => return Err(self.damaged()),
-                stop @ (Stop::BadFrame | Stop::End | Stop::Commit | Stop::TakenBack) => {
+                stop @ (Stop::BadFrame | Stop::End | Stop::OutOfReach | Stop::TakenBack) => {
                     return Ok(stop);
                 }
             }
@@ -519,6 +565,10 @@ pub fn discard_next(disk: &dyn Disk) -> Result<()> {
 }
 
 fn erase_header(file: &dyn File) -> Result<()> {
+    // It is also someone's backup, and is left as any other copy would be.
+    if file.has_name_elsewhere()? {
+        return Ok(());
+    }
     // An empty file has no header, and a full disk would have no room for one.
     for offset in header::HEADER_OFFSETS {
         let length = file.size()?.saturating_sub(offset).min(HEADER_SIZE as u64);

@@ -6,7 +6,7 @@ use crate::{
     Error, Key, PageFile, Result,
     disk::{Lock, LockName},
     format::frame::{Batch, Change, Durability},
-    log::{Log, discard_next},
+    log::{Log, Reach, discard_next},
     page_map::{Copied, Location, MergeProgress},
     versions::Versions,
 };
@@ -294,7 +294,7 @@ impl Merge {
         // would otherwise drop the commits after it for good.
         let count = self.plan_pass()?;
         let planned_end = self.source.log.end();
-        self.source.log.refuse_damage()?;
+        self.source.log.refuse_damage(Reach::All)?;
         // A read that failed only once has hidden commits from the plan.
         if self.source.log.end() != planned_end {
             self.remaining.clear();

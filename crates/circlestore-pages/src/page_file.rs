@@ -14,7 +14,7 @@ use crate::{
     database::Database,
     disk::{Disk, LockName},
     format::frame::{Batch, Change, Durability},
-    log::{Log, Stop, discard_next},
+    log::{Log, Reach, Stop, discard_next},
     sqlite,
     versions::Versions,
 };
@@ -199,6 +199,11 @@ impl PageFile {
         })
     }
 
+    /// How many more bytes the disk has room for, if it can tell.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     /// Goes on with a merge that was interrupted, or else starts one with this [`Merge::label`].
     pub fn resume_or_start_merge(&self, label: u64) -> Result<Merge> {
         Merge::resume_or_start(self.clone(), label)
@@ -242,7 +247,8 @@ impl PageFile {
 
     /// Brings `versions` to the end of the current file. Returns whether it had to be opened again.
     pub(crate) fn catch_up(&self, versions: &mut Versions) -> Result<bool> {
-        let is_stale = !versions.log.is_current()? || versions.log.follow(None)? == Stop::TakenBack;
+        let is_stale =
+            !versions.log.is_current()? || versions.log.follow(Reach::All)? == Stop::TakenBack;
         if is_stale {
             *versions = self.open_versions()?;
         }
@@ -253,8 +259,8 @@ impl PageFile {
     /// writer's lock under which it has found the file to be current.
     pub(crate) fn prepare_to_append(&self, versions: &mut Versions) -> Result<()> {
         loop {
-            match versions.log.follow(None)? {
-                Stop::End | Stop::Commit => return Ok(()),
+            match versions.log.follow(Reach::All)? {
+                Stop::End | Stop::OutOfReach => return Ok(()),
                 Stop::BadFrame => versions.log.remove_bad_frame()?,
                 Stop::TakenBack => *versions = self.open_versions()?,
             }
@@ -267,7 +273,7 @@ impl PageFile {
         if let Some(log) = &mut kept {
             // Starting from the saved map is quicker than following a long way.
             let is_near = log.is_current()? && log.unread_bytes()? <= self.settings.map_interval;
-            if !is_near || log.follow(None)? != Stop::End {
+            if !is_near || !matches!(log.follow(Reach::Settled)?, Stop::End | Stop::OutOfReach) {
                 kept = None;
             }
         }

@@ -115,6 +115,11 @@ impl Catalog {
         self.parity_end
     }
 
+    /// The first map of a finished file is where its base ends.
+    pub fn note_saved_map(&mut self, offset: u64) {
+        self.base_size.get_or_insert(offset);
+    }
+
     /// Takes in the file's next frame.
     pub fn apply(&mut self, frame: &Frame) {
         if self.salt_at(frame.offset) != Some(&frame.prefix.salt) {
@@ -132,7 +137,7 @@ impl Catalog {
                 self.databases.insert(*to, copy);
             }
             Change::Remove(number) => self.removed = self.databases.remove_entry(number),
-            Change::SavedMap(_, None) => drop(self.base_size.get_or_insert(frame.offset)),
+            Change::SavedMap(_, None) => self.note_saved_map(frame.offset),
             Change::SavedMap(_, Some(_)) => {}
             Change::Parity(parity) => self.parity_end = parity.end(),
         }

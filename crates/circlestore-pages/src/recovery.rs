@@ -6,7 +6,7 @@ use crate::{
     Key, Page, Result, Settings,
     disk::{Disk, SimulatedDisk},
     format::frame::Change,
-    log::Log,
+    log::{Log, Reach},
     versions::Versions,
 };
 
@@ -25,7 +25,7 @@ pub struct RecoveredPage {
 pub fn recover_pages(file: Vec<u8>, key: &Key) -> Result<Vec<RecoveredPage>> {
     let disk: Arc<dyn Disk> = Arc::new(SimulatedDisk::holding(0, file));
     let (mut log, mut records) = (Log::unread(&disk, key)?, Vec::new());
-    log.follow_beyond(None, u64::MAX, |frame| {
+    log.follow_beyond(Reach::All, u64::MAX, |frame| {
         if let Change::Pages(batch, _) = &frame.summary.change {
             records.extend(frame.records().map(|(_, it)| (batch.database, it)));
         }

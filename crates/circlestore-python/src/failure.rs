@@ -2,7 +2,10 @@
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use circlestore_bindings::Failure;
@@ -15,6 +18,14 @@ static HAS_FORKED: AtomicBool = AtomicBool::new(false);
 #[pyfunction]
 pub(crate) fn forbid_after_fork() {
     HAS_FORKED.store(true, Ordering::Relaxed);
+}
+
+/// For the `Drop` of whatever holds a part of a device. In a child of `fork`, ending a transaction
+/// would undo the parent's, and waiting for a thread would never end.
+pub(crate) fn leak_after_fork<T>(part: &Arc<T>) {
+    if HAS_FORKED.load(Ordering::Relaxed) {
+        std::mem::forget(part.clone());
+    }
 }
 
 /// Runs `work` while other Python threads go on.

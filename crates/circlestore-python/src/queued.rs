@@ -8,6 +8,7 @@ use pyo3::{IntoPyObjectExt, prelude::*};
 
 use crate::{
     awaiting::Call,
+    failure::leak_after_fork,
     values::{Form, read_parameters},
 };
 
@@ -28,6 +29,12 @@ pub(crate) struct QueuedTransaction(Arc<CoreTransaction>);
 impl QueuedTransaction {
     pub(crate) fn wrap(python: Python<'_>, open: CoreTransaction) -> PyResult<Py<PyAny>> {
         Self(open.into()).into_py_any(python)
+    }
+}
+
+impl Drop for QueuedTransaction {
+    fn drop(&mut self) {
+        leak_after_fork(&self.0);
     }
 }
 
@@ -62,6 +69,12 @@ pub(crate) struct QueuedWatch(Arc<CoreWatch>);
 impl QueuedWatch {
     pub(crate) fn wrap(python: Python<'_>, watch: CoreWatch) -> PyResult<Py<PyAny>> {
         Self(watch.into()).into_py_any(python)
+    }
+}
+
+impl Drop for QueuedWatch {
+    fn drop(&mut self) {
+        leak_after_fork(&self.0);
     }
 }
 

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 use crate::{
-    failure::call,
+    failure::{call, leak_after_fork},
     values::{Form, read_parameters},
 };
 
@@ -45,6 +45,12 @@ impl SqlTransaction {
         // The watcher never ends.
         let _ = IDLE_WATCHER.send(Arc::downgrade(&state));
         Self(state)
+    }
+}
+
+impl Drop for SqlTransaction {
+    fn drop(&mut self) {
+        leak_after_fork(&self.0);
     }
 }
 

@@ -175,6 +175,10 @@ impl AppendOnlyFiles for EncryptedFiles {
         })
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.file.free_bytes()
+    }
+
     fn resume_or_start_merge(&self, label: u64) -> Result<Box<dyn FileMerge>> {
         Ok(Box::new(PageMerge {
             merge: self.patiently(|| self.file.resume_or_start_merge(label))?,
@@ -216,7 +220,7 @@ impl FileMerge for PageMerge {
     }
 }
 
-fn named(error: PageError, path: &Path) -> Error {
+pub(crate) fn named(error: PageError, path: &Path) -> Error {
     match error {
         PageError::Io(source) => Error::Io {
             path: path.into(),

@@ -14,9 +14,18 @@ from .generated import circlestore_uniffi as core
 from .generated import native
 from .values import AS_ARRAYS, AS_RESULT, AS_ROWS, Arrays, Result, Row, Value
 
+
+def _leave_devices_to_the_parent() -> None:
+    """A child of `fork` must neither use its parent's devices nor close them as it exits."""
+    native.forbid_after_fork()
+    for wrapper in vars(core).values():
+        if isinstance(wrapper, type) and wrapper.__module__ == core.__name__ and "__del__" in vars(wrapper):
+            del wrapper.__del__
+
+
 # A thread of the core that was in Python while it exits would abort the process.
 atexit.register(core.stop_waking)
-os.register_at_fork(after_in_child=native.forbid_after_fork)
+os.register_at_fork(after_in_child=_leave_devices_to_the_parent)
 
 # A task that does nothing but query must still let the others run.
 _QUERIES_BETWEEN_PAUSES = 64

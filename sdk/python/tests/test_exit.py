@@ -42,6 +42,25 @@ live = device.watch("SELECT count(*) FROM item")
 next(live), next(live)
 """
 
+# The transaction is larger than SQLite's cache, so a part of it is in the log that both processes share.
+FORKED_IN_A_TRANSACTION = """
+import os, sys
+from circlestore import Device
+
+device = Device.open(sys.argv[1])
+device.declare_local("CREATE TABLE local__scan (body)")
+opened = device.transaction()
+transaction = opened.__enter__()
+for _ in range(30):
+    transaction.execute("INSERT INTO local__scan VALUES (randomblob(1000000))")
+if (child := os.fork()) == 0:
+    sys.exit()
+os.waitpid(child, 0)
+transaction.execute("INSERT INTO local__scan SELECT sum(length(hex(body))) FROM local__scan")
+opened.__exit__(None, None, None)
+assert device.query("SELECT count(*) AS n FROM local__scan")[0]["n"] == 31
+"""
+
 
 class Exit(RelayCase):
     def run_script(self, script):
@@ -55,3 +74,6 @@ class Exit(RelayCase):
 
     def test_a_busy_device_that_is_never_closed_lets_the_program_end(self):
         self.run_script(NEVER_CLOSED)
+
+    def test_a_forked_child_that_exits_leaves_its_parents_transaction_alone(self):
+        self.run_script(FORKED_IN_A_TRANSACTION)

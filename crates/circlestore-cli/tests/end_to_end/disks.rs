@@ -27,8 +27,12 @@ mod full {
     const ROOM: u64 = 1 << 20;
 
     fn cramped(device: &Device, words: &[&str]) -> Ran {
+        within(ROOM, device, words)
+    }
+
+    fn within(room: u64, device: &Device, words: &[&str]) -> Ran {
         let command = device.command(words);
-        let limited = format!("ulimit -f {}; exec \"$@\"", ROOM / 512);
+        let limited = format!("ulimit -f {}; exec \"$@\"", room / 512);
         Ran::of(
             Command::new("sh")
                 .args(["-c", &limited, "sh"])
@@ -106,6 +110,33 @@ mod full {
             (cleo.count("item"), cleo.count("circlestore_conflicts")),
             (2001, 0)
         );
+    }
+
+    #[test]
+    fn a_load_that_does_not_fit_an_encrypted_folder_gives_its_room_back() {
+        let site = Site::new();
+        let eager = ["--least-saving-bytes", "1", "--write-cost-bytes", "100000"];
+        let relay = crate::rig::Relay::new(site.path("relay"))
+            .with(&eager)
+            .started();
+        let schema = "CREATE TABLE item (id INTEGER PRIMARY KEY, name TEXT UNIQUE, stock);
+                      CREATE INDEX by_stock ON item (stock, name); CREATE INDEX by_name ON item (name, stock)";
+        let ada = site.store(&relay.url, schema);
+        let ben = ada.invite("ben");
+        ben.encrypt();
+        let rows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 5000)
+                    INSERT INTO item (name) SELECT hex(randomblob(20)) FROM n";
+        (0..20).for_each(|_| drop(ada.write(rows)));
+        ada.sync();
+        ada.spawn(&["keeper"]).await_text("\"published\"");
+        for _ in 0..2 {
+            assert_out_of_room(&within(8 * ROOM, &ben, &["sync"]));
+            // The downloads stay, and take under 3 MB.
+            let length = std::fs::metadata(ben.page_file()).unwrap().len();
+            assert!(length < 4 * ROOM, "{length}");
+        }
+        ben.sync();
+        assert_eq!(ben.count("item"), 100_000);
     }
 
     #[test]
@@ -306,4 +337,51 @@ fn a_relay_restored_from_an_old_backup_is_caught_even_once_its_log_has_grown_aga
     relay.start();
     ada.sync();
     assert_eq!(ada.outcome(&pending), "applied");
+}
+
+#[test]
+fn doctor_salvages_the_whole_commits_of_a_damaged_encrypted_folder() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    ben.encrypt();
+    for id in ["a", "b", "c"] {
+        ben.write(&item(id));
+    }
+    let last_commit = std::fs::read(ben.page_file()).unwrap().len();
+    ben.write(&item("damaged"));
+    let mut bytes = std::fs::read(ben.page_file()).unwrap();
+    bytes[last_commit] ^= 1;
+    std::fs::write(ben.page_file(), &bytes).unwrap();
+    assert_eq!(ben.error(&["sync"]), "DatabaseDamaged");
+
+    assert_eq!(
+        ben.ok(&["doctor"])["findings"][0]["error"],
+        "DatabaseDamaged"
+    );
+    ben.write(&item("d"));
+    assert_agree(&[&ben, &ada]);
+    assert_eq!(ada.rows(ITEM_IDS), ["a", "b", "c", "d"]);
+}
+
+#[test]
+fn a_backup_that_is_made_of_hard_links_outlasts_a_change_of_key() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("pending"));
+    ada.encrypt();
+    let new = site.file("new.key", "07".repeat(32));
+    for words in [&["--new-key-file", &new][..], &["--decrypt"]] {
+        let [live, backup] = ["live", "backup"].map(|name| site.device(name));
+        for device in [&live, &backup] {
+            copy_folder(&ada.folder, &device.folder);
+            std::fs::copy(ada.key_file(), device.key_file()).unwrap();
+        }
+        std::fs::remove_file(backup.page_file()).unwrap();
+        std::fs::hard_link(live.page_file(), backup.page_file()).unwrap();
+        live.ok(&[&["rekey"], words].concat());
+        assert_eq!(backup.rows(ITEM_IDS), ["pending"]);
+    }
 }

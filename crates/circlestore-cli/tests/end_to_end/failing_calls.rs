@@ -6,7 +6,7 @@ use crate::{
     NOTES,
     folders::renumber,
     item,
-    rig::{Device, Process, Ran, Site, copy_folder},
+    rig::{Device, Process, Ran, Site, assert_agree, copy_folder, eventually},
 };
 
 /// Runs commands with the library of `rig/failing_calls.c`, which explains the settings.
@@ -173,4 +173,28 @@ fn a_follower_whose_disk_is_full_when_it_is_revoked_purges_once_there_is_room() 
     disk.set_failing(false);
     following.wait();
     assert!(!ben.has_on_disk("Marchetti"));
+}
+
+#[test]
+fn no_other_process_sees_a_commit_whose_sync_then_fails() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.encrypt();
+    ada.write(&item("earlier"));
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "sync"), ("PATH", ".pages"), ("HANGS", "")];
+    let writing = disk.spawn(&ada, &["sql", &item("failed")], &settings);
+    eventually("the commit waits for its sync", || disk.has_struck());
+    assert_eq!(ada.count("item"), 1);
+    disk.set_failing(false);
+    assert_eq!(writing.wait().error(), "StorageFailed");
+    ada.write(&item("worked"));
+    let ben = ada.invite("ben");
+    assert_agree(&[&ada, &ben]);
+    assert_eq!(
+        ben.rows("SELECT id FROM item ORDER BY id"),
+        ["earlier", "worked"]
+    );
 }

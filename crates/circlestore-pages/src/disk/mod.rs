@@ -10,7 +10,7 @@ mod simulated;
 use std::io;
 
 #[cfg(unix)]
-pub use self::native::NativeDisk;
+pub use self::native::{FileLock, NativeDisk};
 pub use self::simulated::{Fault, SimulatedDisk};
 
 /// The place where one page file is kept.
@@ -50,6 +50,11 @@ pub trait Disk: Send + Sync + 'static {
     fn cores(&self) -> usize {
         1
     }
+
+    /// How many more bytes there is room for, if the platform can tell.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file.
@@ -71,6 +76,11 @@ pub trait File: Send + Sync {
 
     /// Whether this is still the current file.
     fn is_current(&self) -> io::Result<bool>;
+
+    /// Whether it has a name that is neither the current one nor the next, as a hard link gives it.
+    fn has_name_elsewhere(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// An exclusive lock. It is released when its handle is dropped, or its process dies.
@@ -78,14 +88,14 @@ pub trait Lock: Send {
     /// Returns whether the lock was free, and is now held.
     fn try_lock(&self) -> io::Result<bool>;
 
-    /// Waits for the lock. A platform without threads never finds it taken.
+    /// Waits for the lock, and fails if its holder seems to be suspended. A platform without threads never finds it taken.
     fn lock(&self) -> io::Result<()>;
 
     /// Releases the lock, if this handle holds it.
     fn unlock(&self);
 }
 
-/// The locks of a page file. Readers take none.
+/// The locks of a page file. Readers wait for none.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockName {
     /// Held while the next file is written.

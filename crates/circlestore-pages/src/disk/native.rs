@@ -21,6 +21,9 @@ const SLOW_READ: Duration = Duration::from_micros(60);
 const READ_AHEAD: u64 = 256 << 10;
 /// A phone has about so many fast ones.
 const MOST_CORES: usize = 4;
+/// A lock is held for one write and one sync. Whoever holds it for this long has been suspended.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const PAUSE_FOR_A_LOCK: Duration = Duration::from_micros(100);
 
 /// A page file at a path. Its locks and the next file are beside it, with longer names.
 pub struct NativeDisk {
@@ -31,9 +34,56 @@ struct NativeFile {
     file: fs::File,
     inode: u64,
     current: PathBuf,
+    next: PathBuf,
 }
 
-struct NativeLock(fs::File);
+/// A file that is opened to be locked. Dropping it frees the lock.
+///
+/// A child of `fork` shares the lock. Closing the file would therefore not free it while such a child
+/// lives, and unlocking it in the child would take it from the parent.
+pub struct FileLock {
+    file: fs::File,
+    process: u32,
+}
+
+impl From<fs::File> for FileLock {
+    fn from(file: fs::File) -> Self {
+        let process = std::process::id();
+        Self { file, process }
+    }
+}
+
+impl std::ops::Deref for FileLock {
+    type Target = fs::File;
+
+    fn deref(&self) -> &fs::File {
+        &self.file
+    }
+}
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        if self.process == std::process::id() {
+            let _ = self.file.unlock();
+        }
+    }
+}
+
+struct NativeLock(FileLock);
+
+impl NativeLock {
+    fn lock_within(&self, patience: Duration) -> io::Result<()> {
+        let began = Instant::now();
+        while !self.try_lock()? {
+            if began.elapsed() > patience {
+                let reason = "another process holds the page file's lock, and may be suspended";
+                return Err(io::Error::new(ErrorKind::TimedOut, reason));
+            }
+            thread::sleep(PAUSE_FOR_A_LOCK.max(began.elapsed() / 1000));
+        }
+        Ok(())
+    }
+}
 
 impl NativeDisk {
     /// The folder must exist.
@@ -57,6 +107,7 @@ impl NativeDisk {
             inode: file.metadata()?.ino(),
             file,
             current: self.path.clone(),
+            next: self.beside(NEXT),
         }))
     }
 }
@@ -143,7 +194,7 @@ impl Disk for NativeDisk {
             LockName::Append => "-append.lock",
         };
         let file = private().create(true).open(self.beside(suffix))?;
-        Ok(Box::new(NativeLock(file)))
+        Ok(Box::new(NativeLock(file.into())))
     }
 
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
@@ -154,6 +205,14 @@ impl Disk for NativeDisk {
         static CORES: LazyLock<usize> =
             LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
         MOST_CORES.min(*CORES)
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        // Some file systems give no sizes at all.
+        let disk = rustix::fs::statvfs(self.folder())
+            .ok()
+            .filter(|it| it.f_blocks > 0)?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 }
 
@@ -194,6 +253,15 @@ impl File for NativeFile {
         // No other file can be given this inode's number while it is open here.
         Ok(fs::metadata(&self.current)?.ino() == self.inode)
     }
+
+    fn has_name_elsewhere(&self) -> io::Result<bool> {
+        let mut own_names = 0;
+        for path in [&self.current, &self.next] {
+            let found = if_found(fs::metadata(path))?;
+            own_names += u64::from(found.is_some_and(|it| it.ino() == self.inode));
+        }
+        Ok(self.file.metadata()?.nlink() > own_names)
+    }
 }
 
 impl Lock for NativeLock {
@@ -206,16 +274,45 @@ impl Lock for NativeLock {
     }
 
     fn lock(&self) -> io::Result<()> {
-        loop {
-            match self.0.lock() {
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                other => return other,
-            }
-        }
+        self.lock_within(LONGEST_WAIT)
     }
 
     fn unlock(&self) {
         // This fails only for a handle that is not open.
         let _ = self.0.unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lock_in(folder: &Path) -> NativeLock {
+        NativeLock(
+            private()
+                .create(true)
+                .open(folder.join("lock"))
+                .unwrap()
+                .into(),
+        )
+    }
+
+    #[test]
+    fn a_lock_is_freed_although_a_forked_child_still_has_its_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let held = lock_in(folder.path());
+        held.lock().unwrap();
+        let _inherited = held.0.try_clone().unwrap();
+        drop(held);
+        assert!(lock_in(folder.path()).try_lock().unwrap());
+    }
+
+    #[test]
+    fn the_wait_for_a_suspended_holder_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        let held = lock_in(folder.path());
+        held.lock().unwrap();
+        let waited = lock_in(folder.path()).lock_within(Duration::from_millis(1));
+        assert_eq!(waited.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }

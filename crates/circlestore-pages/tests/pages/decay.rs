@@ -102,3 +102,55 @@ fn a_power_cut_during_a_repair_spoils_no_byte_that_was_sound() {
         assert!(read(&disk).unwrap() == rows);
     }
 }
+
+/// Salvages a file, and returns its rows once it has taken another commit and a merge.
+fn salvaged(disk: &SimulatedDisk) -> Vec<String> {
+    let before = disk.current_bytes();
+    circlestore_pages::salvage(disk.clone(), key(), |offset, lost| {
+        assert_eq!(offset as usize + lost.len(), before.len());
+        Ok(())
+    })
+    .unwrap();
+    let file = crate::open(disk, key());
+    insert(&file.connect(0).unwrap(), "later");
+    file.merge().unwrap();
+    let mut rows = read(disk).unwrap();
+    assert_eq!(rows.pop().unwrap(), "later");
+    rows
+}
+
+#[test]
+fn a_salvage_gives_back_every_commit_before_the_damage() {
+    let (disk, file, connection) = start(key());
+    insert(&connection, "in the base");
+    file.merge().unwrap();
+    let mut ends = vec![disk.current_bytes().len()];
+    for number in 0..8 {
+        insert(&connection, &format!("pending write {number}"));
+        ends.push(disk.current_bytes().len());
+    }
+    let (bytes, rows) = (disk.current_bytes(), bodies(&connection).unwrap());
+    for offset in (file.sizes().unwrap().base as usize..bytes.len()).step_by(7) {
+        let whole = ends.iter().filter(|end| **end <= offset).count();
+        let disk = SimulatedDisk::holding(2, bytes.clone());
+        disk.damage(offset..offset + 1);
+        // The saved map comes first, and no commit needs it.
+        let kept = if whole == 0 { rows.len() } else { whole };
+        assert_eq!(salvaged(&disk), rows[..kept], "byte {offset}");
+
+        // A copy that took the file's length before a commit ends so, and has the later mark.
+        let disk = SimulatedDisk::holding(2, bytes[..offset].to_vec());
+        assert_eq!(salvaged(&disk), rows[..whole.max(1)], "{offset} bytes");
+    }
+}
+
+#[test]
+fn a_salvage_changes_neither_a_sound_file_nor_one_whose_base_is_cut_short() {
+    let (bytes, _) = used_file(10);
+    for (length, is_sound) in [(bytes.len(), true), (5 * BLOCK, false)] {
+        let disk = SimulatedDisk::holding(2, bytes[..length].to_vec());
+        let outcome = circlestore_pages::salvage(disk.clone(), key(), |_, _| Ok(()));
+        assert_eq!(outcome.ok(), is_sound.then_some(false));
+        assert!(disk.current_bytes() == bytes[..length]);
+    }
+}

@@ -29,6 +29,7 @@ mod local;
 mod migration;
 mod purge;
 mod scrub;
+mod soundness;
 
 /// Room for a few statements for each table, and the app's own.
 const CACHED_STATEMENTS: usize = 1024;
@@ -238,7 +239,7 @@ impl Rows {
         state::run(&self.connection, sql)
     }
 
-    /// Runs `work`, which only puts back rows that were stored before. A local table's CHECK may depend
+    /// Runs `work`, which only puts back or checks stored rows. A local table's CHECK may depend
     /// on the time, and need not hold any more.
     fn without_checks<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let pragma = "ignore_check_constraints";

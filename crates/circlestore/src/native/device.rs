@@ -20,7 +20,7 @@ use super::{
     folder::Folder,
     import,
     link::Dialer,
-    proxy, rekey, screen,
+    proxy, rekey, salvage, screen,
 };
 use crate::{
     CopyProgress, Device, Error, FolderKey, Log, LogQuery, Milestone, NewStore, Options,
@@ -246,6 +246,14 @@ impl Device {
     /// It fails as `Busy` if anything has the device open. It does not revoke it.
     pub fn erase(path: &Path) -> Result<()> {
         erase::erase(path)
+    }
+
+    /// Cuts an encrypted folder that fails as `DatabaseDamaged` back to its last whole commit, and
+    /// returns whether there was such damage. Nothing may have the folder open.
+    ///
+    /// The later commits are lost, unless a relay has them. The device goes on as a restored backup does.
+    pub fn salvage(path: &Path, key: &FolderKey) -> Result<bool> {
+        salvage::salvage(path, key)
     }
 
     pub(super) fn synced(self) -> Result<Self> {

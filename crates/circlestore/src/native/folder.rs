@@ -16,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use circlestore_pages::disk::FileLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -49,13 +50,13 @@ pub(crate) struct Folder {
 
 /// A lock on the folder itself. All who have it open share it, and a change of key needs it alone.
 pub(super) struct Tenancy {
-    _folder: File,
+    _folder: FileLock,
 }
 
 /// The right to sync a folder. The system takes it back if the process dies.
 pub(super) struct SyncLock<'a> {
     folder: &'a Folder,
-    _file: File,
+    _file: FileLock,
 }
 
 /// A wait for a file's lock cannot be cancelled, so a thread does it for whoever comes and goes.
@@ -159,7 +160,7 @@ impl Folder {
                 self.syncing_here.store(true, Ordering::Release);
                 Ok(Some(SyncLock {
                     folder: self,
-                    _file: file,
+                    _file: file.into(),
                 }))
             }
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -193,7 +194,7 @@ impl Folder {
                 std::thread::spawn(move || {
                     // It lets go at once, since those that it waited for may have gone.
                     let _ = file.lock();
-                    drop(file);
+                    drop(FileLock::from(file));
                     waiter.is_waiting.store(false, Ordering::SeqCst);
                     waiter.was_free.notify_waiters();
                 });
@@ -227,7 +228,9 @@ impl Tenancy {
     /// Waits for a change of key to end.
     fn shared(path: &Path) -> io::Result<Self> {
         let folder = File::open(path)?;
-        folder.lock_shared().map(|()| Self { _folder: folder })
+        folder.lock_shared().map(|()| Self {
+            _folder: folder.into(),
+        })
     }
 
     /// Gives the threads of a device that has just been dropped a moment to end.
@@ -239,7 +242,11 @@ impl Tenancy {
         let folder = File::open(path).map_err(failed)?;
         for _ in 0..LEAVING_TRIES {
             match folder.try_lock() {
-                Ok(()) => return Ok(Self { _folder: folder }),
+                Ok(()) => {
+                    return Ok(Self {
+                        _folder: folder.into(),
+                    });
+                }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LEAVING_PAUSE),
                 Err(TryLockError::Error(source)) => return Err(failed(source)),
             }

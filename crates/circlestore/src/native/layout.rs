@@ -91,7 +91,7 @@ pub(super) fn has_device(folder: &Path) -> Result<bool> {
 }
 
 /// A page file gets its name only once it is whole, so an empty one is another program's doing.
-fn has_page_file(folder: &Path) -> Result<bool> {
+pub(super) fn has_page_file(folder: &Path) -> Result<bool> {
     let found = if_found(fs::metadata(folder.join(PAGE_FILE))).map_err(|source| Error::Io {
         path: folder.into(),
         source,
@@ -182,6 +182,7 @@ pub(super) fn sync_names(folder: &Path) -> io::Result<()> {
 pub(super) fn is_own_name(name: &str) -> bool {
     let (file, suffix) = name.split_once('-').unwrap_or((name, ""));
     match file {
+        PAGE_FILE if suffix.starts_with("lost-") => true,
         PAGE_FILE | ENCRYPTED => matches!(
             suffix,
             "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "append.lock"

@@ -19,6 +19,7 @@ mod link;
 mod options;
 mod proxy;
 mod rekey;
+mod salvage;
 mod screen;
 
 use self::{commit_signal::CommitSignal, folder::Folder};

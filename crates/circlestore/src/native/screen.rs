@@ -4,8 +4,9 @@
 //! is on screen. Each of those holds a shared lock on one file, which the system takes back if the
 //! process dies.
 
-use std::{fs::File, path::PathBuf};
+use std::path::PathBuf;
 
+use circlestore_pages::disk::FileLock;
 use parking_lot::Mutex;
 
 use super::folder::create_private;
@@ -20,7 +21,7 @@ struct State {
     is_on: bool,
     followers: usize,
     /// Held while this handle is on screen and follows the folder.
-    lock: Option<File>,
+    lock: Option<FileLock>,
 }
 
 /// Counts as following the folder until it is dropped.
@@ -48,7 +49,8 @@ impl Screen {
     pub fn is_on_anywhere(&self) -> bool {
         // If the file cannot be opened, staying live costs data but shows nothing stale.
         self.state.lock().is_on
-            || create_private(&self.lock_file).map_or(true, |file| file.try_lock().is_err())
+            || create_private(&self.lock_file)
+                .map_or(true, |file| FileLock::from(file).try_lock().is_err())
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {
@@ -58,7 +60,7 @@ impl Screen {
             state.lock = None;
         } else if state.lock.is_none() {
             // This waits only for the instant in which another process is looking.
-            let file = create_private(&self.lock_file).ok();
+            let file = create_private(&self.lock_file).ok().map(FileLock::from);
             state.lock = file.filter(|file| file.lock_shared().is_ok());
         }
     }

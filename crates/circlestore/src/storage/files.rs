@@ -69,6 +69,9 @@ pub trait AppendOnlyFiles {
     /// Measures the files.
     fn merge_need(&self) -> Result<MergeNeed>;
 
+    /// How many more bytes the disk has room for, if it can tell.
+    fn free_bytes(&self) -> Option<u64>;
+
     /// Goes on with a merge that was interrupted, or else starts one with this label.
     fn resume_or_start_merge(&self, label: u64) -> Result<Box<dyn FileMerge>>;
 }

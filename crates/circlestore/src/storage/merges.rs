@@ -25,6 +25,8 @@ const PURGE_BYTES_A_DAY: u64 = 400_000_000;
 const BYTES_FOR_A_MS_OF_PAUSE: u64 = 100;
 /// The label of a merge that started while a database that should be gone was still there.
 const COVERS_NO_PURGE: u64 = u64::MAX;
+/// What a load leaves free beside the room for a merge: for its next step, and for the app's commits.
+const SPARE_BYTES: u64 = 2 << 20;
 
 /// Why a merge should be made, the least urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -135,6 +137,37 @@ pub(crate) fn advance_merge(
             running.abandon();
             return Err(pause_merges(shared, &*files, error));
         }
+    }
+    Ok(())
+}
+
+/// Fails as a full disk does once a merge of the database in use would barely fit. Only such a merge
+/// can give back the room that a staging copy has taken.
+pub(crate) fn require_room_to_merge(shared: &Mutex<Database>) -> Result<()> {
+    let Some(free) = append_only_files(shared).and_then(|it| append_only(&*it).free_bytes()) else {
+        return Ok(());
+    };
+    let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+    let sizes = shared.lock().select(size, [], |row| row.get::<_, i64>(0))?;
+    let bytes = sizes.into_iter().sum::<i64>().cast_unsigned();
+    // Downloads do not compress, and parity comes on top.
+    if free >= bytes + bytes / 8 + SPARE_BYTES {
+        return Ok(());
+    }
+    Err(Error::Io {
+        path: "a staging copy".into(),
+        source: std::io::ErrorKind::StorageFull.into(),
+    })
+}
+
+/// Merges in one go, if there is a reason to.
+pub(crate) fn merge_now(shared: &Mutex<Database>) -> Result<()> {
+    let mut merge = None;
+    if merge_reason(shared)?.is_some() {
+        advance_merge(shared, &mut merge)?;
+    }
+    while merge.is_some() {
+        advance_merge(shared, &mut merge)?;
     }
     Ok(())
 }

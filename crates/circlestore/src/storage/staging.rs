@@ -14,16 +14,19 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Hash, codec::digest};
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::{CACHE_KIB, Database, Durability, FileCopy, Sql, in_use, traces};
-use crate::Result;
+use crate::{AudienceState, Result};
 
 const RECORD: &str = "staging copy";
 const FAILED_SWITCHES: &str = "failed switches";
+/// In a copy whose files do not find damage themselves: a hash of what only that can vouch for, as of
+/// its last commit. The database in use has the record too, with no hash.
+const CHECKSUM: &str = "checksum of the staging copy";
 const FAILURES: &str = "failed staging copies";
 
 /// A load reads these from the database in use, and deletes its own rows of them in the copy.
@@ -89,6 +92,9 @@ pub(crate) fn begin_staging(database: &mut Database) -> Result<()> {
         scrub_again: traces::tables_owed(database.connection())?,
     };
     database.put(RECORD, &record)?;
+    if !database.files()?.finds_all_damage() {
+        database.put(CHECKSUM, &None::<Hash>)?;
+    }
     require_no_later_device(database)?;
     in_use::claim_copy(database.connection(), database.number)?;
     Ok(database.rows.start_noting_edits(&carried_tables()?)?)
@@ -97,6 +103,7 @@ pub(crate) fn begin_staging(database: &mut Database) -> Result<()> {
 /// Gives the staging copy up. [`remove_unused_files`] follows the commit.
 pub(crate) fn end_staging(database: &mut Database) -> Result<()> {
     database.forget(RECORD)?;
+    database.forget(CHECKSUM)?;
     set_cache(database, CACHE_KIB)?;
     Ok(database.rows.stop_noting_edits()?)
 }
@@ -108,7 +115,40 @@ pub(crate) fn start_copy(database: &Database) -> Result<Box<dyn FileCopy>> {
 }
 
 pub(crate) fn note_copied(connection: &Connection) -> Result<()> {
+    // The copy's record will differ, so it must be among the noted rows.
+    if let Some(checksum) = connection.get::<Option<Hash>>(CHECKSUM)? {
+        connection.put(CHECKSUM, &checksum)?;
+    }
     edit_staging_record(connection, |record| record.is_copied = true)
+}
+
+/// The last step before each commit of a staging copy. `load` is what the copy records of its progress.
+pub(crate) fn save_checksum(copy: &mut Database, load: &impl Serialize) -> Result<()> {
+    if copy.get::<Option<Hash>>(CHECKSUM)?.is_none() {
+        return Ok(());
+    }
+    let checksum = checksum(copy, load)?;
+    copy.put(CHECKSUM, &Some(checksum))
+}
+
+/// Comes before a load goes on in a copy that has been left on disk.
+pub(crate) fn verify_checksum(copy: &mut Database, load: &impl Serialize) -> Result<()> {
+    copy.read(|copy| match copy.get::<Option<Hash>>(CHECKSUM)?.flatten() {
+        Some(saved) if saved != checksum(copy, load)? => {
+            Err(circlestore_rows::Error::Damaged("staging copy").into())
+        }
+        Some(_) | None => Ok(()),
+    })
+}
+
+/// The carried tables are compared with the original's instead. Downloads and kept writes are large, and
+/// have hashes or signatures of their own.
+fn checksum(copy: &mut Database, load: &impl Serialize) -> Result<Hash> {
+    let mut except = carried_tables()?;
+    let large = DOWNLOADS.iter().chain(&super::kept_entries::KEPT_WRITES);
+    except.extend(large.map(|name| name.to_string()));
+    let records = copy.rows.hash_of_records(&except)?;
+    Ok(digest("staging copy", &(records, load)))
 }
 
 /// Has tables that are scrubbed here scrubbed again after the switch.
@@ -139,18 +179,20 @@ fn set_cache(database: &Database, kib: i32) -> Result<()> {
 
 /// The tables that [`check_table`] is to look at.
 pub(crate) fn table_names(connection: &Connection) -> Result<Vec<String>> {
-    let select = "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0";
+    let select = "SELECT name FROM sqlite_schema WHERE type = 'table'";
     connection.select(select, [], |row| row.get(0))
 }
 
-/// Checks one table of a staging copy: that its pages are sound, and that it has lost nothing
-/// of what only the device has.
-pub(crate) fn check_table(database: &Database, name: &str, shared: &Mutex<Database>) -> Result<()> {
+/// Checks one table of a staging copy: that its pages are sound, that its indexes agree with it, and that
+/// it has lost nothing of what only the device has.
+pub(crate) fn check_table(
+    database: &mut Database,
+    name: &str,
+    shared: &Mutex<Database>,
+) -> Result<()> {
     // SQLite's check reads the whole table, which can take longer than an app is left to run.
-    let check = "SELECT * FROM pragma_quick_check(?)";
     let is_left_to_files = shared.lock().files()?.finds_all_damage();
-    if !is_left_to_files && database.select(check, [name], |row| row.get::<_, String>(0))? != ["ok"]
-    {
+    if !is_left_to_files && !database.rows.is_table_sound(name)? {
         return Err(circlestore_rows::Error::Damaged("staging copy").into());
     }
     let compare =
@@ -195,6 +237,7 @@ pub(crate) fn switch_to<T>(
     let outcome = database.finish(|database| {
         let record: StagingRecord = database.get(RECORD)?.unwrap_or_default();
         database.forget(RECORD)?;
+        database.forget(CHECKSUM)?;
         in_use::note_no_copy(database.connection())?;
         if !record.scrub_again.is_empty() {
             traces::owe_scrubbing(database, record.scrub_again.into_iter().collect())?;
@@ -287,12 +330,31 @@ pub(crate) fn open_staging_copy(shared: &Mutex<Database>) -> Result<Option<Datab
     Ok(Some(copy))
 }
 
-/// Checks the pages of the staging copy that are in no table.
-pub(crate) fn check_staging_copy(shared: &Mutex<Database>) -> Result<()> {
+/// Checks what [`check_table`] cannot: the pages that are in no table, and the values in synced rows.
+pub(crate) fn check_staging_copy(
+    copy: &mut Database,
+    loaded: &BTreeSet<Audience>,
+    shared: &Mutex<Database>,
+) -> Result<()> {
     let (files, number) = shared
         .lock()
         .read(|it| Ok((it.files()?.clone(), it.number)))?;
-    files.check_copy(number + 1)
+    files.check_copy(number + 1)?;
+    if files.finds_all_damage() {
+        return Ok(());
+    }
+    copy.read(|copy| {
+        let shown = copy.directory().shown_circles()?.into_iter();
+        let ready = shown.filter(|(_, state, _)| *state == AudienceState::Ready);
+        let mut audiences = loaded.clone();
+        audiences.extend(ready.map(|(circle, ..)| circle).chain([Audience::Store]));
+        for audience in audiences {
+            if copy.rows.recompute_digest(audience)? != copy.rows.digest(audience)? {
+                return Err(circlestore_rows::Error::Damaged("staging copy").into());
+            }
+        }
+        Ok(())
+    })
 }
 
 /// Deletes the databases that have been replaced, and a staging copy that has been given up.

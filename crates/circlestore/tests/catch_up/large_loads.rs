@@ -332,3 +332,35 @@ fn a_staging_copy_never_stands_in_for_a_database_that_is_gone() {
     let error = Device::open(&folder, options(false)).unwrap_err();
     assert_eq!(error.name(), "DatabaseDamaged");
 }
+
+#[test]
+fn a_changed_value_in_a_staging_copy_is_found_when_the_load_resumes() {
+    let agency = stopped_in_mid_load();
+    let file = agency.path_of("copy").join(database_name(1));
+    let staged = rusqlite::Connection::open(file).unwrap();
+    let triggers = rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
+    staged.set_db_config(triggers, false).unwrap();
+    let change = "UPDATE supply SET name = 'changed' WHERE id = (SELECT min(id) FROM supply)";
+    assert_eq!(staged.execute(change, []), Ok(1));
+    drop(staged);
+    let device = agency.open_again("copy");
+    sync(&device);
+    let changed = device.query("SELECT * FROM supply WHERE name = 'changed'", &[]);
+    assert_eq!(changed.unwrap().rows.len(), 0);
+    assert_eq!(supplies(&device), MISSED.into());
+}
+
+#[test]
+fn so_is_one_in_the_records_that_no_digest_covers() {
+    let agency = stopped_in_mid_load();
+    let file = agency.path_of("copy").join(database_name(1));
+    let staged = rusqlite::Connection::open(file).unwrap();
+    let change = "REPLACE INTO circlestore__retention VALUES (1, 1)";
+    assert_eq!(staged.execute(change, []), Ok(1));
+    drop(staged);
+    let device = agency.open_again("copy");
+    let watch = Watch::on(&device);
+    sync(&device);
+    assert_eq!(watch.count(|event| matches!(event, Event::Trouble(_))), 1);
+    assert_eq!(supplies(&device), MISSED.into());
+}

@@ -19,12 +19,13 @@ use super::{
 use crate::{
     Device, Error, Event, FileCopy, Result,
     storage::{
-        Database, Durability, Sql, rebase,
+        Database, Durability, Sql, merges, rebase,
         staging::{self, PageUse},
     },
     sync::{
         Syncer,
         connection::phase::EndReason,
+        merger::Merger,
         receive::{batch::ReceiveBatch, circles},
         sync_state::SyncState,
     },
@@ -295,13 +296,14 @@ impl Loader {
                 }
                 Step::Done => LoadState::Ready(copy),
             },
-            LoadState::Checking(copy, mut tables) => match tables.pop() {
+            LoadState::Checking(mut copy, mut tables) => match tables.pop() {
                 Some(table) => {
-                    staging::check_table(&copy.database, &table, syncer.device.database())?;
+                    staging::check_table(&mut copy.database, &table, syncer.device.database())?;
                     LoadState::Checking(copy, tables)
                 }
                 None => {
-                    staging::check_staging_copy(syncer.device.database())?;
+                    let (loaded, shared) = (copy.load.audiences(), syncer.device.database());
+                    staging::check_staging_copy(&mut copy.database, loaded, shared)?;
                     LoadState::Ready(copy)
                 }
             },
@@ -338,7 +340,7 @@ impl Loader {
                 syncer.recover()?;
                 return match CopyProblem::of(&error) {
                     Some(CopyProblem::Damaged) => report_damage(syncer),
-                    Some(CopyProblem::NoRoom) => abandon_failed_copy(syncer, None).and(Err(error)),
+                    Some(CopyProblem::NoRoom) => make_room(syncer).and(Err(error)),
                     None => blame(syncer, &audiences, None, error),
                 };
             }
@@ -362,7 +364,7 @@ impl Loader {
             Some(CopyProblem::NoRoom) => {
                 // The app needs the room more. There may be none for a commit until the file is gone.
                 staging::remove_staging_copy(syncer.device.database())?;
-                abandon_failed_copy(syncer, None).and(Err(error))
+                make_room(syncer).and(Err(error))
             }
             None => {
                 let audiences = syncer.sync_state.staged.clone().unwrap_or_default();
@@ -414,10 +416,14 @@ impl From<Error> for LoadFailure {
 impl StagingCopy {
     /// There is none if the copy was cut short, or if a switch got half way and used it up.
     fn open(device: &Device, is_resumed: bool) -> Result<Option<Self>> {
-        let Some(database) = staging::open_staging_copy(device.database())? else {
+        let Some(mut database) = staging::open_staging_copy(device.database())? else {
             return Ok(None);
         };
-        Ok(database.get(RECORD)?.map(|load| Self {
+        let Some(load) = database.get::<Load>(RECORD)? else {
+            return Ok(None);
+        };
+        staging::verify_checksum(&mut database, &load)?;
+        Ok(Some(Self {
             database,
             load,
             open_since_ms: None,
@@ -470,6 +476,7 @@ impl StagingCopy {
     }
 
     fn work(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<Step> {
+        merges::require_room_to_merge(syncer.device.database())?;
         if self.open_since_ms.is_none() {
             self.database.begin_write(Durability::Recomputable)?;
             self.open_since_ms = Some(now_ms);
@@ -492,9 +499,10 @@ impl StagingCopy {
 
     fn commit(&mut self) -> Result<()> {
         match self.open_since_ms.take() {
-            Some(_) => self
-                .database
-                .finish(|database| database.put(RECORD, &self.load)),
+            Some(_) => self.database.finish(|database| {
+                database.put(RECORD, &self.load)?;
+                staging::save_checksum(database, &self.load)
+            }),
             None => Ok(()),
         }
     }
@@ -587,6 +595,15 @@ fn report_damage(syncer: &mut Syncer) -> Result<()> {
         syncer,
         Some(Event::Trouble(Error::StagingCopyDamaged.into())),
     )
+}
+
+/// Gives up a copy that the disk has no room for. In files that overwrite nothing, its pages go only
+/// with a merge, and that must come before the next try takes the rest of the disk.
+fn make_room(syncer: &mut Syncer) -> Result<()> {
+    abandon_failed_copy(syncer, None)?;
+    // Only one merge can be open.
+    syncer.merger = Merger::default();
+    merges::merge_now(syncer.device.database())
 }
 
 /// The commit is durable, so that no mark of a failed switch can outlast the copy.
