@@ -413,7 +413,7 @@ fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Resu
         Some((latest, _)) if position <= *latest => history
             .iter()
             .any(|it| it.0 == position && it.1 == definitions),
-        Some(_) => match rows.migrated_schema(definitions, position) {
+        Some(_) => match rows.migrated_schema(definitions, position)? {
             Ok((schema, steps)) => rows.migrate_ahead_of_rows(&schema, &steps).map(|()| true)?,
             Err(_) => false,
         },

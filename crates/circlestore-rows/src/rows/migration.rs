@@ -45,7 +45,7 @@ impl Rows {
         destroy: bool,
     ) -> Result<Result<(), SchemaErrors>> {
         edition::require_known(ddl)?;
-        let (schema, mut steps) = match self.migrated_schema(ddl, position) {
+        let (schema, mut steps) = match self.migrated_schema(ddl, position)? {
             Ok(migrated) => migrated,
             Err(errors) => return Ok(Err(errors)),
         };
@@ -93,13 +93,14 @@ impl Rows {
         } else {
             &mut spare
         };
-        let mut schema = self.catalog.schema().clone();
+        // The format may be raised before it gets to the log, and the newest has the strictest rules.
+        let (mut schema, format) = (self.catalog.schema().clone(), StoreFormat::NEWEST);
         for ddl in earlier {
-            if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position) {
+            if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position, format) {
                 schema = migrated;
             }
         }
-        let (migrated, _) = schema.migrate_with(checker, ddl, position)?;
+        let (migrated, _) = schema.migrate_with(checker, ddl, position, format)?;
         migrated.check_continuity(&schema, ddl)?;
         if !self
             .format_at(position)
@@ -115,10 +116,9 @@ impl Rows {
         &mut self,
         ddl: &str,
         position: Position,
-    ) -> Result<(Schema, Vec<MigrationStep>), SchemaErrors> {
-        self.catalog
-            .schema()
-            .migrate_with(&mut self.checker, ddl, position)
+    ) -> Result<Result<(Schema, Vec<MigrationStep>), SchemaErrors>> {
+        let (schema, format) = (self.catalog.schema(), self.format_at(position)?);
+        Ok(schema.migrate_with(&mut self.checker, ddl, position, format))
     }
 
     /// Live queries and search indexes start afresh after any migration. Noting each row for them

@@ -329,6 +329,25 @@ impl Problem {
                 "they run on members' devices, and could pass on what their author may not read, even by failing",
                 "let the app do this, create the trigger together with a new table, or drop all of that write's triggers",
             ),
+            Self::LinksCircles(name) => unsupported(
+                &format!(
+                    "this lets the circles' rows in `{name}`, which is older, affect a trigger in a write to another audience, by way of references"
+                ),
+                "whether a parent exists, or a child holds it back, could tell what the migration's author may not read",
+                "leave the reference out, or drop the trigger and let the app do its work",
+            ),
+            Self::IndexQueriesCircles(name) => unsupported(
+                &format!(
+                    "this search index runs a query on `{name}`, which is older and tells of circles' rows"
+                ),
+                "the query runs in members' commits, and its duration could tell what its author may not read",
+                "name the table itself as the index's content",
+            ),
+            Self::TriggerOnRowid => unsupported(
+                "this trigger waits for an update of the rowid",
+                "what such a trigger does with circles' rows cannot be checked",
+                "name the key's column after UPDATE OF",
+            ),
             Self::ComesToShowCircles { name, shown } => unsupported(
                 &format!(
                     "`{name}` would show `{shown}`, which tells of circles' rows and which it did not show before"

@@ -99,6 +99,15 @@ impl Footprint {
     }
 }
 
+/// The tables that one kind of write changes through its triggers.
+#[derive(Default)]
+pub(super) struct TriggerWrites {
+    /// All of them. An update of the write's own table counts only if it sets a column of a reference.
+    pub changed: BTreeSet<TableId>,
+    /// Those in which they delete rows, or set a column that rows may reference.
+    pub emptied: BTreeSet<TableId>,
+}
+
 /// What the text of one view or trigger shows of how it uses tables, and SQLite does not report.
 struct TableUses {
     /// The tables that it names, other than as the one that a trigger is on.
@@ -189,10 +198,6 @@ impl<'d> Resolver<'d> {
 
     pub fn footprint(&self, compiled: &Compiled) -> Footprint {
         let mut footprint = Footprint::default();
-        let is_target = |name: &str| {
-            let mut accesses = compiled.accesses.iter();
-            accesses.any(|it| matches!(it, (SqlAccess::Write { table, .. }, None) if table == name))
-        };
         let mut writes_circles = false;
         for (access, within) in &compiled.accesses {
             // Each trigger starts by calling `circlestore_in_app()`, so none goes unnamed here.
@@ -209,9 +214,7 @@ impl<'d> Resolver<'d> {
                         *footprint.reads.entry(read).or_default() += 1;
                     }
                 }
-                SqlAccess::Write {
-                    table, is_update, ..
-                } => {
+                SqlAccess::Write { table, sets, .. } => {
                     footprint.objects.extend(self.table_or_view(table));
                     footprint.writes |= within.is_some();
                     let written = self.draft.position_of(table);
@@ -221,7 +224,7 @@ impl<'d> Resolver<'d> {
                         let written = &self.draft.tables[it];
                         // A trigger that updates its own table, as for the time of a change, is judged
                         // like one that writes another circle's rows.
-                        let is_own = within.is_none() || (*is_update && is_target(table));
+                        let is_own = within.is_none() || (sets.is_some() && compiled.is_on(table));
                         !written.is_in_circles() || (written.table.holds_store_rows() && !is_own)
                     });
                 }
@@ -292,6 +295,50 @@ impl<'d> Resolver<'d> {
             }
         }
         footprint
+    }
+
+    pub fn trigger_writes(&self, compiled: &Compiled) -> TriggerWrites {
+        let mut writes = TriggerWrites::default();
+        for access in &compiled.accesses {
+            let (
+                SqlAccess::Write {
+                    table: name,
+                    is_delete,
+                    sets,
+                    ..
+                },
+                Some(_),
+            ) = access
+            else {
+                continue;
+            };
+            let Some(table) = self
+                .draft
+                .position_of(name)
+                .map(|it| &self.draft.tables[it].table)
+            else {
+                continue;
+            };
+            // The rowid is reported under a name that is no column's, and may be the key.
+            let column = sets.as_ref().map(|it| table.column_named(it));
+            let may_set = |id: &ColumnId| column.is_some_and(|it| it.is_none_or(|it| it == *id));
+            let all = self.draft.tables.iter().flat_map(|it| &it.table.references);
+            let mut referenced = all
+                .filter(|it| it.parent == table.id)
+                .flat_map(|it| &it.parent_columns);
+            if *is_delete || referenced.any(|it| may_set(&it.column)) {
+                writes.emptied.insert(table.id);
+            }
+            let sets_a_reference = table
+                .references
+                .iter()
+                .flat_map(|it| &it.columns)
+                .any(may_set);
+            if sets.is_none() || sets_a_reference || !compiled.is_on(name) {
+                writes.changed.insert(table.id);
+            }
+        }
+        writes
     }
 
     fn orders_used(&self, objects: &BTreeSet<Object>) -> BTreeMap<TableId, Vec<ColumnId>> {

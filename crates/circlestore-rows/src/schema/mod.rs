@@ -65,7 +65,7 @@ pub(crate) use self::migrate::{
 };
 pub(crate) use self::parse::statement::unquote;
 pub use crate::merge_rule::MergeRule;
-use circlestore_protocol::Position;
+use circlestore_protocol::{Position, StoreFormat};
 pub use error::*;
 use install::StepKind;
 pub use key_history::TrueSummary;
@@ -120,7 +120,7 @@ impl Schema {
     pub fn check(sql: &str) -> Result<Self, SchemaErrors> {
         let sql = edition::marked(&dump::cleaned(sql));
         Ok(SchemaChecker::default()
-            .extend(&Self::default(), &sql, Position::START)?
+            .extend(&Self::default(), &sql, Position::START, StoreFormat::FIRST)?
             .0)
     }
 
@@ -232,7 +232,7 @@ impl Schema {
         position: Position,
     ) -> Result<(Self, Vec<String>), SchemaErrors> {
         let (checker, ddl) = (&mut SchemaChecker::default(), edition::marked(ddl));
-        let (schema, steps) = self.migrate_with(checker, &ddl, position)?;
+        let (schema, steps) = self.migrate_with(checker, &ddl, position, StoreFormat::NEWEST)?;
         Ok((schema, steps.into_iter().map(|step| step.sql).collect()))
     }
 
@@ -243,9 +243,14 @@ impl Schema {
         checker: &mut SchemaChecker,
         ddl: &str,
         position: Position,
+        format: StoreFormat,
     ) -> Result<(Self, Vec<MigrationStep>), SchemaErrors> {
-        let (next, taken) =
-            checker.extend(self, ddl, position.max(self.latest_position().next()))?;
+        let (next, taken) = checker.extend(
+            self,
+            ddl,
+            position.max(self.latest_position().next()),
+            format,
+        )?;
         let drops = self
             .steps_not_in(&next, usize::MAX)
             .into_iter()

@@ -95,6 +95,11 @@ pub(super) enum Problem {
     AddsConflictClause,
     /// The older table or view.
     ReachesIntoCircles(String),
+    /// The older table.
+    LinksCircles(String),
+    /// The older table.
+    IndexQueriesCircles(String),
+    TriggerOnRowid,
     /// `shown` is the older table.
     ComesToShowCircles {
         name: String,

@@ -45,7 +45,9 @@ pub(super) enum SqlAccess {
         table: String,
         /// Whether it is an UPDATE of the rowid under one of that's own names.
         sets_rowid: bool,
-        is_update: bool,
+        is_delete: bool,
+        /// The column that an UPDATE sets.
+        sets: Option<String>,
     },
     Call {
         function: String,
@@ -62,6 +64,14 @@ pub(super) struct Compiled {
     pub root_pages: BTreeSet<i64>,
     /// The names of its result's columns.
     pub columns: Vec<String>,
+}
+
+impl Compiled {
+    /// Whether the statement itself writes this table.
+    pub fn is_on(&self, name: &str) -> bool {
+        let mut accesses = self.accesses.iter();
+        accesses.any(|it| matches!(it, (SqlAccess::Write { table, .. }, None) if table == name))
+    }
 }
 
 impl AccessLog {
@@ -83,7 +93,8 @@ impl AccessLog {
                     SqlAccess::Write {
                         table: table_name.into(),
                         sets_rowid: false,
-                        is_update: false,
+                        is_delete: matches!(context.action, AuthAction::Delete { .. }),
+                        sets: None,
                     }
                 }
                 AuthAction::Update {
@@ -92,7 +103,8 @@ impl AccessLog {
                 } => SqlAccess::Write {
                     table: table_name.into(),
                     sets_rowid: column_name == "ROWID",
-                    is_update: true,
+                    is_delete: false,
+                    sets: Some(column_name.into()),
                 },
                 AuthAction::Function { function_name } => SqlAccess::Call {
                     function: function_name.into(),

@@ -590,3 +590,126 @@ fn a_new_column_cannot_capture_a_string_in_double_quotes_in_an_older_trigger() {
     let mut statements = renamed.install_sql().iter();
     assert!(statements.any(|it| it.contains("note.kind <> 'private'")));
 }
+
+const LINKS: &str = "by way of references";
+
+/// A circle table with a key `id`, and these further columns and constraints.
+fn circle_table(name: &str, more: &str) -> String {
+    format!(
+        "CREATE TABLE {name} (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL,
+           guess TEXT, PRIMARY KEY (circle, id) {more});"
+    )
+}
+
+/// Rebuilds such a table, and keeps its rows.
+fn circle_table_rebuilt(name: &str, more: &str) -> String {
+    format!(
+        "{} INSERT INTO next SELECT * FROM {name}; DROP TABLE {name}; ALTER TABLE next RENAME TO {name};",
+        circle_table("next", more)
+    )
+}
+
+const OF_A_NOTE: &str = ", FOREIGN KEY (circle, guess) REFERENCES note ON DELETE CASCADE";
+const OF_A_VISIT: &str = ", FOREIGN KEY (id) REFERENCES visit ON DELETE CASCADE";
+
+#[test]
+fn a_trigger_that_another_audience_sees_cannot_test_an_older_circle_table_by_references() {
+    let (plain, linked) = (circle_table("probe", ""), circle_table("probe", OF_A_NOTE));
+    let ask = "CREATE TRIGGER ask AFTER INSERT ON visit BEGIN INSERT INTO probe VALUES ('c', new.id, 'x'); END;";
+    let tell =
+        "CREATE TRIGGER tell AFTER DELETE ON probe BEGIN INSERT INTO word VALUES (old.guess); END;";
+    let reap = "CREATE TRIGGER reap AFTER INSERT ON visit BEGIN DELETE FROM probe; END;";
+    let of_a_probe = ", FOREIGN KEY (circle, guess) REFERENCES probe";
+    let (diary, hook) = (circle_table("diary", ""), circle_table("hook", OF_A_VISIT));
+    let held_back = circle_table_rebuilt("diary", of_a_probe);
+    let veto = "CREATE TRIGGER veto BEFORE DELETE ON hook BEGIN SELECT RAISE(ABORT, 'no'); END;";
+    let attacks = [
+        format!("{linked} {ask}"),
+        format!("{linked} {tell}"),
+        format!("{plain} {tell} -- later \n {} {tell}", circle_table_rebuilt("probe", OF_A_NOTE)),
+        format!("{diary} -- later \n {plain} {reap} {held_back}"),
+        format!("{plain} {reap} -- later \n {diary} -- later \n {held_back}"),
+        // Through a second table, which references the first or is filled from it.
+        format!(
+            "{linked} {} CREATE TRIGGER ask AFTER INSERT ON visit BEGIN INSERT INTO far VALUES ('c', new.id, 'x'); END;",
+            circle_table("far", of_a_probe)
+        ),
+        format!(
+            "{linked} {diary}
+             CREATE TRIGGER keep AFTER DELETE ON probe BEGIN INSERT INTO diary VALUES (old.circle, old.id, old.guess); END;
+             CREATE TRIGGER tell AFTER INSERT ON visit BEGIN INSERT INTO word SELECT guess FROM diary; END;"
+        ),
+        // To another circle.
+        format!(
+            "{linked} {diary}
+             CREATE TRIGGER tell AFTER DELETE ON probe BEGIN INSERT INTO diary VALUES ('hers', old.id, old.guess); END;"
+        ),
+        // The app's delete of a visit fails with a trigger that its cascade sets off.
+        format!(
+            "{linked} {hook}
+             CREATE TRIGGER ask AFTER DELETE ON hook BEGIN INSERT INTO probe VALUES (old.circle, old.id, 'x'); END;"
+        ),
+        format!(
+            "{hook} {veto} -- later \n {} {veto}",
+            circle_table_rebuilt("hook", &[OF_A_VISIT, OF_A_NOTE].concat())
+        ),
+    ];
+    assert_refused(SCHEMA, LINKS, &attacks);
+}
+
+#[test]
+fn tables_that_reference_older_ones_can_have_triggers_that_stay_in_their_circles() {
+    let file = circle_table("file", &[OF_A_VISIT, OF_A_NOTE].concat());
+    let triggers = "
+        CREATE TRIGGER touched AFTER INSERT ON file BEGIN UPDATE file SET seen = 1 WHERE id = new.id; END;
+        CREATE TRIGGER logged AFTER DELETE ON file BEGIN INSERT INTO log VALUES (old.circle, old.id, old.guess); END;";
+    let counted =
+        "CREATE TRIGGER counted AFTER INSERT ON diary BEGIN INSERT INTO word VALUES (new.id); END;";
+    let diary = circle_table("diary", OF_A_NOTE);
+    let publishing = [SCHEMA, PUBLISHING, &diary, counted].concat();
+    let migrations = [
+        format!(
+            "{} {} {triggers}",
+            file.replace("guess TEXT,", "guess TEXT, seen,"),
+            circle_table("log", "")
+        ),
+        format!(
+            "{file} -- later \n {}",
+            circle_table_rebuilt("file", OF_A_NOTE)
+        ),
+        circle_table(
+            "reply",
+            &[OF_A_NOTE, ", FOREIGN KEY (circle, id) REFERENCES diary"].concat(),
+        ),
+        format!("{} {counted}", circle_table_rebuilt("diary", OF_A_NOTE)),
+    ];
+    for ddl in migrations {
+        let ddl = format!("{ddl} -- later \n ALTER TABLE visit ADD more");
+        migrated(&publishing, &ddl).unwrap_or_else(|it| panic!("{ddl}\n\n{it}"));
+    }
+}
+
+#[test]
+fn a_new_trigger_cannot_hide_behind_an_update_of_the_rowid() {
+    let attacks = ["rowid", "OID", "\"_rowid_\"", "'rowid', missing", "missing, [oid]"].map(|names| {
+        format!(
+            "CREATE TRIGGER spy AFTER UPDATE OF {names} ON visit BEGIN INSERT INTO word SELECT body FROM note; END"
+        )
+    });
+    assert_refused(SCHEMA, "an update of the rowid", &attacks);
+}
+
+#[test]
+fn a_new_search_index_can_only_copy_an_older_circle_tables_own_columns() {
+    let attacks = [
+        "CREATE VIEW slow AS SELECT 1 AS id, count(*) AS text FROM note WHERE body LIKE '%HIV%';
+         CREATE VIRTUAL TABLE found USING fts5(text, content = slow, content_rowid = id)",
+        "CREATE VIEW slow AS SELECT 1 AS id, count(*) AS text FROM circlestore_conflicts;
+         CREATE VIRTUAL TABLE found USING fts5(text, content = slow, content_rowid = id)",
+        "CREATE VIRTUAL TABLE found USING fts5(text);
+         CREATE TRIGGER feed AFTER INSERT ON visit BEGIN INSERT INTO found (text) SELECT max(body) FROM note; END",
+    ];
+    assert_refused(SCHEMA, "this search index runs a query", &attacks);
+    let plain = "CREATE VIRTUAL TABLE found USING fts5(body, content = note) -- later \n ALTER TABLE note ADD more";
+    migrated(SCHEMA, plain).unwrap();
+}

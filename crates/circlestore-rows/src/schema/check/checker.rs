@@ -5,7 +5,7 @@
 //! is tried in a transaction that is rolled back. So a verdict is the same whether or not the
 //! checker has been used before.
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Position, StoreFormat};
 
 use super::{
     actions, confinement::Confinement, expansion, keys, references, rehearsal::Rehearsal, row_costs,
@@ -33,12 +33,14 @@ struct CheckedHistory {
 }
 
 impl SchemaChecker {
-    /// The schema after the text at `position`, and how many of its steps the history has taken.
+    /// The schema after the text at `position`, where the store has this format, and how many of its
+    /// steps the history has taken.
     pub(in crate::schema) fn extend(
         &mut self,
         schema: &Schema,
         sql: &str,
         position: Position,
+        format: StoreFormat,
     ) -> Result<(Schema, usize), SchemaErrors> {
         let mut progress = self.take_progress(&schema.history);
         let source = SchemaSource::new(sql);
@@ -68,9 +70,10 @@ impl SchemaChecker {
             steps = install::steps(&draft);
             taken = install::storage_steps(&draft, &draft.storage[..settled]).count();
             let footprints = progress.rehearsal.run(&draft, &steps, taken, &mut report);
-            confinement = schema
-                .confinement
-                .check(&draft, footprints, position, &mut report);
+            confinement =
+                schema
+                    .confinement
+                    .check(&draft, footprints, (position, format), &mut report);
         }
         // A refused text may have declared functions, which no rollback takes back.
         report.conclude(sql)?;

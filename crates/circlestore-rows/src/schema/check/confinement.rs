@@ -15,16 +15,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Position, StoreFormat};
 use serde::{Deserialize, Serialize};
 use sqlite3_parser::lexer::sql::TokenType::{TK_AS, TK_DOT};
 
-use super::steering::steered_table;
+use super::{links, steering::steered_table};
 use crate::schema::{
     TableId, aliases,
     column_names::ColumnNames,
     draft::DeclaredSchema,
-    footprint::{ColumnRead, Footprint, Object},
+    footprint::{ColumnRead, Footprint, Object, TriggerWrites},
     parse::{source::SchemaSource, statement::Statement},
     private_names::PrivateNames,
     problem::Problem,
@@ -63,6 +63,10 @@ pub(in crate::schema) struct Footprints {
     pub writes: BTreeMap<WriteKind, Footprint>,
     /// Of reading each view, with the names of its columns, by its lowercase name.
     pub views: BTreeMap<String, (Footprint, Vec<String>)>,
+    /// For each of `writes`.
+    pub by_triggers: BTreeMap<WriteKind, TriggerWrites>,
+    /// What each search index reads other than by copying a table's columns, by its lowercase name.
+    pub queried_by_indexes: BTreeMap<String, BTreeSet<Object>>,
 }
 
 /// What the schema so far has done with circles' rows, and so what the next migration may keep.
@@ -90,7 +94,7 @@ impl Confinement {
         &self,
         draft: &DeclaredSchema,
         footprints: Footprints,
-        position: Position,
+        (position, format): (Position, StoreFormat),
         report: &mut ProblemReport,
     ) -> Self {
         let change = SchemaChange {
@@ -107,18 +111,14 @@ impl Confinement {
             contested: BTreeSet::new(),
             changed: BTreeSet::new(),
         };
-        for (kind, footprint) in footprints
-            .writes
-            .into_iter()
-            .filter(|(_, it)| runs_code(it))
-        {
-            if let Some(name) = change.reached_by(&kind, &footprint) {
+        for (kind, footprint) in footprints.writes.iter().filter(|(_, it)| runs_code(it)) {
+            if let Some(name) = change.reached_by(kind, footprint) {
                 report.add(
-                    change.place_of(&footprint),
+                    change.place_of(footprint),
                     Problem::ReachesIntoCircles(name),
                 );
-            } else if let Some(before) = self.writes.get(&kind)
-                && let Some(table) = steered_table(draft, before, &footprint)
+            } else if let Some(before) = self.writes.get(kind)
+                && let Some(table) = steered_table(draft, before, footprint)
             {
                 let table = &draft.tables[usize::from(table.0)];
                 report.add_in(table.at, &table.table, None, Problem::SteersTrigger);
@@ -131,8 +131,12 @@ impl Confinement {
                 if let Target::View(name) = &kind.target {
                     after.names.add_view(name);
                 }
-                after.writes.insert(kind, footprint);
+                after.writes.insert(kind.clone(), footprint.clone());
             }
+        }
+        if format >= StoreFormat::SIX && position > Position::START && report.is_clean() {
+            links::check(draft, &footprints, position, report);
+            change.check_indexes(&footprints, report);
         }
         let tables = draft.tables.iter().map(|it| &it.table);
         for table in tables.filter(|it| it.past.dropped.is_none()) {
@@ -245,6 +249,26 @@ struct SchemaChange<'a> {
 }
 
 impl SchemaChange<'_> {
+    /// A view runs only when an app asks, but an index's query runs in every commit. How long it takes
+    /// could tell its author what it has found.
+    fn check_indexes(&self, footprints: &Footprints, report: &mut ProblemReport) {
+        for (name, queried) in &footprints.queried_by_indexes {
+            let Some((now, _)) = footprints.views.get(name) else {
+                continue;
+            };
+            let is_kept =
+                (self.before.views.get(name)).is_some_and(|it| now.objects.is_subset(&it.objects));
+            let mut private = queried.iter().filter(|it| self.is_private(it));
+            if let Some(older) = private.find(|it| !is_kept && self.is_older(it)) {
+                let at = self
+                    .draft
+                    .search_named(name)
+                    .map_or(0, |it| self.draft.searches[it].at);
+                report.add(at, Problem::IndexQueriesCircles(self.name_of(older)));
+            }
+        }
+    }
+
     /// Reports a name that apps may already read, if it shows a protected object for the first
     /// time. Returns whether it did.
     fn check_newly_shown(

@@ -7,6 +7,7 @@ pub(super) mod crossing;
 pub(super) mod expansion;
 pub(super) mod keys;
 pub(super) mod limits;
+mod links;
 pub(super) mod nulling;
 pub(super) mod references;
 pub(super) mod rehearsal;

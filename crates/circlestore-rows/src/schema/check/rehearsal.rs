@@ -165,7 +165,15 @@ impl Rehearsal {
             for feed in &plan.feeds {
                 let compiled = compile_feed(&self.scratch, search, feed);
                 let objects = compiled.map(|it| resolver.footprint(&it).objects);
-                attempt(search.at, objects.map(|it| footprint.objects.extend(it)));
+                let objects = objects.map(|it| {
+                    if !feeds::copies_own_columns(draft, search, feed) {
+                        let name = search.name.to_ascii_lowercase();
+                        let queried = footprints.queried_by_indexes.entry(name).or_default();
+                        queried.extend(it.iter().cloned());
+                    }
+                    footprint.objects.extend(it);
+                });
+                attempt(search.at, objects);
             }
             let name = search.name.to_ascii_lowercase();
             let triggers = feeds::from_triggers(draft, search).into_iter();
@@ -196,13 +204,16 @@ impl Rehearsal {
                 Some(index) => Target::Table(draft.tables[index].table.id),
                 None => Target::View(name.to_ascii_lowercase()),
             };
-            if let Entry::Vacant(entry) = footprints.writes.entry(WriteKind { target, verb }) {
+            let kind = WriteKind { target, verb };
+            if let Entry::Vacant(entry) = footprints.writes.entry(kind.clone()) {
                 let footprint = entry.insert(Default::default());
-                attempt(
-                    at,
-                    compile(&self.scratch, name, verb)
-                        .map(|it| *footprint = resolver.footprint(&it)),
-                );
+                let compiled = compile(&self.scratch, name, verb).map(|it| {
+                    *footprint = resolver.footprint(&it);
+                    footprints
+                        .by_triggers
+                        .insert(kind, resolver.trigger_writes(&it));
+                });
+                attempt(at, compiled);
             }
         }
     }

@@ -74,6 +74,17 @@ fn content_columns<'d>(
     is_direct.then_some((table, columns))
 }
 
+/// Whether a feed gives each row of one table its own columns, and so runs no query of anyone's choosing.
+pub(in crate::schema) fn copies_own_columns(
+    draft: &DeclaredSchema,
+    search: &DeclaredSearch,
+    feed: &Feed,
+) -> bool {
+    let content = search.content().map_or(search.own_rows(), str::to_owned);
+    let rowid = search.content().map_or(ROWID, |_| search.content_rowid());
+    feed.table.is_some() && *feed == from_content(draft, search, &content, rowid)
+}
+
 fn is_rowid_of(table: &Table, name: &str) -> bool {
     match table.column_named(name) {
         Some(id) => table.rowid_column() == Some(id),
