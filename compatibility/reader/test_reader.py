@@ -120,7 +120,8 @@ class RecordedSessions(unittest.TestCase):
             if holds == "Changes":
                 audiences[audience].fold(position, body["changes"])
             elif holds == "Migration":
-                signed = digest("migration", "StoreId, text, bool", log.store, body["ddl"], body["destroy"])
+                destroy = {"Unchained": False, "UnchainedAndDestroys": True}[body["terms"][0]]
+                signed = digest("migration", "StoreId, text, bool", log.store, body["ddl"], destroy)
                 verify(log.principals[body["author"]], signed, body["signature"])
             elif audience == STORE and manifest["from"] is None and manifest["runs"][0][0]["hash"] in chunks:
                 self.assertEqual(body["chain"]["hash"], log.writes[STORE].hashes[manifest["length"]])

@@ -145,6 +145,7 @@ fn change_name(change: &Change) -> &'static str {
         Change::Store(StoreChange::Grant { .. }) => "grant",
         Change::Store(StoreChange::Set(_)) => "setting",
         Change::Store(StoreChange::Propose(_)) => "propose",
+        Change::Store(StoreChange::Anchor(_)) => "anchor",
         Change::Store(StoreChange::Retract(_)) => "retract",
         Change::Circle(CircleChange::Confirm { .. }) => "confirm",
         Change::Circle(CircleChange::Rename { .. }) => "rename",

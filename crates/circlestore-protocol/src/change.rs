@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, CircleId, CodeKind, DeviceId, Epoch, Fingerprint, FirstSigned, Hash, Head,
+    Anchor, Audience, CircleId, CodeKind, DeviceId, Epoch, Fingerprint, FirstSigned, Hash, Head,
     PassRecord, Position, PublicKeys, RestartStep, Sealed, Signature, Snapshot, Stamp, StoreFormat,
     StoreId, UserId, WriteId,
     codec::{digest, prefix},
@@ -195,6 +195,7 @@ impl Motion {
             | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -377,6 +378,8 @@ pub enum StoreChange {
     Retract(Position),
     /// Takes a step in going on from a restored backup.
     Restart(RestartStep),
+    /// Says that a migration has applied. It needs format 6.
+    Anchor(Anchor),
 }
 
 /// A change to a circle's members.
@@ -498,6 +501,7 @@ impl Change {
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -527,6 +531,7 @@ impl Change {
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -565,6 +570,7 @@ impl Change {
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )
             | Self::Circle(

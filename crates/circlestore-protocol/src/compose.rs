@@ -8,10 +8,10 @@ use rand_core::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Audience, AudienceKey, Body, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry,
-    Epoch, Guard, Head, Identity, Invitee, KeyChange, Keyring, LostChange, Motion, MovedWrites,
-    Opening, Part, PartSlot, Pass, PassRecord, Position, PublicKeys, Rejection, RequiredWrap,
-    RestartStep, Right, Role, RosterChange, Rosters, SealPurpose, Setting, Signature,
+    Anchor, Audience, AudienceKey, Body, Chain, Change, CircleChange, CircleId, Denial, DeviceId,
+    Entry, Epoch, Guard, Head, Identity, Invitee, KeyChange, Keyring, LostChange, Motion,
+    MovedWrites, Opening, Part, PartSlot, Pass, PassRecord, Position, PublicKeys, Rejection,
+    RequiredWrap, RestartStep, Right, Role, RosterChange, Rosters, SealPurpose, Setting, Signature,
     SnapshotTerms, Stamp, Start, StoreChange, StoreFormat, Subject, Submission, Summary, UserId,
     Wrap, Write, WriteId, WriteKind, WritesHash, limits, map_on_all_cores,
 };
@@ -128,6 +128,7 @@ pub enum Intent {
         audience: Audience,
         terms: SnapshotTerms,
     },
+    Anchor(Anchor),
 }
 
 impl From<Motion> for Intent {
@@ -572,6 +573,7 @@ impl Composer<'_> {
             ),
             Intent::Set(setting) => (store, Change::Store(StoreChange::Set(setting))),
             Intent::Propose(motion) => (store, Change::Store(StoreChange::Propose(motion))),
+            Intent::Anchor(anchor) => (store, Change::Store(StoreChange::Anchor(anchor))),
             Intent::Retract(proposal) => (store, Change::Store(StoreChange::Retract(proposal))),
             Intent::Confirm {
                 circle,

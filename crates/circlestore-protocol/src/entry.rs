@@ -468,6 +468,7 @@ impl VerifiedEntry {
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => return false,
         };
         self.voucher.as_deref() == Some(code) || code.signed(message, *proof)

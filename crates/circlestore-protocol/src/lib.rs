@@ -84,7 +84,7 @@ pub use id::*;
 pub use identity::{Identity, PublicKeys};
 pub use key::{AudienceKey, SealPurpose, Sealed, Wrap};
 pub use keyring::Keyring;
-pub use migration::Migration;
+pub use migration::{Anchor, Migration, MigrationTerms};
 pub use other_copies::OtherCopies;
 pub use pass::{Pass, PassRecord};
 pub use rand_core::{self, CryptoRng};

@@ -121,7 +121,7 @@ impl FirstSigned {
 }
 
 impl Change {
-    /// Whether another device can give it back. Epochs and snapshots are made anew, and a retraction names
+    /// Whether another device can give it back. Epochs, anchors and snapshots are made anew, and a retraction names
     /// a position of the lost log.
     pub fn can_be_returned(&self) -> bool {
         self.meaning().is_some()
@@ -136,6 +136,7 @@ impl Change {
                 StoreChange::Found { .. }
                 | StoreChange::Restart(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Anchor(_)
                 | StoreChange::Invite {
                     invitee: Invitee::Custodian { .. },
                     ..

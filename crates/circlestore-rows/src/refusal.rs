@@ -45,20 +45,6 @@ pub enum StatementRefusal {
          put the table's name before it, as in TABLE.{0}, or rename the alias"
     )]
     CapturedName(String),
-    /// A reset of the store may have put other rows in a circle table than its migration's views and triggers
-    /// were written for, and this is one of those.
-    #[error(
-        "since the store's reset, {0} could publish circles' rows that were written for another table; \
-         no write is taken until an admin drops it by a migration"
-    )]
-    UnsafeAfterReset(String),
-    /// The device's migrations are not, or not yet, those that it or the maker of its code knew. This view or
-    /// trigger came with a circle table in one of them.
-    #[error(
-        "this device lacks migrations that the store is known to have, so {0} may be a forgery that publishes \
-         circles' rows; sync to the end, and if this goes on, join again with a new code"
-    )]
-    UnexpectedMigrations(String),
     /// It is DDL, ATTACH, VACUUM or the like.
     #[error(
         "only SELECT, INSERT, UPDATE, DELETE and savepoints are allowed; change the schema by a migration"

@@ -180,6 +180,8 @@ pub const REQUIRED: &[&str] = &[
     "undo: a changed row is checked",
     "undo: a row is back",
     "migration",
+    "migration anchored",
+    "migration for another schema",
     "migration that deletes",
     "migration that would never end",
     "rebuild",

@@ -140,7 +140,11 @@ pub fn deceive(world: &mut World) -> Checked {
         world.retire(phone);
     }
     world.checker.is_watching = false;
-    // Both have an open epoch's key from here on, so the log gains nothing but writes.
+    // Both have an open epoch's key from here on, and have anchored any migration, so the log gains nothing
+    // but writes.
+    if world.checker.expecting()?.has_migrated() {
+        testify(world, victim, audience)?;
+    }
     testify(world, cast.witness, audience)?;
     world.deceit.victim = Some(victim);
     let before = ready_audiences(world, victim)?;

@@ -50,7 +50,7 @@ fn a_migration_erases_nothing_in_circles_without_destroy() {
 }
 
 #[test]
-fn a_drop_is_judged_by_the_table_that_has_the_name_at_its_position() {
+fn a_drop_does_not_reach_another_table_that_has_taken_the_name() {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
@@ -66,7 +66,7 @@ fn a_drop_is_judged_by_the_table_that_has_the_name_at_its_position() {
     eve.sync();
     assert_eq!(
         (ada.outcome(&harmless), eve.count("draft")),
-        ("lost WouldDestroy".into(), 1)
+        ("lost SchemaChanged".into(), 1)
     );
 }
 

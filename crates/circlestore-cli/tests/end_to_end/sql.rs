@@ -191,7 +191,7 @@ fn a_migration_reaches_a_device_that_wrote_under_the_old_schema() {
 }
 
 #[test]
-fn a_migration_for_a_newer_library_stops_a_device_which_keeps_its_rows_and_its_writes() {
+fn a_migration_that_claims_a_later_edition_loses_and_stops_no_device() {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
@@ -215,18 +215,12 @@ fn a_migration_for_a_newer_library_stops_a_device_which_keeps_its_rows_and_its_w
             [known, newer],
         )
         .unwrap();
-    assert_eq!(ada.error(&["sync"]), "UpdateNeeded");
+    assert_eq!(ada.ok(&["sync"])["lost"][0]["error"], "UnsupportedSchema");
 
-    let position = ben.status()["position"].clone();
     ben.write(&item("after"));
-    for _ in 0..2 {
-        assert_eq!(ben.error(&["sync"]), "UpdateNeeded");
-    }
-    assert_eq!(
-        (ben.count("item"), ben.count("circlestore_conflicts")),
-        (2, 0)
-    );
-    assert_eq!(ben.status()["position"], position);
+    ben.ok(&["sync"]);
+    ada.ok(&["sync"]);
+    assert_eq!((ada.count("item"), ben.count("item")), (2, 2));
 }
 
 #[test]

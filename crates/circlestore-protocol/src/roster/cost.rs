@@ -23,7 +23,7 @@ pub enum Necessity {
     Optional,
     /// It ends someone's access, or uses a code that was paid for. It must never be held back.
     Essential,
-    /// It opens an epoch that an earlier change closed, and paid for.
+    /// It opens an epoch that an earlier change closed, and paid for, or anchors a migration. Writes wait for both.
     Reopening,
     /// It asks for a key. Another member can cause that, so it must not count against what its
     /// author chooses to do.
@@ -82,6 +82,7 @@ impl Rosters {
             {
                 Necessity::Reopening
             }
+            Change::Store(StoreChange::Anchor(_)) => Necessity::Reopening,
             Change::Key(KeyChange::AskKey(_)) => Necessity::Ask,
             Change::Key(KeyChange::Rewrap(..)) => Necessity::Answer,
             Change::Store(StoreChange::Invite { .. } | StoreChange::Copy { .. })
@@ -211,6 +212,7 @@ impl Rosters {
                 StoreChange::Keeper { .. }
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             ) => 0,
         };
@@ -262,6 +264,7 @@ impl Rosters {
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             ) => Vec::new(),
         }

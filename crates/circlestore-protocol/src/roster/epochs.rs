@@ -273,6 +273,11 @@ impl Rosters {
                     audience != Audience::Store || !opening.void.contains(&Epoch(0)),
                     Denial::Invalid,
                 )?;
+                let spares_migrations = |epoch: &Epoch| {
+                    let began = epochs.get(*epoch).map(|it| it.span.from);
+                    audience != Audience::Store || began > Some(self.store.latest_migration())
+                };
+                require(opening.void.iter().all(spares_migrations), Denial::Stale)?;
                 require(opening.epoch == epochs.next(), Denial::Stale)?;
                 require(opening.void.iter().all(is_remembered), Denial::Stale)?;
                 require(

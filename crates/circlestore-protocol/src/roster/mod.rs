@@ -43,7 +43,7 @@ pub use self::{
     restarts::{Restart, Restarts},
     rows::{RosterLoader, RowKey},
     snapshot::{Adopted, SnapshotArchive},
-    store::StoreRoster,
+    store::{MigrationLink, SchemaStanding, StoreRoster},
     user::User,
     visibility::VisibleRoster,
     wraps::RequiredWrap,

@@ -89,14 +89,17 @@ impl Rosters {
 
     /// The device and the sequence number by which a change is kept from being played twice.
     ///
-    /// A restart and the openings that follow it have none. They come before their author's lost
-    /// changes, and would otherwise take those changes' numbers. The one has a unique id, and the others
-    /// a unique epoch.
+    /// A restart and the openings and anchors that follow it have none. They come before their author's lost
+    /// changes, and would otherwise take those changes' numbers. A restart has a unique id, an opening
+    /// a unique epoch, and an anchor changes nothing the second time.
     pub(super) fn numbered_as(&self, entry: &VerifiedEntry) -> Option<(DeviceId, u64)> {
         let roster = entry.roster()?;
-        let is_opening = matches!(roster.change, Change::Key(KeyChange::Open(_)));
+        let is_upkeep = matches!(
+            roster.change,
+            Change::Key(KeyChange::Open(_)) | Change::Store(StoreChange::Anchor(_))
+        );
         let is_spared = roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin))
-            || (is_opening && self.restarts().open_at(Self::NOW).is_some());
+            || (is_upkeep && self.restarts().open_at(Self::NOW).is_some());
         (!is_spared).then(|| (entry.actor(), entry.first_stamp().number))
     }
 

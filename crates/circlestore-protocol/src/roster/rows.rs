@@ -23,6 +23,9 @@ use crate::{
 pub struct RowKey(Key);
 
 impl RowKey {
+    /// That of the store's chain of migrations.
+    pub const MIGRATIONS: Self = Self(Key::Migrations);
+
     /// The key as it is stored. A [`RosterLoader`] takes rows in the order of these bytes.
     pub fn to_bytes(self) -> Vec<u8> {
         encode(&self.0)
@@ -46,6 +49,7 @@ enum Key {
     Admin(UserId),
     Consent,
     OwedChanges(CircleId),
+    Migrations,
 }
 
 impl Key {
@@ -82,6 +86,7 @@ impl Rosters {
                     it.lacks_history,
                 ))
             }),
+            Key::Migrations => (!store.migrations.is_empty()).then(|| encode(&store.migrations)),
             Key::OwedChanges(circle) => self.owed_changes.get(&circle).map(encode),
             Key::User(user) => store.user(user).map(encode),
             Key::Principal(principal) => store.principal(principal).map(encode),
@@ -138,6 +143,8 @@ impl Rosters {
             let members = self.circle(id).into_iter().flat_map(|it| it.members.keys());
             keys.extend(members.map(|user| Key::Member(id, *user)));
             keys.extend(self.owed_changes.get(&id).map(|_| Key::OwedChanges(id)));
+        } else if !self.store.migrations.is_empty() {
+            keys.push(Key::Migrations);
         }
         if let Some(RosterCore {
             epochs, numbers, ..
@@ -211,6 +218,7 @@ impl Rosters {
                         .map(|device| Key::Ask(audience, *epoch, *device)),
                 );
             }
+            Change::Store(StoreChange::Anchor(_)) => keys.push(Key::Migrations),
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
             Change::Store(
                 StoreChange::Found { .. }
@@ -323,6 +331,7 @@ impl RosterLoader {
             Key::Keeper(user) => in_place(store.keepers.insert(user))?,
             Key::Admin(user) => in_place(store.admins.insert(user))?,
             Key::Consent => store.consent = decode(value)?,
+            Key::Migrations => store.migrations = decode(value)?,
             Key::Member(id, user) => {
                 let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
                 *circle.members.get_or_default(user) = decode(value)?;

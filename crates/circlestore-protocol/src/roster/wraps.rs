@@ -149,6 +149,7 @@ impl Rosters {
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )
             | Change::Circle(

@@ -77,6 +77,7 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
         ) => false,
     }

@@ -43,6 +43,7 @@ impl Removals {
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )
             | Change::Circle(

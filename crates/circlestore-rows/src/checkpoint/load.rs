@@ -407,7 +407,7 @@ fn lift(tables: Tables<'_>, RowEdit { table, old, new }: RowEdit) -> Result<()> 
 /// Checks the definitions as if they had come in the log. Those that the device has must be the
 /// same.
 fn extend_schema(rows: &mut Rows, position: Position, definitions: &str) -> Result<()> {
-    edition::require_known(definitions)?;
+    edition::require_known(definitions, rows.format_at(crate::schema::LATEST)?)?;
     let history = rows.catalog().schema().history();
     let accepted = match history.last() {
         Some((latest, _)) if position <= *latest => history

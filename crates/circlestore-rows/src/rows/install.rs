@@ -36,7 +36,7 @@ impl Rows {
     /// Creates the store's first schema, inside a transaction. Any earlier one goes, with all its
     /// rows.
     pub fn install(&mut self, ddl: &str) -> Result<()> {
-        edition::require_known(ddl)?;
+        edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
         let schema = Schema::check(ddl)?;
         self.uninstall()?;
         self.change_schema(&schema, schema.install_sql())

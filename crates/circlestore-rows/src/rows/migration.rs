@@ -44,7 +44,7 @@ impl Rows {
         ddl: &str,
         destroy: bool,
     ) -> Result<Result<(), SchemaErrors>> {
-        edition::require_known(ddl)?;
+        edition::require_known(ddl, self.format_at(crate::schema::LATEST)?)?;
         let (schema, mut steps) = match self.migrated_schema(ddl, position)? {
             Ok(migrated) => migrated,
             Err(errors) => return Ok(Err(errors)),

@@ -4,6 +4,11 @@
 //! disagree. So definitions that an older library would refuse start with
 //! `PRAGMA circlestore_edition = N;`, which stays in the schema's history. The app does not write
 //! that line: [`marked`] adds it before the definitions are signed.
+//!
+//! Any admin or publisher could write that line, and so stop every reader. From store format 6 on, a later
+//! edition therefore needs a later format, which relays check. Without that, the line is simply wrong.
+
+use circlestore_protocol::StoreFormat;
 
 use super::parse::{annotation::Annotation, source::SchemaSource};
 use crate::{Error, Result, schema::MergeRule};
@@ -31,10 +36,13 @@ pub(super) fn line_length(definitions: &str) -> usize {
     split_line(definitions).map_or(0, |(_, rest)| definitions.len() - rest.len())
 }
 
-/// Fails, without a verdict, if only a newer library can judge these definitions.
-pub(crate) fn require_known(definitions: &str) -> Result<()> {
+/// Fails, without a verdict, if only a newer library can judge these definitions. `format` is the latest
+/// that the store is known to have.
+pub(crate) fn require_known(definitions: &str, format: StoreFormat) -> Result<()> {
     match split_line(definitions) {
-        Some((edition, _)) if edition > latest() => Err(Error::UpdateNeeded { edition }),
+        Some((edition, _)) if edition > latest() && format < StoreFormat::SIX => {
+            Err(Error::UpdateNeeded { edition })
+        }
         _ => Ok(()),
     }
 }
@@ -92,7 +100,10 @@ mod tests {
         assert_eq!(with_line(&newer, edition), newer);
         assert_eq!(with_line(&format!("{LINE_START}1;{TABLE}"), edition), newer);
         for text in [recorded(&newer, Default::default()), newer] {
-            assert_eq!(require_known(&text).unwrap_err().name(), "UpdateNeeded");
+            assert_eq!(
+                require_known(&text, StoreFormat::FIRST).unwrap_err().name(),
+                "UpdateNeeded"
+            );
         }
     }
 

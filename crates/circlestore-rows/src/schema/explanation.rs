@@ -341,7 +341,7 @@ impl Problem {
                     "this search index runs a query on `{name}`, which is older and tells of circles' rows"
                 ),
                 "the query runs in members' commits, and its duration could tell what its author may not read",
-                "name the table itself as the index's content",
+                "name the table itself as the index's content, or give the index VALUES of the trigger's own row",
             ),
             Self::TriggerOnRowid => unsupported(
                 "this trigger waits for an update of the rowid",

@@ -178,29 +178,6 @@ impl Schema {
             .any(|it| matches!(it, StepKind::View(name) if may_name(sql, name)))
     }
 
-    /// A view or a trigger that may have come with a circle table, in a migration at one of these positions.
-    /// Unlike those of later migrations, it can do anything with that table's rows.
-    pub fn view_or_trigger_of_a_circle_table(
-        &self,
-        is_asked: impl Fn(Position) -> bool,
-    ) -> Option<&str> {
-        let creates_one =
-            |position| (self.tables.iter()).any(|it| it.since == position && it.audience.is_some());
-        let mut migrations = self
-            .migrations()
-            .filter(|it| is_asked(it.0) && creates_one(it.0));
-        migrations.find_map(|(_, sql)| {
-            self.views_and_triggers().find_map(|it| {
-                let (keyword, name) = match it {
-                    StepKind::View(name) => ("view", name),
-                    StepKind::Trigger(name) => ("trigger", name),
-                    _ => return None,
-                };
-                (may_name(sql, keyword) && may_name(sql, name)).then_some(&**name)
-            })
-        })
-    }
-
     /// The last steps, among which those are.
     fn views_and_triggers(&self) -> impl Iterator<Item = &StepKind> {
         self.installs

@@ -3,7 +3,7 @@
 //! itself.
 
 use circlestore_protocol::{
-    Hash, Migration, Position,
+    Anchor, Hash, Migration, Position,
     codec::{decode, encode},
 };
 use rusqlite::OptionalExtension;
@@ -38,7 +38,7 @@ impl<'a> Originals<'a> {
 
     /// Whether each migration of the schema has an original that says the same, and that
     /// `is_trusted`.
-    pub fn has_originals(&self, is_trusted: impl Fn(&Migration) -> bool) -> Result<bool> {
+    pub fn has_originals(&self, is_trusted: impl Fn(Position, &Migration) -> bool) -> Result<bool> {
         for (position, definitions) in self.tables.catalog().schema().history().iter().skip(1) {
             let Value::Blob(bytes) = self.original(*position)? else {
                 return Ok(false);
@@ -46,7 +46,7 @@ impl<'a> Originals<'a> {
             // A signed migration that lost as `WouldDestroy` must not take effect by way of a
             // checkpoint.
             let is_allowed = |it: &Migration| {
-                it.destroy
+                it.terms.destroys()
                     || self
                         .tables
                         .catalog()
@@ -55,7 +55,9 @@ impl<'a> Originals<'a> {
                         .is_empty()
             };
             if !decode(&bytes).is_ok_and(|it| {
-                is_trusted(&it) && is_allowed(&it) && recorded(&it.ddl, *position) == *definitions
+                is_trusted(*position, &it)
+                    && is_allowed(&it)
+                    && recorded(&it.ddl, *position) == *definitions
             }) {
                 return Ok(false);
             }
@@ -79,6 +81,17 @@ impl<'a> Originals<'a> {
             .skip(1)
             .map(read)
             .collect()
+    }
+
+    /// For each migration of the schema, in order, what would put it in the roster.
+    pub fn anchors(&self) -> Result<Vec<Anchor>> {
+        let positions = self.tables.catalog().schema().migrations().map(|it| it.0);
+        let mut anchors = Vec::new();
+        for (migration, position) in self.migrations()?.iter().zip(positions) {
+            let follows = anchors.last().map(Anchor::head).unwrap_or_default();
+            anchors.push(migration.anchor(follows, position));
+        }
+        Ok(anchors)
     }
 
     /// Each table that can hold circles' rows, with a hash of the migration or the first schema that created it.

@@ -708,8 +708,24 @@ fn a_new_search_index_can_only_copy_an_older_circle_tables_own_columns() {
          CREATE VIRTUAL TABLE found USING fts5(text, content = slow, content_rowid = id)",
         "CREATE VIRTUAL TABLE found USING fts5(text);
          CREATE TRIGGER feed AFTER INSERT ON visit BEGIN INSERT INTO found (text) SELECT max(body) FROM note; END",
+        "CREATE VIRTUAL TABLE found USING fts5(text);
+         CREATE TRIGGER feed AFTER INSERT ON note BEGIN INSERT INTO found (text) VALUES ((SELECT count(*) FROM word, word b WHERE new.body LIKE '%HIV%')); END",
     ];
     assert_refused(SCHEMA, "this search index runs a query", &attacks);
     let plain = "CREATE VIRTUAL TABLE found USING fts5(body, content = note) -- later \n ALTER TABLE note ADD more";
     migrated(SCHEMA, plain).unwrap();
+}
+
+// Known issue admitted-5.
+#[test]
+#[should_panic(expected = "nothing can interrupt its query")]
+fn a_search_index_whose_query_can_spend_hours_in_one_call_is_refused() {
+    let ddl =
+        "CREATE VIEW long AS SELECT group_concat(a.body, '') AS text FROM word a, word b, word c;
+        CREATE VIEW slow AS SELECT 1 AS id, instr(text || text, text || 'x') AS text FROM long;
+        CREATE VIRTUAL TABLE found USING fts5(text, content = slow, content_rowid = id)";
+    assert!(
+        migrated(SCHEMA, ddl).is_err(),
+        "nothing can interrupt its query"
+    );
 }

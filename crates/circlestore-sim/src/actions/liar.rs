@@ -2,8 +2,8 @@
 //! key, as they leave it.
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Body, Change, DeviceId, Entry, KeyChange, Migration, Part, PartSlot,
-    Submission, Write, WriteId, codec::encode, message::ToRelay,
+    Audience, AudienceKey, Body, Change, DeviceId, Entry, KeyChange, Migration, MigrationTerms,
+    Part, PartSlot, Submission, Write, WriteId, codec::encode, message::ToRelay,
 };
 use circlestore_rows::{OpenedPart, RowChange, Value, schema::TableId};
 use fastrand::Rng;
@@ -112,6 +112,7 @@ impl World {
                         self.store,
                         &identity,
                         "CREATE TABLE mine (id TEXT PRIMARY KEY)",
+                        MigrationTerms::Unchained,
                     )
                 };
                 lies.extend(spoil_write(

@@ -10,7 +10,7 @@ use std::{
 };
 
 use circlestore::{Audience, DeviceId, UserId, Value, WriteId};
-use circlestore_protocol::Migration;
+use circlestore_protocol::{Hash, Migration};
 use circlestore_rows::{OpenedPart, RowChange, WritePurpose};
 
 use super::{
@@ -48,6 +48,8 @@ pub struct Opened {
     pub named_rows: BTreeMap<Audience, Vec<[String; 2]>>,
     /// Set if it is an admin's migration.
     pub migration: Option<Migration>,
+    /// Whether it is in a format in which a migration must name the schema that it was written for.
+    pub is_chained: bool,
 }
 
 #[derive(Clone)]
@@ -86,6 +88,8 @@ pub struct Expected {
     pub numbering: Numbering,
     /// The numbering after each migration, since conflicts keep the names of their time.
     pub(super) numberings: BTreeMap<u64, Numbering>,
+    /// The schema's head after each migration that has applied, by its position.
+    pub(super) heads: BTreeMap<u64, Hash>,
     versions: ModelVersions,
     pub(super) rewrites: ModelRewrites,
     /// The paths that rewrites have led to, for the diary.
@@ -123,6 +127,7 @@ impl Expected {
         Ok(Self {
             numbering: Numbering::new(&outsider.catalog),
             numberings: [(0, Numbering::new(&outsider.catalog))].into(),
+            heads: BTreeMap::new(),
             versions: ModelVersions::default(),
             rewrites: ModelRewrites::default(),
             events: Vec::new(),
@@ -154,6 +159,10 @@ impl Expected {
         [self.at(position)].into_iter().chain(later)
     }
 
+    pub fn has_migrated(&self) -> bool {
+        !self.heads.is_empty()
+    }
+
     pub fn add_circle(&self, circle: Audience) -> Checked {
         Ok(self.insider.add_circle(circle)?)
     }
@@ -180,8 +189,14 @@ impl Expected {
             .and_then(|it| ModelRewrite::of(&it.ddl));
         let (translated, stranded) = self.numbering.translate(write);
         let (mut verdicts, effect) = match &write.migration {
-            Some(Migration { ddl, destroy, .. }) => {
+            Some(migration @ Migration { ddl, terms, .. }) => {
+                let head = self.heads.values().next_back().copied().unwrap_or_default();
+                let destroy = &terms.destroys();
                 let applies = match &rewrite {
+                    _ if write.is_chained && terms.follows() != Some(head) => {
+                        self.events.push("migration for another schema");
+                        false
+                    }
                     Some(rewrite) => self.rewrite(position, rewrite, *destroy)?,
                     None if ddl.contains("INTO endless") => {
                         self.events.push("migration that would never end");
@@ -192,6 +207,10 @@ impl Expected {
                         is_allowed && self.outsider.migrate(ddl)? && self.insider.migrate(ddl)?
                     }
                 };
+                if applies {
+                    let anchor = migration.anchor(head, Default::default());
+                    self.heads.insert(position, anchor.head());
+                }
                 self.numbering.follow(&self.outsider.catalog);
                 self.numberings.insert(position, self.numbering.clone());
                 ([(Audience::Store, applies)].into(), Effect::default())

@@ -188,6 +188,15 @@ impl Checker {
                 self.find_key(author, audience, opening.epoch, opening.commitment)?;
                 self.give_up(position, audience, &opening.void)?;
             }
+            Change::Store(StoreChange::Anchor(anchor)) => {
+                self.diary.count("migration anchored");
+                let heads = self.expected.as_ref().map(|it| &it.heads);
+                ensure!(
+                    heads.and_then(|it| it.get(&anchor.applied_at.0)) == Some(&anchor.head()),
+                    Agreement,
+                    "the anchor at {position} names a migration that has not applied"
+                );
+            }
             Change::Snapshot(snapshot) => self.follow_snapshot(position, audience, snapshot)?,
             _ => {}
         }
@@ -622,6 +631,7 @@ impl Checker {
             withdrawn: write.kind == WriteKind::Withdrawn,
             parts,
             migration,
+            is_chained: write.format.0 >= 6 || self.raised_at.is_some_and(|it| it < position),
         }
     }
 

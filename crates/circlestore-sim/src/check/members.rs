@@ -280,6 +280,8 @@ impl Members {
             }
             StoreChange::Grant { user, .. } => is_admin && Some(*user) != self.custodian,
             StoreChange::Keeper { .. } | StoreChange::Set(_) | StoreChange::Propose(_) => is_admin,
+            // What it says is checked against the oracle's schema.
+            StoreChange::Anchor(_) => true,
             StoreChange::Retract(position) => self
                 .consent
                 .proposals
@@ -406,6 +408,7 @@ impl Members {
                 self.consent
                     .propose(position, author, self.devices[&author], motion)
             }
+            StoreChange::Anchor(_) => {}
             StoreChange::Retract(proposal) => self
                 .consent
                 .proposals

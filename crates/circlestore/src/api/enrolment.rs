@@ -13,8 +13,7 @@ use crate::{
     api::membership::check_name,
     entropy::Random,
     storage::{
-        CodeSeed, Database, Durability, Enrolment, FIRST_FORMAT, IdCipher, Seed, Settings, Sql,
-        known_migrations, rebase,
+        Database, Durability, Enrolment, FIRST_FORMAT, IdCipher, Seed, Settings, Sql, rebase,
     },
 };
 
@@ -265,9 +264,6 @@ impl Device {
                 }),
             };
             database.start_afresh(&settings)?;
-            if let Some(seed) = CodeSeed::from_bytes(&code.seed) {
-                known_migrations::expect(database, seed.migrations())?;
-            }
             database.put(CODE, &invite).map(|()| settings)
         })?;
         Ok(Self::new(database, &settings, entropy))

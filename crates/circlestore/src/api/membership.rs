@@ -11,10 +11,7 @@ use circlestore_protocol::{
 use super::destruction;
 use crate::{
     Allow, AudienceState, Device, Error, Result, UserDevice,
-    storage::{
-        CodeHolder, CodeSeed, Database, NewCode, Sql, Task, describe, known_migrations, outbox,
-        parsed,
-    },
+    storage::{CodeHolder, CodeSeed, Database, NewCode, Sql, Task, describe, outbox, parsed},
 };
 
 pub(super) const USERS_BY_NAME: &str = "SELECT id FROM circlestore_users WHERE name = ?1
@@ -343,14 +340,11 @@ impl Device {
     fn describe_store(&self) -> Result<CodeSeed> {
         let salt = self.random().bytes();
         self.lock().read(|database| {
-            let migrations = known_migrations::before(
-                database.rows().schema(),
-                circlestore_protocol::Rosters::NOW,
-                salt,
-            );
+            let keys = database.keys();
             Ok(CodeSeed::new(
-                migrations,
-                database.keys().settled_custodian()?,
+                salt,
+                keys.firm_migrations()?,
+                keys.settled_custodian()?,
             ))
         })
     }

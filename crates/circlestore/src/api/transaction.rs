@@ -1,6 +1,8 @@
 //! The app's SQL: reading, and turning a transaction into a write.
 
-use circlestore_protocol::{Audience, CircleId, DeviceId, WriteId, limits};
+use circlestore_protocol::{
+    Anchor, Audience, CircleId, DeviceId, Hash, MigrationTerms, WriteId, limits,
+};
 use circlestore_rows::{Draft, ResultSet, Rows, Value, schema::Schema};
 
 use super::membership;
@@ -106,7 +108,8 @@ impl Device {
     }
 
     /// Queues a change to the schema, which takes effect on every device, this one too, at its
-    /// place in the log.
+    /// place in the log. It loses as `SchemaChanged` if it meets another schema there than the one that this
+    /// device has now, with the migrations that it has queued.
     ///
     /// It fails with `WouldDestroy` if it drops a table that can hold circles' rows or a column of
     /// one, or if it deletes or overwrites such rows.
@@ -121,6 +124,7 @@ impl Device {
         if ddl.len() > limits::WRITE_BYTES {
             return Err(Error::WriteTooLarge(ddl.len()));
         }
+        let salt = self.random().bytes();
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
             database.rows().schema().ok_or(Error::NotJoined)?;
@@ -137,18 +141,41 @@ impl Device {
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
             }
+            let follows = expected_head(database)?;
             outbox::push(
                 database,
                 id,
                 Task::Migrate(QueuedMigration {
                     ddl: ddl.to_owned(),
-                    destroy,
+                    terms: MigrationTerms::Chained {
+                        destroy,
+                        follows,
+                        salt,
+                    },
                 }),
                 &serde_json::json!({ "ddl": ddl, "destroy": destroy }).to_string(),
             )?;
             Ok(id)
         })
     }
+}
+
+/// The head that the schema will have once the migrations in the outbox have applied.
+fn expected_head(database: &Database) -> Result<Hash> {
+    let anchors = database.rows().originals().anchors()?;
+    let applied = Vec::from_iter(anchors.iter().map(Anchor::head));
+    let queued = database
+        .outbox()
+        .items()
+        .iter()
+        .rev()
+        .find_map(|item| match &item.task {
+            Task::Migrate(queued) => queued.terms.head_after(&queued.ddl),
+            Task::Write(_) | Task::Change(_) | Task::Code(_) => None,
+        });
+    // A load can bring a migration before its item has ended.
+    let queued = queued.filter(|it| !applied.contains(it));
+    Ok(queued.or(applied.last().copied()).unwrap_or_default())
 }
 
 pub(crate) fn commit_write<T>(
@@ -169,8 +196,7 @@ pub(crate) fn start_write(database: &mut Database) -> Result<()> {
     if database.is_reading_again()? {
         return Err(circlestore_rows::Error::StoreReloading.into());
     }
-    let schema = database.rows().schema().ok_or(Error::NotJoined)?;
-    crate::storage::known_migrations::require_safe_to_write(database, schema)?;
+    database.rows().schema().ok_or(Error::NotJoined)?;
     let (user, (_, device_number)) = (database.progress().user, database.progress().device_number);
     database.rows_mut().set_user(user);
     database.rows_mut().set_device_number(device_number);

@@ -31,6 +31,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         | Intent::AskKey { .. }
         | Intent::Rewrap { .. }
         | Intent::Snapshot { .. }
+        | Intent::Anchor(_)
         | Intent::Propose(_) => "",
     }
 }
@@ -77,6 +78,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
             json!({ "users": texts(users), "devices": texts(devices) })
         }
         Intent::Enter { circle, .. } => json!({ "circle": circle.to_string() }),
+        Intent::Anchor(anchor) => json!({ "migration": anchor.applied_at.0 }),
         Intent::Restart(step) => json!({ "step": step.name() }),
         Intent::Create { name } => json!({ "name": name }),
         Intent::Add {

@@ -28,7 +28,7 @@ pub(crate) enum Enrolment {
 
 impl Enrolment {
     /// A code's text is its maker's word, and she can write any kind there. The signed roster
-    /// decides. But the roster may be a false one, and must have the custodian that the maker knew.
+    /// decides. But the roster may be a false one, and must have the custodian and the migrations that the maker knew.
     pub fn check_code(&self, rosters: &Rosters, code: DeviceId) -> Result<()> {
         let Self::Join {
             kind: claimed,
@@ -40,6 +40,10 @@ impl Enrolment {
         let custodian = rosters.store().custodian();
         if CodeSeed::from_bytes(&code_seed).is_some_and(|it| !it.allows_custodian(custodian)) {
             return Err(Tampering::OtherCustodian.into());
+        }
+        if CodeSeed::from_bytes(&code_seed).is_some_and(|it| !it.allows_migrations(rosters.store()))
+        {
+            return Err(Tampering::Fork.into());
         }
         match rosters
             .store()

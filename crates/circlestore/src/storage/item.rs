@@ -1,7 +1,10 @@
 //! What the outbox keeps in memory of each item. A write's rows are not part of that: they stay on
 //! disk until they are sent or applied again.
 
-use circlestore_protocol::{Audience, CircleId, Intent, Position, WriteId};
+use circlestore_protocol::{
+    Audience, CircleId, Identity, Intent, Migration, MigrationTerms, Position, Rosters,
+    StoreFormat, WriteId,
+};
 use circlestore_rows::{Draft, Loss, RowChange, Tentative, WritePurpose};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +71,18 @@ impl QueuedWrite {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct QueuedMigration {
     pub ddl: String,
-    pub destroy: bool,
+    pub terms: MigrationTerms,
+}
+
+impl QueuedMigration {
+    /// Signs it in the store's present format.
+    pub fn sign(&self, rosters: &Rosters, identity: &Identity) -> Migration {
+        let terms = match rosters.store().format() < StoreFormat::SIX {
+            true => MigrationTerms::unchained(self.terms.destroys()),
+            false => self.terms,
+        };
+        Migration::sign(rosters.id(), identity, &self.ddl, terms)
+    }
 }
 
 impl Task {

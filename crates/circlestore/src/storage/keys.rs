@@ -1,10 +1,8 @@
 //! The rosters and epoch keys that a device keeps between runs.
 
-use std::ops::Range;
-
 use circlestore_protocol::{
-    Audience, AudienceKey, Epoch, Keyring, Position, RosterLoader, Rosters, RowKey, Sealed,
-    StoreId, UserId,
+    Audience, AudienceKey, Epoch, Hash, Keyring, RosterLoader, Rosters, RowKey, Sealed, StoreId,
+    UserId,
 };
 use rusqlite::Connection;
 
@@ -13,7 +11,7 @@ use crate::Result;
 
 const FIRST_SCHEMA: &str = "first schema";
 const CUSTODIAN: &str = "custodian";
-const REPLAYED: &str = "replayed by resets";
+const MIGRATIONS: &str = "firm migrations";
 
 const PAGES_FOR_A_SCAN: i64 = 100;
 
@@ -73,13 +71,10 @@ impl<'a> KeyTables<'a> {
                 )?,
             };
         }
-        let epochs = rosters
-            .epochs(Audience::Store)
-            .into_iter()
-            .flat_map(|it| it.iter());
-        let replayed = Vec::from_iter(epochs.filter_map(|it| Some(it.span.from..it.voided_at?)));
-        if replayed != self.replayed_by_resets()? {
-            self.0.put(REPLAYED, &replayed)?;
+        let links = rosters.store().firm_migrations();
+        let migrations = links.last().map(|it| (links.len(), it.head));
+        if migrations != self.firm_migrations()? {
+            self.0.put(MIGRATIONS, &migrations)?;
         }
         let custodian = rosters.store().settled_custodian();
         if custodian != self.settled_custodian()? {
@@ -88,10 +83,10 @@ impl<'a> KeyTables<'a> {
         Ok(())
     }
 
-    /// The positions whose verdicts the store's resets may have changed. They are kept apart from the rosters,
-    /// which a write does not load.
-    pub fn replayed_by_resets(&self) -> Result<Vec<Range<Position>>> {
-        Ok(self.0.get(REPLAYED)?.unwrap_or_default())
+    /// How many migrations the roster has firmly, with their head. This is kept apart from the rosters, which
+    /// making a code does not load.
+    pub fn firm_migrations(&self) -> Result<Option<(usize, Hash)>> {
+        Ok(self.0.get(MIGRATIONS)?.flatten())
     }
 
     /// The store's custodian or its lack of one, unless it could still name one. Making a code loads no roster either.

@@ -17,7 +17,6 @@ pub(crate) mod in_use;
 mod item;
 pub(crate) mod kept_entries;
 mod keys;
-pub(crate) mod known_migrations;
 pub(crate) mod merges;
 mod new_code;
 pub(crate) mod outbox;
@@ -500,7 +499,6 @@ impl Database {
         self.kept_entries().forget_all()?;
         self.forget(IMPORT_REQUEST)?;
         self.forget(outbox::LAST_SEQ)?;
-        known_migrations::forget_all(self)?;
         self.progress = ReadProgress::default();
         outbox::load_outbox(self)?;
         self.put_settings(settings)

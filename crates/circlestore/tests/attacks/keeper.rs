@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use circlestore::{CheckpointRules, Device, Invitation, Position, SystemEntropy};
-use circlestore_protocol::{Audience, Code, Epoch, Identity, Intent, Migration};
+use circlestore::{Device, Invitation, Position, SystemEntropy};
+use circlestore_protocol::{
+    Audience, Code, Epoch, Identity, Intent, Migration, MigrationTerms, StoreFormat,
+};
 use circlestore_rows::Rows;
 use rusqlite::Connection;
 
 use crate::{
-    mallory::Mallory,
+    mallory::{FIRST_MIGRATION, Mallory},
+    migration_chain::{pass_own_migrations_as_anchored, publish},
     script::{Script, force},
-    stage::{SCHEMA, Stage, column, eager, run},
+    stage::{SCHEMA, Stage, column, run},
 };
 
 /// Publishes a full checkpoint of the store from a device whose schema the keeper has changed by
@@ -35,19 +38,12 @@ fn publish_under(
         .and_then(|()| change(&mut rows, position))
         .and_then(|()| rows.commit())
         .unwrap();
-    let forget = "DELETE FROM circlestore__meta WHERE name = 'known migrations'";
-    connect().execute(forget, []).unwrap();
+    if rows.format_at(position).unwrap() > StoreFormat::FIRST {
+        pass_own_migrations_as_anchored(connect);
+    }
     let keeper = Device::open_in(connect(), Arc::new(SystemEntropy)).unwrap();
     run(&keeper, "INSERT INTO notice VALUES ('first', NULL)");
-    let quiet = std::mem::replace(
-        &mut stage.rules,
-        CheckpointRules {
-            keeper: true,
-            ..eager()
-        },
-    );
-    stage.sync(&[&keeper]);
-    stage.rules = quiet;
+    publish(stage, &keeper);
 }
 
 #[test]
@@ -103,8 +99,14 @@ fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
         (false, false, false),
         (true, true, true),
     ];
-    for (is_new, has_original, has_code) in cases {
-        let mut stage = Stage::new();
+    // In format 6 the keeper's own library would not run without the original.
+    let old = cases.map(|it| (StoreFormat::FIRST, MigrationTerms::Unchained, it));
+    let new = cases.map(|it| (StoreFormat::SIX, FIRST_MIGRATION, it));
+    let new = new
+        .into_iter()
+        .filter(|(.., (_, has_original, _))| *has_original);
+    for (format, terms, (is_new, has_original, has_code)) in old.into_iter().chain(new) {
+        let mut stage = Stage::in_format(format, SCHEMA);
         let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
         let circle = stage.circle(&ben, &[]);
         let phone = if is_new { stage.link(&ben) } else { ben };
@@ -114,7 +116,13 @@ fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
             [7; 32]
         });
         (0..20).for_each(|it| run(&ada, &format!("INSERT INTO price VALUES ('{it}', 0)")));
-        let forged = Migration::sign(ada.store(), &signer, &with_spy);
+        // The admin's migration is held up on its way, so she never sees the checkpoint.
+        let laptop = stage.link(&ada);
+        stage.sync(&[&laptop]);
+        laptop.migrate(DIARY).unwrap();
+        let (script, sent) = Script::begin(&stage, &laptop, Vec::new());
+        drop(script);
+        let forged = Migration::sign(ada.store(), &signer, &with_spy, terms);
         publish_under(&mut stage, |rows, position| {
             rows.migrate(position, &with_spy)?.unwrap();
             if has_original {
@@ -123,10 +131,6 @@ fn a_keeper_cannot_give_a_device_a_trigger_on_a_table_that_a_migration_made() {
                 Ok(())
             }
         });
-        ada.migrate(DIARY).unwrap();
-        // The admin writes before she has caught up, and so is no witness.
-        let (script, sent) = Script::begin(&stage, &ada, Vec::new());
-        drop(script);
         force(&mut stage, sent[0].clone());
 
         stage.sync(&[&phone]);
@@ -157,9 +161,10 @@ fn an_admins_signature_on_one_migration_does_not_vouch_for_another() {
                 Default::default(),
                 &Identity::from_seed([7; 32]),
                 signed,
+                FIRST_MIGRATION,
             ))
             .unwrap();
-        assert_eq!(rows.originals().has_originals(|_| true).unwrap(), holds);
+        assert_eq!(rows.originals().has_originals(|_, _| true).unwrap(), holds);
     }
 }
 
@@ -177,14 +182,17 @@ fn a_checkpoint_cannot_give_effect_to_a_drop_that_its_admin_did_not_allow() {
     for destroy in [false, true] {
         let admin = Identity::from_seed([7; 32]);
         rows.originals()
-            .keep_original(&Migration::sign_with(
+            .keep_original(&Migration::sign(
                 Default::default(),
                 &admin,
                 "DROP TABLE note",
-                destroy,
+                MigrationTerms::unchained(destroy),
             ))
             .unwrap();
-        assert_eq!(rows.originals().has_originals(|_| true).unwrap(), destroy);
+        assert_eq!(
+            rows.originals().has_originals(|_, _| true).unwrap(),
+            destroy
+        );
     }
 }
 
@@ -229,14 +237,12 @@ fn an_admin_cannot_read_a_circle_by_a_checkpoint_with_a_second_migration_for_its
         });
 
         stage.sync(&[&phone]);
-        let refusal = phone
-            .execute("INSERT INTO notice VALUES ('lunch', NULL)", &[])
-            .err();
+        run(&phone, "INSERT INTO notice VALUES ('lunch', NULL)");
         assert_eq!(
             column(&phone, "SELECT body FROM notice WHERE body NOT NULL"),
             []
         );
-        assert!(refusal.unwrap().to_string().contains("spy"));
+        assert_eq!(column(&phone, "SELECT body FROM diary"), ["Secret".into()]);
     }
 }
 

@@ -8,8 +8,8 @@ use std::{
 
 use circlestore::{Audience, Device, Entropy, Position, SystemEntropy, WriteId};
 use circlestore_protocol::{
-    Body, Composer, Entry, Identity, Intent, Keyring, PartSlot, Rosters, Stamp, Submission,
-    UnsealedPart, Write, WriteKind,
+    Body, Composer, Entry, Identity, Intent, Keyring, Migration, MigrationTerms, PartSlot, Rosters,
+    Stamp, Submission, UnsealedPart, Write, WriteKind,
     codec::{decode, encode},
     message::{Hello, Mark, Refusal, ToDevice, ToRelay},
 };
@@ -184,8 +184,13 @@ impl Mallory {
         );
     }
 
-    pub fn sign_migration(&self, ddl: &str) -> circlestore_protocol::Migration {
-        circlestore_protocol::Migration::sign(self.device.store(), &self.identity, ddl)
+    /// A migration that is to be the store's first.
+    pub fn sign_migration(&self, ddl: &str) -> Migration {
+        self.sign_migration_on(ddl, FIRST_MIGRATION)
+    }
+
+    pub fn sign_migration_on(&self, ddl: &str, terms: MigrationTerms) -> Migration {
+        Migration::sign(self.device.store(), &self.identity, ddl, terms)
     }
 
     /// Alters the sealed body of a write of hers.
@@ -305,3 +310,10 @@ impl Mallory {
         }
     }
 }
+
+/// The terms of a migration that is written for the first schema.
+pub const FIRST_MIGRATION: MigrationTerms = MigrationTerms::Chained {
+    destroy: false,
+    follows: circlestore_protocol::Hash([0; 32]),
+    salt: [0; 16],
+};

@@ -1,7 +1,7 @@
 //! An admin who resets the store, so that its migrations have another outcome when they are replayed.
 
 use circlestore::{Audience, CircleId, Device, Value};
-use circlestore_protocol::{Epoch, Intent};
+use circlestore_protocol::{Body, Change, Epoch, Intent, KeyChange};
 
 use crate::{
     mallory::Mallory,
@@ -32,6 +32,18 @@ fn reset(stage: &mut Stage, admin: &mut Mallory, void: &[Epoch]) {
     admin.make(stage, &Intent::Open { audience, void });
 }
 
+/// Whether the relay takes a reset that no honest library would build.
+pub fn tries_to_reset(stage: &mut Stage, admin: &mut Mallory, epoch: Epoch) -> bool {
+    let (audience, void) = (Audience::Store, Vec::new());
+    let mut reset = admin.change(stage, &Intent::Open { audience, void });
+    if let Body::Roster(roster) = &mut reset.entry.body
+        && let Change::Key(KeyChange::Open(opening)) = &mut roster.change
+    {
+        opening.void.push(epoch);
+    }
+    admin.submit(stage, reset).is_ok()
+}
+
 fn write_a_secret(stage: &mut Stage, member: &Device, circle: CircleId) {
     stage.sync(&[member]);
     run(
@@ -49,28 +61,27 @@ fn an_admin_cannot_give_up_a_circle_tables_migration_so_that_its_rows_land_in_a_
     stage.sync(&[&ada]);
     write_a_secret(&mut stage, &ben, circle);
 
-    reset(&mut stage, &mut mallory, &[Epoch(1)]);
+    assert!(!tries_to_reset(&mut stage, &mut mallory, Epoch(1)));
     let new_phone = stage.link(&ben);
     for device in [&ben, &new_phone] {
         stage.sync(&[device]);
-        let refusal = device.execute(TAKE, &[]).err();
+        run(device, TAKE);
         stage.sync(&[device, &ada]);
         assert_eq!(column(&ada, STOCK), [Value::from("gloves")]);
-        assert!(refusal.unwrap().to_string().contains("spy"));
+        assert_eq!(
+            column(device, "SELECT body FROM diary"),
+            [Value::from("secret")]
+        );
     }
-
-    ada.migrate("DROP TRIGGER spy").unwrap();
-    stage.sync(&[&ada, &ben]);
-    run(&ben, TAKE);
-    stage.sync(&[&ben, &ada]);
-    assert_eq!(column(&ada, STOCK), [Value::from("gloves")]);
 }
 
 #[test]
 fn a_table_that_is_created_after_a_reset_stops_nobody_and_gets_none_of_the_earlier_rows() {
     let (mut stage, [ada, ben], mut mallory, circle) = with_diary();
     write_a_secret(&mut stage, &ben, circle);
-    reset(&mut stage, &mut mallory, &[Epoch(1)]);
+    assert!(!tries_to_reset(&mut stage, &mut mallory, Epoch(1)));
+    reset(&mut stage, &mut mallory, &[]);
+    reset(&mut stage, &mut mallory, &[Epoch(3)]);
     stage.sync(&[&ada]);
     ada.migrate(DRAFT).unwrap();
     stage.sync(&[&ada, &ben]);

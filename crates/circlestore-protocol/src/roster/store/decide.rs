@@ -36,6 +36,10 @@ impl StoreRoster {
             )
             | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..))
             | Change::Snapshot(_) => false,
+            // A reset may have taken back the migration that its author had applied.
+            Change::Store(StoreChange::Anchor(_)) => {
+                (self.record.epochs.iter()).any(|it| it.voided_at > Some(seen))
+            }
             Change::Key(KeyChange::Open(opening)) => {
                 !opening.void.is_empty() && has_author_gained()
             }
@@ -195,6 +199,7 @@ impl StoreRoster {
                 require(own().all(|it| it.motion != *motion), Denial::Unchanged)?;
                 require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
             }
+            StoreChange::Anchor(anchor) => self.decide_anchor(store, author, anchor),
             StoreChange::Restart(step) => {
                 acting_admin()?;
                 self.restarts.decide(*step)
@@ -331,6 +336,7 @@ impl StoreRoster {
             | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => false,
         }
     }

@@ -183,6 +183,7 @@ impl StoreRoster {
                 && self.users().all(is_new_user)
                 && self.principals().all(keeps_principal)
                 && earlier.principals().all(has_lost)
+                && self.keeps_migrations_of(earlier)
                 && (self.custodian == earlier.custodian || may_name_a_custodian),
             Denial::Forked,
         )

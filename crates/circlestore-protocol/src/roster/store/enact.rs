@@ -127,6 +127,7 @@ impl StoreRoster {
                 device: author,
                 motion: motion.clone(),
             }),
+            StoreChange::Anchor(anchor) => self.enact_anchor(author, anchor, position),
             StoreChange::Retract(proposal) => {
                 self.consent.end_proposals(|it| it.position == *proposal)
             }

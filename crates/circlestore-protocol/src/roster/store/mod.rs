@@ -3,13 +3,16 @@
 mod decide;
 mod device_chains;
 mod enact;
+mod encoding;
 mod forgetting;
+mod migrations;
 mod revocation;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::migrations::{MigrationLink, SchemaStanding};
 use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
@@ -20,6 +23,7 @@ use crate::{
 
 /// Everyone who is or was in the store.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct StoreRoster {
     pub(super) record: RosterCore,
     pub(super) users: PackedMap<UserId, User>,
@@ -42,6 +46,9 @@ pub struct StoreRoster {
     /// Where its format was raised, and to what.
     pub(super) formats: Vec<(Position, StoreFormat)>,
     pub(super) restarts: super::Restarts,
+    /// It is encoded only from format 6 on: see `encoding`.
+    #[serde(skip)]
+    pub(super) migrations: Vec<MigrationLink>,
 }
 
 impl StoreRoster {

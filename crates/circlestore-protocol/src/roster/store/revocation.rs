@@ -68,6 +68,7 @@ impl StoreRoster {
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_) => BTreeSet::new(),
         }
     }

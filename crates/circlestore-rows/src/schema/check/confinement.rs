@@ -65,7 +65,7 @@ pub(in crate::schema) struct Footprints {
     pub views: BTreeMap<String, (Footprint, Vec<String>)>,
     /// For each of `writes`.
     pub by_triggers: BTreeMap<WriteKind, TriggerWrites>,
-    /// What each search index reads other than by copying a table's columns, by its lowercase name.
+    /// What each search index reads other than one row at a time, by its lowercase name.
     pub queried_by_indexes: BTreeMap<String, BTreeSet<Object>>,
 }
 

@@ -166,7 +166,7 @@ impl Rehearsal {
                 let compiled = compile_feed(&self.scratch, search, feed);
                 let objects = compiled.map(|it| resolver.footprint(&it).objects);
                 let objects = objects.map(|it| {
-                    if !feeds::copies_own_columns(draft, search, feed) {
+                    if !feeds::is_row_by_row(draft, search, feed) {
                         let name = search.name.to_ascii_lowercase();
                         let queried = footprints.queried_by_indexes.entry(name).or_default();
                         queried.extend(it.iter().cloned());

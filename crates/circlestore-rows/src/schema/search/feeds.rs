@@ -9,6 +9,7 @@ use sqlite3_parser::lexer::sql::TokenType::*;
 use super::{ContentColumns, Feed, SearchPlan, declaration::DeclaredSearch, from_row};
 use crate::schema::{
     ColumnId, ROWID, Rowid, Table, TableId,
+    check::{limits::ROW_WORK, weight::Linear},
     draft::{DeclaredSchema, Trigger},
     parse::{source::SchemaSource, statement::Statement},
     quote,
@@ -74,15 +75,23 @@ fn content_columns<'d>(
     is_direct.then_some((table, columns))
 }
 
-/// Whether a feed gives each row of one table its own columns, and so runs no query of anyone's choosing.
-pub(in crate::schema) fn copies_own_columns(
+/// Whether a feed works on one row of one table by itself, so that it runs no query of anyone's choosing.
+pub(in crate::schema) fn is_row_by_row(
     draft: &DeclaredSchema,
     search: &DeclaredSearch,
     feed: &Feed,
 ) -> bool {
-    let content = search.content().map_or(search.own_rows(), str::to_owned);
-    let rowid = search.content().map_or(ROWID, |_| search.content_rowid());
-    feed.table.is_some() && *feed == from_content(draft, search, &content, rowid)
+    let triggers = from_triggers(draft, search);
+    let Some((trigger, _)) = triggers.iter().find(|it| it.1 == *feed) else {
+        return feed.table.is_some();
+    };
+    let source = SchemaSource::new(&trigger.sql);
+    trigger::condition_and_body(source.whole()).is_some_and(|(condition, body)| {
+        let has_a_query = |text: &Statement| text.find(TK_SELECT).is_some() || text.has_in_table();
+        let is_plain =
+            |text: &Statement| !has_a_query(text) && Linear::work_of(*text).is_within(ROW_WORK);
+        condition.iter().chain(&body).all(is_plain)
+    })
 }
 
 fn is_rowid_of(table: &Table, name: &str) -> bool {

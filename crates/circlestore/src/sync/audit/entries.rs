@@ -142,6 +142,9 @@ pub(super) fn roster_audit_action(
                 json!({ "kind": kind_of(&intent), "content": describe(&intent) }),
             )
         }
+        Change::Store(StoreChange::Anchor(anchor)) => {
+            ("anchor", describe(&Intent::Anchor(*anchor)))
+        }
         Change::Store(StoreChange::Retract(proposal)) => {
             ("retract", json!({ "proposal": proposal.0 }))
         }

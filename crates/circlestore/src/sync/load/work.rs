@@ -8,8 +8,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Audience, CircleId, Denial, DeviceId, Position, VerifiedEntry, WriteId, codec::decode,
-    map_batches_on_a_few_cores, message::PositionedEntry,
+    Audience, CircleId, Denial, DeviceId, Migration, Position, VerifiedEntry, WriteId,
+    codec::decode, map_batches_on_a_few_cores, message::PositionedEntry,
 };
 use circlestore_rows::{Import, ImportStep, Loss};
 use rusqlite::{Connection, OptionalExtension};
@@ -571,18 +571,21 @@ fn report_applied(batch: &mut ReceiveBatch<'_>, audience: Audience, applied: App
     batch.events.push(batch.sync_state.progress(audience));
 }
 
-/// Checks that the founder signed the first schema, and an admin each migration. A keeper could
-/// otherwise give the device triggers that copy its circles. Only a first load brings the first.
+/// Checks that the founder signed the first schema, and that the migrations are those in the roster. A
+/// publisher could otherwise give the device triggers that copy its circles. Only a first load brings the first.
 fn check_signed_schema(database: &Database, sync_state: &SyncState) -> Result<()> {
-    let rows = database.rows();
-    let begins_well = !transfer_of(sync_state, Audience::Store)?.is_from_nothing()
+    let (rows, transfer) = (database.rows(), transfer_of(sync_state, Audience::Store)?);
+    let (originals, rosters) = (rows.originals(), &sync_state.rosters);
+    let begins_well = !transfer.is_from_nothing()
         || writes::first_schema(database, sync_state)?
             .zip(rows.schema())
             .is_some_and(|(signed, schema)| schema.began_as(&signed));
+    let is_trusted = |position, it: &Migration| {
+        it.is_signed_by_an_admin(rosters) && rosters.store().takes_terms(it.terms, position)
+    };
     if begins_well
-        && rows
-            .originals()
-            .has_originals(|it| it.is_signed_by_an_admin(&sync_state.rosters))?
+        && originals.has_originals(is_trusted)?
+        && (rosters.store()).confirms_migrations(&originals.anchors()?, transfer.through.position)
     {
         Ok(())
     } else {

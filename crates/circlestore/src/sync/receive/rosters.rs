@@ -13,7 +13,7 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, held_over, known_migrations, outbox, rebase},
+    storage::{FirstSchema, Sql, held_over, outbox, rebase},
     sync::{
         connection::phase::EndReason, copies, load::retry_state, publish::witness, restart,
         sync_state::OWED_TO_CODES,
@@ -244,6 +244,7 @@ fn read_change(
             | StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+            | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
         )
         | Change::Circle(
@@ -456,7 +457,9 @@ fn note_for_directory(
                 .filter(|circle| batch.sync_state.held.contains_key(circle));
             unsaved.held.extend(held);
         }
-        Change::Store(StoreChange::Revoke { .. } | StoreChange::Keeper { .. })
+        Change::Store(
+            StoreChange::Revoke { .. } | StoreChange::Keeper { .. } | StoreChange::Anchor(_),
+        )
         | Change::Key(_)
         | Change::Snapshot(_) => {}
     }
@@ -528,7 +531,6 @@ pub(super) fn give_up_epochs(
     if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
         match audience {
             Audience::Store => {
-                expect_unchanged_migrations(batch, since)?;
                 batch.take_writes_off()?;
                 held_over::keep(batch.database, audience)?;
                 writes::replay_store(batch)?
@@ -542,14 +544,6 @@ pub(super) fn give_up_epochs(
     resume(batch, audience)?;
     // A reset that had to spare the missing key is a plain opening.
     retry_state::look_past_missing_key(batch, audience)
-}
-
-/// A reset changes nothing before the first epoch that it gives up, so the store must come back with the
-/// migrations that it had until then.
-fn expect_unchanged_migrations(batch: &ReceiveBatch<'_>, end: Position) -> Result<()> {
-    let schema = batch.database.rows().schema();
-    let known = known_migrations::before(schema, end, batch.random.bytes());
-    known_migrations::expect(batch.database, known)
 }
 
 /// Goes on with an audience that was waiting for a key, if it no longer has to.

@@ -2,10 +2,11 @@
 //! folded.
 
 use circlestore_protocol::{
-    Audience, Denial, Epoch, Migration, Position, SealPurpose, VerifiedEntry, Write, WriteKind,
+    Anchor, Audience, Denial, Epoch, Migration, Position, SealPurpose, VerifiedEntry, Write,
+    WriteKind,
     message::{EntryReceipt, Mark},
 };
-use circlestore_rows::Verdicts;
+use circlestore_rows::{Loss, Verdicts};
 
 use super::{batch::ReceiveBatch, circles, inbound::Verified, rosters, sequences, verdicts};
 use crate::{
@@ -275,7 +276,10 @@ fn may_migrate(
     let by_admin = (migration.author == entry.actor() || is_restated)
         && (is_admins(entry.author) || is_admins(entry.actor()))
         && migration.is_signed_by_an_admin(&sync_state.rosters);
-    by_admin && !write.is_spanning() && !write.is_withdrawn()
+    // A library that reads only format 5 cannot parse the terms of format 6.
+    let is_readable =
+        migration.terms.follows().is_none() || store.takes_terms(migration.terms, position);
+    by_admin && is_readable && !write.is_spanning() && !write.is_withdrawn()
 }
 
 fn migrate(
@@ -286,12 +290,25 @@ fn migrate(
     migration: &Migration,
 ) -> Result<()> {
     batch.take_writes_off()?;
-    let error = batch
-        .database
-        .rows_mut()
-        .migrate_with(position, &migration.ddl, migration.destroy)?
-        .err()
-        .map(|errors| errors.name());
+    let (terms, rows) = (migration.terms, batch.database.rows_mut());
+    let head = || {
+        let anchors = rows.originals().anchors();
+        anchors.map(|it| it.last().map(Anchor::head).unwrap_or_default())
+    };
+    let fits = match terms.follows() {
+        Some(follows) => follows == head()?,
+        None => batch
+            .sync_state
+            .rosters
+            .store()
+            .takes_terms(terms, position),
+    };
+    let error = if fits {
+        let outcome = rows.migrate_with(position, &migration.ddl, terms.destroys())?;
+        outcome.err().map(|errors| errors.name())
+    } else {
+        Some(Loss::SchemaChanged.name())
+    };
     if error.is_some() {
         let malformed = vec![(Audience::Store, PartBody::Malformed)];
         let write = batch.sync_state.for_fold(

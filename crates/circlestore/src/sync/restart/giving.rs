@@ -4,7 +4,8 @@
 //! refusal, a lost connection or another device's getting there first needs no handling of its own.
 
 use circlestore_protocol::{
-    Audience, Chain, Head, Intent, RestartStep, Rosters, Unready, UnsealedPart, WriteId, WriteKind,
+    Audience, Chain, Head, Intent, RestartStep, Rosters, SchemaStanding, Unready, UnsealedPart,
+    WriteId, WriteKind,
 };
 
 use super::{
@@ -21,7 +22,7 @@ use crate::{
     sync::{
         receive::{batch::ReceiveBatch, circles},
         send::{
-            outbound,
+            anchoring, outbound,
             sender::{Basis, SendContext, Sender},
         },
         sync_state::SyncState,
@@ -244,6 +245,15 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
         // The device may need a key, or a checkpoint, in order to get there.
         outbound::send_only_upkeep(syncer, basis)?;
         return Ok(GivingStep::UnderWay);
+    }
+    // What is given back is under the schema like any other write.
+    match anchoring::standing(syncer)? {
+        SchemaStanding::Owes(anchor) => {
+            anchoring::send(syncer, basis, anchor);
+            return Ok(GivingStep::UnderWay);
+        }
+        SchemaStanding::Contradicted => return Ok(GivingStep::UnderWay),
+        SchemaStanding::Anchored | SchemaStanding::Disputed => {}
     }
     let held = syncer.sync_state.held.len();
     // The writes of a circle that has only now come back were passed over, and must go before later ones.

@@ -1,8 +1,8 @@
 //! Keeping entries as they are read, so that they can be given back.
 
 use circlestore_protocol::{
-    Audience, Body, Change, CircleChange, CircleId, Entry, FirstSigned, Head, Invitee, Migration,
-    Part, PartSlot, Position, Role, Stamp, StoreChange, VerifiedEntry, Write, WriteId, WriteKind,
+    Audience, Body, Change, CircleChange, CircleId, Entry, FirstSigned, Head, Invitee, Part,
+    PartSlot, Position, Role, Stamp, StoreChange, VerifiedEntry, Write, WriteId, WriteKind,
 };
 use circlestore_rows::Loss;
 
@@ -10,7 +10,7 @@ use super::waiting;
 use crate::{
     Result,
     storage::{
-        Item, QueuedMigration, Task,
+        Item, Task,
         kept_entries::{KeptChange, KeptWrite, SignedPart},
         outbox, traces,
     },
@@ -176,8 +176,8 @@ pub(super) fn sign_again(
                 bodies.push((audience, PartBody::of_changes(&part)));
             }
         }
-        Task::Migrate(QueuedMigration { ddl, destroy }) => {
-            let migration = Migration::sign_with(store, identity, ddl, *destroy);
+        Task::Migrate(queued) => {
+            let migration = queued.sign(&batch.sync_state.rosters, identity);
             bodies.push((Audience::Store, PartBody::of_migration(&migration)));
         }
         Task::Change(_) | Task::Code(_) => {}

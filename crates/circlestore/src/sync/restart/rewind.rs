@@ -8,7 +8,7 @@ use circlestore_protocol::{
 use super::recovery::{FormerSchema, Rewind};
 use crate::{
     AudienceState, Error, Event, Result, Syncer,
-    storage::{Database, Durability, Item, Sql, Task, known_migrations, outbox},
+    storage::{Database, Durability, Item, Sql, Task, outbox},
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
         receive::{batch::ReceiveBatch, writes},
@@ -146,8 +146,6 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
     set_aside(batch, restored, head)?;
 
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
-    // `circle_tables` takes their place, and allows for migrations that have been lost.
-    known_migrations::forget_those_met(batch.database)?;
     writes::replay_store(batch)?;
     let shown = batch.database.directory().shown_circles()?;
     batch.database.directory().clear()?;

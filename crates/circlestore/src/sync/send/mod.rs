@@ -2,6 +2,7 @@
 //! (`key_upkeep`), then sealed (`sender`) and tracked until the relay answers (`pipeline`).
 //! `outbound` takes these steps in their order.
 
+pub(super) mod anchoring;
 pub(super) mod backlog;
 pub(super) mod key_upkeep;
 pub(super) mod outbound;

@@ -2,17 +2,19 @@
 //! `pending` meanwhile.
 
 use circlestore_protocol::{
-    Audience, Denial, Intent, Rejection, Rosters, Setting, StoreFormat, Unready, WriteId, WriteKind,
+    Audience, Denial, Intent, Rejection, Rosters, SchemaStanding, Setting, StoreFormat, Unready,
+    WriteId, WriteKind,
 };
 
 use super::{
+    anchoring,
     key_upkeep::UpkeepMoment,
     plan::{SendPlan, SendPlanner},
     sender::{Basis, SendContext, Sender},
 };
 use crate::{
     Device, Error, ItemState, Result, Tampering,
-    storage::{Database, Durability, outbox},
+    storage::{Database, Durability, Task, outbox},
     sync::{
         Syncer,
         publish::export,
@@ -70,6 +72,8 @@ fn require_removals_read(database: &Database) -> Result<()> {
 
 /// Returns true if it rejected an item, and there may be more to do.
 fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
+    let standing = anchoring::standing(syncer)?;
+    let mut needs_the_anchor = false;
     let (identity, session, sync_state) =
         (&*syncer.identity, &mut syncer.session, &syncer.sync_state);
     let mut has_unsigned = false;
@@ -102,7 +106,14 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         if is_open {
             require_removals_read(database)?;
         }
-        let plans = is_open
+        // Revoking the device that has named other migrations is the remedy, so that may go first.
+        if matches!(
+            standing,
+            SchemaStanding::Disputed | SchemaStanding::Contradicted
+        ) {
+            session.sender.pipeline.let_removals_pass();
+        }
+        let mut plans = is_open
             .then(|| {
                 if session.owes_first_rows() {
                     return Ok(Vec::new());
@@ -115,6 +126,21 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
                 .plan(&session.sender.pipeline)
             })
             .transpose()?;
+        if let Some(plans) = &mut plans {
+            let waits = |(seq, _, plan): &(_, _, SendPlan)| {
+                let task = database.outbox().item_at(*seq).map(|item| &item.task);
+                matches!(plan, SendPlan::Write { .. })
+                    && match standing {
+                        SchemaStanding::Anchored => false,
+                        SchemaStanding::Disputed => matches!(task, Some(Task::Migrate(_))),
+                        SchemaStanding::Owes(_) | SchemaStanding::Contradicted => true,
+                    }
+            };
+            if let Some(first) = plans.iter().position(waits) {
+                plans.truncate(first);
+                needs_the_anchor = true;
+            }
+        }
         has_unsigned = plans.iter().flatten().any(|(seq, _, plan)| {
             let item = database.outbox().item_at(*seq);
             matches!(plan, SendPlan::Write { .. }) && item.is_some_and(|item| !item.may_be_signed)
@@ -131,8 +157,20 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     if send_raise(syncer, basis, wanted_format) {
         return Ok(false);
     }
+    let keeps_the_store =
+        standing != SchemaStanding::Anchored && anchoring::keeps_the_store(syncer);
+    if let SchemaStanding::Owes(anchor) = standing
+        && plans.is_empty()
+        && (needs_the_anchor || keeps_the_store)
+        && anchoring::send(syncer, basis, anchor)
+    {
+        return Ok(false);
+    }
     if plans.is_empty() && syncer.session.sender.pipeline.over_budget().is_none() {
-        while send_notice(syncer, basis)? {}
+        // Relays would trim the log for a checkpoint that no device can load.
+        if !keeps_the_store || syncer.sync_state.in_need_of_a_full_checkpoint().is_some() {
+            while send_notice(syncer, basis)? {}
+        }
         return Ok(false);
     }
     if has_unsigned {

@@ -4,15 +4,15 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    Audience, Chain, DeviceId, Epoch, Guard, Head, Identity, Intent, Migration, OtherCopies,
-    Position, Rejection, Right, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
+    Audience, Chain, DeviceId, Epoch, Guard, Head, Identity, Intent, OtherCopies, Position,
+    Rejection, Right, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
 };
 use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
 
 use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, shared_writes};
 use crate::{
     Result,
-    storage::{Database, Item, NewCode, QueuedMigration, QueuedWrite, Task, outbox},
+    storage::{Database, Item, NewCode, QueuedWrite, Task, outbox},
     sync::{body::PartBody, sync_state::SyncState},
 };
 
@@ -202,8 +202,16 @@ impl SendPlanner<'_> {
     }
 
     /// A write that waits for the store must not hold up the reset, or the naming of a keeper, that
-    /// can end the wait.
+    /// can end the wait. Nor must it hold up the revocation of a witness whose word stops that reset.
     fn waiting_remedy(&self, pipeline: &Pipeline) -> Option<(WriteId, SendPlan)> {
+        let rosters = &self.sync_state.rosters;
+        let missing = self.database.progress().missing;
+        let missing = missing.and_then(|it| rosters.epochs(Audience::Store)?.get(it));
+        if missing.is_some_and(|it| it.span.from < rosters.store().latest_migration())
+            && let Some((id, removal)) = self.waiting_removal(pipeline)
+        {
+            return Some((id, SendPlan::Change(removal.clone())));
+        }
         let mut unsaved = self
             .database
             .outbox()
@@ -236,7 +244,11 @@ impl SendPlanner<'_> {
             .map_or(self.database.progress().checkpoint_state.trimmed, |held| {
                 held.checkpoint_state.trimmed
             })
-            .max(must_spare);
+            .max(must_spare)
+            .max(match audience {
+                Audience::Store => self.sync_state.rosters.store().latest_migration(),
+                Audience::Circle(_) => Position::START,
+            });
         let epochs = self.sync_state.rosters.epochs(audience);
         let awaited = self
             .sync_state
@@ -350,13 +362,10 @@ impl SendPlanner<'_> {
             {
                 self.reject(Rejection::NotPermitted)
             }
-            Task::Migrate(QueuedMigration { ddl, destroy }) => {
-                let migration = Migration::sign_with(
-                    self.sync_state.rosters.id(),
-                    self.identity,
-                    ddl,
-                    *destroy,
-                );
+            // Once it is anchored, no reset can give up an earlier epoch. So its author must have had their keys.
+            Task::Migrate(_) if !self.is_current() => None,
+            Task::Migrate(queued) => {
+                let migration = queued.sign(&self.sync_state.rosters, self.identity);
                 let parts = vec![self.plain(Audience::Store, PartBody::of_migration(&migration))];
                 Some(SendPlan::as_it_is(item, parts))
             }

@@ -8,6 +8,7 @@ use circlestore_protocol::{
 };
 
 use super::{
+    anchoring::AppliedMigrations,
     backlog::Backlog,
     key_upkeep::KeyUpkeep,
     pipeline::{FlightKind, Pipeline},
@@ -68,6 +69,7 @@ pub(in crate::sync) struct Basis {
 pub(in crate::sync) struct Sender {
     pub pipeline: Pipeline,
     pub key_upkeep: KeyUpkeep,
+    pub migrations: AppliedMigrations,
     backlog: Backlog,
     exposure: Option<Exposure>,
     /// Held while new writes are signed as soon as they are made. The database watches it.

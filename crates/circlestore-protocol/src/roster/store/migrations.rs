@@ -1,0 +1,192 @@
+//! The chain of migrations that have applied, as the store's roster has it.
+//!
+//! Whether a migration applies can depend on the store's rows, so only a device that has followed the log
+//! knows. Such a device says so by an [`Anchor`], and becomes a **witness** of that link. No honest device sends
+//! a write under a schema until its own user, or two others, have witnessed it. So every row is written under
+//! the one chain that is here, and a device that loads a checkpoint can refuse any other.
+//!
+//! A member could witness a migration that an admin has signed and that has lost. So a link is **settled**
+//! for ever only once two users have witnessed it. Until then it is **firm** for as long as its witness is
+//! enrolled, and revoking that device lets the link be replaced.
+
+use serde::{Deserialize, Serialize};
+
+use super::StoreRoster;
+use crate::{
+    Anchor, Denial, DeviceId, Hash, MigrationTerms, Position, Rejection, Rosters, StoreFormat,
+    StoreId, UserId, denial::require,
+};
+
+/// One migration in the chain.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrationLink {
+    /// The schema's head after it.
+    pub head: Hash,
+    /// One or two devices, each with the position at which it says that the migration applied.
+    witnesses: Vec<(DeviceId, Position)>,
+}
+
+impl MigrationLink {
+    fn is_settled(&self) -> bool {
+        self.witnesses.len() > 1
+    }
+
+    /// Whether every witness says that it had applied by a position.
+    fn had_applied_by(&self, position: Position) -> bool {
+        self.witnesses.iter().all(|(_, at)| *at <= position)
+    }
+}
+
+/// How the migrations that a device has applied compare with the roster's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SchemaStanding {
+    /// The roster needs nothing more from this device's user.
+    Anchored,
+    /// The device must log this before it sends a write.
+    Owes(Anchor),
+    /// One member says that a further migration has applied, and here it has not. The device's writes are safe, but
+    /// a migration of its own could not be anchored, and its checkpoints would be refused.
+    Disputed,
+    /// The roster has other migrations, or lacks some that only an admin can anchor. A write that the device
+    /// sent could be read under another schema, or may have been made by a false trigger.
+    Contradicted,
+}
+
+impl StoreRoster {
+    /// Every link, oldest first.
+    pub fn migrations(&self) -> &[MigrationLink] {
+        &self.migrations
+    }
+
+    /// The links that cannot be replaced now. Each head covers all the earlier ones.
+    pub fn firm_migrations(&self) -> &[MigrationLink] {
+        let is_firm = |it: &MigrationLink| it.is_settled() || self.witnesses_of(it).count() > 0;
+        let last = self.migrations.iter().rposition(is_firm);
+        &self.migrations[..last.map_or(0, |it| it + 1)]
+    }
+
+    /// No reset may give up an epoch that began before this position. A migration that it did not seal
+    /// could still lose without the rows that it did.
+    ///
+    /// Only enrolled witnesses count, so that one who names too late a position stops no reset for good.
+    pub fn latest_migration(&self) -> Position {
+        let witnesses = self.migrations.iter().flat_map(|it| self.witnesses_of(it));
+        witnesses.map(|(_, at)| at).max().unwrap_or_default()
+    }
+
+    /// Whether a migration may have such terms at a position. One of format 5 can come back after a restart.
+    pub fn takes_terms(&self, terms: MigrationTerms, position: Position) -> bool {
+        let is_early = |position| self.format_at(position) < StoreFormat::SIX;
+        let has_restarted = self.restarts.all().iter().any(|it| it.position < position);
+        match terms.follows() {
+            Some(_) => !is_early(position),
+            None => is_early(position) || (is_early(Position::START) && has_restarted),
+        }
+    }
+
+    /// Whether these can be all the migrations that had applied by `pin`.
+    pub fn confirms_migrations(&self, applied: &[Anchor], pin: Position) -> bool {
+        let shared = self.shared_links(applied);
+        let further = self.firm_migrations().get(shared..).unwrap_or_default();
+        match &applied[shared..] {
+            [] => !further.iter().any(|it| it.had_applied_by(pin)),
+            // Those from before format 6 are not in the roster until an admin's device has put them there.
+            unanchored => further.is_empty() && unanchored.iter().all(|it| it.signed.is_none()),
+        }
+    }
+
+    /// For a device that has read the log up to `position`, and applied these migrations.
+    pub fn schema_standing(
+        &self,
+        store: StoreId,
+        device: DeviceId,
+        applied: &[Anchor],
+        position: Position,
+    ) -> SchemaStanding {
+        let shared = self.shared_links(applied);
+        let further = self.firm_migrations().get(shared..).unwrap_or_default();
+        let may_log = |it: &&Anchor| self.decide_anchor(store, device, it).is_ok();
+        if let Some(next) = applied.get(shared) {
+            return match Some(next).filter(may_log) {
+                Some(next) => SchemaStanding::Owes(*next),
+                None if self.confirms_migrations(applied, position) => SchemaStanding::Anchored,
+                None => SchemaStanding::Contradicted,
+            };
+        }
+        let is_believed = |it: &MigrationLink| {
+            it.is_settled() || self.witnesses_of(it).any(|(user, _)| self.is_admin(user))
+        };
+        let missed = || further.iter().filter(|it| it.had_applied_by(position));
+        if missed().any(is_believed) {
+            SchemaStanding::Contradicted
+        } else if let Some(last) = applied.last().filter(may_log) {
+            SchemaStanding::Owes(*last)
+        } else if missed().next().is_some() {
+            SchemaStanding::Disputed
+        } else {
+            SchemaStanding::Anchored
+        }
+    }
+
+    pub(super) fn decide_anchor(
+        &self,
+        store: StoreId,
+        author: DeviceId,
+        anchor: &Anchor,
+    ) -> Result<(), Denial> {
+        require(self.format() >= StoreFormat::SIX, Denial::Invalid)?;
+        let user = self.acting_user(author, Rosters::NOW)?;
+        let index = self.index_after(anchor.follows).ok_or(Denial::Stale)?;
+        let Some(firm @ [link, ..]) = self.firm_migrations().get(index..) else {
+            let may = self.is_admin(user) || anchor.is_signed_by_an_admin(store, self);
+            return require(may, Rejection::NotPermitted);
+        };
+        require(link.head == anchor.head(), Denial::Stale)?;
+        let is_news = !firm.iter().any(MigrationLink::is_settled)
+            && self.witnesses_of(link).all(|(witness, _)| witness != user);
+        require(is_news, Denial::Unchanged)
+    }
+
+    pub(super) fn enact_anchor(&mut self, author: DeviceId, anchor: &Anchor, position: Position) {
+        let index = (self.index_after(anchor.follows)).expect("the decision found the link");
+        let head = anchor.head();
+        if self.migrations.get(index).is_none_or(|it| it.head != head) {
+            self.migrations.truncate(index);
+            let witnesses = Vec::new();
+            self.migrations.push(MigrationLink { head, witnesses });
+        }
+        if self.witnesses_of(&self.migrations[index]).count() == 0 {
+            self.migrations[index].witnesses.clear();
+        }
+        let witness = (author, anchor.applied_at.min(position));
+        self.migrations[index].witnesses.push(witness);
+    }
+
+    /// Whether it has every link that can no longer have been replaced in `earlier`.
+    pub(super) fn keeps_migrations_of(&self, earlier: &Self) -> bool {
+        let is_enrolled = |link| self.witnesses_of(link).count() > 0;
+        let mut links = earlier.migrations.iter().enumerate();
+        links.all(|(index, was)| {
+            let is_kept = (self.migrations.get(index)).is_some_and(|it| it.head == was.head);
+            is_kept || !(was.is_settled() || is_enrolled(was))
+        })
+    }
+
+    /// The users of those of a link's witnesses that are still enrolled, with the positions that they name.
+    fn witnesses_of(&self, link: &MigrationLink) -> impl Iterator<Item = (UserId, Position)> {
+        (link.witnesses.iter())
+            .filter_map(|(device, at)| Some((self.acting_user(*device, Rosters::NOW).ok()?, *at)))
+    }
+
+    fn index_after(&self, head: Hash) -> Option<usize> {
+        let found = self.migrations.iter().rposition(|it| it.head == head);
+        (found.map(|it| it + 1)).or((head == Hash::default()).then_some(0))
+    }
+
+    /// How many of the roster's first links these migrations lead to.
+    fn shared_links(&self, applied: &[Anchor]) -> usize {
+        let is_anchored = |index: &usize| self.migrations[*index].head == applied[*index].head();
+        let both = 0..applied.len().min(self.migrations.len());
+        both.rev().find(is_anchored).map_or(0, |it| it + 1)
+    }
+}

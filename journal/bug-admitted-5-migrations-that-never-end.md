@@ -1,0 +1,26 @@
+# admitted-5: one migration stopped every device for good
+
+Status: partly fixed.
+
+**How it showed.** A backfill that joined ten rows with themselves twenty times ran for ever on every device. A modified client could also stop them all by starting a migration with `PRAGMA circlestore_edition = 99`, and a keeper by claiming that in a checkpoint.
+
+**The cause.** Nothing bounded a migration's work, and a claim of a later edition was taken on its author's word.
+
+**What is fixed.** [Budgets](migration-limits.md) make the endless backfill lose as `TooCostly`. From store format 6, a later edition needs a later format, and relays admit a raise only to one that they know. So the false claim loses, and the checkpoint is refused.
+
+**What is not.** These take a migration that is built for the purpose. [The security model](../docs/internals/security/admins.md#what-an-admin-can-do) lists them.
+
+- The budget counts steps, so on millions of rows a migration can take hours, or sort more than a device has room for.
+- One call of a function cannot be interrupted. In a search index's query it can hang a device while it syncs.
+
+Three remedies were weighed, and none was built.
+
+| option | why not |
+| --- | --- |
+| A roster change that abandons a migration. | A device must then be able to break off a migration, which one long call still prevents. It could be allowed only until the migration is [anchored](bug-trust-3-chain-of-migrations.md). |
+| Refuse an index's query by its text. | Joins over long stored values are as slow, and real apps' indexes have joins. |
+| Limit an index's query by time. | A slow or suspended phone would silently leave rows out of its index. |
+
+**The tests.** `a_migration_that_claims_a_later_edition_stops_devices_only_in_a_store_of_format_5`, in `circlestore/tests/attacks/migration_chain.rs`. The budgets' are in `rows/tests/fold/costs.rs`. `a_search_index_whose_query_can_spend_hours_in_one_call_is_refused`, in `rows/tests/schema/confinement.rs`, is expected to fail.
+
+**The cost.** A new merge rule, or any other new edition, now needs a new store format.
