@@ -11,13 +11,13 @@ Status: partly fixed.
 - **The load lasted a fixed time,** however late the steps were. A signal also read all of `/proc` once for each node.
 - **The trials ran beside other stages** of the test command.
 
-**Fix.** The program has mimalloc return freed memory after 10 ms. Six runs with a delay of 0 or 10 ms peaked at 147 to 174 MB. The load is the same as before, and is then followed by writes at a quarter of its rate,
+**Fix.** The program has mimalloc return freed memory after 10 ms. Nine runs with a delay of 0 or 10 ms peaked at 147 to 174 MB. The load is the same as before, and is then followed by writes at a quarter of its rate,
 until the timetable has been gone through. Processes are listed once for each signal. The trials run alone. No limit or assertion has changed.
 
 What remains is the long wait on a starved machine. Rolling upgrades were run four at a time on three cores of a machine that was itself overloaded, and all four failed.
 In the history that was examined no acknowledged write was lost, and the full devices were still advancing, but more slowly than the log had grown. A write that needs a current device waits until its device has caught up, and the
 later ones wait behind it. So the wait is the devices' lack of processor time. With all cores of the same busy machine, the longest stall in that trial was 5 s.
 
-**Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
+**Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, which fails without the further writes, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
 
 **Cost.** The allocator makes more system calls, which was not timed. The setting takes one `unsafe` call. The test command is longer by the time for which the trials used to overlap other stages.
