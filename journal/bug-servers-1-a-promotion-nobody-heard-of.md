@@ -14,9 +14,13 @@ or begin another with the same number. And Patroni keeps an old primary from tak
 **Fix.** A standby writes that key before it is promoted. It also notes its position on its disk, and keeps the note until it has committed a write. A node with such a note gives up its log, and is rebuilt, if both
 others are past that position on a history that need not be its own (`deploy/gate/promotion.go`). `status` does not succeed while there is a note.
 
-Those positions prove nothing if one of the two comes back with an old or empty disk. So a primary also says in etcd that it has committed, and a node with a note gives up its log if another has said so since.
+That key is not enough. In one run of six the old primary's Patroni woke, took the free leader key without reading `history`, and erased that. So a primary now gives up the leader key if a second key, which
+Patroni does not know, names a later timeline. And no node is rewound to an earlier timeline than it has heard of (`deploy/postgres/deposed.go`).
+
+The two others' positions prove nothing if one of the two comes back with an old or empty disk. So a primary also says in etcd that it has committed, and a node with a note gives up its log if another has said so since.
 That leaves the instant between a primary's first commit and its saying so. To lose a write, two primaries in a row would have to be lost in such instants, and a disk come back old as well.
 
-**Tests.** `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStart`, `TestAPrimaryThatNobodyHeardOfDoesNotComeBackWithAHistoryOfItsOwn` and `TestAnOldPrimaryThatWakesAfterItsSuccessorIsLostUndoesNoneOfItsWrites`. All failed before. `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStartBesideAnOldDisk` fails without the word in etcd.
+**Tests.** `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStart`, `TestAPrimaryThatNobodyHeardOfDoesNotComeBackWithAHistoryOfItsOwn` and `TestAnOldPrimaryThatWakesAfterItsSuccessorIsLostUndoesNoneOfItsWrites`. All failed before. `TestAPrimaryThatNobodyHeardOfDoesNotWinAColdStartBesideAnOldDisk` fails without the word in etcd, and
+`TestAnOldPrimaryThatTakesTheLeaderKeyBackStepsDownAndUndoesNoWrite` without the stepping down. `TestANodeIsNotRewoundToAnEarlierTimeline` calls the guard directly.
 
-**Cost.** Each failover syncs one small file more. A primary that is lost before its first commit may be copied anew.
+**Cost.** Each failover syncs one small file more, and the primary reads one key of etcd each second. A primary that is lost before its first commit may be copied anew.

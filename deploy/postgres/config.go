@@ -96,6 +96,7 @@ func (n *Node) patroniSettings(program string) settings {
 		"postgresql": settings{
 			"listen": n.self.ListenAddress(topology.PostgresClients), "connect_address": n.self.Address(topology.PostgresClients),
 			"data_dir": n.disk.EngineDir(), "bin_dir": binDir(), "pgpass": n.configFile("pgpass"),
+			"bin_name":       settings{RewindProgram: n.configFile(RewindProgram)},
 			"authentication": settings{"superuser": login(superuser), "replication": login(superuser)},
 			"parameters":     n.serverSettings(), "pre_promote": fmt.Sprintf("%s %q", callback(WitnessCommand), n.disk.Dir),
 			"basebackup": settings{"checkpoint": "fast"},
@@ -135,6 +136,9 @@ func (n *Node) writeLibpqService() error {
 func (n *Node) writePatroniConfig() (path string, err error) {
 	program, err := os.Executable()
 	if err != nil {
+		return "", err
+	}
+	if err := n.linkRewindProgram(program); err != nil {
 		return "", err
 	}
 	// JSON is YAML.

@@ -33,7 +33,7 @@ func (n *Node) announceTimeline(ctx context.Context, fork gate.Position) error {
 	if err != nil {
 		return err
 	}
-	return n.changeAsLeader(ctx, clientv3.OpPut(historyKey, string(history)), clientv3.OpDelete(confirmedKey))
+	return n.changeAsLeader(ctx, append(putHistory(fork.Term+1, history), clientv3.OpDelete(confirmedKey))...)
 }
 
 func (n *Node) changeAsLeader(ctx context.Context, changes ...clientv3.Op) error {
@@ -144,7 +144,7 @@ func (n *Node) publishHistory(ctx context.Context, timeline uint64) error {
 	}
 	nobodyLeads := clientv3.Compare(clientv3.Version(leaderKey), "=", 0)
 	isUnchanged := clientv3.Compare(clientv3.ModRevision(historyKey), "=", revision)
-	response, err := client.Txn(ctx).If(nobodyLeads, isUnchanged).Then(clientv3.OpPut(historyKey, string(history))).Commit()
+	response, err := client.Txn(ctx).If(nobodyLeads, isUnchanged).Then(putHistory(timeline, history)...).Commit()
 	if err == nil && response.Succeeded {
 		slog.Warn("told Patroni which timeline is the latest", "timeline", timeline)
 	}

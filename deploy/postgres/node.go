@@ -56,6 +56,7 @@ func (n *Node) Run(ctx context.Context, founding bool, caughtUp func()) error {
 	go n.hastenFailover(ctx)
 	go n.confirmPromotions(ctx)
 	go n.mendHistory(ctx)
+	go n.stepDownIfDeposed(ctx)
 	stop(errors.Join(errors.New("Patroni stopped"), patroni.Run()))
 	return context.Cause(ctx)
 }

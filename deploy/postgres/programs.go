@@ -37,6 +37,7 @@ func (n *Node) command(ctx context.Context, program string, args ...string) (*ex
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + n.disk.Dir, "LC_ALL=C", "PYTHONUTF8=1",
 		"PGSERVICE=circlestore", "PGSERVICEFILE=" + n.configFile("service.conf"),
+		IdentityVariable + "=" + n.identity.Dir,
 		"PYTHONPATH=" + filepath.Join(process.Prefix(), "patroni"),
 		"LD_LIBRARY_PATH=" + filepath.Join(process.Prefix(), "lib"),
 	}

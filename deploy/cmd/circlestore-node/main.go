@@ -6,9 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"circlestore/deploy/postgres"
 )
 
 func main() {
@@ -24,6 +27,9 @@ func main() {
 	root.AddCommand(runCommand(), localCommand())
 	root.AddCommand(operatorCommands()...)
 	root.AddCommand(internalCommands()...)
+	if filepath.Base(os.Args[0]) == postgres.RewindProgram {
+		root = rewindCommand()
+	}
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}

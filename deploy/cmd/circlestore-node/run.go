@@ -116,3 +116,17 @@ func internalCommands() []*cobra.Command {
 		},
 	}
 }
+
+// rewindCommand is this program under the name of pg_rewind, whose arguments it takes.
+func rewindCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: postgres.RewindProgram, DisableFlagParsing: true, SilenceUsage: true,
+		RunE: func(command *cobra.Command, args []string) error {
+			identity, self, err := loadNode(os.Getenv(postgres.IdentityVariable))
+			if err != nil {
+				return err
+			}
+			return postgres.Rewind(command.Context(), identity, self, args)
+		},
+	}
+}
