@@ -19,5 +19,6 @@ is refused as `DatabaseDamaged`, with both names, since only its owner knows whi
 **Cost.** Folder format 6 has one more record in `circlestore__meta`. A folder of format 5 gets it at its first sync, and until then takes the next
 number for its own copy.
 
-**What is left.** An encrypted backup that is copied into a plain folder still takes its place, and the plain files are wiped when it is opened with
-its key. That cannot be told from a change of key that was cut short.
+**A backup of the other kind.** A page file that was copied into a plain folder took its place, and the plain files were wiped as the leftovers of a
+change of key. Such a change now leaves a marker file while the folder has both kinds, and without that two devices are refused here too. So is a folder
+in which an older version's change of key was cut short. The test is `an_encrypted_backup_that_is_copied_into_a_plain_folder_wipes_nothing`.

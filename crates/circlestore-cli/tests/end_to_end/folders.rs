@@ -107,3 +107,19 @@ fn a_handle_whose_unfinished_device_has_been_replaced_says_so() {
     );
     second.sync(None).unwrap();
 }
+
+#[test]
+fn an_encrypted_backup_that_is_copied_into_a_plain_folder_wipes_nothing() {
+    let site = Site::new();
+    let relay = site.relay();
+    let (ada, backup) = (site.store(&relay.url, NOTES), site.device("backup"));
+    copy_folder(&ada.folder, &backup.folder);
+    backup.encrypt();
+    ada.write(&item("only here"));
+    fs::copy(backup.page_file(), ada.page_file()).unwrap();
+    let key = backup.key_file();
+    let with_key = ["status", "--key-file", key.to_str().unwrap()];
+    assert_eq!(ada.error(&with_key), "DatabaseDamaged");
+    fs::remove_file(ada.page_file()).unwrap();
+    assert_eq!(ada.count("item"), 1);
+}

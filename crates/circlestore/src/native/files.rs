@@ -65,7 +65,7 @@ impl FolderFiles {
         self.flushers.lock().values().for_each(Flusher::wait);
     }
 
-    fn failed(&self, source: io::Error) -> Error {
+    pub fn failed(&self, source: io::Error) -> Error {
         Error::Io {
             path: self.folder.clone(),
             source,

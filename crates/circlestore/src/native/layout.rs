@@ -16,7 +16,7 @@ use circlestore_pages::NativeDisk;
 
 use super::{files::FolderFiles, folder::create_private};
 use crate::{
-    DatabaseFiles, Error, FolderKey, KeyProblem, Result, database_number,
+    DatabaseFiles, Error, FolderKey, KeyProblem, Result, database_name, database_number,
     encryption::{EncryptedFiles, Settings},
     open_database,
     storage::{FORMAT, in_use::holds_device},
@@ -29,6 +29,8 @@ pub(super) const DECRYPTED: &str = "circlestore.db.rekeyed";
 /// A page file that is made from the plain database, until it has been read back. Its locks have
 /// longer names.
 pub(super) const ENCRYPTED: &str = "circlestore.db.encrypted";
+/// Says that the plain files beside a page file are the doing of a change of key.
+const CHANGING_KEY: &str = "circlestore.db.rekeying";
 
 pub(super) enum Files {
     Plain(Arc<FolderFiles>),
@@ -54,6 +56,7 @@ impl Files {
                 let files = open_page_file(folder, key)?;
                 let has_leftovers = plain_files(folder).is_ok_and(|it| !it.is_empty());
                 if has_leftovers && holds_device(&open_database(&files)?.1)? {
+                    require_only_leftovers(folder, &plain)?;
                     // They are tried again at the next opening.
                     let _ = wipe_plain_files(folder);
                 }
@@ -99,6 +102,34 @@ pub(super) fn has_page_file(folder: &Path) -> Result<bool> {
     Ok(found.is_some_and(|it| it.len() > 0))
 }
 
+/// Comes before a change of key gives a folder both kinds of file.
+pub(super) fn note_change_of_key(folder: &Path) -> io::Result<()> {
+    create_private(&folder.join(CHANGING_KEY)).and_then(|_| sync_names(folder))
+}
+
+/// Passes if the plain files beside a page file may be wiped. One of the two may instead be a backup
+/// that has been copied into the folder.
+fn require_only_leftovers(folder: &Path, plain: &FolderFiles) -> Result<()> {
+    let is_noted = folder.join(CHANGING_KEY).try_exists();
+    if is_noted.map_err(|source| plain.failed(source))? {
+        return Ok(());
+    }
+    for number in plain.numbers()? {
+        let opened = plain.open(number);
+        match opened.and_then(|it| it.as_ref().map_or(Ok(false), holds_device)) {
+            Ok(true) => {
+                return Err(Error::TwoDatabases([
+                    PAGE_FILE.into(),
+                    database_name(number),
+                ]));
+            }
+            Err(error) if error.name() != "DatabaseDamaged" => return Err(error),
+            Ok(false) | Err(_) => {}
+        }
+    }
+    Ok(())
+}
+
 /// Tells a file that is absent from a file system that fails.
 pub(super) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     let absent = [io::ErrorKind::NotFound, io::ErrorKind::NotADirectory];
@@ -124,7 +155,8 @@ pub(super) fn remove_unfinished_copies(folder: &Path) -> io::Result<()> {
 
 /// Wipes what a change of key has left in an encrypted folder.
 pub(super) fn wipe_plain_files(folder: &Path) -> io::Result<()> {
-    let files = plain_files(folder)?;
+    let mut files = plain_files(folder)?;
+    files.sort_by_key(|it| it.ends_with(CHANGING_KEY));
     if !files.is_empty() {
         // A power cut must not take the page file away afterwards.
         sync_names(folder)?;
@@ -141,7 +173,7 @@ fn plain_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn is_unfinished_copy(name: &str) -> bool {
-    name == DECRYPTED || name.starts_with(ENCRYPTED)
+    [DECRYPTED, CHANGING_KEY].contains(&name) || name.starts_with(ENCRYPTED)
 }
 
 fn files_named(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
@@ -188,7 +220,7 @@ pub(super) fn is_own_name(name: &str) -> bool {
             "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "append.lock"
         ),
         _ => {
-            (file == DECRYPTED || database_number(file).is_some())
+            ([DECRYPTED, CHANGING_KEY].contains(&file) || database_number(file).is_some())
                 && matches!(suffix, "" | "wal" | "shm" | "journal")
         }
     }

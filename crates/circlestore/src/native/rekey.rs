@@ -47,6 +47,7 @@ fn encrypt(folder: &Path, number: u64, key: &FolderKey) -> Result<()> {
     }
     layout::remove_unfinished_copies(folder).map_err(failed)?;
     let switch = || {
+        layout::note_change_of_key(folder).map_err(failed)?;
         let (disk, plain) = (NativeDisk::new(&copy), File::open(&file).map_err(failed)?);
         let files = EncryptedFiles::import(disk, folder, key, Settings::default(), plain)?;
         files.check_copy(0)?;
@@ -68,6 +69,7 @@ fn decrypt(folder: &Path, number: u64, files: &EncryptedFiles) -> Result<()> {
     // An old write-ahead log would be played into the new database.
     layout::wipe_plain_files(folder).map_err(failed)?;
     let prepare = || {
+        layout::note_change_of_key(folder).map_err(failed)?;
         let plain = create_private(&copy).map_err(failed)?;
         files.export(number, BufWriter::new(&plain))?;
         plain.sync_all().map_err(failed)?;
