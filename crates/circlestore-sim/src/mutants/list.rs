@@ -68,7 +68,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/fold/merge.rs", "None) if self.needs_rows", "None) if self.needs_rows && false"),
     ]},
     Mutant { name: "inserts-are-never-merged", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/fold/merge.rs", "if table.merges_inserts", "if table.merges_inserts && false"),
+        edit("circlestore-rows/src/fold/reads.rs", "Ok(table.merges_inserts", "Ok(false && table.merges_inserts"),
     ]},
     Mutant { name: "all-devices-have-one-number", breaks: Outcome, edits: &[
         edit("circlestore/src/sync/receive/rosters.rs", "me.ordinal as u16", "me.ordinal.min(0) as u16"),
