@@ -9,7 +9,7 @@ use crate::{diary::Diary, violation::Checked};
 
 const AUTHOR: usize = 2;
 
-/// Runs `act` in a store with no checkpoints, and a circle that has only its manager.
+/// Runs `act` in a store with no checkpoints, where the author is in no circle, with one that has only its manager.
 fn stage(act: impl FnOnce(&mut Story, CircleId) -> Checked) {
     let diary = Diary::new(true);
     let play = || {
@@ -18,6 +18,9 @@ fn stage(act: impl FnOnce(&mut Story, CircleId) -> Checked) {
         let mut story = Story::begin(stage)?;
         story.bring_everyone_back()?;
         let manager = story.stage.device(MANAGER);
+        for &earlier in story.circles.keys() {
+            manager.remove_members(earlier, &[story.users[AUTHOR].0])?;
+        }
         let circle = manager.create_circle("Own")?;
         manager.execute(&ledger::first_rows(circle.into()), &[])?;
         story.stage.settle()?;
@@ -49,6 +52,14 @@ impl Story {
         Ok(found.rows.len())
     }
 
+    /// Leaves the manager no room for writes that do not concern her, as in a busy store.
+    fn use_up_spare_room(&mut self) -> Checked {
+        let sql = "INSERT INTO latest VALUES (?, 0)";
+        let id = String::from_iter((0..400_000).map(|_| self.stage.rng.alphanumeric()));
+        self.stage.device(ADMIN).execute(sql, &[id.into()])?;
+        self.stage.settle()
+    }
+
     fn restart(&mut self) -> Checked {
         self.stage.set_online(ADMIN, true);
         self.stage.device(ADMIN).restart_store()?;
@@ -59,6 +70,7 @@ impl Story {
 #[test]
 fn a_lost_phones_spanning_write_comes_back_although_no_admin_had_read_its_write_before_that() {
     stage(|story, circle| {
+        story.use_up_spare_room()?;
         story.add_author(circle)?;
         let backup = story.stage.backup();
         story.stage.set_online(ADMIN, false);
@@ -77,8 +89,29 @@ fn a_lost_phones_spanning_write_comes_back_although_no_admin_had_read_its_write_
 }
 
 #[test]
+fn in_a_quiet_store_a_spanning_write_comes_back_behind_one_from_before_its_author_was_a_member() {
+    stage(|story, circle| {
+        let backup = story.stage.backup();
+        story.stage.set_online(ADMIN, false);
+        story.note(AUTHOR, 1000, &[Audience::Store])?;
+        story.stage.settle()?;
+        story.add_author(circle)?;
+        story.note(AUTHOR, 1001, &[Audience::Store, circle.into()])?;
+        story.stage.settle()?;
+        story.stage.set_online(AUTHOR, false);
+
+        story.stage.put_back(&backup);
+        story.restart()?;
+        story.stage.settle()?;
+        assert_eq!(story.audiences_with_note(MANAGER, 1001)?, 2);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_member_who_stays_connected_gives_back_a_circles_part_once_the_stores_has_come_back() {
     stage(|story, circle| {
+        story.use_up_spare_room()?;
         let backup = story.stage.backup();
         story.stage.set_online(ADMIN, false);
         story.note(AUTHOR, 1000, &[Audience::Store])?;

@@ -2,9 +2,9 @@
 //! relay that is restored from an older backup.
 //!
 //! Every device keeps roster changes, its user's writes, and the writes to its circles. A manager also
-//! keeps her members' writes to the store. Only keepers and admins keep the rest of the store's, which
-//! would wear out a phone, and only a keeper has room for any number of writes. When a device leaves its
-//! history for a restored log, what it has kept becomes **owed**.
+//! keeps her members' writes to the store, and anyone's while the store is quiet. Only keepers and admins
+//! keep all of a busy store's, which would wear out a phone, and only a keeper has room for any number of
+//! writes. When a device leaves its history for a restored log, what it has kept becomes **owed**.
 
 use circlestore_protocol::{
     Audience, AudienceKey, Entry, Epoch, FirstSigned, Position, Sealed, WriteId,
@@ -174,17 +174,28 @@ impl<'a> KeptEntries<'a> {
         Ok(())
     }
 
+    /// How many bytes had been added to a table with its first row, and with its last.
+    fn ends_of(&self, table: &str) -> Result<Option<(i64, i64)>> {
+        let select = format!(
+            "SELECT (SELECT min(reached) FROM {table}), (SELECT max(reached) FROM {table})"
+        );
+        let read = |row: &rusqlite::Row<'_>| <(Option<i64>, Option<i64>)>::try_from(row);
+        let ends = self.0.select(&select, [], read)?.pop();
+        Ok(ends.and_then(|(first, last)| first.zip(last)))
+    }
+
+    /// Whether the store's kept writes take less than half of the least room. In a busy store they soon
+    /// take more, so what is kept only on this condition costs little flash.
+    pub fn has_room_to_spare(&self) -> Result<bool> {
+        let ends = self.ends_of(KEPT_WRITES[0])?;
+        Ok(ends.is_none_or(|(first, last)| last - first < LEAST_ROOM_BYTES / 2))
+    }
+
     /// Forgets the oldest writes where they take more than their room. The rows that they made can still
     /// be restated.
     pub fn forget_excess(&self) -> Result<()> {
         for table in KEPT_WRITES {
-            let ends = format!(
-                "SELECT (SELECT min(reached) FROM {table}), (SELECT max(reached) FROM {table})"
-            );
-            let ends = self
-                .0
-                .select(&ends, [], |row| <(Option<i64>, Option<i64>)>::try_from(row))?;
-            let [(Some(first), Some(last))] = ends[..] else {
+            let Some((first, last)) = self.ends_of(table)? else {
                 continue;
             };
             if last - first <= LEAST_ROOM_BYTES {

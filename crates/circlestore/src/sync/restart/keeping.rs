@@ -2,7 +2,7 @@
 
 use circlestore_protocol::{
     Audience, Body, Change, CircleChange, CircleId, Entry, FirstSigned, Head, Invitee, Part,
-    PartSlot, Position, Role, Stamp, StoreChange, VerifiedEntry, Write, WriteId, WriteKind,
+    PartSlot, Position, Role, Stamp, StoreChange, UserId, VerifiedEntry, Write, WriteId, WriteKind,
 };
 use circlestore_rows::Loss;
 
@@ -44,17 +44,11 @@ pub(in crate::sync) fn note_write(
     let may_keep = user
         .and_then(|it| sync_state.rosters.store().user(it))
         .is_some_and(|it| it.may_keep(position));
-    // A member's spanning write can come back only behind her earlier writes to the store alone.
-    let manages_her = |(user, author)| {
-        let rosters = &sync_state.rosters;
-        let mut circles = rosters.circles_of(author, position);
-        circles.any(|it| rosters.role(user, it.into(), position) == Some(Role::Manager))
-    };
     let author = sync_state.user_of(entry.actor());
     let is_kept = may_keep
         || write.parts().any(|it| it.audience != Audience::Store)
         || author == user
-        || user.zip(author).is_some_and(manages_her);
+        || is_kept_by_a_manager(batch, author, position)?;
     let has_former_rows = sync_state.recovery.has_former_rows(audience);
     if !is_kept && !has_former_rows {
         return Ok(());
@@ -102,6 +96,27 @@ pub(in crate::sync) fn note_write(
     database
         .kept_entries()
         .keep_write(audience, position, database.unix_ms(), &kept)
+}
+
+/// Whether this device keeps another user's write to the store alone, because its own user manages a
+/// circle. A member's spanning write can come back only behind all her earlier writes to the store.
+///
+/// Anyone may become a member, but those who are not yet get only the room that is to spare.
+fn is_kept_by_a_manager(
+    batch: &ReceiveBatch<'_>,
+    author: Option<UserId>,
+    position: Position,
+) -> Result<bool> {
+    let rosters = &batch.sync_state.rosters;
+    let Some((user, author)) = batch.database.progress().user.zip(author) else {
+        return Ok(false);
+    };
+    let manages_a_circle_of = |member| {
+        let mut circles = rosters.circles_of(member, position);
+        circles.any(|it| rosters.role(user, it.into(), position) == Some(Role::Manager))
+    };
+    Ok(manages_a_circle_of(author)
+        || (manages_a_circle_of(user) && batch.database.kept_entries().has_room_to_spare()?))
 }
 
 /// Keeps a saved write of this device that it will not read from the log, since a load has passed over it
