@@ -305,3 +305,28 @@ the present one does. These are the kinds that the earlier run did not show, or 
 | 1 | **A device can decrypt an entry that was written while it was out of the circle.** A manager had added its user together with her inviter, so this is probably the case above. | 102799 |
 | 1 | **A device shows a write as applied, and the oracle disagrees.** | 152230 |
 | 1 each | A write enters the log before an earlier one, and a change trusts keys that its author had not seen. | 106886, 167728 |
+
+### Tracing those failures
+
+The examples above still replayed at 394e5ea9, and were traced there.
+
+| seed | cause |
+| --- | --- |
+| 152230 | [A copy took no verdict for no loss](bug-sim-1-lost-write-shown-as-applied.md). |
+| 142830 | [A revoked device of a new admin got a circle's writes without its roster](bug-sim-2-revoked-admin-accuses-relay.md). |
+| 1052 | [A joining device that the store had forgotten accused the relay](bug-sim-3-forgotten-joiner-accuses-relay.md). |
+| 102799 | [An add of someone together with her inviter was decided in two ways](bug-sim-4-added-with-her-inviter.md). The doubt about [forgotten invites](bug-sim-5-forgotten-invite-stops-newcomers.md) was right too. |
+| 106886 | [A pause for a budget outlasted its change of id](bug-sim-6-budget-pause-outlasts-change-of-id.md). |
+| 106584 | [After a restore, nobody had kept the write before a spanning one](bug-sim-7-spanning-write-lost-behind-a-gap.md). |
+| 167728 | The checker was wrong. The add gave a user with new keys only a barred place, which opens for the manager's pass and not for those keys. |
+
+The checker was also corrected in two of the earlier classes. A copy's migration may end in doubt once its user has been stood down, as a write does that may no longer be sent.
+That has a staged test. And where no phone has an admin's id, nobody is asked to revoke the liar. A device that [pauses in asking for a key](bug-sim-10-sync-waits-out-a-pause-for-a-key.md) now asks when its app syncs.
+
+Three classes are left.
+
+| seed at 394e5ea9 | what happens |
+| --- | --- |
+| 111434 | A device on a slow link has about 350 queued items, many of which wait for each other's verdicts. It then publishes checkpoints of two rows to a chunk, and is still uploading when the minute ends. |
+| 98032 | A copy cannot load a circle, so it cannot name the other copy's writes there. It gives up a write that no other copy had. The content is kept as a conflict. |
+| 153871 | The oracle is wrong. A restore names its rows by their places among the conflicts, and the oracle takes them from what the app was shown. A reset then gave up the only write that had made one of those rows, and the oracle still expected it. |
