@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** `.cargo/config.toml` sets `-ffp-contract=off` for the targets that have such an instruction. `require_supported` evaluates that date, so any other build that fuses refuses to open a device, as `UnsupportedSqlite`.
 
-**Test.** `a_build_whose_differences_cannot_be_undone_is_refused` in `dialect.rs`. On ARM every test that opens a device fails without the flag. No test of the project's runs on ARM.
+**Test.** `a_build_whose_differences_cannot_be_undone_is_refused` in `dialect.rs`. It only pretends that a build fuses. The fix has not been run on ARM, and no test of the project's runs there.
 
 **Cost.** An app that builds the library for ARM in its own workspace must set `CFLAGS`.

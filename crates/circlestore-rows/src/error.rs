@@ -163,6 +163,17 @@ pub enum Error {
     /// The device's own records contradict each other.
     #[error("this device's {0} is damaged; join the store again in a new folder")]
     Damaged(&'static str),
+    /// One circle's fold cannot go on. The store and the other circles can, without it.
+    #[error(
+        "this device cannot follow circle {circle}, which is out of view until it can be loaded again"
+    )]
+    CircleFailed {
+        /// Which.
+        circle: circlestore_protocol::CircleId,
+        /// What went wrong.
+        #[source]
+        cause: Box<Error>,
+    },
     /// The database failed. This is never a verdict.
     #[error("the device's database failed: {0}; {advice}", advice = storage_name_and_advice(.0).1)]
     Storage(#[from] rusqlite::Error),
@@ -198,8 +209,22 @@ impl Error {
             Self::RowTooLarge(_) => "WriteTooLarge",
             Self::SourceMismatch(_) => "UnsupportedSchema",
             Self::UnreadableSource(_) => "StorageFailed",
-            Self::Damaged(_) => "DatabaseDamaged",
+            Self::Damaged(_) | Self::CircleFailed { .. } => "DatabaseDamaged",
             Self::Storage(error) => storage_name_and_advice(error).0,
+        }
+    }
+
+    /// Puts an error of an audience's fold down to that audience, if it is a circle and the cause may
+    /// lie in its rows.
+    pub(crate) fn in_audience(self, audience: circlestore_protocol::Audience) -> Self {
+        let is_too_big =
+            matches!(&self, Self::Storage(it) if it.sqlite_error_code() == Some(ErrorCode::TooBig));
+        match audience.circle() {
+            Some(circle) if is_too_big || matches!(self, Self::Damaged(_)) => Self::CircleFailed {
+                circle,
+                cause: self.into(),
+            },
+            _ => self,
         }
     }
 

@@ -108,7 +108,8 @@ pub enum Event {
     /// `StagingCopyDamaged`. Or
     /// `TooManyDevices`, if a copy cannot become a new device until its user has revoked one. Or
     /// `DiskFull`, `StorageFailed` or `DatabaseDamaged`, if an encrypted folder could not be merged, or
-    /// what a purge has left could not be wiped.
+    /// what a purge has left could not be wiped. Or `DatabaseDamaged`, if a circle has been taken out of
+    /// view because its fold failed.
     Trouble(Arc<Error>),
     /// Another process may have committed to the folder, so its outbox items may have moved on with
     /// no other event. It comes only after `Device::hear_of_other_processes`.

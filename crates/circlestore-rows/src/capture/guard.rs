@@ -96,6 +96,29 @@ impl<'a> GuardRules<'a> {
         })
     }
 
+    /// Adds to a move's `guards` what makes a relay refuse it if the store has had a delete since `after`
+    /// that could reach its rows. The orphan rule would set them aside both where they were and where
+    /// they go.
+    pub fn guard_move(
+        &self,
+        draft: &Draft,
+        guards: &mut BTreeMap<Audience, Guard<Subject>>,
+        after: Position,
+    ) {
+        for (&audience, guard) in guards {
+            let part = draft
+                .parts
+                .get(&audience)
+                .filter(|it| it.terms.purpose == WritePurpose::Move);
+            let tables = part
+                .and_then(|it| self.store_tables_needed((audience, it), true, &BTreeSet::new()));
+            if let Some(tables) = tables.filter(|it| (1..=limits::TAGS).contains(&it.len())) {
+                let tables = tables.iter().map(|it| Tag::of_table(it.0)).collect();
+                guard.store = Some(StoreGuard { after, tables });
+            }
+        }
+    }
+
     /// Adds to a spanning write's `guards` what makes a relay refuse it if a migration has come since
     /// its device looked. A circle's part could break that migration's rules, and outsiders could not
     /// learn of it. The device then reads the migration, and tries the write under the new schema.

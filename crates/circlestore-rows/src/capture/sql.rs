@@ -267,6 +267,7 @@ fn each_statement(
     }
     let respelled = Respelled::new(sql);
     let sql = respelled.text();
+    let sql = &*tables.catalog().schema().hide_columns(sql);
     let _entered = sandbox.enter(caller);
     let mut visit = |statement: &mut Statement<'_>, alone| {
         // VACUUM is the one statement that never asks the authorizer.

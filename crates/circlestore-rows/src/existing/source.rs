@@ -137,14 +137,23 @@ impl ExistingDatabase {
         }))
     }
 
-    /// The text of an FTS table that nothing feeds, under the column names of the table that is to
-    /// hold it. It is read from the table behind the index, which needs none of its tokenizers.
+    /// The text of an FTS table that nothing feeds, under its columns' own names.
+    /// It is read from the table behind the index, which needs none of its tokenizers.
     fn text_of_search(&self, name: &str, table: &Table) -> Result<Option<SourceTable>> {
         let shown = table.shown_columns().map(|id| &table.columns[id].name);
-        let columns: Vec<_> = shown.cloned().collect();
+        let mut columns: Vec<_> = shown.cloned().collect();
         let content = self.table(&format!("{name}_content"))?;
         let (from, values): (_, Vec<_>) = match (content, self.table(&format!("{name}_docsize"))?) {
             (Some(content), _) => {
+                let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
+                let definition = self
+                    .0
+                    .query_one(select, [name], |row| row.get::<_, String>(0));
+                let unreadable = || Error::SourceMismatch(format!("{name} is not an FTS table"));
+                columns = crate::schema::search::declared_columns(
+                    &definition.map_err(Error::UnreadableSource)?,
+                )
+                .ok_or_else(unreadable)?;
                 let values = content.columns.iter().skip(1).map(|it| quote(it));
                 (content.name.clone(), values.collect())
             }

@@ -50,11 +50,13 @@ impl Folding<'_> {
         }
         let store_part_lost = !verdicts.applied();
         for (&circle, &part) in &parts {
-            let decided = confirmed.decide(write, circle, part, store_part_lost, &deaths)?;
+            let decided = confirmed.decide(write, circle, part, store_part_lost, &deaths);
+            let decided = decided.map_err(|error| error.in_audience(circle))?;
             verdicts.0.insert(circle, decided.err());
         }
         for circle in confirmed.fold.circles_reached_by(&deaths)? {
-            confirmed.follow(circle, &deaths, Vec::new())?;
+            let followed = confirmed.follow(circle, &deaths, Vec::new());
+            followed.map_err(|error| error.in_audience(circle))?;
         }
         Ok(verdicts)
     }
@@ -197,6 +199,10 @@ impl Confirmed<'_> {
                 // write.
                 let has_lost_whole =
                     write.withdrawn || store_part_lost || audience == Audience::Store;
+                let trimmed = part
+                    .map(|it| self.fold.without_shapeless_changes(it))
+                    .transpose()?;
+                let part = trimmed.as_deref();
                 let lost = Conflict::lost(
                     self.fold.tables.catalog().schema(),
                     self.origin.position,

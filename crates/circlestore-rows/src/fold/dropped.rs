@@ -40,7 +40,28 @@ impl RowMerge<'_> {
     }
 }
 
-impl Fold<'_> {
+impl<'a> Fold<'a> {
+    /// From format 6, the change's table if that was dropped after a migration had converted its values.
+    /// A change to it is not converted, so its values cannot be judged by the table's last types.
+    pub(super) fn rewritten_and_dropped(
+        &self,
+        audience: circlestore_protocol::Audience,
+        change: &RowChange,
+    ) -> Result<Option<&'a Table>> {
+        let schema = self.tables.catalog().schema();
+        let table = schema.table(change.table());
+        let Some(table) =
+            table.filter(|it| it.past.is_dropped_at(self.position) && it.can_hold(audience))
+        else {
+            return Ok(None);
+        };
+        let is_converted = schema
+            .rewrites()
+            .iter()
+            .any(|it| it.table == table.id && it.conversion.is_some());
+        Ok((is_converted && self.is_in_format_6()?).then_some(table))
+    }
+
     pub(super) fn clear_dropped(&self, table: &Table, row: &mut Row) {
         (0..row.len())
             .filter(|&id| !table.keeps(id, self.position))

@@ -130,6 +130,10 @@ impl<'a> RowMerge<'a> {
     }
 
     pub(super) fn apply(&mut self, change: &RowChange, source: Source, read: &Read) -> Result<()> {
+        if let Some(table) = self.fold.rewritten_and_dropped(self.audience, change)? {
+            self.note_dropped(table, change, read);
+            return Ok(());
+        }
         let (table, mut row) = self.fold.check_shape(self.audience, change)?;
         if !self.note_dropped(table, change, read) {
             return Ok(());

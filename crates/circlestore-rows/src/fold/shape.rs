@@ -4,11 +4,13 @@
 //! Insisting on that lets the fold hash and compare a part's values without reading them back
 //! itself.
 
+use std::borrow::Cow;
+
 use circlestore_protocol::Audience;
 
 use super::Fold;
 use crate::{
-    Error, Loss, Result, RowChange, Value,
+    Error, Loss, OpenedPart, Result, RowChange, Value,
     key::as_integer,
     schema::{Affinity, ColumnId, Table},
     state::{edit::RowEdit, tables::Tables},
@@ -123,6 +125,37 @@ impl Fold<'_> {
             );
         }
         Ok(())
+    }
+
+    /// From format 6, a lost part with only the first of its changes that name no row. Each would be a
+    /// conflict of 30 times its size, and no honest writer makes one under any schema.
+    pub(super) fn without_shapeless_changes<'p>(
+        &self,
+        part: &'p OpenedPart,
+    ) -> Result<Cow<'p, OpenedPart>> {
+        let schema = self.tables.catalog().schema();
+        let is_shapeless = |change: &RowChange| {
+            let (RowChange::Insert { values: key, .. }
+            | RowChange::Update { key, .. }
+            | RowChange::Delete { key, .. }) = change;
+            let table = schema
+                .table(change.table())
+                .filter(|it| it.since <= self.position);
+            table.is_none_or(|it| key.iter().all(Value::is_null) && it.sent_key().next().is_some())
+        };
+        if part.changes.iter().filter(|it| is_shapeless(it)).count() < 2
+            || !self.is_in_format_6()?
+        {
+            return Ok(Cow::Borrowed(part));
+        }
+        let (mut trimmed, mut has_one) = (part.clone(), false);
+        let kept = part
+            .changes_and_reads()
+            .filter(|(it, _)| !is_shapeless(it) || !std::mem::replace(&mut has_one, true));
+        (trimmed.changes, trimmed.terms.reads) = kept
+            .map(|(change, read)| (change.clone(), read.clone()))
+            .unzip();
+        Ok(Cow::Owned(trimmed))
     }
 
     /// Whether the column could be updated until a migration added a reference to it.

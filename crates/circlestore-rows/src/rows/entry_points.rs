@@ -389,7 +389,9 @@ impl Rows {
         position: Position,
         write: &FoldInput<'_>,
     ) -> Result<Verdicts> {
-        self.folding().fold_lagging(circle, position, write, false)
+        self.folding()
+            .fold_lagging(circle, position, write, false)
+            .map_err(|error| error.in_audience(circle.into()))
     }
 
     /// The same, straight after another write of this circle's, in the same transaction. It spares
@@ -400,19 +402,25 @@ impl Rows {
         position: Position,
         write: &FoldInput<'_>,
     ) -> Result<Verdicts> {
-        self.folding().fold_lagging(circle, position, write, true)
+        self.folding()
+            .fold_lagging(circle, position, write, true)
+            .map_err(|error| error.in_audience(circle.into()))
     }
 
     /// Takes a lagging circle, whose writes up to `position` have all been folded, through the
     /// store's deletes up to there. Its [`digest`](Self::digest) is then the one that it had at
     /// `position`. Tentative writes must be undone.
     pub fn advance_lagging(&mut self, circle: CircleId, position: Position) -> Result<()> {
-        self.folding().advance_lagging(circle, position)
+        self.folding()
+            .advance_lagging(circle, position)
+            .map_err(|error| error.in_audience(circle.into()))
     }
 
     /// The same, where `position` is the store's. The circle is then level, and lags no more.
     pub fn end_lag(&mut self, circle: CircleId, position: Position) -> Result<()> {
-        self.folding().end_lag(circle, position)
+        self.folding()
+            .end_lag(circle, position)
+            .map_err(|error| error.in_audience(circle.into()))
     }
 
     /// Applies one of this device's undecided writes, beneath the `later` ones.

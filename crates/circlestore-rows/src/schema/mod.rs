@@ -167,6 +167,11 @@ impl Schema {
         }
     }
 
+    /// The app's queries as a device runs them.
+    pub(crate) fn hide_columns<'s>(&self, sql: &'s str) -> Cow<'s, str> {
+        rewrite::without_hidden_columns(sql, self.tables.iter())
+    }
+
     pub(crate) fn has_triggers(&self) -> bool {
         self.views_and_triggers()
             .any(|it| matches!(it, StepKind::Trigger(_)))

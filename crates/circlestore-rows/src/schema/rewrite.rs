@@ -81,9 +81,65 @@ pub(super) fn with_new_keys<'s, 't>(
         let keyed = tables
             .clone()
             .filter(|it| has_visible_hidden_key(it) && !is_a_common_table(statement, &it.name));
-        hide_keys_from_stars(insert.rows, keyed, &mut replacements);
+        if insert.rows.selects_all() {
+            read_shown_columns(insert.rows, keyed, &mut replacements);
+        }
     }
     replacements.apply(sql)
+}
+
+/// The text, in which no query compares or counts a hidden key or a dropped column. Other queries have
+/// those taken out of their results.
+pub(super) fn without_hidden_columns<'s, 't>(
+    sql: &'s str,
+    tables: impl Iterator<Item = &'t Table> + Clone,
+) -> Cow<'s, str> {
+    let hides_a_column = |table: &&Table| {
+        let has_dropped = table
+            .columns
+            .iter()
+            .any(|it| it.past.dropped.is_some() && it.place.is_some());
+        table.past.dropped.is_none()
+            && !table.is_rearranged
+            && (has_dropped || has_visible_hidden_key(table))
+    };
+    let tables = tables.filter(hides_a_column);
+    if tables.clone().next().is_none() || !(sql.contains('*') || mentions(sql, "natural")) {
+        return sql.into();
+    }
+    let (source, mut replacements) = (SchemaSource::new(sql), Replacements::default());
+    for query in source.statements() {
+        let writes = [TK_INTO, TK_UPDATE, TK_DELETE]
+            .into_iter()
+            .any(|it| query.find(it).is_some());
+        if matches!(query.kind(0), TK_SELECT | TK_WITH) && !writes && depends_on_every_column(query)
+        {
+            let read = tables
+                .clone()
+                .filter(|it| !is_a_common_table(query, &it.name));
+            read_shown_columns(query, read, &mut replacements);
+        }
+    }
+    replacements.apply(sql)
+}
+
+/// Whether it may compare whole rows, or name a column of `*` by its number.
+fn depends_on_every_column(query: Statement<'_>) -> bool {
+    let places = || 0..query.tokens.len();
+    let is_numbered = |at: usize| {
+        let starts_a_term = matches!(query.kind(at.wrapping_sub(1)), TK_BY | TK_COMMA);
+        query.is(at, TK_INTEGER) && starts_a_term && query.find(TK_BY).is_some_and(|by| by < at)
+    };
+    let compares_rows = |at| {
+        matches!(
+            query.kind(at),
+            TK_DISTINCT | TK_UNION | TK_INTERSECT | TK_EXCEPT
+        )
+    };
+    let is_natural =
+        |at| query.is(at, TK_JOIN_KW) && query.name(at).eq_ignore_ascii_case("natural");
+    places().any(is_natural)
+        || query.selects_all() && places().any(|at| compares_rows(at) || is_numbered(at))
 }
 
 /// Whether SQLite counts its hidden key among `*`. A rearranged table is left as it is, to be refused.
@@ -103,17 +159,22 @@ fn is_a_common_table(text: Statement, name: &str) -> bool {
     })
 }
 
-/// Has the query of an INSERT read each of these tables through a subquery that has only the app's
-/// columns, so that `*` gives as many as the app expects.
-fn hide_keys_from_stars<'t>(
+/// Has a query read each of these tables through a subquery that has only the app's columns, so that
+/// `*` gives as many as the app expects.
+fn read_shown_columns<'t>(
     query: Statement<'_>,
     tables: impl Iterator<Item = &'t Table> + Clone,
     replacements: &mut Replacements,
 ) {
-    if !query.selects_all() {
+    // A subquery has neither a rowid nor indexes, and is in no schema.
+    let needs_the_table = |at: usize| {
+        Rowid::is_name(&query.name(at))
+            || query.is(at, TK_INDEXED)
+            || query.is(at, TK_DOT) && query.is(at + 2, TK_DOT)
+    };
+    if (0..query.tokens.len()).any(needs_the_table) {
         return;
     }
-    let reads_a_rowid = (0..query.tokens.len()).any(|at| Rowid::is_name(&query.name(at)));
     // For each open parenthesis, whether a FROM clause is being read in it.
     let mut in_from = vec![false];
     for at in 0..query.tokens.len() {
@@ -126,7 +187,7 @@ fn hide_keys_from_stars<'t>(
             TK_SELECT | TK_VALUES | TK_WITH | TK_WHERE | TK_GROUP | TK_ORDER | TK_LIMIT => {
                 in_from[level] = false
             }
-            _ if is_a_source && !reads_a_rowid => {
+            _ if is_a_source => {
                 let name = query.skip_schema(at);
                 let Some(table) = tables
                     .clone()
@@ -260,6 +321,18 @@ fn supply_key(insert: &Insert<'_>, table: &Table, replacements: &mut Replacement
                 None => results.push(new_key),
             }
             replacements.insert(rows.at(), start);
+            // The first branch of a compound query gives the others' values its affinity here, which an
+            // INSERT would not. So an empty one goes first, which has none.
+            let has = |kind| rows.outermost(kind).next();
+            let first = [TK_SELECT, TK_VALUES].into_iter().filter_map(has).min();
+            let is_compound = [TK_UNION, TK_INTERSECT, TK_EXCEPT]
+                .into_iter()
+                .any(|it| has(it).is_some());
+            if let Some(first) = first.filter(|_| is_compound) {
+                let blanks = vec!["CAST(NULL AS BLOB)"; names.len()].join(", ");
+                let at = rows.slice(first..first + 1).at();
+                replacements.insert(at, format!(" SELECT {blanks} WHERE 0 UNION ALL "));
+            }
             // Without a WHERE, SQLite would take the ON of an upsert for that of a join.
             let end = format!(
                 r#") SELECT {} FROM "to insert" WHERE 1 "#,

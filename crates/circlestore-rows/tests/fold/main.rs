@@ -30,6 +30,7 @@ mod nesting;
 mod new_keys;
 mod padding;
 mod peers_bytes;
+mod plain_answers;
 mod plain_sqlite;
 mod random_rebuilds;
 mod rebuilds;

@@ -126,3 +126,57 @@ fn from_format_6_a_row_cannot_grow_beyond_8_mib_and_a_larger_one_can_shrink() {
     assert_eq!(device.loss(&fill('a')), None);
     assert_eq!(device.loss(&fill('b')), Some(Loss::CheckFailed));
 }
+
+#[test]
+fn from_format_6_a_malformed_write_takes_little_more_room_than_it_had_in_the_log() {
+    // A delete with no key takes three bytes.
+    let mut part = OpenedPart::default();
+    let (table, key) = (TableId(0), Vec::new());
+    part.changes = vec![RowChange::Delete { table, key }; 1000];
+    let mut behind_a_loser = part.clone();
+    behind_a_loser
+        .changes
+        .insert(0, insert(vec![1.into()]).changes.remove(0));
+    for (format, conflicts) in [
+        (StoreFormat::FIRST, [1000, 1001, 1000]),
+        (StoreFormat::SIX, [1, 2, 1]),
+    ] {
+        let writes =
+            [&part, &behind_a_loser, &part].map(|it| Entry::new([(Audience::Store, it.clone())]));
+        for (index, mut write) in writes.into_iter().enumerate() {
+            let mut device = Device::new("CREATE TABLE t (id INTEGER PRIMARY KEY)", &[]);
+            device
+                .rows
+                .set_formats(&[(Position::START, format)])
+                .unwrap();
+            device.write("INSERT INTO t VALUES (1)");
+            write.withdrawn = index == 2;
+            assert!(device.loss(&write).is_some());
+            assert_eq!(device.conflicts().len(), conflicts[index]);
+        }
+    }
+}
+
+// Known issue trust-13.
+#[test]
+#[should_panic(expected = "many times its size")]
+fn a_lost_write_of_small_deletes_takes_little_more_room_than_it_had_in_the_log() {
+    let mut device = Device::new("CREATE TABLE t (id INTEGER PRIMARY KEY)", &[]);
+    let delete = |id: i64| RowChange::Delete {
+        table: TableId(0),
+        key: vec![id.into()],
+    };
+    let part = OpenedPart {
+        changes: (0..1000).map(delete).collect(),
+        ..OpenedPart::default()
+    };
+    let sent = part.encode().len();
+    let mut write = Entry::new([(Audience::Store, part)]);
+    write.withdrawn = true;
+    device.fold(&write);
+    let kept = device
+        .read("SELECT * FROM circlestore_conflicts")
+        .concat()
+        .len();
+    assert!(kept < 5 * sent, "it keeps many times its size");
+}

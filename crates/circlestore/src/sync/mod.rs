@@ -445,6 +445,17 @@ impl Syncer {
                     .end(connection::phase::EndReason::MigrationAbandoned);
                 return self.recover();
             }
+            if let Err(
+                error @ crate::Error::Rows(circlestore_rows::Error::CircleFailed { circle, .. }),
+            ) = outcome
+            {
+                // The blocks are sent again, and are folded without that circle.
+                self.session.end(connection::phase::EndReason::CircleFailed);
+                self.recover()?;
+                return self.transact(|batch| {
+                    receive::circles::reload_after_failure(batch, circle, error)
+                });
+            }
             outcome?;
             self.with_loader(|loader, syncer| loader.load_due_circles(syncer))?;
         }

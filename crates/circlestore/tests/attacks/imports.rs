@@ -30,3 +30,27 @@ fn a_device_refuses_to_replay_an_imported_store_from_its_start() {
     stage.sync(&[&tablet]);
     assert_eq!(column(&tablet, "SELECT id FROM notice"), ["first".into()]);
 }
+
+#[test]
+fn an_import_matches_the_columns_of_an_fts_table_by_name() {
+    for module in ["fts4", "fts5"] {
+        let memory = || rusqlite::Connection::open_in_memory().unwrap();
+        let (existing, entropy) = (memory(), std::sync::Arc::new(circlestore::SystemEntropy));
+        let rows = "INSERT INTO doc VALUES ('Door', 'swordfish', 'Knock')";
+        let create = format!("CREATE VIRTUAL TABLE doc USING {module}");
+        existing
+            .execute_batch(&format!("{create}(title, password, body); {rows}"))
+            .unwrap();
+        let new = circlestore::NewStore {
+            relays: Vec::new(),
+            schema: format!("{create}(body, title)"),
+            user: "Ada".into(),
+            token: None,
+        };
+        let device = circlestore::Device::import_in(memory(), entropy, &new, existing).unwrap();
+        assert_eq!(
+            column(&device, "SELECT title, body FROM doc"),
+            ["Door".into(), "Knock".into()]
+        );
+    }
+}

@@ -143,7 +143,8 @@ impl Stage {
         meddle: impl FnMut(&mut Self, &mut Vec<ToRelay>),
     ) {
         let ended = self.drive(device, meddle, Some(steps));
-        assert_eq!(ended.unwrap_err().name(), "SyncTimeout");
+        let error = ended.unwrap_err();
+        assert_eq!(error.name(), "SyncTimeout", "{error}");
     }
 
     fn drive(

@@ -32,6 +32,14 @@ pub(in crate::schema) struct DeclaredSearch {
     options: Vec<(String, String, String)>,
 }
 
+/// The names of the columns that the definition of an FTS table lists.
+pub(crate) fn declared_columns(definition: &str) -> Option<Vec<String>> {
+    let source = crate::schema::parse::source::SchemaSource::new(definition);
+    let mut search = DeclaredSearch::read(*source.statements().first()?, Position::START)?.ok()?;
+    search.fill_in_columns(Vec::new()).ok()?;
+    Some(search.column_names())
+}
+
 impl DeclaredSearch {
     /// `None` unless it is a `CREATE VIRTUAL TABLE`.
     pub fn read(statement: Statement, since: Position) -> Option<Result<Self, Problem>> {

@@ -11,6 +11,8 @@ pub(super) mod declaration;
 pub(super) mod feeds;
 pub(super) mod writes;
 
+pub(crate) use declaration::declared_columns;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ColumnId, Table, TableId, quote};

@@ -51,6 +51,8 @@ pub(in crate::sync) enum EndReason {
     ReplayingStore,
     /// A migration was stopped for its cost, which took its whole transaction back.
     MigrationAbandoned,
+    /// A circle's fold failed, which took its whole transaction back.
+    CircleFailed,
     /// The device has been away for so long that the relay wants a greeting that names its circles.
     CirclesAskedFor,
     /// The device was revoked in the middle of a load.

@@ -635,6 +635,13 @@ fn blame(
         (Error::Rows(circlestore_rows::Error::BadCheckpoint(_)), Some(audience)) => {
             syncer.transact(|batch| arrival::blame_load_plan(batch, audience))
         }
+        // The same load would fail again, so the next waits. A later checkpoint may get past the fault.
+        (error @ Error::Rows(circlestore_rows::Error::CircleFailed { circle, .. }), _) => syncer
+            .transact(|batch| {
+                circles::reload_after_failure(batch, circle, error)?;
+                super::retry_state::wait_for_a_route(batch, circle.into());
+                Ok(())
+            }),
         // Another relay may have a true tail, so this one's must not be kept.
         (error @ Error::RelayTampered(_), _) => {
             let at_fault = importing.filter(|audience| audiences.contains(audience));

@@ -159,6 +159,17 @@ pub(in crate::sync) fn reload(
     Ok(())
 }
 
+/// Takes a circle whose fold has failed out of view, so that the store and the other circles go on.
+pub(in crate::sync) fn reload_after_failure(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    error: crate::Error,
+) -> Result<()> {
+    tracing::warn!(?error, "a circle's fold has failed");
+    batch.events.push(Event::Trouble(error.into()));
+    reload(batch, circle, None)
+}
+
 /// The relay, or this device's reference history, no longer has what a replay needs.
 pub(in crate::sync) fn reload_from_checkpoint(
     batch: &mut ReceiveBatch<'_>,

@@ -602,7 +602,8 @@ impl SendPlanner<'_> {
                 let guard = rules.guard(&draft, audience.circle()?, self.last_folded(audience))?;
                 Some((audience, guard))
             };
-            let guards: Guards = audiences.iter().filter_map(guard).collect();
+            let mut guards: Guards = audiences.iter().filter_map(guard).collect();
+            rules.guard_move(&draft, &mut guards, self.last_folded(Audience::Store));
             if first || guards.is_empty() {
                 return Ok(Some(self.guarded(item, &draft, guards)));
             }

@@ -1,0 +1,99 @@
+//! What the library adds to tables and statements does not show in their results.
+
+use circlestore_protocol::{Position, StoreFormat};
+use circlestore_rows::Loss;
+
+use crate::device::Device;
+
+#[test]
+fn a_number_in_order_by_or_group_by_does_not_count_a_dropped_column() {
+    let mut device = Device::new(
+        "CREATE TABLE player (name TEXT PRIMARY KEY, team TEXT, score INTEGER)",
+        &[],
+    );
+    device.write("INSERT INTO player VALUES ('Al', 'x', 9), ('Bo', 'y', 7), ('Cy', 'z', 8)");
+    device.migrate("ALTER TABLE player DROP COLUMN team");
+    for sql in [
+        "SELECT * FROM player ORDER BY 2",
+        "SELECT p.* FROM player p GROUP BY 2 ORDER BY score",
+    ] {
+        assert_eq!(device.read(sql), ["Bo|7", "Cy|8", "Al|9"]);
+    }
+}
+
+#[test]
+fn rows_are_not_compared_by_their_hidden_keys() {
+    let table = "(place TEXT NOT NULL REFERENCES circlestore_audiences, name TEXT)";
+    let mut device = Device::new(
+        &format!("CREATE TABLE tag {table}; CREATE TABLE label {table}"),
+        &[],
+    );
+    device.write("INSERT INTO tag VALUES ('store', 'x'), ('store', 'x'); INSERT INTO label VALUES ('store', 'x')");
+    for sql in [
+        "SELECT DISTINCT * FROM tag",
+        "SELECT * FROM tag UNION SELECT * FROM label",
+        "SELECT * FROM tag INTERSECT SELECT * FROM label",
+        "WITH one AS (SELECT DISTINCT * FROM tag) SELECT place, name FROM one",
+        "SELECT place, name FROM tag NATURAL JOIN label LIMIT 1",
+    ] {
+        assert_eq!(device.read(sql), ["store|x"], "{sql}");
+    }
+}
+
+#[test]
+fn an_insert_of_a_compound_query_stores_each_branchs_values_as_they_are() {
+    let schema = "CREATE TABLE fact (id INTEGER PRIMARY KEY, value); CREATE TABLE sample (weight REAL, serial INTEGER)";
+    let mut device = Device::new(schema, &[]);
+    device.write("INSERT INTO sample VALUES (2.5, 9007199254740993)");
+    for query in [
+        "SELECT weight FROM sample UNION ALL SELECT serial FROM sample",
+        "WITH s AS (SELECT * FROM sample) SELECT weight FROM s UNION SELECT serial FROM s ORDER BY weight LIMIT 2",
+    ] {
+        device.write(&format!(
+            "DELETE FROM fact; INSERT INTO fact (value) {query}"
+        ));
+        assert_eq!(
+            device.read("SELECT CAST(value AS TEXT) FROM fact ORDER BY id"),
+            ["2.5", "9007199254740993"]
+        );
+    }
+}
+
+#[test]
+fn from_format_6_the_rest_of_a_late_write_to_a_table_that_was_retyped_and_dropped_applies() {
+    for (raised_at, loss) in [(3, None), (4, Some(Loss::Malformed))] {
+        let schema = "CREATE TABLE old (id TEXT PRIMARY KEY, n TEXT); CREATE TABLE visit (id TEXT PRIMARY KEY)";
+        let mut device = Device::new(schema, &[]);
+        let formats = [
+            (Position::START, StoreFormat::FIRST),
+            (Position(raised_at), StoreFormat::SIX),
+        ];
+        device.rows.set_formats(&formats).unwrap();
+        let late = device.make("INSERT INTO old VALUES ('a', '1'); INSERT INTO visit VALUES ('v')");
+        device.migrate(
+            "CREATE TABLE new (id TEXT PRIMARY KEY, n INTEGER); INSERT INTO new SELECT * FROM old;
+             DROP TABLE old; ALTER TABLE new RENAME TO old",
+        );
+        device.migrate("DROP TABLE old");
+        assert_eq!(device.loss(&late), loss);
+    }
+}
+
+// Known issue rows-15.
+#[test]
+#[should_panic(expected = "finds another row")]
+fn a_search_index_that_the_app_fills_by_a_devices_own_rowids_finds_the_same_row_on_every_device() {
+    let schema = "CREATE TABLE page (slug TEXT PRIMARY KEY); CREATE VIRTUAL TABLE page_search USING fts5(body)";
+    let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
+    let add = |slug| {
+        format!(
+            "INSERT INTO page VALUES ('{slug}'); INSERT INTO page_search (rowid, body) VALUES (last_insert_rowid(), '{slug}');"
+        )
+    };
+    reader.fold(&writer.write(&(add("warfarin") + &add("aspirin"))));
+    reader.commit();
+    let found = reader.read(
+        "SELECT slug FROM page_search('warfarin') JOIN page ON page.rowid = page_search.rowid",
+    );
+    assert_eq!(found, ["warfarin"], "the reader finds another row");
+}

@@ -1,0 +1,99 @@
+//! A fault in one circle's rows stops neither the store nor its history's trimming.
+
+use std::sync::{Arc, Mutex};
+
+use circlestore::{Device, Event, Invitation, Subscription, SyncStatus, SystemEntropy};
+use rusqlite::Connection;
+use tempfile::TempDir;
+
+use crate::stage::{Stage, column, eager, run};
+
+const SCHEMA: &str = "
+    CREATE TABLE patient (id TEXT PRIMARY KEY);
+    CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, body TEXT,
+        patient TEXT REFERENCES patient ON DELETE SET NULL, PRIMARY KEY (circle, id));";
+
+fn file_in(folder: &TempDir) -> Connection {
+    Connection::open(folder.path().join("device")).unwrap()
+}
+
+/// Ben, whose database is a file, is in Ada's circle. It has a note on each of two patients.
+fn plot() -> (Stage, Device, TempDir, circlestore::CircleId) {
+    let (mut stage, folder) = (Stage::with_schema(SCHEMA), tempfile::tempdir().unwrap());
+    let ada = stage.ada.clone();
+    let code = ada.invite("Ben", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    let ben = Device::join_in(file_in(&folder), Arc::new(SystemEntropy), &code).unwrap();
+    stage.sync(&[&ben, &ada]);
+    let circle = stage.circle(&ada, &[&ben]);
+    run(&ada, "INSERT INTO patient VALUES ('a'), ('b')");
+    run(
+        &ada,
+        &format!("INSERT INTO note SELECT '{circle}', id, '', id FROM patient"),
+    );
+    stage.sync(&[&ada, &ben]);
+    (stage, ben, folder, circle)
+}
+
+fn troubles(device: &Device) -> (Arc<Mutex<Vec<String>>>, Subscription) {
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    let shared = heard.clone();
+    let subscription = device.subscribe(move |event| {
+        if let Event::Trouble(error) = event {
+            shared
+                .lock()
+                .unwrap()
+                .push(format!("{}: {error}", error.name()));
+        }
+    });
+    (heard, subscription)
+}
+
+#[test]
+fn an_error_in_a_circles_fold_takes_only_that_circle_out_of_view() {
+    let (mut stage, ben, folder, circle) = plot();
+    let ada = stage.ada.clone();
+    // On Ben's device alone, the circle cannot follow the delete.
+    let fault = "CREATE UNIQUE INDEX fault ON note (coalesce(patient, ''))";
+    file_in(&folder).execute(fault, []).unwrap();
+    run(
+        &ada,
+        "DELETE FROM patient; INSERT INTO patient VALUES ('c')",
+    );
+    stage.sync(&[&ada]);
+
+    let (heard, _listening) = troubles(&ben);
+    run(&ben, "INSERT INTO patient VALUES ('d')");
+    let standing = stage.sync_with(&ben, |_, _| {}).unwrap();
+    assert_eq!(standing, SyncStatus::BadCheckpoint(circle.into()));
+    let first = heard.lock().unwrap()[0].clone();
+    assert!(
+        first.starts_with("DatabaseDamaged") && first.contains(&circle.to_string()),
+        "{first}"
+    );
+    assert_eq!(
+        column(&ben, "SELECT id FROM patient ORDER BY id"),
+        ["c".into(), "d".into()]
+    );
+    assert_eq!(column(&ben, "SELECT id FROM note"), []);
+
+    file_in(&folder).execute("DROP INDEX fault", []).unwrap();
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ben, "SELECT count(*) FROM note"), [2.into()]);
+    assert_eq!(column(&ada, "SELECT count(*) FROM patient"), [2.into()]);
+}
+
+#[test]
+fn a_device_whose_rows_do_not_match_their_digest_publishes_no_checkpoint() {
+    let (mut stage, ben, folder, _) = plot();
+    file_in(&folder)
+        .execute("UPDATE note SET body = 'rot'", [])
+        .unwrap();
+    let (heard, _listening) = troubles(&ben);
+    stage.rules = eager();
+    stage.sync(&[&ben]);
+    let records = stage.engine.full_records(ben.store());
+    let mut writes = records.iter().filter_map(|it| it.record.entry.write());
+    assert!(writes.all(|write| write.manifest().is_none()));
+    assert!(heard.lock().unwrap()[0].starts_with("BadCheckpoint"));
+}

@@ -1,0 +1,36 @@
+//! A move that another write overtakes on its way to the log.
+
+use circlestore_protocol::message::ToRelay;
+
+use crate::stage::{Stage, column, run};
+
+#[test]
+fn a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back() {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE med (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+             patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));",
+    );
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let [old, new] = [(); 2].map(|()| stage.circle(&ann, &[]));
+    run(
+        &ann,
+        &format!("INSERT INTO patient VALUES ('p'); INSERT INTO med VALUES ('{old}', 'm', 'p')"),
+    );
+    stage.sync(&[&ann, &ada]);
+
+    run(&ada, "DELETE FROM patient");
+    ann.move_row("med", &["m".into()], old.into(), new.into())
+        .unwrap();
+    let mut rival = Some(&ada);
+    let overtake = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        let is_sent = messages
+            .iter()
+            .any(|it| matches!(it, ToRelay::Submit { .. }));
+        stage.sync(rival.take_if(|_| is_sent).as_slice());
+    };
+    stage.sync_with(&ann, overtake).unwrap();
+    assert!(rival.is_none());
+    let kept = column(&ann, "SELECT audience FROM circlestore_conflicts");
+    assert_eq!(kept, [old.to_string().into()]);
+}

@@ -1,0 +1,15 @@
+# trust-13: a malformed write took 30 times its size on every reader
+
+Status: partly fixed.
+
+**How it showed.** A write of 2 MB, made of changes of three bytes, left 63 MB of conflicts.
+
+**Cause.** Each change of a lost write becomes a conflict of about 90 bytes.
+
+**Fix.** From format 6, of a lost part's changes that name no known table or no key, only the first is kept, whichever rule the part lost by. No honest write has such a change.
+
+Still open: a lost write of well-formed deletes takes five or six bytes a change, and each is still a conflict. Those must be kept, so the remedy is to charge a writer by her changes, which a relay cannot count.
+
+**Test.** `from_format_6_a_malformed_write_takes_little_more_room_than_it_had_in_the_log` in `crates/circlestore-rows/tests/fold/peers_bytes.rs`. The test after it shows what is open.
+
+**Cost.** A rule of format 6.
