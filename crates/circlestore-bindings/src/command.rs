@@ -187,6 +187,8 @@ pub enum Command {
         users: Vec<String>,
         #[serde(default)]
         devices: Vec<String>,
+        #[serde(default)]
+        keep: Vec<String>,
     },
     TrustKeeper {
         user: String,

@@ -310,17 +310,21 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::Revoke {
             users: names,
             devices,
+            keep,
         } => {
             if names.is_empty() && devices.is_empty() {
                 return Err(Failure::bad_argument(
                     "a revocation must name a user or a device",
                 ));
             }
-            let devices: Vec<_> = devices
-                .iter()
-                .map(|id| parse(id))
-                .collect::<Result<_, _>>()?;
-            device.revoke(&users(&names)?, &devices)?.into()
+            let ids = |ids: &[String]| {
+                ids.iter()
+                    .map(|id| parse(id))
+                    .collect::<Result<Vec<_>, _>>()
+            };
+            device
+                .revoke_keeping(&users(&names)?, &ids(&devices)?, &ids(&keep)?)?
+                .into()
         }
         Command::TrustKeeper { user, trusted } => device
             .trust_keeper(device.find_user(&user)?, trusted)?

@@ -109,9 +109,12 @@ pub enum Command {
         /// Users, by id or name
         #[arg(value_name = "USER", group = "whom")]
         users: Vec<String>,
-        /// One device; its user keeps the others
+        /// One device or code, with the devices, paper keys and copies that descend from it
         #[arg(long = "device", value_name = "ID", group = "whom")]
         devices: Vec<DeviceId>,
+        /// Spare this descendant, and its own
+        #[arg(long, value_name = "ID", requires = "devices")]
+        keep: Vec<DeviceId>,
     },
     /// Run statements as one transaction, with no network unless --wait is given
     Sql {

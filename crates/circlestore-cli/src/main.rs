@@ -142,9 +142,11 @@ fn run(
         Command::Consent(command) => administration::consent(&folder.open()?, command, output),
         Command::Creators(command) => administration::creators(&folder.open()?, command, output),
         Command::Link { expiry } => membership::link(&folder.open()?, expiry.expires_in, output),
-        Command::Revoke { users, devices } => {
-            membership::revoke(&folder.open()?, &users, &devices, output)
-        }
+        Command::Revoke {
+            users,
+            devices,
+            keep,
+        } => membership::revoke(&folder.open()?, &users, &devices, &keep, output),
         Command::Reset { audience, destroy } => {
             resets::reset(&folder.open()?, &audience, destroy, output)
         }

@@ -135,9 +135,10 @@ pub fn revoke(
     device: &Device,
     users: &[String],
     devices: &[DeviceId],
+    keep: &[DeviceId],
     output: Output,
 ) -> Result<()> {
-    let id = device.revoke(&find_users(device, users)?, devices)?;
+    let id = device.revoke_keeping(&find_users(device, users)?, devices, keep)?;
     let whom = [(users.len(), "user"), (devices.len(), "device")]
         .into_iter()
         .filter(|(count, _)| *count > 0);
@@ -151,17 +152,31 @@ pub fn revoke(
         let name = names.get((*circle).into());
         text += &format!("\nIt empties the circle {name}, which nobody can then read again.");
     }
+    let descendants = device.descendants_revoked_by(id)?;
+    let descendants: Vec<_> = descendants.iter().map(ToString::to_string).collect();
+    if !descendants.is_empty() {
+        text += &format!(
+            "\nIt also ends the devices and paper keys that descend from them: {}.",
+            descendants.join(", ")
+        );
+    }
     for device_id in devices {
         let sql = "SELECT id FROM circlestore_codes WHERE kind = 'paper' AND made_by = ?";
         for row in device.query(sql, &[device_id.to_string().into()])?.rows {
             let key = row[0].as_text().unwrap_or_default();
+            if descendants.iter().any(|it| it == key) {
+                continue;
+            }
             text += &format!(
                 "\nThe paper key {key} was made on {device_id} and stays. If a thief may have made it, revoke it too."
             );
         }
     }
     let emptied: Vec<_> = emptied.iter().map(ToString::to_string).collect();
-    output.reply(json!({ "id": id.to_string(), "empties": emptied }), text)
+    output.reply(
+        json!({ "id": id.to_string(), "empties": emptied, "descendants": descendants }),
+        text,
+    )
 }
 
 pub fn users(device: &Device, output: Output) -> Result<()> {

@@ -129,6 +129,34 @@ pub enum Intent {
         terms: SnapshotTerms,
     },
     Anchor(Anchor),
+    /// A revocation that also names what [descends](crate::StoreRoster::lineage) from its devices and codes
+    /// when it is sent.
+    RevokeLineage {
+        users: Vec<UserId>,
+        devices: Vec<DeviceId>,
+        keep: Vec<DeviceId>,
+    },
+    /// A proposal's motion, for as long as that proposal is open.
+    Consent {
+        proposal: Position,
+        motion: Motion,
+    },
+}
+
+impl Intent {
+    /// The users and the devices that it names, if it is a revocation.
+    pub fn revocation(&self) -> Option<(&[UserId], &[DeviceId])> {
+        if let Self::Revoke { users, devices }
+        | Self::RevokeLineage { users, devices, .. }
+        | Self::Consent {
+            motion: Motion::Revoke { users, devices },
+            ..
+        } = self
+        {
+            return Some((users, devices));
+        }
+        None
+    }
 }
 
 impl From<Motion> for Intent {
@@ -277,6 +305,13 @@ impl Composer<'_> {
         if matches!(kind, WriteKind::Changes | WriteKind::Withdrawn) && parts.iter().any(is_closed)
         {
             return Err(Denial::from(Rejection::CircleClosed).into());
+        }
+        let mut audiences = parts.iter().map(|part| part.audience);
+        if !kind.is_open_to_read_only()
+            && let Some(inherited) =
+                audiences.find(|it| self.rosters.is_read_only_heir(author, *it))
+        {
+            return Err(Unready::NeedsEpoch(inherited));
         }
         let format = self.rosters.store().format();
         let mut slots = Vec::with_capacity(parts.len());
@@ -574,7 +609,22 @@ impl Composer<'_> {
             Intent::Set(setting) => (store, Change::Store(StoreChange::Set(setting))),
             Intent::Propose(motion) => (store, Change::Store(StoreChange::Propose(motion))),
             Intent::Anchor(anchor) => (store, Change::Store(StoreChange::Anchor(anchor))),
-            Intent::Retract(proposal) => (store, Change::Store(StoreChange::Retract(proposal))),
+            Intent::Retract(proposal) => {
+                self.require_open(proposal)?;
+                (store, Change::Store(StoreChange::Retract(proposal)))
+            }
+            Intent::Consent { proposal, motion } => {
+                self.require_open(proposal)?;
+                (store, Change::Store(motion.change()))
+            }
+            Intent::RevokeLineage {
+                users,
+                mut devices,
+                keep,
+            } => {
+                devices.extend((self.rosters.store()).lineage(self.identity.id(), &devices, &keep));
+                self.word(stamp, &Intent::Revoke { users, devices }, minted, rng)?
+            }
             Intent::Confirm {
                 circle,
                 user,
@@ -738,6 +788,15 @@ impl Composer<'_> {
                 (audience, Change::Snapshot(snapshot.into()))
             }
         })
+    }
+
+    /// A retraction and a consent can cross, and the later must not look as if it had had its effect.
+    fn require_open(&self, proposal: Position) -> Result<(), Denial> {
+        let mut open = self.rosters.store().consent().proposals().iter();
+        crate::denial::require(
+            open.any(|it| it.position == proposal),
+            Rejection::Superseded,
+        )
     }
 
     fn opening(

@@ -150,7 +150,7 @@ impl World {
         // The last admin's id may be one that a copy enrolled on a disk that was then replaced.
         let Some(admin) = admin else { return Ok(()) };
         queue(self, admin, "revoke the liar", true, |device| {
-            device.revoke(&[], &[id])
+            crate::actions::membership::revoke_keeping_last_readers(device, id)
         })
     }
 

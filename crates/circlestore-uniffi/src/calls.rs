@@ -208,9 +208,21 @@ impl Core {
 
     /// Ends users and devices in one change. An admin may end any, and every user their own.
     /// The outbox item's content lists, under `empties`, the circles that it leaves with no member.
-    #[uniffi::method(default(users = [], devices = []))]
-    pub async fn revoke(&self, users: Vec<String>, devices: Vec<String>) -> Result<String> {
-        self.queue.run(Command::Revoke { users, devices }).await
+    /// It also ends what descends from those devices, other than through those in `keep`, and lists that under `descendants`.
+    #[uniffi::method(default(users = [], devices = [], keep = []))]
+    pub async fn revoke(
+        &self,
+        users: Vec<String>,
+        devices: Vec<String>,
+        keep: Vec<String>,
+    ) -> Result<String> {
+        self.queue
+            .run(Command::Revoke {
+                users,
+                devices,
+                keep,
+            })
+            .await
     }
 
     /// Makes a code for a user who has lost every device. Using it revokes her old ones. Only an

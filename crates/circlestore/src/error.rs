@@ -70,6 +70,12 @@ pub enum Error {
          option `destroy`)", listed(.0)
     )]
     ReplacementWouldDestroy(Vec<CircleId>),
+    #[error(
+        "these devices and paper keys descend from what you revoke, and are the last that can read some circle: {}. Ask \
+         their user which are hers. Spare those with --keep ID, and name the others with --device ID (in an SDK, `keep` \
+         and `devices`)", listed(.0)
+    )]
+    DescendantsWouldDestroy(Vec<DeviceId>),
     #[error(transparent)]
     BadCode(#[from] BadCode),
     #[error("{}", match .found {
@@ -266,9 +272,9 @@ impl Error {
             Self::WrongSafetyNumber => "WrongSafetyNumber",
             Self::UnknownProposal(_) => "UnknownProposal",
             Self::AmbiguousName { .. } => "AmbiguousName",
-            Self::ResetWouldDestroy { .. } | Self::ReplacementWouldDestroy(_) => {
-                Rejection::WouldDestroy.name()
-            }
+            Self::ResetWouldDestroy { .. }
+            | Self::ReplacementWouldDestroy(_)
+            | Self::DescendantsWouldDestroy(_) => Rejection::WouldDestroy.name(),
             Self::BadCode(BadCode::Garbled) => "BadCode",
             Self::BadCode(BadCode::Newer) | Self::UpdateNeeded => "UpdateNeeded",
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",

@@ -198,8 +198,13 @@ export class Device {
   /**
    * Ends users and devices in one change. An admin may end any, and every user their own.
    * The outbox item's content lists, under `empties`, the circles that it leaves with no member.
+   * It also ends what descends from those devices, other than through those in `keep`, and lists that under `descendants`.
    */
-  revoke(whom: { users?: readonly string[]; devices?: readonly string[] }): Promise<string> {
+  revoke(whom: {
+    users?: readonly string[];
+    devices?: readonly string[];
+    keep?: readonly string[];
+  }): Promise<string> {
     return this.#run("revoke", {}, whom);
   }
 

@@ -7,7 +7,10 @@
 use std::collections::BTreeSet;
 
 use super::{CircleRoster, Period, Rosters, StoreRoster};
-use crate::{CircleChange, CircleId, Denial, Head, Position, Rejection, UserId, denial::require};
+use crate::{
+    CircleChange, CircleId, Denial, DeviceId, Head, Position, Rejection, Role, StoreFormat, UserId,
+    denial::require,
+};
 
 impl CircleRoster {
     /// Whether a member has yet to be sent some of the circle's keys, as far as the roster shows.
@@ -46,6 +49,31 @@ impl CircleRoster {
     pub fn has_keys_only_with(&self, store: &StoreRoster, users: &[UserId]) -> bool {
         let holders = self.key_holders(store, Rosters::NOW);
         !holders.is_empty() && holders.iter().all(|it| users.contains(it))
+    }
+
+    /// Where consent is required, refuses to let an admin empty a circle that she does not manage.
+    ///
+    /// The roster keeps no history of that setting. So a reader whose store's roster is already past
+    /// the removal does not check it, and relies on the relay and on those who read it in its turn.
+    pub(super) fn check_consent_to_destroy(
+        &self,
+        store: &StoreRoster,
+        author: DeviceId,
+        users: &[UserId],
+        position: Position,
+    ) -> Result<(), Denial> {
+        let actor = store.acting_user(author, position)?;
+        let is_bound = store.record.chain.last() < position
+            && store.format() >= StoreFormat::SIX
+            && store.binds_to_consent(actor)
+            && users != [actor]
+            && self.role(store, actor, position) != Some(Role::Manager);
+        let (named, mut members) = (
+            BTreeSet::from_iter(users),
+            self.members(store, position).peekable(),
+        );
+        let empties = members.peek().is_some() && members.all(|it| named.contains(&it));
+        require(!(is_bound && empties), Rejection::NeedsConsent)
     }
 
     /// Refuses a removal that takes the last member, unless its author asked for that.

@@ -97,8 +97,8 @@ impl Period {
 struct RosterCore {
     chain: Chain,
     epochs: Epochs,
-    /// The number of each device's latest change, so that no relay can play one twice.
-    numbers: SortedMap<DeviceId, u64>,
+    /// Each device's latest change, so that no relay can play one twice.
+    numbers: SortedMap<DeviceId, LatestChange>,
     /// The length of the chain when a snapshot last forgot those numbers. Every change must have
     /// seen that much, and so cannot be one of the forgotten ones.
     numbered_since: u64,
@@ -107,6 +107,16 @@ struct RosterCore {
     snapshot: snapshot::SnapshotMark,
     /// See [`Rosters::horizon`].
     horizon: Position,
+}
+
+/// What a device's next change to a roster must come after.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct LatestChange {
+    number: u64,
+    /// The length of the chain with it, which the next must have seen. By a false receipt a relay can have
+    /// one change signed under two numbers, and keep the second until the first has been undone. It is 0
+    /// before format 6.
+    length: u64,
 }
 
 type CoreSummary = (
@@ -119,12 +129,18 @@ type CoreSummary = (
 
 impl RosterCore {
     /// Counts a change that has been enacted.
-    fn note(&mut self, entry: &VerifiedEntry, number: Option<(DeviceId, u64)>, position: Position) {
+    fn note(
+        &mut self,
+        entry: &VerifiedEntry,
+        latest: Option<(DeviceId, u64, bool)>,
+        position: Position,
+    ) {
         self.chain.extend(entry, position);
-        if let Some((device, number)) = number {
-            *self.numbers.get_or_default(device) = number;
-        }
         let length = self.chain.head().length;
+        if let Some((device, number, must_be_seen)) = latest {
+            let length = if must_be_seen { length } else { 0 };
+            *self.numbers.get_or_default(device) = LatestChange { number, length };
+        }
         if length == 1 {
             self.first_entry = (position, entry.digest());
         }
@@ -340,6 +356,15 @@ impl Rosters {
         matches!(role, Some(Role::ReadOnly | Role::Custodian))
     }
 
+    /// Whether the device's user has inherited a circle that still records her as read-only. She can
+    /// write once any change has confirmed her.
+    pub(crate) fn is_read_only_heir(&self, device: DeviceId, audience: Audience) -> bool {
+        let circle = audience.circle().and_then(|circle| self.circle(circle));
+        let recorded = circle.zip(self.store.principal(device));
+        recorded.is_some_and(|(circle, it)| circle.is_read_only(it.user, Self::NOW))
+            && !self.is_read_only(device, audience)
+    }
+
     /// Whether an audience is a circle that took no writes at a position.
     pub fn is_closed(&self, audience: Audience, position: Position) -> bool {
         let circle = audience.circle().and_then(|circle| self.circle(circle));
@@ -450,9 +475,10 @@ impl Rosters {
                 )
             }
             CircleChange::Close { .. } => roster?.decide(&self.store, author, change, position),
-            CircleChange::Remove { .. } => {
+            CircleChange::Remove { users, .. } => {
                 roster?.decide(&self.store, author, change, position)?;
-                roster?.check_someone_remains(&self.store, seen, change, position)
+                roster?.check_someone_remains(&self.store, seen, change, position)?;
+                roster?.check_consent_to_destroy(&self.store, author, users, position)
             }
         }
     }
@@ -471,12 +497,16 @@ impl Rosters {
         }
         let first = RosterCore::default();
         let record = self.record(roster.audience).unwrap_or(&first);
-        if let Some((device, number)) = self.numbered_as(entry) {
-            let is_later = record
-                .numbers
-                .get(&device)
-                .is_none_or(|last| *last < number);
-            require(is_later, Denial::OutOfOrder)?;
+        let mut must_have_seen = record.numbered_since;
+        if let Some((device, number, _)) = self.numbered_as(entry, position)
+            && let Some(latest) = record.numbers.get(&device)
+        {
+            require(latest.number < number, Denial::OutOfOrder)?;
+            // An opening may follow a revocation at once, and its epoch can open only once. A change
+            // that is given back is signed anew by whoever has it.
+            if roster.change.opening().is_none() && roster.returned.is_none() {
+                must_have_seen = must_have_seen.max(latest.length);
+            }
         }
         self.check_restart(entry, roster, position)?;
         require(record.chain.last() < position, Denial::OutOfOrder)?;
@@ -488,8 +518,8 @@ impl Rosters {
                 Denial::BadSignature,
             )?;
         }
-        // This takes the place of the sequence numbers that the snapshot has forgotten.
-        require(roster.seen.length >= record.numbered_since, Denial::Stale)?;
+        // This also takes the place of the sequence numbers that a snapshot has forgotten.
+        require(roster.seen.length >= must_have_seen, Denial::Stale)?;
         record.chain.check_seen(roster.seen)
     }
 
@@ -507,7 +537,7 @@ impl Rosters {
         self.check_change(entry, position)?;
         let roster = entry.roster().ok_or(Denial::Invalid)?;
         let mut rows = self.rows_about_to_change(entry.actor(), roster);
-        let number = self.numbered_as(entry);
+        let number = self.numbered_as(entry, position);
         let is_snapshot = matches!(roster.change, Change::Snapshot(_));
         let before = is_snapshot.then(|| self.rows_of(roster.audience));
         (self.enact(entry.actor(), roster, position)).note(entry, number, position);

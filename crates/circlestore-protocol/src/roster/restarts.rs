@@ -84,15 +84,20 @@ impl Rosters {
     /// than that of the device's latest entry, and the device's next change then skips past it.
     pub fn last_number(&self, audience: Audience, device: DeviceId) -> u64 {
         let number = self.record(audience).and_then(|it| it.numbers.get(&device));
-        number.copied().unwrap_or(0)
+        number.map_or(0, |it| it.number)
     }
 
-    /// The device and the sequence number by which a change is kept from being played twice.
+    /// The device and the sequence number by which a change is kept from being played twice, and whether
+    /// that device's next change must have seen it.
     ///
     /// A restart and the openings and anchors that follow it have none. They come before their author's lost
     /// changes, and would otherwise take those changes' numbers. A restart has a unique id, an opening
     /// a unique epoch, and an anchor changes nothing the second time.
-    pub(super) fn numbered_as(&self, entry: &VerifiedEntry) -> Option<(DeviceId, u64)> {
+    pub(super) fn numbered_as(
+        &self,
+        entry: &VerifiedEntry,
+        position: Position,
+    ) -> Option<(DeviceId, u64, bool)> {
         let roster = entry.roster()?;
         let is_upkeep = matches!(
             roster.change,
@@ -100,7 +105,8 @@ impl Rosters {
         );
         let is_spared = roster.change == Change::Store(StoreChange::Restart(RestartStep::Begin))
             || (is_upkeep && self.restarts().open_at(Self::NOW).is_some());
-        (!is_spared).then(|| (entry.actor(), entry.first_stamp().number))
+        let must_be_seen = self.store.format_at(position) >= crate::StoreFormat::SIX;
+        (!is_spared).then(|| (entry.actor(), entry.first_stamp().number, must_be_seen))
     }
 
     /// What [`Self::check_change`] checks of a restart, or of a change that is given back, beyond the

@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Consent, EpochRecord, RosterCore, Rosters, packed::Packer};
+use super::{Consent, EpochRecord, LatestChange, RosterCore, Rosters, packed::Packer};
 use crate::{
     Audience, Change, CircleChange, CircleId, DeviceId, Epoch, KeyChange, RosterChange,
     StoreChange, StoreId, UserId,
@@ -349,7 +349,10 @@ impl RosterLoader {
                 in_place(self.record(audience)?.epochs.asks.insert((epoch, device)))?
             }
             Key::LastNumber(audience, device) => {
-                *self.record(audience)?.numbers.get_or_default(device) = decode(value)?;
+                // A row from version 5 has only the number.
+                let bare = |_| decode(value).map(|number| LatestChange { number, length: 0 });
+                *self.record(audience)?.numbers.get_or_default(device) =
+                    decode(value).or_else(bare)?;
             }
         }
         Ok(())

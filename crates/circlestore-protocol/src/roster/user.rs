@@ -189,11 +189,19 @@ impl User {
         }
     }
 
+    /// Follows [`Self::leave`], from format 6 on.
+    pub(super) fn stop_keeping(&mut self, position: Position) {
+        if self.is_keeper(position) {
+            self.keeper.push((position, false));
+        }
+    }
+
     /// Begins a span with new keys. If the same entry has ended the last one, she keeps her rights.
     pub(super) fn come_back(&mut self, keys: &PublicKeys, position: Position) {
         self.first_keys.push(keys.fingerprint());
         self.earlier_spans.push(self.span);
         self.span = Period::starting(position);
+        self.keeper.pop_if(|last| *last == (position, false));
         for (_, period) in &mut self.rights {
             period.until.take_if(|until| *until == position);
         }

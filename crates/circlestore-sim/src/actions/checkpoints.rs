@@ -177,7 +177,7 @@ fn expel(world: &mut World, phone: usize, audience: Audience) -> Checked {
         is_entitled,
         Allow::DESTROY,
         |device| match audience {
-            Audience::Store => device.revoke(&[], &[id]),
+            Audience::Store => membership::revoke_keeping_last_readers(device, id),
             Audience::Circle(circle) => device.remove_members_with(circle, &[user], Allow::DESTROY),
         },
     )

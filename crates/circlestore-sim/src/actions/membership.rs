@@ -432,8 +432,19 @@ pub fn revoke(world: &mut World, lost: DeviceId) -> Checked {
         phone,
         &format!("revoke {lost}"),
         is_entitled,
-        |device| device.revoke(&[], &[lost]),
+        |device| revoke_keeping_last_readers(device, lost),
     )
+}
+
+/// Where the device's descendants are the last that can read a circle, the app keeps them.
+pub fn revoke_keeping_last_readers(
+    device: &Device,
+    lost: DeviceId,
+) -> circlestore::Result<WriteId> {
+    match device.revoke(&[], &[lost]) {
+        Err(Error::DescendantsWouldDestroy(keep)) => device.revoke_keeping(&[], &[lost], &keep),
+        queued => queued,
+    }
 }
 
 /// A manager who is impatient with a bad key. Others may hold it, and have written with it.

@@ -67,6 +67,8 @@ pub struct Members {
     pub awaited_keys: BTreeSet<CircleId>,
     /// The users whom an admin has named as keepers.
     keepers: BTreeSet<UserId>,
+    /// In that format, a keeper who has left the store is one again if she comes back.
+    is_format_five: bool,
     /// Each circle's members, longest-standing first, and whether they manage it.
     pub circles: BTreeMap<CircleId, Vec<(UserId, bool)>>,
     /// The members who may not write.
@@ -329,7 +331,10 @@ impl Members {
         }
         match change {
             StoreChange::Restart(_) => {}
-            StoreChange::Found { .. } => self.enrol(author, UserId(author.0), true),
+            StoreChange::Found { start, .. } => {
+                self.is_format_five = start.format() < circlestore_protocol::StoreFormat::SIX;
+                self.enrol(author, UserId(author.0), true)
+            }
             StoreChange::Invite { keys, invitee, .. } => {
                 let (user, kind) = match invitee {
                     Invitee::OwnDevice => (self.devices[&author], CodeKind::Link),
@@ -374,7 +379,13 @@ impl Members {
                 inherit(&mut self.periods, *original, author);
                 inherit(&mut self.demotions, *original, author);
             }
-            StoreChange::Revoke { users, devices } => self.revoke(users, devices),
+            StoreChange::Revoke { users, devices } => {
+                self.revoke(users, devices);
+                let keepers = std::mem::take(&mut self.keepers).into_iter();
+                self.keepers = keepers
+                    .filter(|it| self.is_format_five || self.has_user(*it))
+                    .collect();
+            }
             StoreChange::Keeper { user, trusted } => set(&mut self.keepers, *user, *trusted),
             StoreChange::Grant {
                 user,
@@ -396,7 +407,7 @@ impl Members {
                 self.has_ever_limited_creators = true;
                 self.last_departure = position;
             }
-            StoreChange::Set(Setting::Format(_)) => {}
+            StoreChange::Set(Setting::Format(_)) => self.is_format_five = false,
             StoreChange::Set(Setting::Consent(above)) => {
                 if self.consent.above.is_none() {
                     self.codes

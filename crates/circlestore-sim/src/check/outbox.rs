@@ -591,7 +591,10 @@ impl Checker {
         let is_migration = item.is_migration && !item.is_brand_new;
         let was_stood_down = |user| self.members.stood_down_since(user, item.made_at);
         let is_unsendable = match item.is_migration {
-            true => watched.user.is_some_and(was_stood_down),
+            true => {
+                watched.user.is_some_and(was_stood_down)
+                    || self.members.consent.required_since(item.made_at)
+            }
             false => {
                 item.is_write()
                     && ["AccessLost", "NotPermitted", "CircleClosed"]
@@ -770,6 +773,8 @@ impl Checker {
                 self.watched[phone].retry_states >= REFUSALS_OF_A_STALL
                     || self.watched[phone].is_over_budget
                     || first_open.is_some_and(|(_, it)| it.was_held_by_a_budget)
+                    || (self.watched[phone].items.iter().filter(is_open))
+                        .all(|(_, it)| !matches!(it.made, Made::Change { .. }))
             }
             _ => false,
         });

@@ -91,7 +91,10 @@ fn a_copy_whose_old_id_is_revoked_learns_of_a_removal_from_before_its_new_one() 
         assert!(!world.has_counted("change: Copy"));
         world.phones[NURSE].offline_until = 0;
         world.settle()?;
-        world.change(FOUNDER, |device| device.revoke(&[], &[old_id]))?;
+        let new_id = world.phones[NURSE].device().id();
+        world.change(FOUNDER, |device| {
+            device.revoke_keeping(&[], &[old_id], &[new_id])
+        })?;
         world.insert(NURSE, &[Store])?;
         world.settle()?;
 

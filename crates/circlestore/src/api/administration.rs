@@ -43,7 +43,7 @@ impl Device {
     }
 
     /// Makes the change that another admin has proposed. `proposal` is its id in
-    /// `circlestore_proposals`.
+    /// `circlestore_proposals`. It is rejected as `Superseded` if the proposal ends before it is sent.
     pub fn consent_to(&self, proposal: Position) -> Result<WriteId> {
         let rosters = self
             .lock()
@@ -52,10 +52,11 @@ impl Device {
         let found = proposals
             .find(|it| it.position == proposal)
             .ok_or(Error::UnknownProposal(proposal))?;
-        self.queue_change(found.motion.clone().into())
+        let motion = found.motion.clone();
+        self.queue_change(Intent::Consent { proposal, motion })
     }
 
-    /// Takes back one of this user's proposals.
+    /// Takes back one of this user's proposals. It is rejected as `Superseded` if that has ended.
     pub fn retract_proposal(&self, proposal: Position) -> Result<WriteId> {
         self.queue_change(Intent::Retract(proposal))
     }

@@ -3,7 +3,10 @@
 //! Each is judged at its position in the log. This file only looks ahead, so that the app can be
 //! told at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
+};
 
 use circlestore_protocol::{CircleId, DeviceId, Intent, Rosters, UserId, WriteId};
 use rusqlite::Connection;
@@ -30,14 +33,22 @@ impl Device {
     /// The circles that a revocation leaves with no member: `empties` in its outbox item's content.
     /// Until the revocation has applied, that is what this device expected when it was made.
     pub fn circles_emptied_by(&self, revocation: WriteId) -> Result<Vec<CircleId>> {
+        self.listed_in(revocation, "empties")
+    }
+
+    /// The devices and paper keys that a revocation ends because they descend from those that it was given:
+    /// `descendants` in its outbox item's content. Until it has applied, that too is what this device expected.
+    pub fn descendants_revoked_by(&self, revocation: WriteId) -> Result<Vec<DeviceId>> {
+        self.listed_in(revocation, "descendants")
+    }
+
+    fn listed_in<Id: FromStr>(&self, revocation: WriteId, field: &str) -> Result<Vec<Id>> {
         let item = self
             .outbox_item(revocation)?
             .ok_or(Error::UnknownItem(revocation))?;
         let content: serde_json::Value = serde_json::from_str(&item.content).unwrap_or_default();
-        let circles = content["empties"].as_array().into_iter().flatten();
-        Ok(circles
-            .filter_map(|circle| circle.as_str()?.parse().ok())
-            .collect())
+        let ids = content[field].as_array().into_iter().flatten();
+        Ok(ids.filter_map(|id| id.as_str()?.parse().ok()).collect())
     }
 }
 
@@ -57,7 +68,7 @@ impl Forecast {
                 .entry(*circle)
                 .or_default()
                 .retain(|member| !users.contains(member));
-        } else if let Intent::Revoke { users, devices } = intent {
+        } else if let Some((users, devices)) = intent.revocation() {
             let mut ended: BTreeSet<_> = devices
                 .iter()
                 .filter_map(|device| self.devices.remove(device))
@@ -120,6 +131,22 @@ pub(crate) fn note_emptied(
         .map(drop)
 }
 
+/// Records in a queued revocation's content which of `ended` it was not given. It says nothing if there are none.
+pub(crate) fn note_descendants(
+    connection: &Connection,
+    revocation: WriteId,
+    ended: &[DeviceId],
+) -> Result<()> {
+    let ended = Vec::from_iter(ended.iter().map(ToString::to_string));
+    let sql = "UPDATE circlestore__queue SET content = json_patch(content, json_object('descendants', json(
+                 (SELECT nullif(json_group_array(value), '[]') FROM json_each(?)
+                  WHERE value NOT IN (SELECT value FROM json_each(content, '$.devices'))))))
+               WHERE id = ?";
+    connection
+        .run(sql, (json!(ended).to_string(), revocation.to_string()))
+        .map(drop)
+}
+
 /// An admin sees every roster and device of the store, so this reads only what `next` and the
 /// queue can affect.
 fn forecast(
@@ -158,8 +185,11 @@ fn forecast(
             }
         })
     };
-    let revokes_a_device =
-        |intent: &Intent| matches!(intent, Intent::Revoke { devices, .. } if !devices.is_empty());
+    let revokes_a_device = |intent: &Intent| {
+        intent
+            .revocation()
+            .is_some_and(|(_, devices)| !devices.is_empty())
+    };
     if revokes_a_device(next) || queued().any(|(_, intent)| revokes_a_device(intent)) {
         let owner =
             |row: &rusqlite::Row<'_>| Ok((parsed::<DeviceId>(row, 0)?, parsed::<UserId>(row, 1)?));

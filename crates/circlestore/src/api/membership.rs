@@ -221,18 +221,45 @@ impl Device {
         })
     }
 
-    /// Ends users and devices in one change. An admin may end any, and every user their own.
+    /// Ends users, devices and codes in one change. An admin may end any, and every user their own.
     ///
-    /// It succeeds even if it takes the last member of a circle: see [`Self::circles_emptied_by`].
+    /// It also ends the devices, paper keys and copies that descend from those devices and codes: see
+    /// [`Self::revoke_keeping`]. It succeeds even if it takes the last member of a circle: see
+    /// [`Self::circles_emptied_by`].
     pub fn revoke(&self, users: &[UserId], devices: &[DeviceId]) -> Result<WriteId> {
-        let intent = Intent::Revoke {
-            users: users.to_vec(),
-            devices: devices.to_vec(),
-        };
+        self.revoke_keeping(users, devices, &[])
+    }
+
+    /// As [`Self::revoke`], but it spares the descendants in `keep`, with their own.
+    ///
+    /// It always spares this device's own line, and a named device's paper keys if their user has nothing
+    /// else. [`Self::descendants_revoked_by`] lists the others. If only their end would empty a circle, it
+    /// fails with `WouldDestroy`, until each is named or kept.
+    pub fn revoke_keeping(
+        &self,
+        users: &[UserId],
+        devices: &[DeviceId],
+        keep: &[DeviceId],
+    ) -> Result<WriteId> {
         self.enqueue(|database, id| {
             let rosters = database.keys().load_rosters(self.store())?;
-            let emptied = destruction::would_empty(database, self.id(), &intent, Some(&rosters))?;
+            let descendants = rosters.store().lineage(self.id(), devices, keep);
+            let emptied_by = |devices: Vec<DeviceId>| {
+                let users = users.to_vec();
+                let effect = Intent::Revoke { users, devices };
+                destruction::would_empty(database, self.id(), &effect, Some(&rosters))
+            };
+            let emptied = emptied_by(devices.to_vec())?;
+            if !descendants.is_empty() && emptied_by([devices, &descendants].concat())? != emptied {
+                return Err(Error::DescendantsWouldDestroy(descendants));
+            }
+            let intent = Intent::RevokeLineage {
+                users: users.to_vec(),
+                devices: devices.to_vec(),
+                keep: keep.to_vec(),
+            };
             push_change(database, id, intent)?;
+            destruction::note_descendants(database.connection(), id, &descendants)?;
             destruction::note_emptied(database.connection(), id, emptied).map(|()| id)
         })
     }

@@ -16,7 +16,8 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::Confirm { .. } => "confirm",
         Intent::Rename { .. } => "rename",
         Intent::Close { .. } => "close",
-        Intent::Revoke { .. } => "revoke",
+        Intent::Revoke { .. } | Intent::RevokeLineage { .. } => "revoke",
+        Intent::Consent { motion, .. } => kind_of(&motion.clone().into()),
         Intent::Keeper { .. } => "keeper",
         Intent::Grant { .. } => "grant",
         Intent::Set(_) => "setting",
@@ -74,7 +75,8 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Close { circle, closed, .. } => {
             json!({ "circle": circle.to_string(), "closed": closed })
         }
-        Intent::Revoke { users, devices } => {
+        Intent::Consent { motion, .. } => describe(&motion.clone().into()),
+        Intent::Revoke { users, devices } | Intent::RevokeLineage { users, devices, .. } => {
             json!({ "users": texts(users), "devices": texts(devices) })
         }
         Intent::Enter { circle, .. } => json!({ "circle": circle.to_string() }),

@@ -86,12 +86,13 @@ impl QueuedMigration {
 }
 
 impl Task {
-    /// Whether it is a removal or a revocation.
-    pub fn shuts_out(&self) -> bool {
-        matches!(
-            self,
-            Self::Change(Intent::Remove { .. } | Intent::Revoke { .. })
-        )
+    /// The audience that it takes someone out of, if it is a removal or a revocation.
+    pub fn shuts_out_of(&self) -> Option<Audience> {
+        match self {
+            Self::Change(Intent::Remove { circle, .. }) => Some((*circle).into()),
+            Self::Change(intent) => intent.revocation().map(|_| Audience::Store),
+            Self::Write(_) | Self::Migrate(_) | Self::Code(_) => None,
+        }
     }
 
     /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge

@@ -242,3 +242,22 @@ fn a_migration_that_would_never_end_loses_and_the_store_goes_on() {
         );
     }
 }
+
+// Known issue admitted-15.
+#[test]
+#[should_panic(expected = "pending")]
+fn a_spent_budget_for_changes_of_members_holds_up_no_write() {
+    let mut stage = Stage::new();
+    let ben = stage.hire("Ben");
+    let limits = Limits {
+        user_roster_bytes_per_day: 1,
+        ..Limits::default()
+    };
+    limit(&mut stage, limits);
+    for name in ["One", "One too many"] {
+        ben.create_circle(name).unwrap();
+    }
+    run(&ben, "INSERT INTO notice VALUES ('urgent', NULL)");
+    let _ = stage.sync_with(&ben, |_, _| {});
+    assert_eq!(latest(&ben, 1), [Value::from("applied")]);
+}

@@ -334,8 +334,8 @@ impl CircleRoster {
     }
 
     /// The longest-standing member, if the circle has no manager left. One who is read-only comes
-    /// last, and can write only from the circle's next change on: whatever made her the heir has
-    /// closed the epoch. The custodian is never the heir.
+    /// last, and can write only from the circle's next change on, so she opens an epoch
+    /// first. The custodian is never the heir.
     fn heir(&self, store: &StoreRoster, position: Position) -> Option<UserId> {
         if self
             .members(store, position)

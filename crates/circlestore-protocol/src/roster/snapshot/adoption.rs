@@ -96,7 +96,7 @@ impl Rosters {
         }
         store
             .record
-            .note(&entry, self.numbered_as(&entry), position);
+            .note(&entry, self.numbered_as(&entry, position), position);
         // Checking has decoded every user and device.
         store.users.release_decoded();
         store.principals.release_decoded();
@@ -123,7 +123,7 @@ impl Rosters {
         circle.touched.clear();
         circle
             .record
-            .note(&entry, self.numbered_as(&entry), position);
+            .note(&entry, self.numbered_as(&entry, position), position);
 
         let had = self.chain(audience).map_or(0, |chain| chain.head().length);
         if had > circle.record.chain.head().length {

@@ -163,7 +163,7 @@ impl<'a> Signers<'a> {
             let last = record.numbers.get(&link.entry.author);
             link.position > followed
                 && roster.seen.length >= record.numbered_since
-                && last.is_none_or(|last| *last < link.entry.stamp.number)
+                && last.is_none_or(|last| last.number < link.entry.stamp.number)
         })
     }
 

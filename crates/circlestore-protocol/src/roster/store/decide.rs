@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::{StoreRoster, is_name};
 use crate::{
     Change, CircleChange, Denial, DeviceId, Epoch, Invitee, KeyChange, Motion, Position,
-    PublicKeys, Rejection, Right, Rosters, Setting, Start, StoreChange, StoreId, UserId,
-    denial::require, limits,
+    PublicKeys, Rejection, Right, Rosters, Setting, Start, StoreChange, StoreFormat, StoreId,
+    UserId, denial::require, limits,
 };
 
 impl StoreRoster {
@@ -62,9 +62,12 @@ impl StoreRoster {
                     .filter_map(|period| period.until);
                 has_author_gained() || lifted.any(|at| seen < at && at < position)
             }
+            Change::Store(StoreChange::Revoke { devices, .. }) => {
+                has_author_gained()
+                    || self.format() >= StoreFormat::SIX && self.has_new_descendant(devices, seen)
+            }
             Change::Store(
                 StoreChange::Invite { .. }
-                | StoreChange::Revoke { .. }
                 | StoreChange::Grant { granted: false, .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
@@ -300,9 +303,14 @@ impl StoreRoster {
         self.consent.threshold().is_some()
     }
 
+    /// Whether the store requires consent, and has another admin who could give it to this user.
+    pub fn binds_to_consent(&self, admin: UserId) -> bool {
+        self.requires_consent() && self.has_admin_beside(admin)
+    }
+
     /// Whether an admin's valid change needs another's consent. The only admin needs none.
     fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
-        if !self.requires_consent() || !self.has_admin_beside(admin) {
+        if !self.binds_to_consent(admin) {
             return false;
         }
         match change {

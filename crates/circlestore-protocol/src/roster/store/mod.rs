@@ -5,6 +5,7 @@ mod device_chains;
 mod enact;
 mod encoding;
 mod forgetting;
+mod lineage;
 mod migrations;
 mod revocation;
 

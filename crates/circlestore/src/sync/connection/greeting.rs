@@ -97,7 +97,7 @@ pub(super) enum GreetingStep {
     Join(Box<Invited>, Mark),
     /// The device's first entry is in the log.
     Enrolled(Option<Box<Invited>>),
-    Refused(Refusal),
+    Refused(Refusal, Option<Box<Invited>>),
     /// The device has been shown the rosters of a restored log, up to this mark.
     Restored(Box<Invited>, Mark),
 }
@@ -287,8 +287,8 @@ impl Greeting {
             (ToDevice::Saved(_), ConnectionPurpose::Enrol(_, invited), true) => {
                 GreetingStep::Enrolled(invited.take())
             }
-            (ToDevice::Refused { refusal, .. }, ConnectionPurpose::Enrol(..), true) => {
-                GreetingStep::Refused(refusal)
+            (ToDevice::Refused { refusal, .. }, ConnectionPurpose::Enrol(_, invited), true) => {
+                GreetingStep::Refused(refusal, invited.take())
             }
             _ => return Err(Tampering::Nonsense.into()),
         })
@@ -307,7 +307,11 @@ impl Greeting {
             ConnectionPurpose::Code(invited) => GreetingStep::Send(ToRelay::Hello(self.hello(
                 store,
                 &invited.code,
-                Cursors::default(),
+                Cursors {
+                    roster: invited.head,
+                    data: invited.head,
+                    ..Cursors::default()
+                },
             ))),
             ConnectionPurpose::RestoredLog(shown) => {
                 let mut hello = self.hello(store, &shown.code, Cursors::default());

@@ -71,7 +71,11 @@ pub(in crate::sync) fn greet(
                 adopt(syncer, *invited)?;
             }
         }
-        GreetingStep::Refused(refusal) => enrolment_refused(syncer, refusal)?,
+        // A key has changed. Reading all the rosters again could take longer than until the next does.
+        GreetingStep::Refused(Refusal::Denied(Denial::Stale), Some(invited)) => syncer
+            .greeting
+            .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited)),
+        GreetingStep::Refused(refusal, _) => enrolment_refused(syncer, refusal)?,
         GreetingStep::Restored(shown, head) => rewind::follow_if_restarted(syncer, &shown, head)?,
     }
     Ok(None)

@@ -179,6 +179,7 @@ fn read_change(
                 .filter_map(|device| batch.sync_state.user_of(*device));
             let emptied = rosters.circles_emptied_at(users.iter().copied().chain(owners), position);
             destruction::note_emptied(batch.database.connection(), entry.stamp.id, emptied)?;
+            destruction::note_descendants(batch.database.connection(), entry.stamp.id, devices)?;
         }
         batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
     }

@@ -59,11 +59,14 @@ fn prepare_to_sign(device: &Device) -> Result<()> {
 }
 
 /// Fails if a relay has called a removal or a revocation saved, and has then sent the rosters past that
-/// position without it. The key that it ends would still look open.
-fn require_removals_read(database: &Database) -> Result<()> {
+/// position without it. The key that it ends would still look open. An admin outside a circle seals nothing for it.
+fn require_removals_read(database: &Database, is_in: impl Fn(Audience) -> bool) -> Result<()> {
     let cursor = database.progress().roster.position;
     let saved = database.outbox().items().iter();
-    let mut removals = saved.filter_map(|item| item.saved.filter(|_| item.task.shuts_out()));
+    let mut removals = saved.filter_map(|item| {
+        item.saved
+            .filter(|_| item.task.shuts_out_of().is_some_and(&is_in))
+    });
     match removals.find(|position| *position <= cursor) {
         Some(position) => Err(Tampering::Disorder(position).into()),
         None => Ok(()),
@@ -104,7 +107,8 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             && !session.are_rosters_incomplete()
             && is_in;
         if is_open {
-            require_removals_read(database)?;
+            let access = |it| sync_state.rosters.access(identity.id(), it, Rosters::NOW);
+            require_removals_read(database, |it| access(it).is_some())?;
         }
         // Revoking the device that has named other migrations is the remedy, so that may go first.
         if matches!(

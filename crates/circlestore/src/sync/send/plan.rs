@@ -105,7 +105,24 @@ impl SendPlanner<'_> {
                     .map(|(id, remedy)| (pipeline.sent_seq(), id, remedy)),
             );
         }
+        if plans.is_empty() && pipeline.is_empty() && entries > 0 && !self.is_current() {
+            let passing = self.removal_behind_writes(pipeline);
+            plans.extend(
+                passing.map(|(id, it)| (pipeline.sent_seq(), id, SendPlan::Change(it.clone()))),
+            );
+        }
         Ok(plans)
+    }
+
+    /// A write may have to wait until its device has caught up, which can take without bound. Whoever is
+    /// being shut out must not go on reading meanwhile. It passes only writes, since another change could
+    /// alter its outcome.
+    fn removal_behind_writes(&self, pipeline: &Pipeline) -> Option<(WriteId, &Intent)> {
+        let items = self.database.outbox().items().iter();
+        let mut unsaved = items.filter(|item| item.saved.is_none());
+        let first_change = unsaved.find(|item| !matches!(item.task, Task::Write(_)))?;
+        let removal = self.waiting_removal(pipeline)?;
+        (removal.0 == first_change.id).then_some(removal)
     }
 
     /// A revocation of this user's other devices, while a budget holds up the outbox. One of them may
@@ -122,16 +139,16 @@ impl SendPlanner<'_> {
         };
         let items = self.database.outbox().items().iter();
         let mut unsaved = items.filter(|item| item.saved.is_none());
-        unsaved.find_map(|item| match &item.task {
-            Task::Change(revocation @ Intent::Revoke { users, devices })
-                if item.id != refused
-                    && users.is_empty()
-                    && devices.iter().all(is_sibling)
-                    && roster.ends_a_device(users, devices) =>
-            {
-                Some((item.id, revocation))
-            }
-            _ => None,
+        unsaved.find_map(|item| {
+            let Task::Change(intent) = &item.task else {
+                return None;
+            };
+            let (users, devices) = intent.revocation()?;
+            let is_urgent = item.id != refused
+                && users.is_empty()
+                && devices.iter().all(is_sibling)
+                && roster.ends_a_device(users, devices);
+            is_urgent.then_some((item.id, intent))
         })
     }
 
@@ -149,8 +166,10 @@ impl SendPlanner<'_> {
             .iter()
             .find(|item| item.saved.is_none())?;
         let (id, removal) = match &first.task {
-            Task::Change(intent @ (Intent::Revoke { .. } | Intent::Remove { .. }))
-                if first.id != refused && !self.takes_last_keys(intent) =>
+            Task::Change(intent)
+                if first.task.shuts_out_of().is_some()
+                    && first.id != refused
+                    && !self.takes_last_keys(intent) =>
             {
                 (first.id, intent)
             }
@@ -176,17 +195,15 @@ impl SendPlanner<'_> {
                     return None;
                 };
                 let (audience, users, devices) = match intent {
-                    Intent::Revoke { .. } if pipeline.no_revocations_until().is_some() => {
-                        return None;
-                    }
-                    Intent::Revoke { users, devices } => (Audience::Store, users, &devices[..]),
                     Intent::Remove { .. } if self.takes_last_keys(intent) => return None,
-                    Intent::Remove { circle, users, .. } => ((*circle).into(), users, &[][..]),
+                    Intent::Remove { circle, users, .. } => ((*circle).into(), &users[..], &[][..]),
                     Intent::Add { users, .. } => {
                         added.extend(users);
                         return None;
                     }
-                    _ => return None,
+                    _ if pipeline.no_revocations_until().is_some() => return None,
+                    _ => (intent.revocation())
+                        .map(|(users, devices)| (Audience::Store, users, devices))?,
                 };
                 let is_other_user = |user: &UserId| {
                     let is_ours =
@@ -357,6 +374,14 @@ impl SendPlanner<'_> {
             }
             Task::Change(intent) => Some(SendPlan::Change(intent.clone())),
             Task::Code(code) => Some(SendPlan::Code(code.clone())),
+            // If another copy of the device has passed it, that one rejected it for this cause.
+            Task::Migrate(migration)
+                if migration.terms.destroys()
+                    && self.has_stayed_admin(item)
+                    && (self.needs_consent() || outbox::is_passed(self.database, item)) =>
+            {
+                self.reject(Rejection::NeedsConsent)
+            }
             Task::Migrate(_)
                 if outbox::is_passed(self.database, item) || !self.has_stayed_admin(item) =>
             {
@@ -480,6 +505,11 @@ impl SendPlanner<'_> {
             roster.has_keys_only_with(store, users)
                 && (roster.members(store, Rosters::NOW)).any(|it| !users.contains(&it))
         })
+    }
+
+    fn needs_consent(&self) -> bool {
+        let user = self.sync_state.user_of(self.identity.id());
+        user.is_some_and(|user| self.sync_state.rosters.store().binds_to_consent(user))
     }
 
     /// Whether a circle that this device's user manages is waiting for her word on a user's keys.

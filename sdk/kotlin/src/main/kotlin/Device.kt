@@ -149,10 +149,13 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /**
      * Ends users and devices in one change. An admin may end any, and every user their own.
      * The outbox item's content lists, under `empties`, the circles that it leaves with no member.
+     * It also ends what descends from those devices, other than through those in `keep`, and lists that under `descendants`.
      */
-    suspend fun revoke(users: List<String> = listOf(), devices: List<String> = listOf()): String = dispatched {
-        core.revoke(users, devices)
-    }
+    suspend fun revoke(
+        users: List<String> = listOf(),
+        devices: List<String> = listOf(),
+        keep: List<String> = listOf(),
+    ): String = dispatched { core.revoke(users, devices, keep) }
 
     /**
      * Makes a code for a user who has lost every device. Using it revokes her old ones. Only an admin may.

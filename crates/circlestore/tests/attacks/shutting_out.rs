@@ -1,0 +1,309 @@
+//! A change of members or rights does all that its outcome says, and no more.
+
+use std::{cell::Cell, rc::Rc, sync::Arc};
+
+use circlestore::{
+    Allow, Code, Device, DeviceId, Invitation, ItemState, Position, SyncStatus, SystemEntropy,
+    Value, WriteId,
+};
+use circlestore_protocol::{
+    Identity,
+    message::{ToDevice, ToRelay},
+};
+use rusqlite::Connection;
+
+use crate::stage::{Stage, column, run};
+
+fn join(code: &Code) -> Device {
+    let database = Connection::open_in_memory().unwrap();
+    Device::join_in(database, Arc::new(SystemEntropy), code).unwrap()
+}
+
+fn id_of(code: &Code) -> DeviceId {
+    Identity::from_seed(code.seed).id()
+}
+
+fn is_in(stage: &mut Stage, device: &Device) -> bool {
+    matches!(stage.sync_with(device, |_, _| {}), Ok(SyncStatus::Current))
+}
+
+fn error_of(device: &Device, id: WriteId) -> Option<String> {
+    device.outbox_item(id).unwrap().unwrap().error
+}
+
+fn linked(stage: &mut Stage, maker: &Device) -> Device {
+    let device = stage.link(maker);
+    stage.sync(&[&device]);
+    device
+}
+
+#[test]
+fn revoking_a_device_ends_the_devices_and_paper_keys_that_descend_from_it() {
+    let mut stage = Stage::new();
+    let bea = stage.hire("Bea");
+    let stolen = linked(&mut stage, &bea);
+    stage.sync(&[&bea]);
+    bea.revoke(&[], &[stolen.id()]).unwrap();
+    let child = linked(&mut stage, &stolen);
+    let grandchild = linked(&mut stage, &child);
+    let paper = stolen.paper_key().unwrap().code;
+    stage.sync(&[&stolen, &bea]);
+    let left = [&child, &grandchild, &join(&paper)].map(|it| is_in(&mut stage, it));
+    assert_eq!(left, [false; 3]);
+}
+
+#[test]
+fn a_device_that_joins_while_its_sponsors_revocation_is_on_its_way_is_revoked_too() {
+    let mut stage = Stage::new();
+    let bea = stage.hire("Bea");
+    let stolen = linked(&mut stage, &bea);
+    let (thief, mut has_raced) = (stage.link(&stolen), false);
+    bea.revoke(&[], &[stolen.id()]).unwrap();
+    let race = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        let submits = |it: &ToRelay| matches!(it, ToRelay::Submit { .. });
+        if messages.iter().any(submits) && !std::mem::replace(&mut has_raced, true) {
+            stage.sync(&[&thief]);
+        }
+    };
+    stage.sync_with(&bea, race).unwrap();
+    assert!(!is_in(&mut stage, &thief));
+}
+
+#[test]
+fn a_revocation_spares_the_line_of_the_device_that_makes_it() {
+    let mut stage = Stage::new();
+    let phone = stage.hire("Bea");
+    let tablet = linked(&mut stage, &phone);
+    let laptop = linked(&mut stage, &tablet);
+    let watch = linked(&mut stage, &laptop);
+    laptop.revoke(&[], &[phone.id()]).unwrap();
+    let left = [&laptop, &tablet, &watch, &phone].map(|it| is_in(&mut stage, it));
+    assert_eq!(left, [true, true, true, false]);
+}
+
+#[test]
+fn a_revocation_asks_before_it_ends_a_descendant_that_is_a_circles_last_reader() {
+    let mut stage = Stage::new();
+    let (ada, phone) = (stage.ada.clone(), stage.hire("Bea"));
+    stage.circle(&phone, &[]);
+    let (tablet, thief) = (linked(&mut stage, &phone), linked(&mut stage, &phone));
+    stage.sync(&[&ada]);
+    let refusal = ada.revoke(&[], &[phone.id()]).unwrap_err();
+    assert_eq!(refusal.name(), "WouldDestroy");
+
+    let item = (ada.revoke_keeping(&[], &[phone.id()], &[tablet.id()])).unwrap();
+    for _ in ["queued", "applied"] {
+        assert_eq!(ada.descendants_revoked_by(item).unwrap(), [thief.id()]);
+        stage.sync(&[&ada]);
+    }
+    assert_eq!(
+        [&tablet, &thief].map(|it| is_in(&mut stage, it)),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_read_only_member_whom_the_custodian_adds_can_write_as_the_heir() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let paper = ada.name_custodian("Vault").unwrap().code;
+    let (gus, fay) = (stage.hire("Gus"), stage.hire("Fay"));
+    let circle = stage.circle(&gus, &[]);
+    ada.revoke(&[gus.user().unwrap()], &[]).unwrap();
+    let vault = join(&paper);
+    stage.sync(&[&ada, &vault]);
+    vault.reset(circle.into()).unwrap();
+    vault.add_read_only(circle, &[fay.user().unwrap()]).unwrap();
+    stage.sync(&[&vault, &fay]);
+    run(
+        &fay,
+        &format!("INSERT INTO note (audience, body) VALUES ('{circle}', 'mine')"),
+    );
+    stage.sync(&[&fay, &vault]);
+    assert_eq!(column(&vault, "SELECT body FROM note"), ["mine".into()]);
+}
+
+#[test]
+fn cancelling_a_code_that_has_just_been_used_revokes_whoever_used_it() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let codes = [
+        ben.paper_key(),
+        ben.link(Invitation::WEEK),
+        ada.invite("Eve", false, Invitation::WEEK),
+    ];
+    stage.sync(&[&ben, &ada]);
+    for code in codes.map(|it| it.unwrap().code) {
+        let item = ada.revoke(&[], &[id_of(&code)]).unwrap();
+        let finder = join(&code);
+        stage.sync(&[&finder, &ada]);
+        let state = ada.outbox_item(item).unwrap().unwrap().state;
+        assert_eq!(state, ItemState::Applied);
+        assert!(!is_in(&mut stage, &finder), "{}", code.kind);
+    }
+    assert!(is_in(&mut stage, &ben));
+}
+
+#[test]
+fn a_revoked_keeper_who_is_let_back_in_is_no_keeper() {
+    let mut stage = Stage::new();
+    let (ada, kim) = (stage.ada.clone(), stage.hire("Kim"));
+    let user = kim.user().unwrap();
+    let replace = |stage: &mut Stage| {
+        let code = ada.invite_replacement(user, Invitation::WEEK).unwrap().code;
+        let new = join(&code);
+        stage.sync(&[&ada, &new]);
+        new.may_keep().unwrap()
+    };
+    ada.trust_keeper(user, true).unwrap();
+    assert!(replace(&mut stage), "she was never without a device");
+    ada.revoke(&[user], &[]).unwrap();
+    assert!(!replace(&mut stage));
+}
+
+/// Ada and Bea are admins, each of whom may revoke `above` users on her own.
+fn with_consent(above: u32) -> (Stage, [Device; 3]) {
+    let mut stage = Stage::new();
+    let (ada, bea, dan) = (stage.ada.clone(), stage.hire("Bea"), stage.hire("Dan"));
+    ada.set_admin(bea.user().unwrap(), true).unwrap();
+    ada.require_consent(Some(above)).unwrap();
+    stage.sync(&[&ada, &bea, &dan]);
+    (stage, [ada, bea, dan])
+}
+
+fn only_proposal(device: &Device) -> Position {
+    match column(device, "SELECT id FROM circlestore_proposals")[..] {
+        [Value::Integer(id)] => Position(id.cast_unsigned()),
+        ref others => panic!("the proposals are {others:?}"),
+    }
+}
+
+#[test]
+fn of_a_retraction_and_a_consent_that_cross_only_the_first_applies() {
+    for is_retracted_first in [true, false] {
+        let (mut stage, [ada, bea, dan]) = with_consent(1);
+        let gone = stage.hire("Gone");
+        for device in [&gone, &dan] {
+            ada.revoke(&[device.user().unwrap()], &[]).unwrap();
+        }
+        stage.sync(&[&ada, &bea]);
+        let proposal = only_proposal(&bea);
+        let mut items = [
+            (&bea, bea.consent_to(proposal).unwrap()),
+            (&ada, ada.retract_proposal(proposal).unwrap()),
+        ];
+        items.rotate_left(is_retracted_first.into());
+        stage.sync(&items.map(|(device, _)| device));
+        let errors = items.map(|(device, id)| error_of(device, id));
+        assert_eq!(errors, [None, Some("Superseded".into())]);
+        assert_eq!(is_in(&mut stage, &dan), is_retracted_first);
+    }
+}
+
+#[test]
+fn one_admin_cannot_empty_a_circle_where_consent_is_required() {
+    let (mut stage, [ada, _, dan]) = with_consent(0);
+    let circle = stage.circle(&dan, &[]);
+    stage.sync(&[&ada]);
+    let users = [dan.user().unwrap()];
+    let item = (ada.remove_members_with(circle, &users, Allow::DESTROY)).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("NeedsConsent"));
+}
+
+#[test]
+fn one_admin_cannot_drop_circles_rows_where_consent_is_required() {
+    let (mut stage, [ada, _, dan]) = with_consent(0);
+    let circle = stage.circle(&dan, &[]);
+    run(
+        &dan,
+        &format!("INSERT INTO note (audience, body) VALUES ('{circle}', 'warfarin')"),
+    );
+    let item = ada.migrate_with("DROP TABLE note", Allow::DESTROY).unwrap();
+    stage.sync(&[&dan, &ada, &dan]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("NeedsConsent"));
+}
+
+// Known issue admitted-11.
+#[test]
+#[should_panic(expected = "NeedsConsent")]
+fn naming_a_keeper_takes_two_admins_where_consent_is_required() {
+    let (mut stage, [ada, bea, dan]) = with_consent(0);
+    let item = ada.trust_keeper(dan.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &bea]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("NeedsConsent"));
+    bea.consent_to(only_proposal(&bea)).unwrap();
+    stage.sync(&[&bea, &dan]);
+    assert!(dan.may_keep().unwrap());
+}
+
+// Known issue admitted-17.
+#[test]
+#[should_panic(expected = "NotPermitted")]
+fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_others() {
+    let mut stage = Stage::new();
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let circle = stage.circle(&ann, &[]);
+    ann.add_read_only(circle, &[ada.user().unwrap()]).unwrap();
+    stage.sync(&[&ann, &ada]);
+    let item = ada.remove_members(circle, &[ann.user().unwrap()]).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("NotPermitted"));
+}
+
+#[test]
+fn a_revocation_passes_a_write_that_waits_for_its_device_to_catch_up() {
+    let mut stage = Stage::new();
+    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
+    let circle = stage.circle(&ada, &[&ann]);
+    let insert = |id| format!("INSERT INTO note VALUES ('{circle}', '{id}', NULL)");
+    stage.sync(&[&ann]);
+    run(&ann, &insert("taken"));
+    stage.sync(&[&ann]);
+    let spanning = format!("INSERT INTO notice VALUES ('n', NULL); {}", insert("taken"));
+    run(&ada, &spanning);
+    ada.revoke(&[bea.user().unwrap()], &[]).unwrap();
+
+    stage.lie = Box::new(|message| {
+        if matches!(message, ToDevice::Block(_) | ToDevice::Private(_)) {
+            *message = ToDevice::Wait;
+        }
+    });
+    let _ = stage.sync_with(&ada, |_, _| {});
+    stage.lie = Box::new(|_| {});
+    assert!(!is_in(&mut stage, &bea));
+}
+
+#[test]
+fn a_join_that_races_a_new_key_reads_only_the_changes_since_its_last_try() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let circle = stage.circle(&ada, &[]);
+    run(
+        &ada,
+        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'mine')"),
+    );
+    let (tablet, foundings) = (stage.link(&ada), Rc::new(Cell::new(0)));
+    let counted = foundings.clone();
+    stage.lie = Box::new(move |message| {
+        if let ToDevice::Rosters { entries, .. } = message {
+            let first = entries.iter().filter(|it| it.position == Position(1));
+            counted.set(counted.get() + first.count());
+        }
+    });
+    let mut races = 3;
+    let race = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        if races > 0
+            && messages
+                .iter()
+                .any(|it| matches!(it, ToRelay::Enrol { .. }))
+        {
+            races -= 1;
+            ada.reset(circle.into()).unwrap();
+            stage.sync(&[&ada]);
+        }
+    };
+    stage.sync_with(&tablet, race).unwrap();
+    assert_eq!(column(&tablet, "SELECT body FROM note"), ["mine".into()]);
+    assert_eq!((races, foundings.get()), (0, 1));
+}
