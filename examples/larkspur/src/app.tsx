@@ -48,7 +48,7 @@ export function App({ device, setOnline }: { device: Device; setOnline(online: b
         if (load && load.audience !== "store")
           setShares((shares) => ({ ...shares, [load.audience]: load.share }));
         if (event.type === "outbox" && event.error && !["pending", "saved"].includes(event.state))
-          setNotice(`Not applied. ${reason(event.error)}`);
+          setNotice(`${event.state === "unknown" ? "Unsure" : "Not applied"}. ${reason(event.error)}`);
         if (event.type === "deviceAdded")
           setNotice("Another phone has been linked to you. If it is not yours, tell the office now.");
         if (event.type === "accessLost")
