@@ -143,6 +143,8 @@ pub const REQUIRED: &[&str] = &[
     "lost: ChangedSinceRead",
     "lost: DependsOnLostWrite",
     "unknown: DeviceCopied",
+    "item dismissed",
+    "device: outstays its receipts",
     "verdict of another copy's entry",
     "lost: DuplicateKey",
     "lost: Malformed",

@@ -14,6 +14,7 @@ mod local_rules;
 pub mod membership;
 mod migrations;
 mod misleader;
+pub mod outboxes;
 pub mod pockets;
 mod races;
 pub mod recovery;

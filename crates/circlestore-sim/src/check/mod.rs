@@ -104,6 +104,8 @@ pub struct Checker {
     pub raised_at: Option<u64>,
     /// Where the store got format 6, by its founding or by a raise.
     format_6_from: Option<u64>,
+    /// How many receipts of each device the relays keep, if that is so few that some are forgotten.
+    pub receipts_kept: Option<u64>,
     diary: Diary,
     /// Once a relay has begun to deceive, there is no one log to check against.
     pub is_watching: bool,

@@ -66,6 +66,8 @@ pub struct ObservedItem {
     was_held_by_a_budget: bool,
     /// A backup that was restored is older.
     is_forgotten: bool,
+    /// Its app has asked to have it taken out of the outbox.
+    is_dismissed: bool,
     /// It was made after a restore that its device was sure to notice, and is in no backup that has
     /// been restored.
     is_brand_new: bool,
@@ -158,11 +160,18 @@ impl Checker {
                 is_revived: false,
                 was_held_by_a_budget: false,
                 is_forgotten: false,
+                is_dismissed: false,
                 is_brand_new: *must_change_id,
             },
         );
         self.diary.name(id, format!("d{phone}.{order}"));
         Ok(())
+    }
+
+    pub fn app_dismisses(&mut self, phone: usize, id: WriteId) {
+        if let Some(item) = self.watched[phone].items.get_mut(&id) {
+            item.is_dismissed = true;
+        }
     }
 
     pub(super) fn review_goals(&mut self) {
@@ -303,6 +312,8 @@ impl Checker {
                 is_write
                     && entry.author == device.id()
                     && listed.iter().all(|it| it.id != entry.stamp.id)
+                    // The backup may have known one that it has dismissed.
+                    && !self.watched[phone].items.get(&entry.stamp.id).is_some_and(|it| it.is_dismissed)
             };
             let must_change_id = self.entries().any(|(_, entry)| is_unknown(entry));
             // A copy on another phone may go on writing, and the relay may then have only its latest write to show.
@@ -327,7 +338,7 @@ impl Checker {
         let missing = watched
             .items
             .iter()
-            .find(|(id, item)| !item.is_forgotten && !ids.contains(id));
+            .find(|(id, item)| !item.is_forgotten && !item.is_dismissed && !ids.contains(id));
         ensure!(
             missing.is_none(),
             Saved,
@@ -346,8 +357,12 @@ impl Checker {
             let is_by_another_copy = watched.is_unlisted
                 && watched.items.get(id).is_some_and(|item| item.is_revived)
                 && self.positions.contains_key(&(watched.id, *id));
+            // A copy that has had no receipt for a write takes a new id, and only then withdraws it.
+            let is_in_doubt = (watched.items.get(id))
+                .is_some_and(|item| item.is_revived && item.is_write)
+                && self.may_be_behind_a_gap(phone, *id);
             ensure!(
-                state != "pending" || !is_passed || is_by_another_copy,
+                state != "pending" || !is_passed || is_by_another_copy || is_in_doubt,
                 Outcome,
                 "d{phone} has read past {id}, and shows it pending"
             );
@@ -449,7 +464,11 @@ impl Checker {
             {
                 self.check_rejection(phone, id, error)?
             }
-            ("unknown", _) if error == "DeviceCopied" && self.may_end_in_doubt(phone, id) => {
+            ("unknown", _)
+                if error == "DeviceCopied"
+                    && (self.may_end_in_doubt(phone, id)
+                        || self.may_be_behind_a_gap(phone, id)) =>
+            {
                 self.diary.count("item that ends in doubt, unsent");
                 self.note_rejected(phone, id);
                 return Ok(());
@@ -605,6 +624,18 @@ impl Checker {
         has_later_copy
             && (!is_in_own_line || self.is_on_another_phone(phone, id))
             && (is_migration || is_unsendable)
+    }
+
+    /// Whether the relays may have forgotten the receipt of an entry that the device made after it had
+    /// queued this item. That entry may have been the item's.
+    fn may_be_behind_a_gap(&self, phone: usize, id: WriteId) -> bool {
+        let watched = &self.watched[phone];
+        let Some((item, kept)) = watched.items.get(&id).zip(self.receipts_kept) else {
+            return false;
+        };
+        let later = self.entries().filter(|(at, _)| *at > item.made_at);
+        let own = later.filter(|(_, entry)| watched.ids.contains(&entry.author));
+        own.count() as u64 > kept
     }
 
     fn note_rejected(&mut self, phone: usize, id: WriteId) {

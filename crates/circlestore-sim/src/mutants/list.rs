@@ -435,4 +435,10 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-reader-keeps-the-padding", breaks: Agreement, edits: &[
         edit("circlestore-protocol/src/entry.rs", "self.write()?.format.unpad(opened)", "Some(opened)"),
     ]},
+    Mutant { name: "a-dismissed-items-number-is-used-again", breaks: Order, edits: &[
+        edit("circlestore/src/storage/outbox.rs", "database.put(LAST_SEQ, &database.outbox.last_seq)?;", ""),
+    ]},
+    Mutant { name: "no-receipt-may-be-forgotten", breaks: Detection, edits: &[
+        edit("circlestore/src/sync/receive/own_writes.rs", "!may_be_forgotten.contains(&at)", "!may_be_forgotten.contains(&at) || true"),
+    ]},
 ];

@@ -23,7 +23,7 @@ use self::{
     relays::Relays,
 };
 use crate::{
-    actions::{Liar, Misleader, upgrades::Rollout},
+    actions::{Liar, Misleader, outboxes::OutboxHabits, upgrades::Rollout},
     check::{Checker, Restart},
     deceit::Deceit,
     diary::Diary,
@@ -54,6 +54,7 @@ pub struct World {
     pub misleader: Option<Misleader>,
     pub deceit: Deceit,
     pub rollout: Option<Rollout>,
+    pub outbox_habits: Option<OutboxHabits>,
     /// How many writes have been tried. Each puts its number in its rows.
     pub writes: u32,
     chunk_cache: chunk_cache::ChunkCache,
@@ -88,6 +89,7 @@ impl World {
             misleader,
             deceit,
             rollout: None,
+            outbox_habits: None,
             writes,
             chunk_cache: Default::default(),
             connections,

@@ -46,7 +46,6 @@ impl<T> Pipe<T> {
         self.queue.pop_front().map(|(_, message)| message)
     }
 
-    #[cfg(test)]
     pub fn take(&mut self, fits: impl Fn(&T) -> bool) -> Option<T> {
         let index = self
             .queue

@@ -84,6 +84,13 @@ impl Device {
         })
     }
 
+    /// For checkers: has the next transaction read the outbox and the cursors from the disk again, as
+    /// another process's commit does.
+    #[doc(hidden)]
+    pub fn forget_what_is_in_memory(&self) {
+        self.lock().forget_version();
+    }
+
     /// Runs one or more statements as one transaction.
     pub fn execute(&self, sql: &str, parameters: &[Value]) -> Result<Committed<ResultSet>> {
         let locked = || self.0.waiting_commits.during(|| self.lock());

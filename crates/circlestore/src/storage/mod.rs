@@ -421,6 +421,10 @@ impl Database {
         }
     }
 
+    pub fn forget_version(&mut self) {
+        self.version = None;
+    }
+
     fn refresh(&mut self) -> Result<FileState> {
         let version = self
             .select("PRAGMA data_version", [], |row| row.get(0))?

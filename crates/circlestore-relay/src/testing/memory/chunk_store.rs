@@ -194,11 +194,12 @@ impl Trimming for Memory {
         store: StoreId,
         receipts: &[(DeviceId, EntryReceipt)],
     ) -> Result<(), EngineError> {
+        let kept = self.disk.lock().fewer_receipts.unwrap_or(RECEIPTS);
         self.change(store, |MemoryStore { chunk_store, .. }| {
             for &(device, receipt) in receipts {
                 let filed = chunk_store.receipts.entry(device).or_default();
                 filed.insert(receipt.stamp.number, receipt);
-                *filed = filed.split_off(&receipt.stamp.number.saturating_sub(RECEIPTS - 1));
+                *filed = filed.split_off(&receipt.stamp.number.saturating_sub(kept - 1));
             }
         })
     }

@@ -87,6 +87,7 @@ struct MemoryDisk {
     held: VecDeque<HeldAppend>,
     unreachable: bool,
     reads_left: Option<usize>,
+    fewer_receipts: Option<u64>,
 }
 
 /// Logs in memory, for simulations. Clones share them, as relays share a cluster or a restarted one
@@ -101,6 +102,11 @@ impl Memory {
     /// From now on, whether appends wait for [`Self::commit`] or [`Self::discard`].
     pub fn hold_appends(&self, holding: bool) {
         self.disk.lock().holding = holding;
+    }
+
+    /// From now on it keeps only so many receipts of each device, so that a short history has gaps.
+    pub fn keep_fewer_receipts(&self, count: u64) {
+        self.disk.lock().fewer_receipts = Some(count);
     }
 
     /// Whether an append is waiting.
