@@ -11,7 +11,7 @@ a migration whose author was stood down, and for the creation of a circle (`caus
 
 Logging an empty write for each rejection was weighed and not built. Under the item's id it would put a rejected item in the log, and a device that loads past it could take it for applied. Under another id it makes a rejection wait for a relay, a key and a budget.
 
-**Tests.** The four `a_backup_does_not_send_a_write…` and `…a_migration…` in `crates/circlestore/tests/attacks/outbox.rs`. Those for a closed circle, a read-only author and a migration were seen to fail before the fix.
+**Tests.** The four `a_backup_does_not_send_a_write…` and `…a_migration…` in `crates/circlestore/tests/attacks/outbox.rs`. Each fails without the fix.
 
 **Cost.** A write that is made offline is now rejected, with its content, if its circle is closed and reopened before it is sent. An item takes a few more bytes in the folder.
 

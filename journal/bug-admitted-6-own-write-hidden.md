@@ -9,6 +9,6 @@ Status: fixed.
 **Fix.** Since 394e5ea9 a reloading circle hides only its own part (`audiences_in_view` in `storage/rebase.rs`), and the write waits for the circle before it is sent. That commit also took the excuse out of
 `deploy/trial/devices/judge.py` and `docs/guide/writes.md`. One sentence in `docs/internals/reliability.md` still said that the judge allowed it, and has been corrected.
 
-**Test.** `a_queued_spanning_write_stays_in_the_stores_tables_while_its_circle_reloads`, in the simulation's `regressions/withheld_keys.rs`.
+**Test.** `a_queued_spanning_write_stays_in_the_stores_tables_while_its_circle_reloads`, in the simulation's `regressions/withheld_keys.rs`. It fails with the fix undone.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ connection rejected it.
 waiting for its verdict, the queued writes that built on it never heard of that verdict. That was found by reading, and has no test of its own.
 
 **Test.** `writes_that_follow_a_dismissal_are_sent_on_the_same_connection`, in `crates/circlestore/tests/attacks/outbox.rs`. It failed before the fix.
+With the fix undone, the simulation, whose apps now dismiss items, failed 6 of the 12 such seeds below 60. The mutant is `a-dismissed-items-number-is-used-again`.
 
 **Cost.** One more row is written with each dismissal.

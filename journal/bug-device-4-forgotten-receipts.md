@@ -10,6 +10,7 @@ Status: fixed.
 has lost the device's latest entry is caught as before.
 
 **Tests.** `a_device_syncs_although_the_relay_has_forgotten_the_receipts_of_its_undecided_writes`, in `crates/circlestore/tests/attacks/outbox.rs`, failed before the fix.
-`a_relay_that_has_lost_a_devices_latest_saved_write_is_still_caught` is its control.
+`a_relay_that_has_lost_a_devices_latest_saved_write_is_still_caught` is its control. With the fix undone, the simulation, whose relays now forget receipts, failed 1 of the 28 such seeds
+below 200. The mutant is `no-receipt-may-be-forgotten`.
 
 **Cost.** A relay that drops a write and lists a later one is caught later than it was: after the load, by the count of the author's writes, or at the first greeting after the cursor has passed the write.

@@ -10,6 +10,6 @@ promises-2 is the same bug.
 
 **Fix.** Since 394e5ea9 every such call draws each id from the outbox's clock. Only a debug build checked that. Now `push_item`, through which every item enters the outbox, refuses an id that is not later than all before it, in every build.
 
-**Tests.** `a_restored_backups_new_write_applies_although_the_original_has_queued_several_at_once`, in `crates/circlestore/tests/attacks/backups.rs`, and `an_id_is_refused_unless_it_is_later_than_all_before_it`, in `storage/outbox.rs`.
+**Tests.** `a_restored_backups_new_write_applies_although_the_original_has_queued_several_at_once`, in `crates/circlestore/tests/attacks/backups.rs`, and `an_id_is_refused_unless_it_is_later_than_all_before_it`, in `storage/outbox.rs`. Both fail with the fix undone.
 
 **Cost.** Two ids are decrypted for each commit. The random ids that version 5 has already put in a queue or a log stay as they are.

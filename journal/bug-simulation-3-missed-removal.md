@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Since 394e5ea9 `Rosters::visible_rosters` goes by the enrolment of the device's first id.
 
-**Test.** `a_copy_whose_old_id_is_revoked_learns_of_a_removal_from_before_its_new_one`, in the simulation's `regressions/copies.rs`.
+**Test.** `a_copy_whose_old_id_is_revoked_learns_of_a_removal_from_before_its_new_one`, in the simulation's `regressions/copies.rs`. It fails with the fix undone.
 
 **Cost.** A copy may be sent a few more rosters.

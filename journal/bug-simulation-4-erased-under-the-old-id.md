@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Since 394e5ea9 `Device::refresh_identity` takes whatever identity is on disk, erased or not.
 
-**Test.** `a_copy_whose_new_id_is_revoked_before_it_takes_it_does_not_go_on_under_the_old_one`, in the simulation's `regressions/copies.rs`.
+**Test.** `a_copy_whose_new_id_is_revoked_before_it_takes_it_does_not_go_on_under_the_old_one`, in the simulation's `regressions/copies.rs`. It fails with the fix undone.
 
 **Cost.** None.

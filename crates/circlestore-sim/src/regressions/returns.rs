@@ -150,3 +150,38 @@ fn a_forgotten_device_with_a_saved_write_that_it_has_not_read_erases_itself() {
         Ok(())
     });
 }
+
+#[test]
+fn a_backup_does_not_repeat_a_change_whose_entry_and_receipt_are_both_forgotten() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.relays.engine.keep_fewer_receipts(2);
+        world.checker.receipts_kept = Some(2);
+        let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+        world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        world.change(NURSE, |it| it.set_admin(colleague, true))?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.change(FOUNDER, |it| it.set_admin(colleague, false))?;
+        let leaver = world.user(LEAVER);
+        world.change(FOUNDER, |it| it.revoke(&[leaver], &[]))?;
+        // The change is deleted in the first round, and its receipt is pushed out in the second.
+        for _ in 0..2 {
+            (0..4).try_for_each(|_| world.insert(NURSE, &[Store]))?;
+            world.settle()?;
+            world.pass_both_horizons(circle)?;
+        }
+        world.restart_relays(world.relays.limits.clone());
+        crate::actions::faults::restore(world)?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'grant'";
+        assert_eq!(
+            select(world.phones[NURSE].device(), sql, &[])?,
+            [["unknown"]]
+        );
+        Ok(())
+    });
+}

@@ -16,8 +16,8 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
-    Rosters, SequenceProof, Stamp, Unready, WriteId,
+    Audience, Change, CircleId, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position,
+    Rejection, Rosters, SequenceProof, Stamp, Unready, WriteId,
 };
 use circlestore_rows::Loss;
 
@@ -202,6 +202,10 @@ pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
 /// If that copy has made writes of its own, the change of identity settles what is in doubt. If
 /// not, the device keeps its id. Its queued writes up to the last that was logged can then
 /// never be sent, whether they were logged or not.
+///
+/// A roster change has no sequence number to keep it from applying twice. The device reads one that
+/// was logged, unless a snapshot has taken its place. Such a change is given up too, if the other copy
+/// may have had it.
 pub(in crate::sync) fn reject_passed_writes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let is_genuine =
         |it: &SequenceProof| it.is_signed_by(batch.sync_state.rosters.id(), &batch.identity.keys());
@@ -209,12 +213,25 @@ pub(in crate::sync) fn reject_passed_writes(batch: &mut ReceiveBatch<'_>) -> Res
         let logged = batch.session.own_signatures.queued.filter(is_genuine);
         outbox::pass_write_sequence(batch.database, logged.map(|proof| proof.write_sequence));
     }
-    let passed = batch
-        .database
-        .outbox()
-        .items()
-        .iter()
-        .filter(|item| outbox::is_passed(batch.database, item));
+    let (database, foreign) = (&*batch.database, batch.session.own_signatures.foreign);
+    let items = database.outbox().items();
+    let last_logged = items.iter().rfind(|item| {
+        item.write_sequence.is_some() && (item.saved.is_some() || outbox::is_passed(database, item))
+    });
+    let may_be_shared = |item: &Item| {
+        last_logged.is_some_and(|later| item.seq < later.seq)
+            || foreign.is_some_and(|it| database.time_of(item) < database.time_of_write(it.id))
+    };
+    let passed = items.iter().filter(|item| match item.task {
+        // To create a circle again changes nothing.
+        Task::Change(Intent::Create { .. }) => false,
+        Task::Change(_) | Task::Code(_) => {
+            item.saved.is_none()
+                && may_be_shared(item)
+                && may_be_behind_a_snapshot(database, batch.sync_state, &batch.identity, item)
+        }
+        Task::Write(_) | Task::Migrate(_) => outbox::is_passed(database, item),
+    });
     let mut passed = Vec::from_iter(passed.map(|item| item.id)).into_iter();
     batch.reject_each(|_| passed.next().map(|id| (id, Rejection::Superseded)))
 }
@@ -455,10 +472,11 @@ pub(in crate::sync) fn may_be_logged_by_a_copy(
     let (roster, me) = (sync_state.rosters.store(), identity.id());
     let history = &database.progress().identity;
     // A revoked device is shown neither the circles' later rosters nor what follows its
-    // revocation. Any other reads each roster change that a copy of it makes.
+    // revocation. Any other reads each roster change that a copy of it makes, or its receipt.
     let is_revoked = roster.acting_user(me, Rosters::NOW).is_err();
     if item.task.is_roster_change() && !is_revoked {
-        return false;
+        return history.is_unaccounted(item)
+            && may_be_behind_a_snapshot(database, sync_state, identity, item);
     }
     let may_hold_it = |id: DeviceId| {
         let is_in_own_line = id == me || history.former().contains(&id);
@@ -474,6 +492,19 @@ pub(in crate::sync) fn may_be_logged_by_a_copy(
     history.is_unaccounted(item)
         || copies.any(may_hold_it)
         || shared_writes::is_migration_in_doubt(database, sync_state, me, item)
+}
+
+/// Whether a snapshot that came after a roster change was made could have taken its entry's place.
+fn may_be_behind_a_snapshot(
+    database: &Database,
+    sync_state: &SyncState,
+    identity: &Identity,
+    item: &Item,
+) -> bool {
+    let creator = database.progress().identity.first_id(identity.id());
+    let changed = (item.task).roster_changed(CircleId::created_by(creator, item.id));
+    let snapshot = changed.and_then(|it| sync_state.rosters.latest_snapshot(it));
+    snapshot > Some(item.made_at)
 }
 
 /// Whether another id of the same device made an entry. It may be for an item that both copies
