@@ -79,18 +79,22 @@ fn a_former_admin_who_was_never_sent_her_own_change_goes_on_syncing() {
     let team = ward.stage.circle(&ada, &[&cleo]);
     ward.stage.sync(&[&ben]);
     let removal = ben.remove_members(team, &[cleo.user().unwrap()]).unwrap();
-    ward.stage.lie = Box::new(move |message| {
-        if let ToDevice::Rosters { entries, .. } = message {
-            entries.retain(|it| it.entry.stamp.id != removal);
-        }
-    });
-    ward.stage.follow(&ben, 100, |_, _| {});
-    ward.stage.lie = Box::new(|_| {});
+    save_without_reading(&mut ward.stage, &ben);
     ward.stage.sync(&[&ada]);
     ada.set_admin(ben.user().unwrap(), false).unwrap();
     ward.stage.sync(&[&ada]);
-    // She has read past her change, so no relay sends it again.
+    ward.stage.lie = Box::new(move |message| {
+        if let ToDevice::Rosters { entries, .. } = message {
+            entries.retain(|it| {
+                it.entry
+                    .roster()
+                    .is_some_and(|it| it.audience != team.into())
+            });
+        }
+    });
     take(&ben, 1);
+    ward.stage.sync(&[&ben]);
+    ward.stage.lie = Box::new(|_| {});
     assert_eq!(ward.taken(&[&ben]), 1);
     assert_eq!(outcome(&ben, removal), "saved NoVerdict");
 }
