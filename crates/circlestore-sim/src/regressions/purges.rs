@@ -207,3 +207,26 @@ fn a_circles_last_writes_do_not_share_a_block_with_the_readers_removal() {
         });
     }
 }
+
+#[test]
+fn a_rejected_write_to_a_lost_circle_leaves_no_trace_once_it_is_dismissed() {
+    stage(3, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.take_offline(NURSE);
+        let sql = format!("INSERT INTO note (audience, text) VALUES ('{circle}', 'Marchetti')");
+        world.execute(NURSE, &sql)?;
+        world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = "SELECT id FROM circlestore_outbox WHERE state = 'rejected'";
+        let [id] = select(world.phones[NURSE].device(), sql, &[])?.remove(0);
+        let id = id.parse().unwrap();
+        world.checker.app_dismisses(NURSE, id);
+        assert!(world.phones[NURSE].device().dismiss(id)?);
+        world.insert(FOUNDER, &[circlestore::Audience::Store])?;
+        world.settle()?;
+        assert!(!world.phones[NURSE].disk.image().contains(b"Marchetti"));
+        Ok(())
+    });
+}

@@ -14,7 +14,7 @@ use super::{
     Database, Item, Sql, Task, identity,
     item::{QueuedWrite, Showing},
     overlay::{Overlay, stored},
-    parsed, rebase, stored_undo,
+    parsed, rebase, stored_undo, traces,
     unapplied::Unapplied,
 };
 use crate::{Event, ItemState, OutboxItem, Result};
@@ -630,13 +630,18 @@ pub(crate) fn finish_item(
 
 /// Deletes a finished item, and returns whether there was one. Its `seq` is never given out again: a
 /// syncer would take the new item for one that it has sent.
-pub(crate) fn dismiss(database: &Database, id: WriteId) -> Result<bool> {
-    let sql = "DELETE FROM circlestore__finished WHERE id = ?";
-    let was_there = database.run(sql, [id.to_string()])? > 0;
-    if was_there {
-        database.put(LAST_SEQ, &database.outbox.last_seq)?;
+pub(crate) fn dismiss(database: &mut Database, id: WriteId) -> Result<bool> {
+    let sql = "DELETE FROM circlestore__finished WHERE id = ? RETURNING state = 'rejected'";
+    let mut deleted = database.select(sql, [id.to_string()], |row| row.get::<_, bool>(0))?;
+    let Some(was_rejected) = deleted.pop() else {
+        return Ok(false);
+    };
+    database.put(LAST_SEQ, &database.outbox.last_seq)?;
+    // A purge spares a rejected item, so this may be the last of a circle that the user has left.
+    if was_rejected {
+        traces::owe_scrubbing(database, Vec::new())?;
     }
-    Ok(was_there)
+    Ok(true)
 }
 
 /// Ends an item that this copy of the device will never send, and that another copy may have.
@@ -750,7 +755,7 @@ mod tests {
         assert!(queue(&mut database, late));
         assert!(!queue(&mut database, early));
         finish_item(&mut database, late, ItemState::Applied, None).unwrap();
-        assert!(dismiss(&database, late).unwrap());
+        assert!(dismiss(&mut database, late).unwrap());
         load_outbox(&mut database).unwrap();
         assert!(!queue(&mut database, early));
         let next = database.next_id(0, 0);

@@ -109,6 +109,11 @@ pub(crate) fn note_scrub_in_staging_copy(database: &mut Database) -> Result<()> 
     Ok(())
 }
 
+/// Whether any table is waiting to be scrubbed.
+pub(crate) fn owes_tables(database: &Database) -> Result<bool> {
+    Ok(!tables_owed(database.connection())?.is_empty())
+}
+
 pub(super) fn tables_owed(connection: &Connection) -> Result<BTreeSet<String>> {
     Ok(connection.get(OWED)?.unwrap_or_default())
 }

@@ -505,7 +505,6 @@ impl Syncer {
                 self.device.refresh_identity(database)?;
                 SyncState::load(database, self.device.store())
             })?;
-            sync_state.has_leftovers = self.sync_state.has_leftovers;
             sync_state.retry_states = std::mem::take(&mut self.sync_state.retry_states);
             (self.sync_state, self.ahead_of_disk) = (sync_state, false);
         }

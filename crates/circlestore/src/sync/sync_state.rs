@@ -71,8 +71,6 @@ pub(super) struct SyncState {
     pub revoked: bool,
     /// The device is a copy, and has yet to take its new id.
     pub is_changing_identity: bool,
-    /// Items have left the outbox, and the scrub that they are owed is waiting for more of them.
-    pub has_leftovers: bool,
     /// The circles of `held` that are loading.
     pub loading: BTreeSet<CircleId>,
     pub transfers: BTreeMap<Audience, Transfer>,
@@ -121,7 +119,6 @@ impl SyncState {
             held,
             unsettled,
             freshly_pruned: BTreeSet::new(),
-            has_leftovers: false,
             store_missing: database.progress().missing,
             revoked: database.progress().revoked,
             is_changing_identity: database.progress().identity.successor().is_some(),

@@ -162,15 +162,12 @@ impl<'a> ReceiveBatch<'a> {
         let outlived = &self.unsaved.outlived - &self.unsaved.scrubbed;
         if self.unsaved.has_strays || !outlived.is_empty() {
             traces::note_leftovers(self.database, self.identity.id(), &outlived)?;
-            self.sync_state.has_leftovers = true;
         }
         // A scrub writes the whole outbox again. So the items that leave it one after another are
-        // scrubbed away together, after the last. Keys never wait for that.
-        if self.sync_state.has_leftovers && (self.unsaved.has_old_keys || !self.expects_leftovers())
-        {
-            self.sync_state.has_leftovers = false;
-            *has_traces = true;
-        }
+        // scrubbed away together, after the last. Keys never wait for that. The app too may have owed
+        // one, by dismissing a rejected item.
+        *has_traces |= traces::owes_tables(self.database)?
+            && (self.unsaved.has_old_keys || !self.expects_leftovers());
         self.database.rows().forget_old_deletions()?;
         let progress = self.database.progress();
         (self.sync_state.store_missing, self.sync_state.revoked) =
