@@ -178,7 +178,8 @@ impl Expected {
         }
         let overtaken = self.overtaken_parts(write);
         let is_late = !overtaken.is_empty();
-        let (converted, unconvertible) = self.rewrites.convert(write, &self.numbering);
+        let (converted, mut unconvertible) = self.rewrites.convert(write, &self.numbering);
+        unconvertible.extend(self.unmergeable_parts(write)?);
         if converted.parts != write.parts {
             self.events.push("late write converted");
         }
@@ -277,6 +278,21 @@ impl Expected {
             verdicts.insert(circle, true);
         }
         Ok(verdicts)
+    }
+
+    /// The audiences in which a late insert meets a row, and would have to be merged with a value that a
+    /// migration has converted. From format 6 on such a part loses, as one with such an update does.
+    fn unmergeable_parts(&self, write: &Opened) -> Checked<Vec<Audience>> {
+        let inserts = self.rewrites.late_inserts_under_a_rule(write);
+        let mut audiences = Vec::new();
+        for (audience, part) in self.numbering.translate(&inserts).0.parts {
+            if let Some(mut part) = part.filter(|_| self.insider.is_in_format_6)
+                && self.insider.merge_inserts(audience, &mut part)? > 0
+            {
+                audiences.push(audience);
+            }
+        }
+        Ok(audiences)
     }
 
     /// The circles whose parts may be set aside and may not lose, since the write spans and was made

@@ -124,6 +124,25 @@ impl ModelRewrites {
         (converted, unconvertible)
     }
 
+    /// The write with only those of its inserts that have missed a conversion of a column with a merge
+    /// rule.
+    pub fn late_inserts_under_a_rule(&self, write: &Opened) -> Opened {
+        let mut only_those = write.clone();
+        for part in only_those.parts.values_mut().flatten() {
+            let missed = self.missed_by(part).iter();
+            let ruled = missed.filter(|it| it.converted.iter().any(|it| it.has_a_merge_rule));
+            let tables: Vec<_> = ruled.map(|it| it.table).collect();
+            let is_one = |it: &&RowChange| {
+                matches!(it, RowChange::Insert { .. }) && tables.contains(&it.table().0.into())
+            };
+            *part = OpenedPart {
+                changes: part.changes.iter().filter(is_one).cloned().collect(),
+                ..OpenedPart::default()
+            };
+        }
+        only_those
+    }
+
     /// Converts the inserts of rows that were written down at `position`.
     pub fn convert_since(&self, position: u64, inserts: &mut [RowChange]) {
         for applied in self.0.iter().filter(|it| it.position > position) {

@@ -299,3 +299,41 @@ fn a_code_that_expires_while_its_join_is_being_saved_is_not_reported_as_dead() {
         world.let_pass(3_000)
     });
 }
+
+#[test]
+fn a_late_insert_loses_if_it_would_be_merged_with_a_sum_that_a_migration_has_converted() {
+    let rebuild = "PRAGMA legacy_alter_table = ON;
+CREATE TABLE fresh (audience TEXT NOT NULL REFERENCES circlestore_circles,
+  id TEXT NOT NULL DEFAULT (uuid7()), origin TEXT, text TEXT, total INTEGER,
+  sale INTEGER REFERENCES sale ON DELETE CASCADE, PRIMARY KEY (audience, id));
+INSERT INTO fresh (audience, id, origin, text, total, sale) \
+SELECT audience, id, origin, text, total + 1, sale FROM upsert_basket;
+DROP TABLE upsert_basket;
+ALTER TABLE fresh RENAME TO upsert_basket";
+    scene::stage_with_schema(
+        2,
+        include_str!("../../schemas/shop.sql"),
+        |world, circle| {
+            let insert = |id| {
+                format!(
+                    "INSERT INTO upsert_basket (audience, id, total) VALUES ('{circle}', '{id}', 5)"
+                )
+            };
+            world.take_offline(NURSE);
+            world.execute(NURSE, &insert("taken"))?;
+            world.execute(NURSE, &insert("free"))?;
+            world.execute(FOUNDER, &insert("taken"))?;
+            world.change(FOUNDER, |it| {
+                it.migrate_with(rebuild, circlestore::Allow::DESTROY)
+            })?;
+            world.settle()?;
+            world.phones[NURSE].offline_until = 0;
+            world.settle()?;
+            assert_eq!(
+                world.states_of_writes(NURSE),
+                ["lost".into(), "applied".into()]
+            );
+            Ok(())
+        },
+    );
+}

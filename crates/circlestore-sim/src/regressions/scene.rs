@@ -27,6 +27,17 @@ pub fn stage(users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
     play(Mix::calm(), users, act);
 }
 
+/// As [`stage`], with another schema.
+pub fn stage_with_schema(
+    users: usize,
+    schema: &'static str,
+    act: impl FnOnce(&mut World, CircleId) -> Checked,
+) {
+    let mut mix = Mix::calm();
+    mix.schema = schema;
+    play(mix, users, act);
+}
+
 /// Retentions.
 pub const SOON: Duration = Duration::from_millis(200);
 pub const NEVER: Duration = Duration::from_secs(1_000);
