@@ -16,5 +16,6 @@ Status: fixed.
 With `--destroy`, a reset is not refused while an ask is unanswered. A member who withholds a key never answers, and that is what a reset is for.
 
 **Tests.** `attacks/last_copies.rs`: the first five tests. The simulation's `check/last_copies.rs` fails if a device had a row that a reset has left nowhere.
+Seeds 0 to 999 reach that check for only two rows, and it has not been seen to fail without the fix. The simulation needs more resets of keys that honest devices hold.
 
 **Cost.** Each reload of a circle, and each reset of the store, writes the audience's rows once more, as JSON, and needs that much room until the load ends. The folder has one more table.

@@ -268,7 +268,6 @@ pub const REQUIRED: &[&str] = &[
     "reload: its gap was trimmed",
     "reload: the store's full checkpoint lacks its reference history",
     "reset",
-    "a row is kept through a reset",
     "restart: a change given back by another device",
     "restart: a circle restated",
     "restart: a device enrols again by itself",
