@@ -25,12 +25,12 @@ fn a_delete_is_judged_by_the_role_at_its_position_also_by_one_who_joins_later() 
     ben.write("DELETE FROM note WHERE id = 'a'");
     ben.sync();
 
-    // He makes the second delete as a manager, and it reaches the log when he is a plain member.
+    // He makes the second delete as a manager. It has not reached the log when he is made read-only.
     let late = ben.write("DELETE FROM note; INSERT INTO patient (id) VALUES ('p')");
     ada.change(&["circle", "add", "team", "ben", "--read-only"]);
     ada.change(&["circle", "add", "team", "ben"]);
     ben.sync();
-    assert_eq!(ben.outcome(&late), "lost NotPermitted");
+    assert_eq!(ben.outcome(&late), "rejected NotPermitted");
     assert_eq!(ben.error(&["sql", "DELETE FROM note"]), "NotPermitted");
 
     ada.change(&["circle", "add", "team", "cleo"]);
@@ -39,6 +39,35 @@ fn a_delete_is_judged_by_the_role_at_its_position_also_by_one_who_joins_later() 
         (cleo.rows("SELECT id FROM note"), cleo.count("patient")),
         (vec!["b".to_owned()], 0)
     );
+}
+
+#[test]
+fn a_spanning_delete_loses_whole_if_it_reaches_the_log_after_its_author_is_stood_down() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, SCHEMA);
+    let (ben, cleo) = (ada.invite("ben"), ada.invite("cleo"));
+    let team = ada.circle("team", &["ben"]);
+    ada.write("INSERT INTO patient (id) VALUES ('a'), ('b')");
+    ada.change(&["admin", "add", "ben"]);
+    ben.sync();
+    let note = |id| format!("INSERT INTO note (circle, id) VALUES ('{team}', '{id}')");
+    ben.write(&format!(
+        "DELETE FROM patient WHERE id = 'a'; {}",
+        note("a")
+    ));
+    ben.sync();
+
+    let late = ben.write(&format!("DELETE FROM patient; {}", note("b")));
+    ada.change(&["admin", "remove", "ben"]);
+    ben.sync();
+    assert_eq!(ben.outcome(&late), "lost NotPermitted");
+    assert_eq!(ben.error(&["sql", "DELETE FROM patient"]), "NotPermitted");
+
+    ada.change(&["circle", "add", "team", "cleo"]);
+    assert_agree(&[&ada, &ben, &cleo]);
+    assert_eq!(cleo.rows("SELECT id FROM patient"), ["b"]);
+    assert_eq!(cleo.rows("SELECT id FROM note"), ["a"]);
 }
 
 #[test]
