@@ -1,6 +1,11 @@
 //! Finding damage in a database whose files do not authenticate their pages.
 
-use crate::{Result, Rows, schema::quote, state::tables::read_row, value::pack};
+use crate::{
+    Result, Rows,
+    schema::{quote, search::KEYS_OF_AN_INDEX},
+    state::tables::read_row,
+    value::pack,
+};
 
 /// The tables that [`Rows::hash_of_records`] leaves out.
 const UNHASHED: [&str; 7] = [
@@ -35,7 +40,9 @@ impl Rows {
         let mut queries = vec!["SELECT name, sql FROM sqlite_schema ORDER BY name".to_owned()];
         for name in names.query_map([], |row| row.get::<_, String>(0))? {
             let name = name?;
-            if !UNHASHED.contains(&name.as_str()) && !except.contains(&name) {
+            // A commit brings the search indexes up to date, and these tables with them.
+            let is_of_an_index = name.starts_with(KEYS_OF_AN_INDEX);
+            if !UNHASHED.contains(&name.as_str()) && !is_of_an_index && !except.contains(&name) {
                 queries.push(format!("SELECT * FROM {} NOT INDEXED", quote(&name)));
             }
         }

@@ -275,3 +275,15 @@ fn a_dumps_shadow_tables_give_way_to_the_index() {
     device.commit();
     assert_eq!(device.read("SELECT rowid FROM fts('runs')"), ["4"]);
 }
+
+/// A staging copy saves this hash just before each commit, and compares it when its load resumes.
+#[test]
+fn a_commit_that_updates_a_search_index_leaves_the_hash_of_records_as_it_was() {
+    let schema = format!("{TEXT_KEY} CREATE VIRTUAL TABLE fts USING fts5(body); {FTS5_TRIGGERS}");
+    let (mut ada, mut ben) = (Device::new(&schema, &[]), Device::new(&schema, &[]));
+    ben.commit();
+    ben.fold(&ada.write("INSERT INTO note VALUES ('a', 'red fox')"));
+    let before = ben.rows.hash_of_records(&[]).unwrap();
+    assert_eq!(found(&mut ben, "red").len(), 1);
+    assert_eq!(ben.rows.hash_of_records(&[]).unwrap(), before);
+}

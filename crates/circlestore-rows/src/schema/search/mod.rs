@@ -71,9 +71,12 @@ impl Feed {
     }
 }
 
+/// How the name of each [`keys_table`] begins.
+pub(crate) const KEYS_OF_AN_INDEX: &str = "circlestore__keys_of_";
+
 /// The table that says which entries of an index each row gave.
 pub(crate) fn keys_table(index: &str) -> String {
-    quote(&format!("circlestore__keys_of_{index}"))
+    quote(&format!("{KEYS_OF_AN_INDEX}{index}"))
 }
 
 pub(crate) fn create_keys_sql(index: &str) -> String {
