@@ -55,6 +55,8 @@ pub struct ObservedItem {
     is_migration: bool,
     is_write: bool,
     goal: Option<Goal>,
+    /// The circle that it takes members out of, if it is a removal.
+    removes_from: Option<Audience>,
     /// At some time since it was made, and since the changes ahead of it were logged, the roster has
     /// been as it asks.
     was_goal_met: bool,
@@ -126,6 +128,11 @@ impl Checker {
         let (order, made_at) = (items.len(), device.status()?.position.0);
         let goal = Goal::of(device, id)?;
         let kind = device.outbox_item(id)?.map(|item| item.kind);
+        let sql = format!(
+            "SELECT content ->> 'circle' FROM circlestore_outbox WHERE id = '{id}' AND kind = 'remove'"
+        );
+        let removes_from = select(device, &sql, &[])?.pop();
+        let removes_from = removes_from.and_then(|[circle]| circle.parse().ok());
         let is_migration = kind.as_deref() == Some("migrate");
         let is_write = match made {
             Made::Write { .. } | Made::Repair { .. } => true,
@@ -155,6 +162,7 @@ impl Checker {
                 is_migration,
                 is_write,
                 goal,
+                removes_from,
                 was_goal_met,
                 was_needless: false,
                 is_revived: false,
@@ -710,12 +718,30 @@ impl Checker {
             {
                 true
             }
+            // Those who would remain may all be waiting for a key.
+            Made::Change { .. }
+                if error == "WouldDestroy"
+                    && item
+                        .removes_from
+                        .is_some_and(|it| self.has_awaited_a_key(it)) =>
+            {
+                true
+            }
             Made::Change { .. } if error == "NeedsConsent" => {
                 members.consent.required_since(item.made_at)
             }
             Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
             Made::Unanswered => true,
         }
+    }
+
+    /// Whether someone has asked for a circle's key, or has entered it with an old one.
+    fn has_awaited_a_key(&self, circle: Audience) -> bool {
+        let mut changes = self.entries().filter_map(|(_, entry)| entry.roster());
+        self.members.may_await_key(circle)
+            || changes.any(|it| {
+                it.audience == circle && matches!(it.change, Change::Key(KeyChange::AskKey(_)))
+            })
     }
 
     pub(super) fn check_logged(&mut self, entry: &Entry) -> Checked {

@@ -327,3 +327,21 @@ fn a_sync_asks_for_a_key_again_although_bad_answers_have_made_the_device_pause()
         Ok(())
     });
 }
+
+#[test]
+fn removing_the_only_member_who_has_a_key_is_rejected_and_the_checker_finds_the_cause() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        let (founder, liar) = (world.user(FOUNDER), world.user(LIAR));
+        world.take_offline(FOUNDER);
+        world.change(FOUNDER, |it| it.remove_members(circle, &[founder, liar]))?;
+        liar::make_liar(world, LIAR, 0, 4);
+        world.insert(LIAR, &[circle.into()])?;
+        world.let_pass(200)?;
+        world.take_offline(LIAR);
+        world.let_pass(1_000)?;
+        world.phones[FOUNDER].offline_until = 0;
+        world.let_pass(500)?;
+        assert!(world.has_counted("rejected: WouldDestroy"));
+        Ok(())
+    });
+}
