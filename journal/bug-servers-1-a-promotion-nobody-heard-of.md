@@ -24,3 +24,5 @@ That leaves the instant between a primary's first commit and its saying so. To l
 `TestAnOldPrimaryThatTakesTheLeaderKeyBackStepsDownAndUndoesNoWrite` without the stepping down. `TestANodeIsNotRewoundToAnEarlierTimeline` calls the guard directly.
 
 **Cost.** Each failover syncs one small file more, and the primary reads one key of etcd each second. A primary that is lost before its first commit may be copied anew.
+
+**Attacked.** A standby was left with only the history file of a lost successor. Nothing was lost, but nothing more was committed either: see [copies-4](bug-copies-4-history-of-a-lost-timeline.md). With that fixed, the same fault was followed by three kills of the primary and a cold start, with the two forks at three distances from each other. No acknowledged write was lost.

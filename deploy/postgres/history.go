@@ -153,7 +153,7 @@ func (n *Node) publishHistory(ctx context.Context, timeline uint64) error {
 
 // readHistory gives a timeline's history file in Patroni's form, with any further lines. The first timeline has none.
 func (n *Node) readHistory(timeline uint64, further ...[]any) ([]byte, error) {
-	content, err := os.ReadFile(filepath.Join(n.disk.EngineDir(), "pg_wal", fmt.Sprintf("%08X.history", timeline)))
+	content, err := os.ReadFile(filepath.Join(n.disk.EngineDir(), "pg_wal", historyName(timeline)))
 	if err != nil && !(timeline == 1 && errors.Is(err, os.ErrNotExist)) {
 		return nil, err
 	}

@@ -57,6 +57,7 @@ func (n *Node) Run(ctx context.Context, founding bool, caughtUp func()) error {
 	go n.confirmPromotions(ctx)
 	go n.mendHistory(ctx)
 	go n.stepDownIfDeposed(ctx)
+	go n.forgetLostTimelines(ctx)
 	stop(errors.Join(errors.New("Patroni stopped"), patroni.Run()))
 	return context.Cause(ctx)
 }

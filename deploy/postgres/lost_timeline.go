@@ -1,0 +1,96 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"circlestore/deploy/gate"
+	"circlestore/deploy/topology"
+)
+
+// A standby fetches a timeline's history file before any of its WAL, and never fetches a file twice. If that timeline's
+// primary is lost in between, the next one does not descend from it, and may even reuse its number. The standby then
+// asks for ever for WAL that the new primary never had, and the two commit nothing.
+
+func historyName(timeline uint64) string { return fmt.Sprintf("%08X.history", timeline) }
+
+// forgetLostTimelines deletes such files, and stops the server, which has them in memory. Patroni starts it again.
+func (n *Node) forgetLostTimelines(ctx context.Context) {
+	for gate.Sleep(ctx, watchInterval) == nil {
+		if err := n.forgetLostTimelinesOnce(ctx); err != nil {
+			slog.Warn("could not compare this node's timelines with its primary's", "error", err)
+		}
+	}
+}
+
+func (n *Node) forgetLostTimelinesOnce(ctx context.Context) error {
+	dir := n.disk.EngineDir()
+	// A standby that has replayed all its WAL, and has not entered a timeline, has acknowledged no write on it.
+	seen, err := n.observePatiently(ctx)
+	if err != nil || !seen.settled || latestTimeline(dir) <= seen.position.Term {
+		return nil
+	}
+	peers := n.identity.Peers(n.self)
+	followed := slices.IndexFunc(peers, seen.follows)
+	if followed < 0 {
+		return nil
+	}
+	primary := n.gates.Reports(ctx, peers[followed:followed+1])[0]
+	if !primary.Leads() || primary.Position.Term <= seen.position.Term {
+		return nil
+	}
+	history, err := n.fetchHistory(ctx, peers[followed], primary.Position.Term)
+	if err != nil {
+		return err
+	}
+	var lost []string
+	for timeline := seen.position.Term + 1; timeline <= latestTimeline(dir); timeline++ {
+		file := filepath.Join(dir, "pg_wal", historyName(timeline))
+		own, err := os.ReadFile(file)
+		// A later timeline than the primary's may be one that has deposed it.
+		if err == nil && timeline <= primary.Position.Term && !descends(history, primary.Position.Term, string(own), timeline) {
+			lost = append(lost, file)
+		}
+	}
+	if len(lost) == 0 || !n.isStillAt(ctx, seen.position) {
+		return nil
+	}
+	slog.Warn("forgetting timelines that were lost before this node had any of their WAL", "files", lost)
+	for _, file := range lost {
+		err = errors.Join(err, os.Remove(file))
+	}
+	return errors.Join(err, n.execute(ctx, "pg_ctl", "stop", "--mode=fast", "--no-wait", "--pgdata", dir))
+}
+
+// descends tells from their history files whether a timeline is another, or has that among its ancestors.
+func descends(history string, timeline uint64, otherHistory string, other uint64) bool {
+	rest, hasSameStart := strings.CutPrefix(history, otherHistory)
+	if timeline == other {
+		return hasSameStart && rest == ""
+	}
+	return hasSameStart && strings.HasPrefix(strings.TrimSpace(rest), fmt.Sprintf("%d\t", other))
+}
+
+func (n *Node) fetchHistory(ctx context.Context, node topology.Node, timeline uint64) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	conn, err := pgconn.Connect(ctx, n.connectionString(node, topology.PostgresClients)+" replication=database")
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close(ctx)
+	row, err := queryRow(ctx, conn, fmt.Sprint("TIMELINE_HISTORY ", timeline))
+	if err != nil {
+		return "", err
+	}
+	return row[1], nil
+}
