@@ -348,7 +348,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             let item = device
                 .outbox_item(parse(&id)?)?
                 .ok_or_else(|| Failure::unknown_item(&id))?;
-            if reached.is_reached_by(&item) {
+            if reached.is_reached_by(parse(&id)?, &item)? {
                 Reply::OutboxItem(OutboxItem::new(parse(&id)?, item))
             } else {
                 Reply::Nothing

@@ -198,8 +198,8 @@ impl Core {
         on_a_thread(&self.queue, &self.syncs, move |native| native.log(&request)).await
     }
 
-    /// Waits until an item is durable on the relays, and fails with its reason if it is rejected
-    /// instead.
+    /// Waits until an item is durable on the relays, and fails with its reason if it ends `rejected`
+    /// or `unknown` instead.
     pub async fn saved(&self, id: String) -> Result<OutboxItem> {
         let item = self.await_item(id, Milestone::Saved).await?;
         match &item.error {

@@ -103,6 +103,10 @@ pub enum Error {
     UnknownItem(WriteId),
     #[error("the time ran out while {id} was {}; it stays in the outbox, so sync and do not repeat it", state.name())]
     WaitTimeout { id: WriteId, state: ItemState },
+    #[error(
+        "{0} was given up, because another copy of this device may have sent it; see whether it has taken effect before you repeat it"
+    )]
+    DeviceCopied(WriteId),
 
     #[error("{} holds no device; create a store there, or join one with a code", .0.display())]
     NoDevice(PathBuf),
@@ -280,6 +284,7 @@ impl Error {
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",
             Self::UnknownItem(_) => "UnknownItem",
             Self::WaitTimeout { .. } => "WaitTimeout",
+            Self::DeviceCopied(_) => "DeviceCopied",
             Self::NoDevice(_) | Self::DeviceReplaced => "NoDevice",
             Self::DeviceExists => "DeviceExists",
             Self::NotJoined => "NotJoined",

@@ -338,7 +338,7 @@ export class Device {
     return this.query("SELECT id, kind, state, error, content FROM circlestore_outbox");
   }
 
-  /** Waits until an item is durable on the relays, and throws its reason if it is rejected instead. */
+  /** Waits until an item is durable on the relays, and throws its reason if it ends `rejected` or `unknown` instead. */
   async saved(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
     const item = await this.#awaitItem(id, "saved", options.signal);
     if (item.state !== "rejected") return item;

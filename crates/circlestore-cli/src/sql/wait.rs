@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use circlestore::{Device, ItemState, Milestone, WriteId};
+use circlestore::{Device, Error, ItemState, Milestone, WriteId};
 
 use crate::{CommandFailure, Result, arguments::seconds};
 
@@ -35,7 +35,11 @@ impl Wait {
         };
         // If another process is syncing the folder, this only stands by to take over.
         let _following = device.follow();
-        let item = device.wait_for(id, milestone, Some(self.timeout))?;
+        let item = match device.wait_for(id, milestone, Some(self.timeout)) {
+            // It is reported below, with its id and state.
+            Err(Error::DeviceCopied(_)) => device.wait_for(id, Milestone::Verdict, None)?,
+            item => item?,
+        };
         item.error.map_or(Ok(item.state), |name| {
             Err(CommandFailure::Unapplied {
                 id,

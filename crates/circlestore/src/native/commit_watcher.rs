@@ -150,7 +150,7 @@ pub(super) fn wait_for(
     loop {
         let seen = news.count();
         let item = device.outbox_item(id)?.ok_or(Error::UnknownItem(id))?;
-        if milestone.is_reached_by(&item) {
+        if milestone.is_reached_by(id, &item)? {
             return Ok(item);
         }
         if deadline.is_some_and(|at| at <= Instant::now()) {

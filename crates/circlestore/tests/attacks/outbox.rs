@@ -1,11 +1,14 @@
 //! An outbox sends every item once and in order, and is never stuck behind an honest relay.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use circlestore::{CircleId, Device, Invitation, UserId, Value, WriteId};
+use circlestore::{CircleId, Device, Invitation, ItemState, Milestone, UserId, Value, WriteId};
 use circlestore_protocol::message::{ToDevice, ToRelay};
 
 use crate::{
@@ -277,4 +280,18 @@ fn rejecting_a_queue_four_times_as_long_changes_four_times_as_many_rows() {
             "{each}: {short}, then {long}"
         );
     }
+}
+
+#[test]
+fn a_wait_for_an_item_to_be_saved_fails_if_it_is_given_up_as_unknown() {
+    let (mut ward, ben) = Ward::new(true);
+    let migration = ben.migrate("ALTER TABLE stock ADD shelf TEXT").unwrap();
+    let restored = ward.copy("ben", "restored");
+    (0..3).for_each(|_| _ = take(&ben, 10));
+    ward.stage.sync(&[&ben]);
+    ward.forget_receipts();
+    ward.stage.sync(&[&restored]);
+    let wait = |milestone| restored.wait_for(migration, milestone, Some(Duration::ZERO));
+    assert_eq!(wait(Milestone::Verdict).unwrap().state, ItemState::Unknown);
+    assert_eq!(wait(Milestone::Saved).unwrap_err().name(), "DeviceCopied");
 }
