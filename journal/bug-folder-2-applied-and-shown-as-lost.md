@@ -16,4 +16,4 @@ Status: fixed.
 
 **Cost.** Apps meet a new state. A write in doubt that did not apply must be made again by hand, from the content in its conflict. The folder's view of the outbox has changed.
 
-**What is left.** Two copies can hold one write under different ids. If one withdraws it because it breaks a rule, and the other sends it later, when it holds, without having read that entry, the first has shown `lost` for a write that applies. That was not staged.
+**Attacked.** Three copies and a lying relay, with and without a load. That found copies-2 and copies-3. Waiting for an `unknown` item found copies-1.

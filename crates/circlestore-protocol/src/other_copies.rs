@@ -17,6 +17,7 @@ use crate::{
 /// The other ids of a write's device, any of which may have logged the same write.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OtherCopies {
+    ids: Vec<DeviceId>,
     enrolments: Vec<Position>,
     moved: Vec<MovedWrites>,
 }
@@ -44,16 +45,25 @@ impl OtherCopies {
         if moved.is_empty() {
             return None;
         }
-        let others = ids.filter(|id| *id != author);
-        let mut enrolments: Vec<_> = others.map(|id| rosters.enrolment(id)).collect();
+        let ids: Vec<_> = ids.filter(|id| *id != author).collect();
+        let mut enrolments: Vec<_> = ids.iter().map(|id| rosters.enrolment(*id)).collect();
         enrolments.sort_unstable();
-        Some(Self { enrolments, moved })
+        Some(Self {
+            ids,
+            enrolments,
+            moved,
+        })
     }
 
     /// The same for an entry at `position`. `None` too if it is no write that could apply.
     pub fn of_entry(rosters: &Rosters, entry: &Entry, position: Position) -> Option<Self> {
         let write = entry.write().filter(|it| it.kind == WriteKind::Changes)?;
         Self::of(rosters, entry.author, write.write_sequence, position)
+    }
+
+    /// Their ids.
+    pub fn ids(&self) -> &[DeviceId] {
+        &self.ids
     }
 
     /// Where each of them enrolled, which is its name among an audience's authors.

@@ -651,6 +651,14 @@ pub(crate) fn finish_in_doubt(database: &mut Database, id: WriteId) -> Result<Op
     finish_item(database, id, ItemState::Rejected, error)
 }
 
+/// Whether an item has ended as [`ItemState::Applied`].
+pub(crate) fn has_applied(database: &Database, id: WriteId) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__finished WHERE id = ? AND state = 'applied'";
+    Ok(!database
+        .select(sql, [id.to_string()], |_| Ok(()))?
+        .is_empty())
+}
+
 /// Whether an item has ended as [`ItemState::Unknown`].
 pub(crate) fn is_unknown(database: &Database, id: WriteId) -> Result<bool> {
     let sql = "SELECT 1 FROM circlestore__finished WHERE id = ? AND error = 'DeviceCopied'";

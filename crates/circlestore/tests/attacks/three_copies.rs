@@ -10,7 +10,7 @@ use circlestore_protocol::{
 use crate::{
     backups::{Ward, outcome, take},
     script::{Script, force},
-    stage::{Stage, column},
+    stage::{Stage, column, run},
 };
 
 struct ThreeCopies {
@@ -128,4 +128,101 @@ fn a_copy_that_loads_past_the_shared_write_withdraws_it_and_applies_its_own_late
         [copies.shared, own].map(|id| outcome(&copies.mover, id)),
         ["unknown DeviceCopied", "applied"]
     );
+}
+
+/// The shared write takes 100 masks and adds a row to a circle. That row is taken when the copy that
+/// never notices looks, so it withdraws the write. It is free again when the mover looks.
+fn withdrawn_under_the_old_id() -> ThreeCopies {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let team = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    // All three hold this one, so the relay has a listing of proofs to add the third copy's to.
+    take(&ben, 1);
+    let third = ward.copy("ben", "third");
+    take(&third, 10);
+    let (_, signed) = Script::begin(&ward.stage, &third, Vec::new());
+    let proof = signed[1].prove_sequence(ben.store()).unwrap();
+    let insert = format!("INSERT INTO stock VALUES ('{team}', 'dose', 1)");
+    let mut transaction = ben.begin().unwrap();
+    for sql in [
+        "UPDATE stock SET taken = taken + 100 WHERE id = 'masks'",
+        &insert,
+    ] {
+        transaction.execute(sql, &[]).unwrap();
+    }
+    let shared = transaction.commit(None).unwrap().unwrap();
+    let mover = ward.copy("ben", "mover");
+    run(&ada, &insert);
+    ward.stage.sync(&[&ada]);
+    force(&mut ward.stage, signed[0].clone());
+    let withdrawn = keep_back_entries(&mut ward.stage, &ben).pop().unwrap();
+    assert!(withdrawn.write().unwrap().is_withdrawn());
+    run(&ada, "DELETE FROM stock WHERE id = 'dose'");
+    ward.stage.sync(&[&ada]);
+    ward.stage.lie = Box::new(move |message| {
+        if let ToDevice::OwnProofs(proofs) = message
+            && proofs.iter().any(|it| it.id == signed[0].stamp.id)
+        {
+            proofs.push(proof);
+        }
+    });
+    ThreeCopies {
+        ward,
+        mover,
+        shared,
+        under_the_old_id: withdrawn,
+        proof,
+    }
+}
+
+fn keep_back_entries(stage: &mut Stage, device: &Device) -> Vec<Entry> {
+    let mut kept_back = Vec::new();
+    stage.follow(device, 50, |_, sent| {
+        for message in sent.extract_if(.., |it| matches!(it, ToRelay::Submit { .. })) {
+            if let ToRelay::Submit { submission, .. } = message {
+                kept_back.push(submission.entry);
+            }
+        }
+    });
+    kept_back
+}
+
+#[test]
+fn a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new() {
+    for loads_past_it in [false, true] {
+        let mut copies = withdrawn_under_the_old_id();
+        let signed = keep_back_entries(&mut copies.ward.stage, &copies.mover);
+        assert!(signed.iter().any(|it| it.stamp.id == copies.shared));
+        copies.log_in_secret();
+        if loads_past_it {
+            copies.ward.forget_receipts();
+        }
+        assert_eq!(copies.ward.taken(&[&copies.mover]), 1, "{loads_past_it}");
+    }
+}
+
+#[test]
+fn a_copy_that_has_withdrawn_a_write_shows_it_as_applied_if_another_got_there_first() {
+    let mut copies = withdrawn_under_the_old_id();
+    assert_eq!(copies.ward.taken(&[&copies.mover]), 101);
+    copies.log_in_secret();
+    copies.ward.stage.lie = Box::new(|_| {});
+    let ben = copies.ward.open("ben", |_| {});
+    assert_eq!(copies.ward.taken(&[&ben]), 101);
+    assert_eq!(outcome(&ben, copies.shared), "applied");
+}
+
+// Known issue copies-3.
+#[test]
+#[should_panic(expected = "it was restored")]
+fn a_write_that_has_applied_under_the_new_id_cannot_be_restored_after_the_old_has_withdrawn_it() {
+    let mut copies = withdrawn_under_the_old_id();
+    assert_eq!(copies.ward.taken(&[&copies.mover]), 101);
+    copies.log_in_secret();
+    let ada = copies.ward.stage.ada.clone();
+    copies.ward.stage.sync(&[&ada]);
+    run(&ada, "DELETE FROM stock WHERE id = 'dose'");
+    let restored = ada.restore_conflicts(copies.shared, None);
+    assert!(restored.is_err(), "it was restored");
 }

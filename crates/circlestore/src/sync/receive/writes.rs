@@ -376,6 +376,11 @@ fn conclude(
     if entry.sequence_proof().is_none() && batch.database.outbox().item(id).is_some() {
         Ok(())
     } else if copies::is_own_in_block(batch, author, id) {
+        // Another copy's entry for the write may have applied just before this copy withdrew it.
+        let is_withdrawn = entry.write().is_some_and(|it| it.is_withdrawn());
+        if is_withdrawn && outbox::has_applied(batch.database, id)? {
+            return Ok(());
+        }
         batch.finish_item(id, state, error)
     } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, author) {
         copies::adopt_verdict(batch, id, state, error)

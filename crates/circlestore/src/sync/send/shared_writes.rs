@@ -3,7 +3,8 @@
 //! Readers take such a write only if it names all that the other ids have written: see
 //! [`OtherCopies`]. This device names that only if it can tell that the write is not among it.
 
-use circlestore_protocol::{Audience, DeviceId, OtherCopies, Rosters, UnsealedPart};
+use circlestore_protocol::{Audience, DeviceId, OtherCopies, Position, Rosters, UnsealedPart};
+use circlestore_rows::Loss;
 
 use crate::{
     Result,
@@ -41,6 +42,15 @@ pub(super) fn may_be_in_the_rows(
         for author in others.enrolments() {
             let sequences = database.rows().sequences();
             if sequences.may_have(*audience, *author, sequence, time)? {
+                return Ok(true);
+            }
+        }
+        // The numbers do not show a write that went out withdrawn. If its copy had a reason other than
+        // doubt, it has told its user `lost`, and the write must not apply after all.
+        for author in others.ids() {
+            let read = Position::START..=database.progress().data.position;
+            let loss = (database.rows().losses()).loss_of(*audience, *author, item.id, read)?;
+            if loss.is_some_and(|it| it != Loss::DeviceCopied) {
                 return Ok(true);
             }
         }
