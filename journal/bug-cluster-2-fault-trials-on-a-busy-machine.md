@@ -21,3 +21,5 @@ later ones wait behind it. So the wait is the devices' lack of processor time. W
 **Tests.** `TestAFaultThatComesLateStillMeetsTheLoad`, which fails without the further writes, and the bound on memory in every trial. No test fails every time without the setting of the allocator.
 
 **Cost.** The allocator makes more system calls, which was not timed. The setting takes one `unsafe` call. The test command is longer by the time for which the trials used to overlap other stages.
+
+**Attacked.** The change to the load was read against the one before it. The draws, limits and assertions are the same, and the further writes can only add to what is checked. The trials were not run for this.

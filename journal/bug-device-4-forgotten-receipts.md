@@ -14,3 +14,5 @@ has lost the device's latest entry is caught as before.
 below 200. The mutant is `no-receipt-may-be-forgotten`.
 
 **Cost.** A relay that drops a write and lists a later one is caught later than it was: after the load, by the count of the author's writes, or at the first greeting after the cursor has passed the write.
+
+**Attacked.** The simulation's seeds with gaps in the receipts were run with a stricter check on which items may end `unknown`. No device was stuck. A device with no copy that misses a write's receipt, and then outstays it, shows that write as `unknown`.

@@ -1,6 +1,6 @@
 # A very old backup could send a change of members a second time
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** The simulation found it as soon as its relays forgot receipts. A backup held a pending change that its original had sent. The relay had forgotten the receipt, and a snapshot had taken the entry's place.
 The backup read past the change and still showed it as pending. Nothing would then have kept it from making someone an admin again who had since been stood down.
@@ -15,3 +15,6 @@ write of this outbox is in the log, or if that copy has made a write that is lat
 **Cost.** Such a change must be made again if the original never sent it.
 
 **What is left.** If the original has made no write at all since the change, but more than 4,096 other entries, nothing tells the change from one that was made after the restore, and it is sent.
+`a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no_write_since` shows that, and is expected to fail.
+
+**Attacked.** The remainder was staged, and the change is logged twice. Seeds 0 to 999 were run with a stricter check on which items may end `unknown`.

@@ -1,6 +1,6 @@
 # A queued delete with a large cascade stopped its device for good
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A delete that reached hundreds of megabytes in the device's circles failed as `StorageFailed`. If the rows came after the delete was queued, every sync failed so.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The folder has one more table, and a commit runs one more small statement.
 
-**What is left.** The fold of one write still holds all the rows that it reaches in memory, on every reader, and a queued write's undo is encoded in memory before it is cut.
+**What is left.** The fold of one write still holds all the rows that it reaches in memory, on every reader, and a queued write's undo is encoded in memory before it is cut. No test shows that, since it fails only where memory runs out.

@@ -387,3 +387,19 @@ fn the_first_rows_still_load_once_their_founder_is_revoked_and_give_way_when_the
     assert_eq!(dan.count("item"), 150);
     assert_agree(&[&ben, &dan]);
 }
+
+#[test]
+fn a_backup_fails_by_name_if_a_chunk_of_the_first_rows_is_damaged() {
+    let site = Site::new();
+    let relay = Relay::new(site.path("relay")).started();
+    database(&site, &large(50));
+    import(&site, &relay).ok();
+    drop(relay);
+    let chunks = Connection::open(site.path("relay/chunk_store.sqlite")).unwrap();
+    let damage = "UPDATE chunks SET bytes = zeroblob(length(bytes))";
+    assert!(chunks.execute(damage, []).unwrap() > 0);
+    drop(chunks);
+    let [from, to] = ["relay", "backup"].map(|it| site.path(it).display().to_string());
+    let backup = ["backup", &to, "--data", &from];
+    assert_eq!(site.device("ada").error(&backup), "ChunkLost");
+}

@@ -704,3 +704,30 @@ fn a_strangers_enrolment_keeps_its_place_while_it_waits_and_does_not_wait_for_lo
     world.pass(10_100);
     assert_eq!(waiting(), 0);
 }
+
+#[test]
+fn a_strangers_greeting_keeps_its_place_until_it_is_refused() {
+    let mut world = World::new();
+    let (stranger, held) = (Identity::from_seed([7; 32]), std::sync::Arc::new(()));
+    world.restart();
+    world.engine.allow_reads(0);
+    let (connection, nonce) = world.challenged();
+    let ToRelay::Hello(mut hello) = world[ADA].hello(&nonce) else {
+        unreachable!()
+    };
+    hello.keys = stranger.keys();
+    hello.signature = stranger.sign(Hello::proof(hello.store, &hello.relay, &nonce));
+    let message = Watched(codec::encode(&ToRelay::Hello(hello)), held.clone());
+    world
+        .relay
+        .send(connection, bytes::Bytes::from_owner(message));
+    assert!(world.receive(connection).is_none());
+    assert_eq!(std::sync::Arc::strong_count(&held), 2);
+    world.engine.allow_reads(usize::MAX);
+    world.pass(1);
+    assert_eq!(
+        world.receive(connection),
+        crate::world::bye(CloseReason::UnknownDevice)
+    );
+    assert_eq!(std::sync::Arc::strong_count(&held), 1);
+}

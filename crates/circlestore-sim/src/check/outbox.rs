@@ -452,6 +452,9 @@ impl Checker {
 
     fn check_state(&mut self, phone: usize, id: WriteId, state: &str, error: &str) -> Checked {
         let position = self.position_of(phone, id);
+        // A reset can turn a verdict round, and the position then has both.
+        let has_applied =
+            |at| self.verdicts.contains(&(at, true)) && !self.verdicts.contains(&(at, false));
         match (state, position) {
             ("pending", _) if error.is_empty() => {}
             ("pending", _) => {
@@ -480,6 +483,12 @@ impl Checker {
                 self.diary.count("item that ends in doubt, unsent");
                 self.note_rejected(phone, id);
                 return Ok(());
+            }
+            ("lost", _) if self.positions_of(phone, id).any(has_applied) => {
+                return Err(violation!(
+                    Outcome,
+                    "d{phone} shows {id} as lost, and it has applied"
+                ));
             }
             // Another id of the device has logged it, and this copy has read that entry.
             ("applied" | "lost", _)
@@ -641,6 +650,12 @@ impl Checker {
         let Some((item, kept)) = watched.items.get(&id).zip(self.receipts_kept) else {
             return false;
         };
+        // A device that has no copy can lack only the receipt of an entry that it has made itself.
+        let has_copy = watched.was_restored || self.is_on_another_phone(phone, id);
+        let is_logged = self.position_of(phone, id).is_some();
+        if !(has_copy || is_logged) || (item.is_brand_new && item.is_write) {
+            return false;
+        }
         let later = self.entries().filter(|(at, _)| *at > item.made_at);
         let own = later.filter(|(_, entry)| watched.ids.contains(&entry.author));
         own.count() as u64 > kept

@@ -228,6 +228,29 @@ fn a_backup_that_has_lost_a_circle_does_not_reject_a_write_that_another_copy_too
 }
 
 #[test]
+fn a_backup_that_has_lost_a_circle_does_not_deny_a_write_that_another_copy_has_applied() {
+    stage(2, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.back_up(NURSE);
+        world.insert(NURSE, &[Store])?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        faults::restore(world)?;
+        world.insert(NURSE, &[circle.into()])?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["applied".into()]);
+        world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
+        world.settle()?;
+        faults::restore(world)?;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["applied".into()]);
+        Ok(())
+    });
+}
+
+#[test]
 fn two_copies_that_are_connected_at_once_apply_a_shared_write_once_and_then_part() {
     stage(2, |world, circle| {
         world.take_offline(NURSE);

@@ -153,6 +153,20 @@ fn a_forgotten_device_with_a_saved_write_that_it_has_not_read_erases_itself() {
 
 #[test]
 fn a_backup_does_not_repeat_a_change_whose_entry_and_receipt_are_both_forgotten() {
+    forget_a_change_and_restore(|world, _| world.insert(NURSE, &[Store]));
+}
+
+// Known issue gap-1.
+#[test]
+#[should_panic(expected = "is in the log twice")]
+fn a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no_write_since() {
+    forget_a_change_and_restore(|world, number| {
+        world.change(NURSE, |it| it.limit_circle_creators(number % 2 == 0))
+    });
+}
+
+/// The original sends a change that its backup holds, and then makes eight other entries.
+fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked) {
     stage_with_checkpoints(4, SOON, |world, circle| {
         world.relays.engine.keep_fewer_receipts(2);
         world.checker.receipts_kept = Some(2);
@@ -169,7 +183,7 @@ fn a_backup_does_not_repeat_a_change_whose_entry_and_receipt_are_both_forgotten(
         world.change(FOUNDER, |it| it.revoke(&[leaver], &[]))?;
         // The change is deleted in the first round, and its receipt is pushed out in the second.
         for _ in 0..2 {
-            (0..4).try_for_each(|_| world.insert(NURSE, &[Store]))?;
+            (0..4).try_for_each(|number| make_entry(world, number))?;
             world.settle()?;
             world.pass_both_horizons(circle)?;
         }
@@ -182,6 +196,30 @@ fn a_backup_does_not_repeat_a_change_whose_entry_and_receipt_are_both_forgotten(
             select(world.phones[NURSE].device(), sql, &[])?,
             [["unknown"]]
         );
+        Ok(())
+    });
+}
+
+// Known issue admitted-14.
+#[test]
+#[should_panic(expected = "left: [Text(\"applied\")]")]
+fn a_backup_does_not_send_a_rejected_write_once_a_snapshot_has_forgotten_why() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.back_up(NURSE);
+        world.change(FOUNDER, |it| it.add_read_only(circle, &[nurse]))?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["rejected".into()]);
+        world.change(FOUNDER, |it| it.add_members(circle, &[nurse], false))?;
+        world.pass_both_horizons(circle)?;
+        crate::actions::faults::restore(world)?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.states_of_writes(NURSE), ["rejected".into()]);
         Ok(())
     });
 }
