@@ -12,3 +12,5 @@ accounted for, and never for a promotion that [the other two may have gone on wi
 **Tests.** `TestAColdStartJustAfterAPromotionElectsAPrimary` and `TestAColdStartElectsAPrimaryAlthoughPatroniKnowsOfATimelineThatNoDiskHas`. Both failed before.
 
 **Cost.** One more write to etcd in each failover.
+
+**Attacked.** The key was left naming a lost timeline while two nodes stayed away. That found [copies-5](bug-copies-5-alone-behind-the-history.md).

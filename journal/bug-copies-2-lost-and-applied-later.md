@@ -13,4 +13,5 @@ The key was freed. The other copy had taken the write along to a new id, and app
 
 **Cost.** The second copy shows `unknown`, and the write's conflicts can then no longer be restored.
 
-**What is left.** The record goes back only as far as the loss window. A copy that stays away for longer than that, after its enrolment and before it sends, still applies the write. That was not staged.
+**What is left.** The record goes back only as far as the loss window. A copy that stays away for longer than that, after its enrolment and before it sends, and whose record has been pruned, would still apply the write.
+That is known by reading. With a window of 30 writes, a later loss and a load, the write still did not apply, so no test shows it.

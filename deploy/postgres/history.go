@@ -106,7 +106,9 @@ func hasBestLog(own gate.Report, peers []gate.Report) bool {
 		isAccountedFor := isExact(peer) || peer.State == gate.Waiting || isLeftOut
 		// It takes both logs to show that the other two did not go on after this one's promotion.
 		mayHaveGoneOn := peer.Position.IsBlank() && !own.PromotedAt.IsBlank()
-		if !isAccountedFor || mayHaveGoneOn || peer.Position.Compare(own.Position) > 0 {
+		// An operator who says that this node is alone has given up whatever the others had.
+		isInDoubt := (!isAccountedFor || mayHaveGoneOn) && !own.Alone
+		if isInDoubt || peer.Position.Compare(own.Position) > 0 {
 			return false
 		}
 	}
