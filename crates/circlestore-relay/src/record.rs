@@ -3,10 +3,10 @@
 
 use circlestore_protocol::{
     Audience, DeviceId, Entry, Position, Rosters, StoreId, Wrap,
-    codec::digest,
+    codec::{decode, digest},
     message::{EntryReceipt, Mark, PositionedEntry},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeTuple};
 
 /// What a record and a wrap take in memory beside their encodings, with their places in the
 /// indexes.
@@ -119,6 +119,16 @@ impl Record {
         self.link == self.hash(store)
     }
 
+    /// Whether `bytes` are a record from before format 5 was declared stable. Such a log has the same number,
+    /// and other entries. Its records have the right hash, unlike damaged ones, and yet do not decode.
+    pub fn predates_stable_format(store: StoreId, bytes: &[u8]) -> bool {
+        let Some((fields, link)) = bytes.split_last_chunk() else {
+            return false;
+        };
+        let hash: LogHash = prefix(&digest("record", &(store, Encoded(fields))).0);
+        hash == *link && !decode::<Self>(bytes).is_ok_and(|it| it.is_intact(store))
+    }
+
     /// Each stream that it is in, with the position before it in that stream.
     pub fn streams(&self) -> impl Iterator<Item = (RecordStream, Position)> {
         RecordStream::of(&self.entry)
@@ -177,6 +187,17 @@ impl Record {
             )
             .0,
         )
+    }
+}
+
+/// Bytes that are an encoding already, and so take no length.
+struct Encoded<'a>(&'a [u8]);
+
+impl Serialize for Encoded<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        (self.0.iter()).try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
     }
 }
 

@@ -198,3 +198,27 @@ fn no_other_process_sees_a_commit_whose_sync_then_fails() {
         ["earlier", "worked"]
     );
 }
+
+#[test]
+fn a_relays_folder_never_takes_a_failed_look_at_a_file_for_its_absence() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let [data, backup, restored] =
+        ["relay", "backup", "restored"].map(|it| site.path(it).to_str().unwrap().to_owned());
+    let backing_up = ["backup", &backup, "--data", &data];
+    ada.ok(&backing_up);
+    let restoring = ["restore", &backup, "--data", &restored];
+    for (words, file) in [
+        (restoring, "/backup/retired"),
+        (restoring, "/backup/log.sqlite"),
+        (backing_up, "/relay/witness"),
+    ] {
+        let settings = [("CALL", "stat"), ("PATH", file), ("ONLY", "1")];
+        let ran = disk.spawn(&ada, &words, &settings).wait();
+        assert!(disk.has_struck());
+        assert_eq!(ran.error(), "FolderUnusable", "{file}");
+    }
+}

@@ -13,10 +13,10 @@ use crate::{
     rig::{Process, Relay, Site, assert_agree, circlestore, copy_folder, eventually},
 };
 
-fn unpack() -> (Site, Value) {
+fn unpack_folders_of(version: &str) -> Site {
     let site = Site::new();
-    let archive =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/version-5/folders.tar.gz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("../../compatibility/{version}/folders.tar.gz"));
     let mut tar = Command::new("tar");
     assert!(
         tar.arg("-xzf")
@@ -26,6 +26,11 @@ fn unpack() -> (Site, Value) {
             .unwrap()
             .success()
     );
+    site
+}
+
+fn unpack() -> (Site, Value) {
+    let site = unpack_folders_of("version-5");
     let facts = serde_json::from_slice(&fs::read(site.path("facts.json")).unwrap());
     (site, facts.unwrap())
 }
@@ -163,4 +168,40 @@ fn a_paper_key_works_as_a_person_might_type_it_and_a_later_version_is_named() {
         .replace('0', "O")
         .replace('1', "l");
     spare.ok(&["join", &typed]);
+}
+
+/// The files that hold data, and their bytes. SQLite and the locks make the others as they need them.
+fn contents(folder: &Path) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    let files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let is_made = |name: &str| name.ends_with("-shm") || name.ends_with(".lock");
+    let files = files.filter(|it| it.is_file() && !is_made(it.to_str().unwrap()));
+    let mut contents = Vec::from_iter(files.map(|it| (it.clone(), fs::read(it).unwrap())));
+    contents.retain(|(_, bytes)| !bytes.is_empty());
+    contents.sort();
+    contents
+}
+
+#[test]
+fn a_devices_folder_from_before_version_5_was_stable_is_refused_and_left_as_it_was() {
+    let site = unpack_folders_of("before-version-5");
+    for device in ["ada", "ben"].map(|name| site.device(name)) {
+        let before = contents(&device.folder);
+        for command in ["status", "sync", "doctor"] {
+            assert_eq!(device.error(&[command]), "OlderFormat");
+        }
+        assert!(contents(&device.folder) == before);
+    }
+}
+
+#[test]
+fn a_log_from_before_version_5_was_stable_is_refused_and_left_as_it_was() {
+    let site = unpack_folders_of("before-version-5");
+    let folders = ["backup", "relay"].map(|name| site.path(name));
+    let before = folders.each_ref().map(|it| contents(it));
+    let mut restore = circlestore(&["restore", "--json"]);
+    restore.arg(&folders[0]).arg("--data").arg(site.path("new"));
+    for mut command in [restore, Relay::new(folders[1].clone()).command()] {
+        assert_eq!(Process::spawn(&mut command).wait().error(), "UnknownFormat");
+    }
+    assert!(folders.each_ref().map(|it| contents(it)) == before);
 }

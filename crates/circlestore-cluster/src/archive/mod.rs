@@ -20,7 +20,7 @@ use std::{
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Position,
+    Position, StoreId,
     codec::{decode, encode},
 };
 use circlestore_relay::{
@@ -161,11 +161,21 @@ impl Archive {
     }
 }
 
+/// `None` for data from before the first stable format, whatever its mark says.
 async fn format_on(node: &ArchiveConnection) -> Result<Option<i64>, Fault> {
-    Ok(node
-        .one("SELECT format FROM format", &[])
-        .await?
-        .try_get(0)?)
+    let select = "SELECT format, to_regclass('records') IS NOT NULL FROM format";
+    let mark = node.one(select, &[]).await?;
+    let (format, has_records): (Option<i64>, bool) = (mark.try_get(0)?, mark.try_get(1)?);
+    if format != Some(OLDEST_FORMAT) || !has_records {
+        return Ok(format);
+    }
+    let select = "SELECT store, record FROM format
+                  LEFT JOIN (SELECT * FROM records ORDER BY store, position LIMIT 1) AS first ON TRUE";
+    let first = node.one(select, &[]).await?;
+    let (store, record): (Option<&[u8]>, Option<&[u8]>) = (first.try_get(0)?, first.try_get(1)?);
+    let store = store.and_then(|it| it.try_into().ok()).map(StoreId);
+    let is_early = |(store, record)| Record::predates_stable_format(store, record);
+    Ok(format.filter(|_| !store.zip(record).is_some_and(is_early)))
 }
 
 fn number(position: Position) -> i64 {

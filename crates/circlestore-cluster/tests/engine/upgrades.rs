@@ -164,3 +164,27 @@ async fn a_conversion_that_was_cut_short_between_its_two_steps_is_finished_by_th
     await_conversion(&nodes, &mut client).await;
     assert!(append(&nodes, &mut client, &mut log).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_from_before_version_5_was_stable_is_refused() {
+    let nodes = Nodes::start();
+    load(&nodes).await;
+    let first = include_str!("../../../../compatibility/before-version-5/first-record.txt");
+    let (store, record) = first.trim().split_once(' ').unwrap();
+    let replace = format!(
+        "DELETE FROM records; INSERT INTO records VALUES ('\\x{store}', 1, 0, '\\x{record}')"
+    );
+    nodes.sql(&nodes.leader("postgres"), &replace);
+    // Any node may be asked, and a standby shows that a moment later.
+    let storage = nodes.storage();
+    let refusal = async {
+        loop {
+            match circlestore_cluster::Clustered::connect_checked(&storage).await {
+                Ok(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                Err(refusal) => break refusal.name(),
+            }
+        }
+    };
+    let refusal = tokio::time::timeout(Duration::from_secs(120), refusal);
+    assert_eq!(refusal.await, Ok("UnknownFormat"));
+}

@@ -6,10 +6,14 @@
 
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// The first stable format.
 const OLDEST: u32 = 5;
+
+/// A table that format 5 gained before it was declared stable. An earlier database has the same number, and
+/// other tables and signatures.
+const MARK_OF_STABLE: &str = "circlestore__kept_changes";
 
 /// The first leads from the oldest format to the next, and so on. SQLite keeps the text of a `CREATE`, so
 /// each is laid out as in `tables.sql`.
@@ -48,7 +52,7 @@ CREATE VIEW circlestore_voided_rows AS
     -- The record of progress ends with one more field, the wanted format.
     UPDATE circlestore__meta SET value = unhex(hex(value) || '05') WHERE name = 'progress';"];
 
-/// Does nothing to a database that is too old, or not older than `newest`.
+/// Changes nothing in a database that is too old, or not older than `newest`.
 pub(super) fn convert(connection: &Connection, newest: u32) -> Result<()> {
     let steps_due = || -> Result<_> {
         let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -59,6 +63,9 @@ pub(super) fn convert(connection: &Connection, newest: u32) -> Result<()> {
     };
     if steps_due()?.is_empty() {
         return Ok(());
+    }
+    if !connection.table_exists(None, MARK_OF_STABLE)? {
+        return Err(Error::OlderFormat(OLDEST));
     }
     connection.pragma_update(None, "synchronous", "FULL")?;
     let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;

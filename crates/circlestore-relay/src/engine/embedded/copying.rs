@@ -24,6 +24,8 @@ impl Embedded {
         Self::open(scratch).map_err(|mut error| {
             if let OpenError::Truncated { path: file, .. } = &mut error {
                 *file = path.join(file.file_name().unwrap_or_default());
+            } else if let OpenError::UnknownFormat(folder, _) = &mut error {
+                *folder = path.into();
             }
             error
         })
@@ -41,17 +43,17 @@ impl Embedded {
 }
 
 fn require_log(path: &Path) -> Result<(), OpenError> {
-    if path.join(DATABASE).exists() {
-        Ok(())
-    } else {
-        Err(OpenError::Empty(path.into()))
+    match path.join(DATABASE).try_exists() {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(OpenError::Empty(path.into())),
+        Err(error) => Err(OpenError::Unusable(path.into(), error.into())),
     }
 }
 
 fn copy(from: &Path, to: &Path) -> Result<(), EngineError> {
     // The witness and the snapshots go first, so that none is ahead of the copied log.
     fs::create_dir_all(to.join("snapshots"))?;
-    if from.join(WITNESS).exists() {
+    if from.join(WITNESS).try_exists()? {
         fs::copy(from.join(WITNESS), to.join(WITNESS))?;
     }
     for snapshot in fs::read_dir(from.join("snapshots"))? {

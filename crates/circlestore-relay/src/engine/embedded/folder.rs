@@ -88,7 +88,7 @@ impl OpenError {
 }
 
 fn advice_on_format(format: i64) -> &'static str {
-    if format < crate::engine::OLDEST_FORMAT {
+    if format <= crate::engine::OLDEST_FORMAT {
         "serve it with the version that wrote it"
     } else {
         "upgrade the relay"
@@ -113,7 +113,7 @@ pub(super) struct DataFolder {
 impl DataFolder {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
         let unusable = |error: io::Error| OpenError::Unusable(path.into(), error.into());
-        if path.join("retired").exists() {
+        if path.join("retired").try_exists().map_err(unusable)? {
             return Err(OpenError::Retired(path.into()));
         }
         fs::create_dir_all(path.join("snapshots")).map_err(unusable)?;
@@ -176,16 +176,19 @@ impl DataFolder {
         witness.write_all(&commits.to_le_bytes())
     }
 
-    fn witnessed(&self, file: Counted) -> Option<u64> {
+    fn witnessed(&self, file: Counted) -> io::Result<Option<u64>> {
         let (mut witness, mut bytes) = (self.witness.lock(), [0; 8]);
-        witness.seek(file.offset()).ok()?;
-        witness.read_exact(&mut bytes).ok()?;
-        Some(u64::from_le_bytes(bytes))
+        witness.seek(file.offset())?;
+        match witness.read_exact(&mut bytes) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            other => other.map(|()| Some(u64::from_le_bytes(bytes))),
+        }
     }
 
     /// Fails if a file has been found with fewer commits than it once had.
     pub fn check_commits(&self, file: Counted, found: u64) -> Result<(), OpenError> {
-        let witnessed = self.witnessed(file).unwrap_or_default();
+        let unusable = |error: io::Error| OpenError::Unusable(self.path.clone(), error.into());
+        let witnessed = self.witnessed(file).map_err(unusable)?.unwrap_or_default();
         if found < witnessed {
             let path = match file {
                 Counted::Log => self.database(),
@@ -199,13 +202,13 @@ impl DataFolder {
         }
         self.write_witness(file, found)
             .and_then(|()| self.sync())
-            .map_err(|error| OpenError::Unusable(self.path.clone(), error.into()))
+            .map_err(unusable)
     }
 
     /// Deleting the witness accepts a loss. A snapshot from the part that was lost would then stop its
     /// store, so they all go with it.
     pub fn forget_snapshots_if_unwitnessed(&self) -> io::Result<()> {
-        if self.witnessed(Counted::Log).is_some() {
+        if self.witnessed(Counted::Log)?.is_some() {
             return Ok(());
         }
         let folder = self.path.join("snapshots");

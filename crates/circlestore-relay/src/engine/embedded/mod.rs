@@ -65,6 +65,9 @@ impl Embedded {
         let folder = Arc::new(DataFolder::lock(path)?);
         let (jobs, queue) = mpsc::channel(QUEUED_APPENDS);
         let unusable = |error| OpenError::Unusable(path.into(), error);
+        if let Some(format) = tables::unknown_format(&folder.database()).map_err(unusable)? {
+            return Err(OpenError::UnknownFormat(path.into(), format));
+        }
         (folder.forget_snapshots_if_unwitnessed()).map_err(|error| unusable(error.into()))?;
         let (chunk_store, commits) = ChunkStore::open(&folder.chunk_store()).map_err(unusable)?;
         folder.check_commits(Counted::ChunkStore, commits)?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use circlestore_protocol::{DeviceId, Position, StoreId, codec::encode};
-use rusqlite::{Connection, ErrorCode, OpenFlags, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, params};
 
 use crate::{
     engine::{Batch, EngineError, FORMAT, OLDEST_FORMAT},
@@ -60,8 +60,30 @@ impl From<rusqlite::Error> for EngineError {
     }
 }
 
-/// Opens the file for writing, and returns its format.
-pub(super) fn connect_writer(path: &Path) -> Result<(Connection, i64), EngineError> {
+/// The format of a file that this version can neither read nor convert. It changes nothing.
+pub(super) fn unknown_format(path: &Path) -> Result<Option<i64>, EngineError> {
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let connection = connect_reader(path)?;
+    let format = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let is_known = match format {
+        OLDEST_FORMAT => {
+            let first = "SELECT id, record FROM stores JOIN records ON key = (number << ?) + 1";
+            let is_early = |row: &rusqlite::Row<'_>| {
+                let (store, record) = (StoreId(row.get(0)?), row.get_ref(1)?.as_blob()?);
+                Ok(Record::predates_stable_format(store, record))
+            };
+            let is_early = connection.query_row(first, [POSITION_BITS], is_early);
+            is_early.optional()? != Some(true)
+        }
+        _ => format == 0 || (OLDEST_FORMAT..=FORMAT).contains(&format),
+    };
+    Ok((!is_known).then_some(format))
+}
+
+/// Opens for writing a file whose format is known, and converts it.
+pub(super) fn connect_writer(path: &Path) -> Result<Connection, EngineError> {
     let connection = Connection::open(path)?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_size = -65536;
@@ -83,8 +105,7 @@ pub(super) fn connect_writer(path: &Path) -> Result<(Connection, i64), EngineErr
             "BEGIN; {steps} PRAGMA user_version = {FORMAT}; COMMIT"
         ))?;
     }
-    let format = format()?;
-    Ok((connection, format))
+    Ok(connection)
 }
 
 pub(super) fn connect_reader(path: &Path) -> Result<Connection, EngineError> {

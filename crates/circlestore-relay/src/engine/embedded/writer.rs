@@ -13,7 +13,7 @@ use super::{
     tables::{self, StoreRow},
 };
 use crate::{
-    engine::{Batch, EngineError, FORMAT},
+    engine::{Batch, EngineError},
     record::{Record, Tip},
 };
 
@@ -69,10 +69,7 @@ impl DatabaseWriter {
     ) -> Result<Arc<Mutex<Durable>>, OpenError> {
         let path = folder.path.clone();
         let unusable = |error| OpenError::Unusable(path.clone(), error);
-        let (connection, format) = tables::connect_writer(&folder.database()).map_err(unusable)?;
-        if format != FORMAT {
-            return Err(OpenError::UnknownFormat(path, format));
-        }
+        let connection = tables::connect_writer(&folder.database()).map_err(unusable)?;
         let (stores, commits) = tables::load(&connection).map_err(unusable)?;
         folder.check_commits(Counted::Log, commits)?;
         let durable = Arc::new(Mutex::new(Durable {
