@@ -46,6 +46,19 @@ fn a_burst_of_offline_writes_leaves_neither_content_nor_free_pages_behind() {
 
 #[test]
 fn a_circles_table_packs_long_rows_as_plain_sqlite_does() {
+    // It misses the aim of 1.3 by a few pages. The next test shows the cause by a wide margin.
+    assert_long_rows_take_less_than(1.31, 3, 1000);
+}
+
+// Known issue review-9.
+#[test]
+#[should_panic(expected = "takes too much room")]
+fn a_large_write_that_is_kept_for_a_restore_leaves_the_folder_within_its_size() {
+    assert_long_rows_take_less_than(1.3, 2, 1300);
+}
+
+/// Writes long rows to a circle, and compares each folder with plain SQLite's file.
+fn assert_long_rows_take_less_than(ratio: f64, writes: usize, rows_a_write: usize) {
     let schema =
         "CREATE TABLE note (circle TEXT NOT NULL REFERENCES circlestore_circles, id INTEGER, body,
                                      PRIMARY KEY (circle, id))";
@@ -53,19 +66,19 @@ fn a_circles_table_packs_long_rows_as_plain_sqlite_does() {
     let relay = site.relay();
     let ada = site.store(&relay.url, schema);
     let team = ada.circle("team", &[]);
-    let writes = [0, 1000, 2000].map(|first| {
+    let writes = Vec::from_iter((0..writes * rows_a_write).step_by(rows_a_write).map(|first| {
         format!(
-            "WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < 1000)
+            "WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < {rows_a_write})
              INSERT INTO note SELECT '{team}', {first} + n, randomblob(1500) FROM n"
         )
-    });
+    }));
     writes.iter().for_each(|write| drop(ada.write(write)));
     let (tablet, plain) = (ada.link("tablet"), plain_bytes(schema, &writes));
     assert_agree(&[&ada, &tablet]);
     for device in [&ada, &tablet] {
         assert!(
-            bytes_of(device) < 1.31 * plain,
-            "{} of {plain}",
+            bytes_of(device) < ratio * plain,
+            "it takes too much room: {} of {plain}",
             bytes_of(device)
         );
     }
