@@ -87,6 +87,12 @@ impl Rosters {
         number.map_or(0, |it| it.number)
     }
 
+    /// Whether [`Self::last_number`] still tells if the log has a change. A snapshot forgets the numbers, and
+    /// no change from before it can be given back.
+    pub fn can_tell_if_logged(&self, audience: Audience, first: &FirstSigned) -> bool {
+        first.seen.length >= self.record(audience).map_or(0, |it| it.numbered_since)
+    }
+
     /// The device and the sequence number by which a change is kept from being played twice, and whether
     /// that device's next change must have seen it.
     ///
@@ -145,11 +151,10 @@ impl Rosters {
         let restart = self.restarts().open_at(position);
         let restart = restart.ok_or(Rejection::NotPermitted)?;
         require(first.means(&roster.change), Denial::Invalid)?;
-        // Nobody could tell any more whether the log already has an older one.
-        let numbered_since = self
-            .record(roster.audience)
-            .map_or(0, |it| it.numbered_since);
-        require(first.seen.length >= numbered_since, Denial::OutOfOrder)?;
+        require(
+            self.can_tell_if_logged(roster.audience, first),
+            Denial::OutOfOrder,
+        )?;
         if roster
             .change
             .enrolling_keys()

@@ -416,3 +416,26 @@ fn another_admin_and_a_relay_cannot_take_an_invited_persons_place_by_a_replaceme
     let readers = newcomer.recipients(circle.into(), Rosters::NOW);
     assert!(!readers.contains(&fork.id(impostor)));
 }
+
+// Known issue review-10.
+#[test]
+#[should_panic(expected = "the new device takes it")]
+fn a_removed_manager_and_a_relay_cannot_sign_for_a_new_device() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    log.change(bob, log.add(circle, dee, true)).unwrap();
+    let mut fork = log.clone();
+    log.change(bob, log.remove(circle, dee)).unwrap();
+    fork.snapshot(dee, circle).unwrap();
+    assert!(fork.newcomer(cy).is_err(), "the new device takes it");
+}
+
+// Known issue review-10.
+#[test]
+#[should_panic(expected = "the new device takes it")]
+fn a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot() {
+    let (mut fork, [bob, cy, _], circle) = Log::with_circle();
+    let promotion = fork.add(circle, cy, true);
+    in_the_name_of(&mut fork, bob, promotion);
+    fork.snapshot(cy, circle).unwrap();
+    assert!(fork.newcomer(bob).is_err(), "the new device takes it");
+}

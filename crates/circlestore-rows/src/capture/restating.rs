@@ -1,16 +1,16 @@
 //! The writes that bring an audience's rows to its [former state](crate::FormerState).
 
-use circlestore_protocol::Audience;
+use circlestore_protocol::{Audience, Position};
 
 use super::{
     draft,
-    restore::SPELLED_OUT_BYTES,
+    restore::{SPELLED_OUT_BYTES, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    OpenedPart, Result, WritePurpose,
-    schema::{LATEST, Table},
-    state::{edit::RowEdit, former_state::FormerState, tables::Tables},
+    LooseRow, LooseRows, OpenedPart, Result, RowChange, WritePurpose,
+    schema::{LATEST, Schema, Table},
+    state::{conflicts::row_content, edit::RowEdit, former_state::FormerState, tables::Tables},
     value::{Row, pack},
 };
 
@@ -51,6 +51,69 @@ impl<'a> Restater<'a> {
             Ok(part)
         };
         writes.into_iter().map(part).collect()
+    }
+
+    /// Visits the former rows that the tables, which stand at `now`, lack or have with other values.
+    pub fn lacking(
+        &self,
+        audience: Audience,
+        now: Position,
+        mut visit: impl FnMut(LooseRow) -> Result<()>,
+    ) -> Result<()> {
+        let former = FormerState::new(self.tables);
+        let (kept, present) = (
+            former.schema(audience)?,
+            self.tables.catalog().installed_schema(),
+        );
+        // Rows that the present schema has only widened are in its terms, as are those that have followed it.
+        let parted = kept.as_ref().and_then(|was| parting(was, present, now));
+        let Some(schema) = parted.and(kept.as_ref()).or(present) else {
+            return Ok(());
+        };
+        let all = schema.tables.iter();
+        for table in all.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
+            former.scan(audience, table, |was| {
+                let row = match parted {
+                    None => self.widened(table, audience, &was),
+                    // It has followed a write to another table, which the log has given the same id.
+                    Some(_) if was.len() < table.columns.len() => return Ok(()),
+                    Some(_) => was,
+                };
+                let loose = LooseRow {
+                    audience,
+                    position: parted.unwrap_or(now),
+                    table: table.name_at(LATEST).to_string(),
+                    content: row_content(table, LATEST, &row),
+                };
+                match present.is_some() && LooseRows::new(self.tables).is_back(&loose)? {
+                    true => Ok(()),
+                    false => visit(loose),
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// For each row that a part inserts and whose key is in its table: whether the row there has the same
+    /// values. It finds none if the part was made for another schema.
+    pub fn match_inserts(&self, audience: Audience, part: &OpenedPart) -> Result<Vec<bool>> {
+        let (schema, mut matches) = (self.tables.catalog().schema(), Vec::new());
+        if part.terms.rewrites_seen != schema.rewrites_through(LATEST) {
+            return Ok(matches);
+        }
+        let stored = schema.tables.iter().filter(|it| it.past.dropped.is_none());
+        for change in &part.changes {
+            if let RowChange::Insert { table, values } = change
+                && (stored.clone()).any(|it| it.id == *table && it.can_hold(audience))
+            {
+                let (table, inserted) = row_of(self.tables, audience, change);
+                let sent = table.sent_columns(LATEST).take(values.len());
+                let mut kept = sent.filter(|id| table.keeps(*id, LATEST));
+                let found = self.tables.row(table, &inserted)?;
+                matches.extend(found.map(|row| kept.all(|id| row[id] == inserted[id])));
+            }
+        }
+        Ok(matches)
     }
 
     /// Groups of edits, none of which needs a later one: inserts with parents first, then updates, and
@@ -115,4 +178,18 @@ impl<'a> Restater<'a> {
         }
         row
     }
+}
+
+/// The last position at which `present` had only statements that `former` has too. `None` if it has them
+/// all, and has rewritten no table since.
+fn parting(former: &Schema, present: Option<&Schema>, now: Position) -> Option<Position> {
+    let Some(present) = present else {
+        return Some(now);
+    };
+    let pairs = former.history().iter().zip(present.history());
+    let shared = pairs.take_while(|(was, is)| was.1 == is.1).count();
+    let fits = shared == former.history().len()
+        && former.rewrites_through(LATEST) == present.rewrites_through(LATEST);
+    let first_other = present.history().get(shared);
+    (!fits).then(|| first_other.map_or(now, |it| Position(it.0.0.saturating_sub(1))))
 }

@@ -15,7 +15,7 @@ use super::{edit::RowEdit, sql, tables::Tables};
 use crate::{
     Error, Result, Value,
     order::SortKey,
-    schema::{LATEST, Table},
+    schema::{LATEST, Schema, Table},
     value::{Row, pack},
 };
 
@@ -24,6 +24,9 @@ const TABLES: [&str; 3] = [
     "circlestore__former_authors",
     "circlestore__former_news",
 ];
+
+/// An audience's former rows are filed by table. Under this id, which no table has, is their schema.
+const SCHEMA: i64 = -1;
 
 /// The former rows of each audience that has any, and the writes that they hold.
 pub struct FormerState<'a> {
@@ -45,7 +48,12 @@ impl<'a> FormerState<'a> {
         authors
             .iter()
             .try_for_each(|it| self.put_author(audience, *it))?;
-        let tables = self.tables.catalog().schema().tables.iter();
+        let schema = self.tables.catalog().schema();
+        self.tables.connection().execute(
+            "REPLACE INTO circlestore__former_rows VALUES (?, ?, x'', ?)",
+            (audience.to_string(), SCHEMA, schema.encode()),
+        )?;
+        let tables = schema.tables.iter();
         for table in tables.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
             let put = |row: &Row| self.put(audience, table, row).map(|()| true);
             self.tables.scan_in_order(table, audience, None, put)?;
@@ -152,6 +160,17 @@ impl<'a> FormerState<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The schema that an audience's former rows were copied in. A folder of format 5 did not keep it.
+    pub(crate) fn schema(&self, audience: Audience) -> Result<Option<Schema>> {
+        let select = "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ?";
+        let place = (audience.to_string(), SCHEMA);
+        let bytes: Option<Vec<u8>> = (self.tables.connection())
+            .query_row(select, place, |row| row.get(0))
+            .optional()?;
+        let decode = |bytes: Vec<u8>| Schema::decode(&bytes).ok_or(DAMAGED);
+        bytes.map(decode).transpose()
     }
 
     /// The former row that has the same key as `like`.

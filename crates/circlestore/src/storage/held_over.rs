@@ -4,6 +4,7 @@
 //! lost, whoever had their keys. So the device holds the rows over until their audience is back in
 //! view. If no reset has come between, it then drops them all. Otherwise it keeps those that are not
 //! back, which the app finds in `circlestore_voided_rows`, until they are restored or dismissed.
+//! The rows that a restored relay has lost, and that nobody has given back, end there too.
 //!
 //! None of this is state: it is in no digest and no checkpoint.
 
@@ -54,6 +55,18 @@ pub(crate) fn keep(database: &Database, audience: Audience) -> Result<()> {
     database.run(conflicts, (&name, at))?;
     let earlier = awaited(database)?.get(&audience).copied();
     set_awaited(database, audience, earlier.max(Some(position)))
+}
+
+/// Lists as voided the audience's former rows that are not in their tables. Tentative writes must be undone.
+pub(crate) fn keep_unreturned(database: &Database, audience: Audience) -> Result<()> {
+    let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, TRUE, ?, ?, NULL)";
+    let mut insert = database.connection().prepare_cached(insert)?;
+    let (name, now) = (audience.to_string(), database.progress().data.position);
+    let list = |row: LooseRow| {
+        let values = (&name, row.position.0.cast_signed(), row.table, row.content);
+        Ok(insert.execute(values).map(drop)?)
+    };
+    Ok(database.rows().restater().lacking(audience, now, list)?)
 }
 
 /// A reset has rewritten an audience's history from `since` on. The store's is every circle's too.
@@ -122,9 +135,9 @@ pub(crate) fn dismiss(database: &Database, audience: Audience) -> Result<bool> {
     Ok(database.run(sql, [audience.to_string()])? > 0)
 }
 
-/// Erases all that is held over of an audience that the device has lost.
+/// Erases all that is held over of an audience that the device has lost. With the store it loses all.
 pub(crate) fn forget(database: &Database, audience: Audience) -> Result<()> {
-    let sql = "DELETE FROM circlestore__held_over WHERE audience = ?";
+    let sql = "DELETE FROM circlestore__held_over WHERE ?1 IN ('store', audience)";
     database.run(sql, [audience.to_string()])?;
     set_awaited(database, audience, None)
 }

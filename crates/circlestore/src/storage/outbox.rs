@@ -644,6 +644,13 @@ pub(crate) fn dismiss(database: &mut Database, id: WriteId) -> Result<bool> {
     Ok(true)
 }
 
+/// Lets the queued writes that build on a finished one go as if it had applied.
+pub(crate) fn free_dependents(database: &mut Database, id: WriteId) -> Result<()> {
+    let (connection, outbox) = (database.rows.connection(), &mut database.outbox);
+    outbox.changed = true;
+    (outbox.unapplied).note(connection, id, ItemState::Applied, outbox.last_seq)
+}
+
 /// Ends an item that this copy of the device will never send, and that another copy may have.
 /// It is kept as a rejected one is, and the app is shown it as unknown.
 pub(crate) fn finish_in_doubt(database: &mut Database, id: WriteId) -> Result<Option<Event>> {

@@ -747,9 +747,8 @@ impl Syncer {
     /// A device that would sooner replay is offered checkpoints once it cannot, and may have to
     /// refuse some.
     fn to_state(&self, terms: OfferTerms) -> Option<OfferTerms> {
-        // Former rows must follow each write, which a checkpoint would pass over.
-        let may_load =
-            self.rules.load && !self.sync_state.recovery.has_former_rows(Audience::Store);
+        // Former rows that are to be restated must follow each write, which a checkpoint would pass over.
+        let may_load = self.rules.load && !self.sync_state.recovery.may_restate_store();
         Some(terms).filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty())
     }
 

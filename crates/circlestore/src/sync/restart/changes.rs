@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, Denial, LostChange, Rejection, Role, Rosters, SealPurpose,
-    Unready,
+    Unready, UserId,
 };
 
 use super::giving::GivingStep;
 use crate::{
     Result, Syncer,
     storage::kept_entries::{KeptChange, Owed, OwedPlace},
-    sync::send::{outbound, sender::Basis},
+    sync::{
+        receive::batch::ReceiveBatch,
+        send::{outbound, sender::Basis},
+    },
 };
 
 /// How many owed changes are read from the disk at once.
@@ -130,6 +133,30 @@ impl ChangeGiver {
             }
         }
         Ok(GivingStep::UnderWay)
+    }
+}
+
+/// Whether the device has read an add of `user` to a circle that the log has not got back.
+pub(super) fn lacks_an_add(
+    batch: &ReceiveBatch<'_>,
+    circle: Audience,
+    user: UserId,
+) -> Result<bool> {
+    let (rosters, mut after) = (&batch.sync_state.rosters, OwedPlace::START);
+    let is_lacking = |owed: &Owed<KeptChange>| {
+        let first = &owed.kept.first;
+        owed.audience == circle
+            && matches!(&first.change, Change::Circle(CircleChange::Add { users, .. }) if users.contains(&user))
+            && first.stamp.number > rosters.last_number(circle, first.author)
+            && rosters.can_tell_if_logged(circle, first)
+    };
+    loop {
+        let owed = batch.database.kept_entries().owed_changes(after, AT_ONCE)?;
+        match owed.last() {
+            None => return Ok(false),
+            Some(_) if owed.iter().any(is_lacking) => return Ok(true),
+            Some(last) => after = last.place,
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 //! A relay refuses them as they are, so each is dealt with when it gets to the front of the outbox.
 
 use circlestore_protocol::{Audience, Position, Rejection, WriteId};
+use circlestore_rows::Loss;
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
@@ -9,7 +10,7 @@ use super::{
 };
 use crate::{
     ItemState, OutboxItem, Result, Syncer,
-    storage::{Database, kept_entries::KeptWrite},
+    storage::{Database, Item, kept_entries::KeptWrite, outbox},
     sync::{
         receive::batch::ReceiveBatch,
         send::{outbound, sender::Basis},
@@ -33,21 +34,10 @@ pub(super) fn finish_first(syncer: &mut Syncer, basis: Basis) -> Result<GivingSt
             .items()
             .iter()
             .find(|it| it.saved.is_none());
-        let Some((item, sequence)) = item.and_then(|it| Some((it, it.write_sequence?))) else {
-            return Ok(None);
-        };
-        for audience in item.task.written().into_iter().chain([Audience::Store]) {
-            if database
-                .rows()
-                .sequences()
-                .sequence_numbers(audience, author)?
-                .write
-                >= sequence
-            {
-                return Ok(Some(item.id));
-            }
+        match item {
+            Some(item) if is_logged(database, author, item)? => Ok(Some(item.id)),
+            Some(_) | None => Ok(None),
         }
-        Ok(None)
     })?;
     // The numbers can also be those of another copy of this device, which has its own remedy.
     let Some(id) = first.filter(|_| !sync_state.is_changing_identity) else {
@@ -128,7 +118,66 @@ fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<Un
     let (state, error) = match loss {
         Some(loss) => (ItemState::Lost, Some(loss.name())),
         None if was_folded => (ItemState::Applied, None),
-        None => (ItemState::Saved, Some(OutboxItem::NO_VERDICT)),
+        None => return finish_restated(batch, &item).map(|()| None),
     };
     batch.finish_item(id, state, error).map(|()| None)
+}
+
+/// Finishes a write that only restated rows hold. No reader knows whether it had lost, so the queued writes
+/// that build on its inserts go by the rows: they may apply to those that it inserted, and to no others.
+fn finish_restated(batch: &mut ReceiveBatch<'_>, item: &Item) -> Result<()> {
+    let (dependents, mut matches) = (
+        batch.database.outbox().dependents(|it| it == item.id),
+        Vec::new(),
+    );
+    if !dependents.is_empty() {
+        batch.take_writes_off()?;
+        for (audience, part) in outbox::draft_of(batch.database, item)?.parts {
+            matches.extend(
+                batch
+                    .database
+                    .rows()
+                    .restater()
+                    .match_inserts(audience, &part)?,
+            );
+        }
+    }
+    batch.finish_item(item.id, ItemState::Saved, Some(OutboxItem::NO_VERDICT))?;
+    if matches.contains(&false) {
+        let author = batch.sync_state.rosters.enrolment(batch.identity.id());
+        for id in dependents {
+            // One that the log has too had its verdict in the lost log.
+            if let Some(dependent) = batch.database.outbox().item(id)
+                && !is_logged(batch.database, author, dependent)?
+            {
+                outbox::doom_write(batch.database, id, |part| {
+                    if part.after.contains(&item.id) {
+                        part.withdrawn_for.get_or_insert(Loss::DependsOnLostWrite);
+                    }
+                })?;
+            }
+        }
+    } else if !matches.is_empty() {
+        outbox::free_dependents(batch.database, item.id)?;
+    }
+    Ok(())
+}
+
+/// Whether the log's numbers for the device that enrolled at `author` have reached a queued write.
+fn is_logged(database: &Database, author: Position, item: &Item) -> Result<bool> {
+    let Some(sequence) = item.write_sequence else {
+        return Ok(false);
+    };
+    for audience in item.task.written().into_iter().chain([Audience::Store]) {
+        if database
+            .rows()
+            .sequences()
+            .sequence_numbers(audience, author)?
+            .write
+            >= sequence
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -9,11 +9,11 @@ use circlestore_protocol::{
 };
 
 use super::{
-    changes::ChangeGiver,
+    changes::{self, ChangeGiver},
     covered,
     restating::{self, Restating},
     rewind::queued_restart,
-    waiting,
+    unreturned, waiting,
     writes::WriteGiver,
 };
 use crate::{
@@ -46,6 +46,8 @@ pub(in crate::sync) struct Giving {
     /// Since then another device has given back a write. One that was passed over may follow it.
     has_news: bool,
     is_busy: bool,
+    /// The latest restart when the phases began, and whether it had ended.
+    restart: Option<(WriteId, bool)>,
 }
 
 enum GivingPhase {
@@ -114,6 +116,11 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     if (restart.is_none() && rewind.is_none()) || !is_in {
         syncer.session.giving.is_busy = false;
         return Ok(NextToSend::Outbox);
+    }
+    // Another restart, or the end of this one, changes what the device may do with what it has left.
+    let standing = restart.map(|it| (it.id, it.until.is_some()));
+    if std::mem::replace(&mut syncer.session.giving.restart, standing) != standing {
+        syncer.session.giving.phase = GivingPhase::default();
     }
     let is_owing = rewind.is_some_and(|it| !it.has_given);
     let is_done = matches!(syncer.session.giving.phase, GivingPhase::Done(held) if held == sync_state.held.len())
@@ -355,10 +362,34 @@ fn finish_or_wait(syncer: &mut Syncer, basis: Basis) -> Result<()> {
     Ok(())
 }
 
-/// Purges the circles that the user has turned out to be out of, and lets the outbox go on. That waits if
-/// it has a write for a circle in which her place may yet be given back, since that would be rejected.
+/// Lets the outbox go on. That waits if it has a write for a circle in which the user's place may yet be
+/// given back, since that would be rejected. Once the restart has ended, the device stops waiting for rows.
 fn finish(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    let (user, mut is_awaited) = (batch.database.user()?, false);
+    let restarts = batch.sync_state.rosters.restarts();
+    let is_open = restarts.open_at(Rosters::NOW).is_some();
+    let may_wait = is_open && !super::keeping::has_rewind_expired(batch)?;
+    let awaited = purge_circles_left(batch, may_wait)?;
+    let mut items = batch.database.outbox().items().iter();
+    if may_wait && items.any(|it| it.task.written().iter().any(|it| awaited.contains(it))) {
+        return Ok(());
+    }
+    for audience in batch.sync_state.recovery.with_former_rows() {
+        let is_loading =
+            (audience.circle()).is_some_and(|it| batch.sync_state.loading.contains(&it));
+        if !is_open && !is_loading {
+            unreturned::give_up(batch, audience)?;
+        }
+    }
+    batch.sync_state.recovery.note_given(batch.database)
+}
+
+/// Of the circles that the device had before it rewound and has not got back, purges those that the user has
+/// turned out to be out of, and returns the others.
+pub(super) fn purge_circles_left(
+    batch: &mut ReceiveBatch<'_>,
+    may_wait: bool,
+) -> Result<Vec<Audience>> {
+    let mut awaited = Vec::new();
     for audience in batch.database.kept_entries().former_audiences()? {
         let Some(circle) = audience
             .circle()
@@ -366,24 +397,19 @@ fn finish(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         else {
             continue;
         };
-        let roster = batch.sync_state.rosters.circle(circle);
-        if roster.is_some_and(|it| it.former_members().any(|left| left == user)) {
+        let (user, roster) = (
+            batch.database.user()?,
+            batch.sync_state.rosters.circle(circle),
+        );
+        let has_left = roster.is_some_and(|it| it.former_members().any(|left| left == user));
+        // The lost part may have let her in again after that removal.
+        if has_left && !(may_wait && changes::lacks_an_add(batch, audience, user)?) {
             circles::purge(batch, circle)?;
         } else {
-            let mut items = batch.database.outbox().items().iter();
-            is_awaited |= items.any(|it| it.task.written().contains(&audience));
+            awaited.push(audience);
         }
     }
-    let is_open = batch
-        .sync_state
-        .rosters
-        .restarts()
-        .open_at(Rosters::NOW)
-        .is_some();
-    if is_awaited && is_open && !super::keeping::has_rewind_expired(batch)? {
-        return Ok(());
-    }
-    batch.sync_state.recovery.note_given(batch.database)
+    Ok(awaited)
 }
 
 /// Whether the device has an audience in view.

@@ -6,7 +6,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::waiting;
+use super::{giving, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -16,6 +16,7 @@ use crate::{
     },
     sync::{
         body::{PartBody, ReturnedPart},
+        load::loader,
         receive::batch::ReceiveBatch,
     },
 };
@@ -293,6 +294,12 @@ pub(in crate::sync) fn forget_old(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         && has_rewind_expired(batch)?
         && rewind.is_some_and(|it| !it.has_another_circle_table(batch.database))
     {
+        giving::purge_circles_left(batch, false)?;
+        for audience in batch.sync_state.recovery.with_former_rows() {
+            // A staging copy would bring them back.
+            loader::abandon_staging(batch)?;
+            unreturned::give_up(batch, audience)?;
+        }
         for audience in batch.database.kept_entries().former_audiences()? {
             if let Some(circle) = audience
                 .circle()

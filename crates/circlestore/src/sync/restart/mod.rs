@@ -13,6 +13,7 @@
 //! | `absent` | makes sure that nobody who had been removed or revoked is back in |
 //! | `giving` | the order of the third step |
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
+//! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `covered` | finishes queued writes that another device has given back |
 
@@ -24,5 +25,6 @@ pub(super) mod keeping;
 pub(super) mod recovery;
 mod restating;
 pub(super) mod rewind;
+mod unreturned;
 mod waiting;
 mod writes;

@@ -13,6 +13,7 @@ use crate::{
 };
 
 const RECORD: &str = "recovery";
+const NO_ADMIN: &str = "rewound as no admin";
 
 /// It is stored by each method that changes it, in the caller's transaction.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +26,9 @@ pub(in crate::sync) struct Recovery {
     /// The audiences that have former rows.
     #[serde(skip)]
     former: BTreeSet<Audience>,
+    /// Whether its user was no admin when it last rewound. This has a record of its own.
+    #[serde(skip)]
+    was_no_admin: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,12 +62,18 @@ pub(super) struct FormerSchema {
 impl Recovery {
     pub fn load(database: &Database) -> Result<Self> {
         let mut recovery: Self = database.get(RECORD)?.unwrap_or_default();
+        recovery.was_no_admin = database.get(NO_ADMIN)?.unwrap_or_default();
         recovery.list_former_rows(database)?;
         Ok(recovery)
     }
 
     pub fn has_former_rows(&self, audience: Audience) -> bool {
         self.former.contains(&audience)
+    }
+
+    /// Whether the device has former rows of the store that it might be asked to restate.
+    pub fn may_restate_store(&self) -> bool {
+        self.has_former_rows(Audience::Store) && !self.was_no_admin
     }
 
     pub(super) fn with_former_rows(&self) -> Vec<Audience> {
@@ -131,7 +141,14 @@ impl Recovery {
     }
 
     /// Returns how many there have been.
-    pub(super) fn note_rewind(&mut self, database: &Database, rewind: Rewind) -> Result<u32> {
+    pub(super) fn note_rewind(
+        &mut self,
+        database: &Database,
+        rewind: Rewind,
+        is_admin: bool,
+    ) -> Result<u32> {
+        self.was_no_admin = !is_admin;
+        database.put(NO_ADMIN, &self.was_no_admin)?;
         self.rewinds += 1;
         self.latest = Some(rewind);
         self.list_former_rows(database)?;

@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use circlestore_protocol::{Audience, CoveredWrites, Guard, Position, Role, Rosters, WriteKind};
+use circlestore_protocol::{Audience, CoveredWrites, Guard, Role, Rosters, WriteKind};
 use circlestore_rows::OpenedPart;
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
+    unreturned::{self, Missing},
     writes,
 };
 use crate::{
@@ -42,9 +43,9 @@ pub(super) struct Restating {
 /// What becomes of an audience's former rows.
 #[derive(PartialEq)]
 enum Need {
-    /// The log has all their writes, or they can no longer be compared with it.
+    /// The log has all their writes.
     None,
-    /// This device has the missing writes themselves, or may not restate rows.
+    /// This device has the missing writes themselves, may not restate rows, or can no longer compare them.
     NotNow,
     Restating,
     /// The log has all their writes, but some may have landed beside restated rows that held them too.
@@ -118,7 +119,7 @@ impl Restating {
             .map(|it| Guard::against_any_write(it.last()));
         self.is_closing = self.parts.is_empty();
         if self.is_closing {
-            let (missing, _) = missing_writes(batch, audience)?;
+            let missing = Missing::of(batch, audience)?.authors;
             if missing.is_empty() {
                 return forget(batch, audience);
             }
@@ -198,11 +199,7 @@ pub(super) fn circles_to_restate(syncer: &mut Syncer) -> Result<BTreeSet<Audienc
 }
 
 fn forget(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<Vec<UnsealedWrite>> {
-    batch
-        .sync_state
-        .recovery
-        .forget_former_rows(batch.database, audience)?;
-    Ok(Vec::new())
+    unreturned::give_up(batch, audience).map(|()| Vec::new())
 }
 
 fn restated(
@@ -222,55 +219,24 @@ fn need(batch: &ReceiveBatch<'_>, audience: Audience, has_begun: bool) -> Result
         return Ok(Need::NotNow);
     }
     let (rosters, user) = (&batch.sync_state.rosters, batch.database.user()?);
-    let former = batch.database.rows().former_state().authors(audience)?;
-    let numbers = batch
-        .database
-        .rows()
-        .sequences()
-        .author_sequences(audience)?;
-    let followed: std::collections::BTreeMap<_, _> = former
-        .values()
-        .map(|it| (rosters.enrolment(it.author), it.write_sequence))
-        .collect();
-    if numbers
-        .iter()
-        .any(|(author, it)| it.write > followed.get(&author).copied().unwrap_or(0))
-    {
-        tracing::info!(%audience, "former rows are given up, since the log has writes that they have not followed");
-        return Ok(Need::None);
-    }
-    let (_, count) = missing_writes(batch, audience)?;
+    let missing = Missing::of(batch, audience)?;
     let runs_it = matches!(
         rosters.role(user, audience, Rosters::NOW),
         Some(Role::Admin | Role::Manager)
     );
+    // No guard keeps two devices from restating the store at once, so only the restarting one does.
+    let is_its_turn = (rosters.restarts().open_at(Rosters::NOW))
+        .is_some_and(|it| audience != Audience::Store || it.author == batch.identity.id());
     let may = runs_it
+        && is_its_turn
         && giving::may_write(batch, audience)
-        && rosters.restarts().open_at(Rosters::NOW).is_some();
-    Ok(match count {
+        && !unreturned::have_fallen_behind(batch, audience)?;
+    Ok(match missing.count {
         0 if may && has_begun => Need::Comparing,
-        0 => Need::None,
-        _ if may && (has_begun || writes::count_lacking(batch, audience)? < count) => {
+        _ if missing.is_empty() => Need::None,
+        count if may && (has_begun || writes::count_lacking(batch, audience)? < count) => {
             Need::Restating
         }
         _ => Need::NotNow,
     })
-}
-
-/// The authors of whose writes the former rows hold more than the log, and how many more those are in all.
-fn missing_writes(
-    batch: &ReceiveBatch<'_>,
-    audience: Audience,
-) -> Result<(Vec<CoveredWrites>, u64)> {
-    let (rows, mut authors, mut count) = (batch.database.rows(), Vec::new(), 0);
-    for former in rows.former_state().authors(audience)?.into_values() {
-        // The log can count nothing for a device whose enrolment has not come back.
-        let enrolled = batch.sync_state.rosters.enrolment(former.author);
-        let logged = rows.sequences().sequence_numbers(audience, enrolled)?;
-        if enrolled != Position::START && former.count > logged.write_count {
-            count += former.count - logged.write_count;
-            authors.push(former);
-        }
-    }
-    Ok((authors, count))
 }

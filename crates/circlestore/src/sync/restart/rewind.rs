@@ -5,7 +5,10 @@ use circlestore_protocol::{
     message::{Mark, ToRelay},
 };
 
-use super::recovery::{FormerSchema, Rewind};
+use super::{
+    recovery::{FormerSchema, Rewind},
+    unreturned,
+};
 use crate::{
     AudienceState, Error, Event, Result, Syncer,
     storage::{Database, Durability, Item, Sql, Task, outbox},
@@ -143,6 +146,12 @@ fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> 
 
 fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
     batch.take_writes_off()?;
+    // The rows from an earlier rewind stand for the present ones only if they have followed every write.
+    for audience in batch.sync_state.recovery.with_former_rows() {
+        if unreturned::have_fallen_behind(batch, audience)? {
+            unreturned::give_up(batch, audience)?;
+        }
+    }
     set_aside(batch, restored, head)?;
 
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
@@ -190,7 +199,7 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
     Ok(())
 }
 
-/// Makes the kept entries owed, and copies the rows that this device might have to restate.
+/// Makes the kept entries owed, and copies the rows, since nobody may have the entries of some.
 fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {
     let (database, sync_state) = (&*batch.database, &mut *batch.sync_state);
     let (rows, former) = (database.rows(), &sync_state.rosters);
@@ -216,10 +225,9 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
         .held
         .iter()
         .filter(|(_, held)| held.load.is_none());
-    let store = queued_restart(database).map(|_| Audience::Store);
     for audience in ready
         .map(|(circle, _)| Audience::from(*circle))
-        .chain(store)
+        .chain([Audience::Store])
     {
         let numbers = rows.sequences().author_sequences(audience)?;
         let writers = numbers.iter().filter(|(_, it)| it.write_count > 0);
@@ -241,7 +249,10 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
         schema,
         circle_tables,
     };
-    let rewinds = sync_state.recovery.note_rewind(database, rewind)?;
+    let user = database.progress().user;
+    let is_admin =
+        queued_restart(database).is_some() || user.is_some_and(|it| former.store().is_admin(it));
+    let rewinds = (sync_state.recovery).note_rewind(database, rewind, is_admin)?;
     let reached = database.progress().data.position;
     database.kept_entries().owe_all(rewinds, |audience, entry| {
         Ok(rows.losses().loss_of(

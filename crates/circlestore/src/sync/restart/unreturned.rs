@@ -1,0 +1,64 @@
+//! The rows that a device had before it rewound, and that nobody gives back.
+//!
+//! A write's entry may be on no device that returns, and only an admin or a manager can restate its rows.
+//! Any device that had read it still has those among its former rows, which may be their last copy. So they
+//! are dropped only once the log has as many writes of each author as they held. Otherwise those that
+//! differ from the tables are listed in `circlestore_voided_rows`.
+
+use circlestore_protocol::{Audience, CoveredWrites, Position};
+
+use crate::{Result, storage::held_over, sync::receive::batch::ReceiveBatch};
+
+/// The writes that an audience's former rows hold, and that the log lacks.
+#[derive(Default)]
+pub(super) struct Missing {
+    /// The authors of whose writes the former rows hold more than the log.
+    pub authors: Vec<CoveredWrites>,
+    /// How many more those are in all.
+    pub count: u64,
+    /// Whether there is also an author whose enrolment has not come back. The log can count nothing for her.
+    pub has_stranger: bool,
+}
+
+impl Missing {
+    pub fn of(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<Self> {
+        let (rows, mut missing) = (batch.database.rows(), Self::default());
+        for former in rows.former_state().authors(audience)?.into_values() {
+            let enrolled = batch.sync_state.rosters.enrolment(former.author);
+            let logged = rows.sequences().sequence_numbers(audience, enrolled)?;
+            if enrolled == Position::START {
+                missing.has_stranger = true;
+            } else if former.count > logged.write_count {
+                missing.count += former.count - logged.write_count;
+                missing.authors.push(former);
+            }
+        }
+        Ok(missing)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0 && !self.has_stranger
+    }
+}
+
+/// Whether the log has writes that an audience's former rows lack, because a load has passed over them.
+pub(super) fn have_fallen_behind(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
+    let (rows, rosters) = (batch.database.rows(), &batch.sync_state.rosters);
+    let former = rows.former_state().authors(audience)?;
+    let followed: std::collections::BTreeMap<_, _> = (former.values())
+        .map(|it| (rosters.enrolment(it.author), it.write_sequence))
+        .collect();
+    let logged = rows.sequences().author_sequences(audience)?;
+    let mut logged = logged.iter();
+    Ok(logged.any(|(author, it)| it.write > followed.get(&author).copied().unwrap_or(0)))
+}
+
+/// Erases an audience's former rows, having listed those that may have no other copy.
+pub(super) fn give_up(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    if !Missing::of(batch, audience)?.is_empty() {
+        tracing::warn!(%audience, "some lost writes have not come back, so their rows are listed as voided");
+        batch.take_writes_off()?;
+        held_over::keep_unreturned(batch.database, audience)?;
+    }
+    (batch.sync_state.recovery).forget_former_rows(batch.database, audience)
+}

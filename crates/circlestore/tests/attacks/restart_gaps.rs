@@ -1,0 +1,465 @@
+//! What devices hold of a lost log, where no device can give its entries back.
+
+use circlestore::{CheckpointRules, Device, Invitation, Value, WriteId};
+use circlestore_protocol::{
+    Audience, CoveredWrites, Intent, ReturnedWrite, SnapshotTerms, Submission, WriteKind,
+    message::{ToDevice, ToRelay},
+};
+
+use crate::{
+    mallory::Mallory,
+    restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
+    script::force,
+    stage::{Stage, column, eager, run},
+};
+
+const MASKS: &str = "INSERT INTO stock VALUES ('masks', 'Masks', 5);";
+const STOCK: &str = "SELECT id || ' ' || count FROM stock ORDER BY id";
+const VOIDED: &str = "SELECT content FROM circlestore_voided_rows ORDER BY content";
+const LISTED_MASKS: &str = r#"{"id":"masks","name":"Masks","count":5}"#;
+
+fn end_restart(stage: &mut Stage) {
+    let ada = stage.ada.clone();
+    ada.end_restart().unwrap();
+    stage.sync(&[&ada]);
+}
+
+/// Makes a device forget the entries that it has kept, as it does once the retention has passed.
+fn let_the_retention_pass(stage: &mut Stage, device: &Device) {
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Welcome { retention_s, .. } = message {
+            *retention_s = 0;
+        }
+    });
+    run(device, "UPDATE stock SET name = name || '!'");
+    stage.sync(&[device]);
+    stage.lie = Box::new(|_| {});
+}
+
+#[test]
+fn a_row_that_nobody_gives_back_stays_on_the_device_that_had_read_it() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let gone = stage.hire("Dan");
+    let backup = stage.engine.backup();
+    run(&gone, MASKS);
+    stage.sync(&[&gone, &cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo]);
+    // A row that has changed since is not missing.
+    run(&ben, TAKE);
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, VOIDED), []);
+
+    let mut steps = 0;
+    stage.follow(&cleo, 200, |stage, _| {
+        steps += 1;
+        if steps == 200 {
+            end_restart(stage);
+        }
+    });
+    assert_eq!(column(&cleo, VOIDED), [Value::from(LISTED_MASKS)]);
+    cleo.restore_voided_rows(Audience::Store).unwrap();
+    stage.sync(&[&cleo, &ada]);
+    assert_eq!(
+        column(&ada, STOCK),
+        ["gloves 9", "masks 5"].map(Value::from)
+    );
+}
+
+#[test]
+fn no_row_is_listed_if_its_author_returns_before_the_restart_ends() {
+    let (mut stage, [_, _, cleo], _) = with_team();
+    let dan = stage.hire("Dan");
+    let backup = stage.engine.backup();
+    run(&dan, MASKS);
+    stage.sync(&[&dan, &cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo]);
+    run(&dan, "DELETE FROM stock");
+    stage.sync(&[&dan]);
+    end_restart(&mut stage);
+    stage.sync(&[&cleo, &dan]);
+    assert_eq!([&cleo, &dan].map(|it| column(it, VOIDED)), [[], []]);
+}
+
+#[test]
+fn the_rows_of_a_table_whose_migration_never_comes_back_keep_their_names() {
+    let (mut stage, [ada, _, cleo], _) = with_team();
+    let gone = stage.link(&ada);
+    stage.sync(&[&gone, &ada]);
+    let backup = stage.engine.backup();
+    gone.migrate("CREATE TABLE van (plate TEXT PRIMARY KEY)")
+        .unwrap();
+    stage.sync(&[&gone]);
+    run(&gone, "INSERT INTO van VALUES ('K 17')");
+    stage.sync(&[&gone, &cleo]);
+    restore(&mut stage, &backup);
+    ada.migrate("CREATE TABLE room (door INTEGER PRIMARY KEY, floor)")
+        .unwrap();
+    restart(&mut stage);
+    end_restart(&mut stage);
+    stage.sync(&[&cleo]);
+    let listed = "SELECT table_name || content FROM circlestore_voided_rows";
+    assert_eq!(
+        column(&cleo, listed),
+        [Value::from(r#"van{"plate":"K 17"}"#)]
+    );
+}
+
+#[test]
+fn an_admin_who_has_followed_anothers_restart_can_still_restate_the_store() {
+    let (mut stage, [ada, ben, gone], _) = with_team();
+    ada.set_admin(ben.user().unwrap(), true).unwrap();
+    let keeper = stage.link(&ada);
+    stage.sync(&[&keeper, &ben, &ada]);
+    let backup = stage.engine.backup();
+    run(&gone, MASKS);
+    run(&gone, TAKE);
+    stage.sync(&[&gone]);
+    // Ben gets those writes from a checkpoint, and Ada not at all.
+    let rules = stage.rules;
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    stage.sync(&[&keeper]);
+    stage.rules = rules;
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, STOCK), [Value::from("gloves 10")]);
+
+    ben.restart_store().unwrap();
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(
+        column(&ada, STOCK),
+        ["gloves 9", "masks 5"].map(Value::from)
+    );
+}
+
+#[test]
+fn the_rows_of_a_circle_whose_creation_cannot_come_back_stay_on_its_members_device() {
+    let (mut stage, [_, ben, _], _) = with_team();
+    let backup = stage.engine.backup();
+    let circle = stage.circle(&ben, &[]);
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ben);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    end_restart(&mut stage);
+    stage.sync(&[&ben]);
+    let listed = "SELECT content ->> 'body' FROM circlestore_voided_rows WHERE table_name = 'note'";
+    assert_eq!(column(&ben, listed), [Value::from("dose")]);
+}
+
+#[test]
+fn a_member_who_was_added_again_in_the_lost_part_keeps_her_writes_until_that_is_back() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let user = [cleo.user().unwrap()];
+    ben.remove_members(circle, &user).unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    ben.add_members(circle, &user, false).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    run(&cleo, &note(circle, "saved"));
+    stage.sync(&[&cleo]);
+    run(&cleo, &note(circle, "queued"));
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    let _ = stage.sync_with(&cleo, |_, _| {});
+    stage.sync(&[&ben, &cleo, &ben]);
+    assert_eq!(column(&ben, NOTES), ["queued", "saved"].map(Value::from));
+}
+
+#[test]
+fn a_queued_removal_of_a_member_who_was_added_in_the_lost_part_takes_effect() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let backup = stage.engine.backup();
+    let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
+    let user = [dan.user().unwrap()];
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &user, false).unwrap();
+    stage.sync(&[&ben, &dan, &ada]);
+    ben.remove_members(circle, &user).unwrap();
+    run(&ben, &note(circle, "about Dan"));
+    ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &dan]);
+    assert_eq!(column(&dan, NOTES), []);
+    let former = "SELECT name FROM circlestore_former_users";
+    assert_eq!(column(&ben, former), [Value::from("Eve")]);
+}
+
+#[test]
+fn a_second_restore_from_the_same_backup_loses_nothing_and_repeats_nothing() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    for round in ["first", "second"] {
+        run(&cleo, &(note(circle, round) + TAKE));
+        stage.sync(&[&cleo, &ben]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben, &cleo, &ada]);
+    }
+    end_restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+    assert_eq!(column(&ben, NOTES), ["first", "second"].map(Value::from));
+    assert_eq!([&ben, &cleo].map(|it| column(it, VOIDED)), [[], []]);
+}
+
+/// Cleo's insert of the masks reaches the log that is lost, and she gets no receipt. `next` stays in her outbox.
+/// Ada passes over the insert with a checkpoint, so it comes back only as restated rows.
+fn restate_an_unanswered_insert(stage: &mut Stage, cleo: &Device, next: &str) {
+    let ada = stage.ada.clone();
+    let keeper = stage.link(&ada);
+    stage.sync(&[&keeper, &ada]);
+    let backup = stage.engine.backup();
+    run(&keeper, TAKE);
+    stage.sync(&[&keeper]);
+    let mut is_sent = false;
+    stage.lie = Box::new(move |message| {
+        is_sent |= matches!(message, ToDevice::Saved(_));
+        if is_sent {
+            *message = ToDevice::Wait;
+        }
+    });
+    run(cleo, next);
+    // Only the first of her writes gets through.
+    let mut is_first = true;
+    let _ = stage.sync_with(cleo, |_, sent| {
+        sent.retain(|it| !matches!(it, ToRelay::Submit { .. }) || std::mem::take(&mut is_first))
+    });
+    stage.lie = Box::new(|_| {});
+    let rules = stage.rules;
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    stage.sync(&[&keeper]);
+    stage.rules = rules;
+    stage.sync(&[&ada]);
+    restore(stage, &backup);
+    restart(stage);
+    stage.sync(&[cleo, &ada]);
+}
+
+#[test]
+fn a_spanning_write_applies_although_the_insert_that_it_builds_on_came_back_as_restated_rows() {
+    let (mut stage, [ada, _, cleo], circle) = with_team();
+    run(&cleo, MASKS);
+    let next = note(circle, "dose") + "UPDATE stock SET count = count - 1 WHERE id = 'masks'";
+    restate_an_unanswered_insert(&mut stage, &cleo, &next);
+    assert_eq!(
+        column(&ada, STOCK),
+        ["gloves 9", "masks 4"].map(Value::from)
+    );
+    assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn a_write_loses_if_the_insert_that_it_builds_on_had_lost_before_its_rows_were_restated() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    run(&cleo, MASKS);
+    run(&ben, "INSERT INTO stock VALUES ('masks', 'Visors', 50)");
+    stage.sync(&[&ben]);
+    restate_an_unanswered_insert(&mut stage, &cleo, "DELETE FROM stock WHERE id = 'masks'");
+    let stock = ["gloves 9", "masks 50"].map(Value::from);
+    assert_eq!(column(&ada, STOCK), stock, "it lands on the winner's row");
+}
+
+fn sign_snapshot(stage: &mut Stage, signer: &mut Mallory, audience: Audience) {
+    let terms = SnapshotTerms::default();
+    // A relay would wait for more changes.
+    let snapshot = signer.change(stage, &Intent::Snapshot { audience, terms });
+    force(stage, snapshot.entry);
+}
+
+#[test]
+fn a_newcomer_starts_from_snapshots_whose_signers_rights_were_given_back() {
+    for has_ended in [false, true] {
+        let (mut stage, [ada, ben, cleo], _) = with_team();
+        let backup = stage.engine.backup();
+        let mut signer = Mallory::hired(&mut stage);
+        let user = signer.device.user().unwrap();
+        ada.set_admin(user, true).unwrap();
+        stage.sync(&[&ada, &ben]);
+        let circle = stage.circle(&ben, &[&cleo]);
+        ben.add_members(circle, &[user], true).unwrap();
+        run(&ben, &note(circle, "dose"));
+        stage.sync(&[&ben, &ada, &cleo]);
+        restore(&mut stage, &backup);
+        restart(&mut stage);
+        stage.sync(&[&ben]);
+        if has_ended {
+            end_restart(&mut stage);
+        }
+        sign_snapshot(&mut stage, &mut signer, Audience::Store);
+        sign_snapshot(&mut stage, &mut signer, circle.into());
+
+        // Cleo's device, too, first hears of the restart from a snapshot.
+        stage.sync(&[&cleo]);
+        let phone = stage.link(&cleo);
+        stage.sync(&[&phone]);
+        for device in [&cleo, &phone] {
+            assert_eq!(column(device, NOTES), [Value::from("dose")]);
+            assert_eq!(column(device, VOIDED), []);
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_only_a_manager_has_seen_holds_although_she_returns_after_the_end_and_a_snapshot()
+{
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let mut signer = Mallory::hired(&mut stage);
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[signer.device.user().unwrap()], true)
+        .unwrap();
+    stage.sync(&[&ben, &ada]);
+    let backup = stage.engine.backup();
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    run(&ben, &note(circle, "saved"));
+    stage.sync(&[&ben]);
+    run(&ben, &note(circle, "queued"));
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    end_restart(&mut stage);
+    sign_snapshot(&mut stage, &mut signer, circle.into());
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, NOTES), []);
+    assert_eq!(column(&ben, NOTES), ["queued", "saved"].map(Value::from));
+}
+
+#[test]
+fn a_revoked_device_keeps_none_of_the_rows_that_were_listed() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let backup = stage.engine.backup();
+    let circle = stage.circle(&ben, &[]);
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ben);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    end_restart(&mut stage);
+    stage.sync(&[&ben]);
+    assert_ne!(column(&ben, VOIDED), []);
+    ada.revoke(&[ben.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    assert_eq!(column(&ben, VOIDED), []);
+}
+
+// Known issue review-6.
+#[test]
+#[should_panic(expected = "the removed member reads it")]
+fn a_restored_relay_takes_no_write_for_a_removed_member_before_the_restart() {
+    let (mut stage, [_, ben, cleo], circle) = with_team();
+    let sleeper = stage.link(&ben);
+    stage.sync(&[&sleeper]);
+    let backup = stage.engine.backup();
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+    run(&sleeper, &note(circle, "about Cleo"));
+    for device in [&ben, &sleeper, &cleo] {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    assert_eq!(column(&cleo, NOTES), [], "the removed member reads it");
+}
+
+// Known issue review-7.
+#[test]
+#[should_panic(expected = "RelayRolledBack")]
+fn a_device_goes_on_although_its_lost_invite_is_older_than_the_retention() {
+    let (mut stage, [ada, ..], _) = with_team();
+    let backup = stage.engine.backup();
+    let code = ada.invite("Dan", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    let dan = with_code(&code);
+    stage.sync(&[&dan, &ada]);
+    let_the_retention_pass(&mut stage, &ada);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&dan]);
+}
+
+/// Mallory's entry that gives back a write which has only just been signed.
+fn as_if_lost(
+    stage: &Stage,
+    mallory: &mut Mallory,
+    signed: &Submission,
+    audience: Audience,
+) -> Submission {
+    let header = ReturnedWrite {
+        author: signed.entry.author,
+        proof: signed.entry.prove_sequence(stage.ada.store()).unwrap(),
+        withdrawn: false,
+    };
+    mallory.notice(stage, audience, WriteKind::Returned(header.into()), vec![])
+}
+
+// Known issue review-8.
+#[test]
+#[should_panic(expected = "the relay takes it")]
+fn a_device_that_is_revoked_during_a_restart_cannot_have_a_member_give_back_new_writes() {
+    let (mut stage, [ada, ..], _) = with_team();
+    let [mut stolen, mut carrier] = [(); 2].map(|()| Mallory::hired(&mut stage));
+    restart(&mut stage);
+    let body = [(Audience::Store, vec![])].into();
+    let signed = stolen.write(&stage, WriteId(rand::random()), body);
+    ada.revoke(&[stolen.device.user().unwrap()], &[]).unwrap();
+    run(&ada, TAKE);
+    stage.sync(&[&ada]);
+    let returned = as_if_lost(&stage, &mut carrier, &signed, Audience::Store);
+    let outcome = carrier.submit(&mut stage, returned);
+    assert!(outcome.is_err(), "the relay takes it");
+}
+
+// Known issue review-8.
+#[test]
+#[should_panic(expected = "the relay takes it")]
+fn a_member_cannot_write_to_a_closed_circle_during_a_restart() {
+    let (mut stage, [_, ben, _], circle) = with_team();
+    let mut mallory = Mallory::hired(&mut stage);
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[mallory.device.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben]);
+    let (audience, void) = (circle.into(), Vec::new());
+    let signed = mallory.write(&stage, WriteId(rand::random()), [(audience, vec![])].into());
+    ben.close_circle(circle).unwrap();
+    stage.sync(&[&ben]);
+    restart(&mut stage);
+    mallory.make(&mut stage, &Intent::Open { audience, void });
+    let returned = as_if_lost(&stage, &mut mallory, &signed, audience);
+    let outcome = mallory.submit(&mut stage, returned);
+    assert!(outcome.is_err(), "the relay takes it");
+}
+
+// Known issue review-8.
+#[test]
+#[should_panic(expected = "the relay takes it")]
+fn an_admin_cannot_claim_to_restate_writes_that_a_device_has_yet_to_make() {
+    let (mut stage, [ada, _, cleo], _) = with_team();
+    let mut admin = Mallory::hired(&mut stage);
+    ada.set_admin(admin.device.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada]);
+    restart(&mut stage);
+    let covered = CoveredWrites {
+        author: cleo.id(),
+        write_sequence: 1000,
+        count: 1000,
+    };
+    let kind = WriteKind::Restated(vec![covered]);
+    let claim = admin.notice(&stage, Audience::Store, kind, vec![]);
+    let outcome = admin.submit(&mut stage, claim);
+    assert!(outcome.is_err(), "the relay takes it");
+}
