@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_manager_whose_removal_is_saved_does_not_seal_with_the_removed_members_key`, in `attacks/access.rs`.
 
 **Cost.** A look through the outbox before each round of sending.
+
+**Attacked.** A false receipt under a real snapshot got round it: [secrecy-2](bug-secrecy-2-a-false-receipt-under-a-snapshot.md), now fixed.

@@ -1,11 +1,14 @@
 # One false answer from a relay keeps new members out of circles
 
-Status: open.
+Status: partly fixed.
 
-**How it shows.** A relay tells a keeper that no circle needs any reference history. She signs that in her manifest, and every device prunes its own. A new member then cannot replay a circle, and nobody can vouch for a checkpoint of it.
+**How it showed.** A relay told a keeper that no circle needed any reference history. She signed that in her manifest, and every device pruned its own. A new member then could not replay a circle, and nobody could vouch for a checkpoint of it.
 
-**Cause.** `Publisher::horizon` believes the relay's offer, and readers prune to the manifest. A dishonest keeper can do the same (trust-10).
+**Cause.** `Publisher::horizon` believes the relay's offer, since a keeper knows nothing of other circles.
 
-**Not fixed.** A device that lacks the history for a circle, and has no other route, should read the store again.
+**Fix.** Where there are two keepers, [one answer is no longer enough](bug-trust-10-one-keepers-false-horizon.md).
 
-**Test.** `a_relays_false_horizon_does_not_stop_a_circle_from_being_joined`, in `attacks/access.rs`, is expected to fail.
+**What is left.** A relay can tell both, or a store's only keeper. A device that lacks the history should read the store again. That must happen in a staging copy: if it dropped its rows first, as after a reset,
+any relay could empty a device by withholding one circle's checkpoints.
+
+**Tests.** `a_relays_false_horizon_to_one_keeper_does_not_stop_a_circle_from_being_joined`, in `attacks/access.rs`. The one for two keepers is expected to fail.

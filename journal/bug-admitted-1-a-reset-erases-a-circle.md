@@ -16,6 +16,8 @@ Status: fixed.
 With `--destroy`, a reset is not refused while an ask is unanswered. A member who withholds a key never answers, and that is what a reset is for.
 
 **Tests.** `attacks/last_copies.rs`: the first five tests. The simulation's `check/last_copies.rs` fails if a device had a row that a reset has left nowhere.
-Seeds 0 to 999 reach that check for only two rows, and it has not been seen to fail without the fix. The simulation needs more resets of keys that honest devices hold.
+Few seeds reach that check, so `a_member_who_was_given_a_withheld_key_keeps_the_rows_that_its_reset_takes_away` stages it. That fails if no row is marked as voided.
 
 **Cost.** Each reload of a circle, and each reset of the store, writes the audience's rows once more, as JSON, and needs that much room until the load ends. The folder has one more table.
+
+**Attacked.** A withheld key in the middle of a block lost rows, and converted others twice: [secrecy-1](bug-secrecy-1-rows-held-at-a-stale-position.md), now fixed. These held: a keyless manager's reset on the command line, with and without `--destroy`; a saved write that its author had not read back; a rename before a restore. After a drop the rows stay listed until they are dismissed. A staging copy was only read: it carries the table.

@@ -1,6 +1,6 @@
 # Revoking a stolen phone left its links, paper keys and copies working
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A thief linked a device or printed a paper key, and read on after the phone's revocation. A lost phone that had taken a new id read on too.
 
@@ -15,6 +15,11 @@ Three things are spared or refused, since the same command is used for a phone t
 - A paper key that the named device made is spared if its user would have nothing else. The command says so. If a thief may have made it, name it too, or revoke the user.
 - If only the descendants' end would empty a circle, the command fails with `WouldDestroy` until each is named or kept.
 
-**Tests.** The first four in `attacks/shutting_out.rs`.
+**What is left.** A paper key that a thief makes on a user's only phone is spared, and the command cannot mention one that the admin's device has not heard of yet.
+No device can tell it from one that she printed herself. Ending both kinds would lose her circles in the honest case.
+
+**Tests.** The first four in `attacks/shutting_out.rs`. `a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone` is expected to fail.
 
 **Cost.** An admin who revokes someone's first phone also ends the devices that were linked from it, unless she keeps them. A thief can delay the revocation by one round trip for each device that he enrols.
+
+**Attacked.** A thief's paper key on a user's only phone outlasts the revocation, as above. By reading, a snapshot forgets no code or device through which a live one came in.

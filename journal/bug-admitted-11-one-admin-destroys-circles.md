@@ -19,3 +19,5 @@ The removal is a rule of format 6's rosters, for an admin who does not manage th
 **Tests.** `one_admin_cannot_empty_a_circle_where_consent_is_required` and `one_admin_cannot_drop_circles_rows_where_consent_is_required`, in `attacks/shutting_out.rs`. `naming_a_keeper_takes_two_admins_where_consent_is_required` is expected to fail.
 
 **Cost.** A destructive migration takes three steps in such a store.
+
+**Attacked.** A restored backup sent a rejected `migrate --destroy` once consent was off: [secrecy-3](bug-secrecy-3-a-rejected-drop-sent-by-a-backup.md), now fixed.

@@ -1,11 +1,14 @@
-# A spent budget for changes of members holds up all of a device's writes
+# A spent budget for changes of members held up all of a device's writes
 
-Status: open.
+Status: fixed.
 
-**How it shows.** A write stays `pending` until the next day, behind a change that is `OverBudget`.
+**How it showed.** A write stayed `pending` until the next day, behind a change that was `OverBudget`.
 
-**Cause.** `SendPlanner::plan_over_budget` lets only removals and revocations pass.
+**Cause.** Only removals and revocations passed an item that a budget held back.
 
-**Not fixed.** A write should pass held-back changes, unless one concerns an audience that it touches, or takes a right away.
+**Fix.** The first unsaved write passes held-back codes, and changes that create, rename, confirm or add to circles that it does not touch. It passes no change that takes a right away, and no write or migration.
+A write that needs a new epoch still waits, since an opening is charged to the same budget.
 
-**Test.** `a_spent_budget_for_changes_of_members_holds_up_no_write`, in `attacks/budgets.rs`, is expected to fail.
+**Tests.** `a_spent_budget_for_changes_of_members_holds_up_no_write` and `a_write_passes_no_held_back_change_of_its_own_circle_and_no_earlier_write`, in `attacks/budgets.rs`.
+
+**Cost.** Such writes go out one at a time. Promise 5 orders writes among themselves, and that holds.

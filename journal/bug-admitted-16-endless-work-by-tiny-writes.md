@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_member_who_deletes_and_restores_many_rows_by_tiny_writes_is_held_back_by_name`, in `attacks/budgets.rs`, has the attacker as the only manager again. The scene that first showed the bug no longer runs, since it sets a limit that relays no longer have.
 
 **Cost.** 16 bytes for each restored row.
+
+**Attacked.** The first scene was run with a daily budget of 200 kB in place of the limit that is gone. Whether she or her victim managed the circle, she was held back in the third of eight rounds.

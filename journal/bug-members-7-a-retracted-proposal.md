@@ -10,6 +10,8 @@ Status: partly fixed.
 
 **What is left.** The entry does not name the proposal. A consent that is already on its way to the relay when the retraction is logged still applies, if its author could have made the change alone.
 
-**Test.** `of_a_retraction_and_a_consent_that_cross_only_the_first_applies`, in `attacks/shutting_out.rs`.
+**Test.** `of_a_retraction_and_a_consent_that_cross_only_the_first_applies`, in `attacks/shutting_out.rs`. `a_consent_that_is_on_its_way_when_its_proposal_is_retracted_has_no_effect` is expected to fail.
 
 **Cost.** A new kind of queued item.
+
+**Attacked.** A retraction during the consent's round trip did not stop the revocation. That is the remainder above.

@@ -1,9 +1,13 @@
-# One keeper of two can keep new members out of circles
+# One keeper of two could keep new members out of circles
 
-Status: open.
+Status: fixed.
 
-**How it shows.** Her manifest says that no circle needs any reference history, and every device prunes its own. A new member then cannot replay a circle.
+**How it showed.** Her manifest said that no circle needed any reference history, and every device pruned its own. A new member then could not replay a circle.
 
-**Cause and remedy.** They are those of [access-7](bug-access-7-a-false-horizon.md). A relay could also refuse such a manifest. Neither has been done.
+**Cause.** No vouch covers that field of a manifest, and devices believed it.
 
-**Test.** `one_keeper_of_two_cannot_stop_a_circle_from_being_joined`, in `attacks/access.rs`, is expected to fail.
+**Fix.** A device notes what each user's checkpoints last said. Where the store has two keepers, it prunes only as far as two users have said it may. Its own checkpoints pass on what it believes, and not what it was told.
+
+**Test.** `one_keeper_of_two_cannot_stop_a_circle_from_being_joined`, in `attacks/access.rs`.
+
+**Cost.** In such a store devices keep the history for one full checkpoint longer, and until a second user has published. Relays wait for that too before they trim.

@@ -52,6 +52,13 @@ impl Rosters {
                 .is_none_or(|circle| circle.all_periods().any(is_another_member))
     }
 
+    /// Whether the store has more than one named keeper.
+    pub fn has_two_keepers(&self) -> bool {
+        let keepers = (self.store.keepers.iter()).filter_map(|user| self.store.user(*user));
+        let keeps = |user: &&User| user.is_keeper(Self::NOW) && user.span.until.is_none();
+        keepers.filter(keeps).count() > 1
+    }
+
     /// Whether a reader who could replay may load a checkpoint that has no vouch.
     ///
     /// No checkpoint waits for the custodian's vouch, since her key is offline. She still takes no

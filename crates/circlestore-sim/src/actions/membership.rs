@@ -369,6 +369,7 @@ pub fn remove_from(
     let destroy = world.rng.bool();
     let is_entitled = may
         && spares_custodian(world, users)
+        && !(world.checker.members).takes_over(world.phones[phone].device().id(), circle, users)
         && (destroy || !world.checker.members.is_emptied_by(circle, users));
     let what = format!("remove {users:?} from {circle}, destroy: {destroy}");
     let allow = Allow { destroy };

@@ -747,6 +747,19 @@ impl Members {
             || self.manages(device, circle)
             || (self.is_admin(device) && self.circles.contains_key(&circle));
         may && users.iter().all(|user| Some(*user) != self.custodian)
+            && !self.takes_over(device, circle, users)
+    }
+
+    /// Whether a device's user may only read a circle, and would be its heir once these users are out.
+    pub fn takes_over(&self, device: DeviceId, circle: CircleId, users: &[UserId]) -> bool {
+        let is_read_only = |user: UserId| self.read_only.contains(&(circle, user));
+        let members = self.circles.get(&circle).into_iter().flatten();
+        let mut remaining =
+            members.filter(|(user, _)| !users.contains(user) && Some(*user) != self.custodian);
+        let first = remaining.clone().next().map(|(user, _)| user);
+        !self.is_format_five
+            && first.is_some_and(|user| Some(user) == self.devices.get(&device))
+            && remaining.all(|(user, _)| is_read_only(*user))
     }
 
     /// Whether it is a manager's, or the custodian's in a circle that has lost everyone else.

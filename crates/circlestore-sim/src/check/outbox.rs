@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Audience, Device, Event, OutboxItem, WriteId};
+use circlestore::{Audience, CircleId, Device, Event, OutboxItem, WriteId};
 use circlestore_protocol::{
     Change, CircleChange, Entry, KeyChange, StoreChange,
     message::{Budget, Refusal, ToDevice, ToRelay},
@@ -53,6 +53,10 @@ pub struct ObservedItem {
     /// The errors that it has been rejected with, each for a cause that the log showed then.
     rejected_as: BTreeSet<String>,
     is_migration: bool,
+    /// Whether it is a migration that may erase circles' data.
+    destroys: bool,
+    /// Whether it only makes or gives something, and the circle that it concerns.
+    gives: Option<Option<CircleId>>,
     is_write: bool,
     goal: Option<Goal>,
     /// The circle that it takes members out of, if it is a removal.
@@ -127,7 +131,16 @@ impl Checker {
         } = &mut self.watched[phone];
         let (order, made_at) = (items.len(), device.status()?.position.0);
         let goal = Goal::of(device, id)?;
-        let kind = device.outbox_item(id)?.map(|item| item.kind);
+        let (kind, content) = (device.outbox_item(id)?.map(|it| (it.kind, it.content))).unzip();
+        let content: serde_json::Value =
+            (content.and_then(|it| serde_json::from_str(&it).ok())).unwrap_or_default();
+        let gives = match kind.as_deref() {
+            Some("invite" | "link" | "paper" | "replacement" | "custodian") => Some(None),
+            Some("create" | "add" | "confirm" | "rename") if content["role"] != "read-only" => {
+                Some(content["circle"].as_str().and_then(|it| it.parse().ok()))
+            }
+            _ => None,
+        };
         let sql = format!(
             "SELECT content ->> 'circle' FROM circlestore_outbox WHERE id = '{id}' AND kind = 'remove'"
         );
@@ -160,6 +173,8 @@ impl Checker {
                 was_rejected: false,
                 rejected_as: BTreeSet::new(),
                 is_migration,
+                destroys: content["destroy"] == true,
+                gives,
                 is_write,
                 goal,
                 removes_from,
@@ -629,7 +644,7 @@ impl Checker {
         let is_unsendable = match item.is_migration {
             true => {
                 watched.user.is_some_and(was_stood_down)
-                    || self.members.consent.required_since(item.made_at)
+                    || item.destroys && self.members.consent.required_since(item.made_at)
             }
             false => {
                 item.is_write()
@@ -835,8 +850,8 @@ impl Checker {
                 && !it.is_forgotten
                 && self.positions_of(phone, **id).next().is_none()
         };
-        let first_open = self.watched[phone].items.iter().filter(is_open);
-        let first_open = first_open.min_by_key(|(_, it)| it.order);
+        let open = || self.watched[phone].items.iter().filter(is_open);
+        let first_open = open().min_by_key(|(_, it)| it.order);
         // These are no writes, and may have to pass those that wait for what they bring about.
         let may_pass = entry.roster().is_some_and(|roster| match roster.change {
             Change::Key(KeyChange::Open(_)) | Change::Store(StoreChange::Keeper { .. }) => true,
@@ -845,11 +860,20 @@ impl Checker {
                 self.watched[phone].retry_states >= REFUSALS_OF_A_STALL
                     || self.watched[phone].is_over_budget
                     || first_open.is_some_and(|(_, it)| it.was_held_by_a_budget)
-                    || (self.watched[phone].items.iter().filter(is_open))
-                        .all(|(_, it)| !matches!(it.made, Made::Change { .. }))
+                    || open().all(|(_, it)| it.is_write)
             }
             _ => false,
         });
+        // A write passes only changes that a budget has held back, and that do not concern it.
+        let passes_a_budget = entry.write().is_some_and(|write| {
+            let is_unrelated = |circle: Option<CircleId>| {
+                circle.is_none_or(|circle| write.part(circle.into()).is_none())
+            };
+            item.is_write
+                && first_open.is_some_and(|(_, it)| it.was_held_by_a_budget)
+                && open().all(|(_, it)| it.gives.is_some_and(is_unrelated))
+        });
+        let may_pass = may_pass || passes_a_budget;
         let overtaken = first_open.filter(|_| !may_pass).map(|(id, _)| id);
         ensure!(
             overtaken.is_none(),

@@ -345,3 +345,30 @@ fn removing_the_only_member_who_has_a_key_is_rejected_and_the_checker_finds_the_
         Ok(())
     });
 }
+
+#[test]
+fn a_member_who_was_given_a_withheld_key_keeps_the_rows_that_its_reset_takes_away() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        world.turn_the_liar();
+        world.set_rules(LIAR, |rules| rules.first_weight = u64::MAX);
+        // Nobody asks for the key while the accomplice could answer.
+        for phone in [FOUNDER, NURSE] {
+            world.take_offline(phone);
+        }
+        world.insert(LIAR, &[circle.into()])?;
+        world.let_pass(1_000)?;
+        world.look_at(ACCOMPLICE)?;
+        world.take_offline(ACCOMPLICE);
+        world.phones[FOUNDER].offline_until = 0;
+        world.let_pass(1_000)?;
+        world.change(FOUNDER, |device| {
+            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+        })?;
+        world.until(|world| world.has_counted("reset"))?;
+        world.phones[ACCOMPLICE].offline_until = 0;
+        world.settle()?;
+        world.look_at(ACCOMPLICE)?;
+        assert!(world.has_counted("a row is kept through a reset"));
+        Ok(())
+    });
+}

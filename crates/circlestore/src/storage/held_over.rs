@@ -37,9 +37,8 @@ fn set_awaited(database: &Database, audience: Audience, position: Option<Positio
     }
 }
 
-/// Copies an audience's rows and conflicts. Tentative writes must be undone.
-pub(crate) fn keep(database: &Database, audience: Audience) -> Result<()> {
-    let position = database.progress().data.position;
+/// Copies an audience's rows and conflicts, which stand at `position`. Tentative writes must be undone.
+pub(crate) fn keep(database: &Database, audience: Audience, position: Position) -> Result<()> {
     let (name, at) = (audience.to_string(), position.0.cast_signed());
     let insert = "INSERT INTO circlestore__held_over VALUES (NULL, ?, ?, FALSE, ?, ?, NULL)";
     let mut insert = database.connection().prepare_cached(insert)?;

@@ -21,6 +21,7 @@ pub(crate) mod merges;
 mod new_code;
 pub(crate) mod outbox;
 mod overlay;
+pub(crate) mod overtaken;
 pub(crate) mod rebase;
 mod sql;
 pub(crate) mod staging;

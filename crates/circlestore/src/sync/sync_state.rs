@@ -160,6 +160,11 @@ impl SyncState {
             .map(|principal| principal.user)
     }
 
+    /// Whether the store requires consent, and has another admin who could give it to a device's user.
+    pub fn is_bound_to_consent(&self, device: DeviceId) -> bool {
+        (self.user_of(device)).is_some_and(|user| self.rosters.store().binds_to_consent(user))
+    }
+
     /// The keys that audiences are waiting for.
     pub fn missing_keys(&self) -> impl Iterator<Item = (Audience, Epoch)> {
         let circles = self

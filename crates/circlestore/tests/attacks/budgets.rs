@@ -243,9 +243,7 @@ fn a_migration_that_would_never_end_loses_and_the_store_goes_on() {
     }
 }
 
-// Known issue admitted-15.
 #[test]
-#[should_panic(expected = "pending")]
 fn a_spent_budget_for_changes_of_members_holds_up_no_write() {
     let mut stage = Stage::new();
     let ben = stage.hire("Ben");
@@ -260,4 +258,45 @@ fn a_spent_budget_for_changes_of_members_holds_up_no_write() {
     run(&ben, "INSERT INTO notice VALUES ('urgent', NULL)");
     let _ = stage.sync_with(&ben, |_, _| {});
     assert_eq!(latest(&ben, 1), [Value::from("applied")]);
+}
+
+#[test]
+fn a_write_passes_no_held_back_change_of_its_own_circle_and_no_earlier_write() {
+    let mut stage = Stage::new();
+    let (ben, cy) = (stage.hire("Ben"), stage.hire("Cy"));
+    stage.sync(&[&ben]);
+    let circle = stage.circle(&ben, &[&cy]);
+    let limits = Limits {
+        user_roster_bytes_per_day: 1,
+        ..Limits::default()
+    };
+    limit(&mut stage, limits);
+    let write = |audience: String| {
+        run(
+            &ben,
+            &format!("INSERT INTO note (audience) VALUES ('{audience}')"),
+        )
+    };
+    let new = ben.create_circle("One too many").unwrap();
+    for audience in [
+        circle.to_string(),
+        "store".into(),
+        new.to_string(),
+        "store".into(),
+    ] {
+        write(audience);
+    }
+    let _ = stage.sync_with(&ben, |_, _| {});
+    let states = [
+        "pending OverBudget",
+        "applied",
+        "applied",
+        "pending",
+        "pending",
+    ];
+    assert_eq!(latest(&ben, 5), states.map(Value::from));
+
+    stage.restart_relay();
+    stage.sync(&[&ben]);
+    assert_eq!(latest(&ben, 5), ["applied"; 5].map(Value::from));
 }

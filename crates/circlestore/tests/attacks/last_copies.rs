@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use circlestore::{Allow, Audience, CircleId, Code, Device, Invitation, SystemEntropy};
-use circlestore_protocol::{Epoch, Intent, Wrap, message::ToRelay};
+use circlestore_protocol::{
+    Epoch, Intent, Wrap,
+    message::{ToDevice, ToRelay},
+};
 use rusqlite::Connection;
 
 use crate::{
@@ -133,6 +136,73 @@ fn rows_outlast_a_reset_that_comes_while_their_circle_waits_for_a_key() {
     mallory.make(&mut stage, &opening(circle, &[Epoch(0), Epoch(2)]));
     stage.sync(&[&ben]);
     assert_eq!(column(&ben, VOIDED), ["early".into()]);
+}
+
+/// Ben reads the note that he can open, and the one that he cannot, in one block.
+#[test]
+fn a_reset_keeps_the_rows_that_came_in_the_same_block_as_a_withheld_key() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    mallory.make(&mut stage, &opening(circle, &[]));
+    note(&cleo, circle, "readable");
+    stage.sync(&[&cleo]);
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    note(&cleo, circle, "unreadable");
+    cleo.leave_circle(circle).unwrap();
+    stage.sync(&[&cleo]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+
+    mallory.make(&mut stage, &opening(circle, &[Epoch(2), Epoch(3)]));
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, NOTES), ["early".into()]);
+    assert_eq!(column(&ben, VOIDED), ["readable".into()]);
+}
+
+#[test]
+fn voided_rows_come_back_through_the_migrations_before_and_after_their_copy() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    let ada = stage.ada.clone();
+    let migrate = |stage: &mut Stage, ddl| {
+        ada.migrate_with(ddl, Allow::DESTROY).unwrap();
+        stage.sync(&[&ada]);
+    };
+    note(&ben, circle, "late");
+    stage.sync(&[&ben]);
+    migrate(&mut stage, "UPDATE note SET body = body || '!'");
+    withhold_a_key(&mut stage, &mut mallory, circle, &ben);
+    stage.sync(&[&cleo]);
+    note(&cleo, circle, "unreadable");
+    stage.sync(&[&cleo]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    mallory.make(&mut stage, &opening(circle, &[Epoch(1), Epoch(2)]));
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&ben, VOIDED), ["late!".into()]);
+
+    migrate(&mut stage, "ALTER TABLE note RENAME TO memo");
+    stage.sync(&[&ben]);
+    assert_eq!(ben.restore_voided_rows(circle.into()).unwrap().left, 0);
+    let memos = column(&ben, "SELECT body FROM memo ORDER BY body");
+    assert_eq!(memos, ["early!".into(), "late!".into()]);
+
+    migrate(&mut stage, "DROP TABLE memo");
+    stage.sync(&[&cleo]);
+    assert_eq!(cleo.restore_voided_rows(circle.into()).unwrap().left, 2);
+}
+
+#[test]
+fn an_author_keeps_a_saved_write_whose_epoch_is_given_up_before_she_reads_it() {
+    let (mut stage, [ben, _], mut mallory, circle) = with_two_epochs();
+    note(&ben, circle, "unread");
+    stage.lie = Box::new(|message| {
+        if matches!(message, ToDevice::Block(_) | ToDevice::Private(_)) {
+            *message = ToDevice::Wait;
+        }
+    });
+    let _ = stage.sync_with(&ben, |_, _| {});
+    stage.lie = Box::new(|_| {});
+    mallory.make(&mut stage, &opening(circle, &[Epoch(1)]));
+    stage.sync(&[&ben]);
+    let lost = "SELECT state FROM circlestore_outbox WHERE content LIKE '%unread%'";
+    assert_eq!(column(&ben, lost), ["lost".into()]);
 }
 
 #[test]

@@ -237,9 +237,7 @@ fn naming_a_keeper_takes_two_admins_where_consent_is_required() {
     assert!(dan.may_keep().unwrap());
 }
 
-// Known issue admitted-17.
 #[test]
-#[should_panic(expected = "NotPermitted")]
 fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_others() {
     let mut stage = Stage::new();
     let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
@@ -249,6 +247,99 @@ fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_other
     let item = ada.remove_members(circle, &[ann.user().unwrap()]).unwrap();
     stage.sync(&[&ada]);
     assert_eq!(error_of(&ada, item).as_deref(), Some("NotPermitted"));
+}
+
+// Known issue admitted-17.
+#[test]
+#[should_panic(expected = "she manages it")]
+fn a_read_only_admin_cannot_make_herself_a_circles_manager_by_revoking_the_others() {
+    let mut stage = Stage::new();
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let circle = stage.circle(&ann, &[]);
+    ann.add_read_only(circle, &[ada.user().unwrap()]).unwrap();
+    stage.sync(&[&ann, &ada]);
+    ada.revoke(&[ann.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    let roles = column(&ada, "SELECT role FROM circlestore_members");
+    assert!(!roles.contains(&"manager".into()), "she manages it");
+}
+
+// Known issue admitted-10.
+#[test]
+#[should_panic(expected = "the thief is in")]
+fn a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone() {
+    let mut stage = Stage::new();
+    let (ada, stolen) = (stage.ada.clone(), stage.hire("Bea"));
+    ada.revoke(&[], &[stolen.id()]).unwrap();
+    let paper = stolen.paper_key().unwrap().code;
+    stage.sync(&[&stolen, &ada]);
+    assert!(!is_in(&mut stage, &join(&paper)), "the thief is in");
+}
+
+// Known issue members-7.
+#[test]
+#[should_panic(expected = "Dan is revoked")]
+fn a_consent_that_is_on_its_way_when_its_proposal_is_retracted_has_no_effect() {
+    let (mut stage, [ada, bea, dan]) = with_consent(1);
+    let gone = stage.hire("Gone");
+    for device in [&gone, &dan] {
+        ada.revoke(&[device.user().unwrap()], &[]).unwrap();
+    }
+    stage.sync(&[&ada, &bea]);
+    let proposal = only_proposal(&bea);
+    bea.consent_to(proposal).unwrap();
+    ada.retract_proposal(proposal).unwrap();
+    let race = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        if (messages.iter()).any(|it| matches!(it, ToRelay::Submit { .. })) {
+            stage.sync(&[&ada]);
+        }
+    };
+    stage.sync_with(&bea, race).unwrap();
+    assert!(is_in(&mut stage, &dan), "Dan is revoked");
+}
+
+/// A backup that holds the migration is in the same state, and its original has shown it as rejected.
+#[test]
+fn a_destructive_migration_that_has_needed_consent_is_not_sent_once_consent_is_off() {
+    for is_behind_its_own_consent in [false, true] {
+        let (mut stage, [ada, bea, _]) = with_consent(0);
+        let (first, second) = match is_behind_its_own_consent {
+            true => (&bea, &ada),
+            false => (&ada, &bea),
+        };
+        first.require_consent(None).unwrap();
+        stage.sync(&[first, second]);
+        second.consent_to(only_proposal(second)).unwrap();
+        let item = ada.migrate_with("DROP TABLE note", Allow::DESTROY).unwrap();
+        stage.sync(&[second, &ada]);
+        let expected = (!is_behind_its_own_consent).then_some("NeedsConsent");
+        assert_eq!(error_of(&ada, item).as_deref(), expected);
+    }
+}
+
+#[test]
+fn an_appointment_that_has_waited_does_not_undo_a_later_standing_down() {
+    for appoint in [Device::set_admin, Device::trust_keeper] {
+        let mut stage = Stage::new();
+        let (ada, bea, dan) = (stage.ada.clone(), stage.hire("Bea"), stage.hire("Dan"));
+        ada.set_admin(bea.user().unwrap(), true).unwrap();
+        stage.sync(&[&ada, &bea]);
+        let user = dan.user().unwrap();
+        let stale = appoint(&ada, user, true).unwrap();
+        for is_given in [true, false] {
+            appoint(&bea, user, is_given).unwrap();
+        }
+        stage.sync(&[&bea, &ada, &dan]);
+        assert_eq!(error_of(&ada, stale).as_deref(), Some("Superseded"));
+        assert!(!dan.may_keep().unwrap());
+
+        // Her own changes of mind count in their order.
+        for is_given in [true, false, true] {
+            appoint(&ada, user, is_given).unwrap();
+        }
+        stage.sync(&[&ada, &dan]);
+        assert!(dan.may_keep().unwrap());
+    }
 }
 
 #[test]

@@ -3,13 +3,15 @@
 mod forgetting;
 mod periods;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 
 use self::periods::Periods;
 use super::{Period, RosterCore, Rosters, SortedMap, StoreRoster};
 use crate::{
-    CircleChange, Denial, DeviceId, Epoch, Position, Rejection, Role, Sealed, UserId,
+    CircleChange, Denial, DeviceId, Epoch, Position, Rejection, Role, Sealed, StoreFormat, UserId,
     denial::require,
 };
 
@@ -337,17 +339,36 @@ impl CircleRoster {
     /// last, and can write only from the circle's next change on, so she opens an epoch
     /// first. The custodian is never the heir.
     fn heir(&self, store: &StoreRoster, position: Position) -> Option<UserId> {
-        if self
-            .members(store, position)
-            .any(|user| self.members[&user].is_manager(position))
-        {
+        self.heir_without(store, &BTreeSet::new(), position)
+    }
+
+    /// Whether a read-only member would inherit the circle by removing these users. Only an admin could.
+    fn would_pass_to_reader(
+        &self,
+        store: &StoreRoster,
+        remover: UserId,
+        users: &[UserId],
+        position: Position,
+    ) -> bool {
+        self.role(store, remover, position) == Some(Role::ReadOnly)
+            && self.heir_without(store, &BTreeSet::from_iter(users), position) == Some(remover)
+    }
+
+    fn heir_without(
+        &self,
+        store: &StoreRoster,
+        gone: &BTreeSet<&UserId>,
+        position: Position,
+    ) -> Option<UserId> {
+        let remaining = || (self.members(store, position)).filter(|user| !gone.contains(user));
+        if remaining().any(|user| self.members[&user].is_manager(position)) {
             return None;
         }
         let since = |user| {
             self.membership_at(store, user, position)
                 .map(|period| period.from)
         };
-        self.members(store, position)
+        remaining()
             .filter(|user| store.custodian() != Some(*user))
             .min_by_key(|&user| (self.is_read_only(user, position), since(user)))
     }
@@ -492,6 +513,11 @@ impl CircleRoster {
                     require(may, Rejection::NotPermitted)?;
                 }
                 spare_custodian(users)?;
+                require(
+                    store.format_at(position) < StoreFormat::SIX
+                        || !self.would_pass_to_reader(store, actor, users, position),
+                    Rejection::NotPermitted,
+                )?;
                 let was_named = |user: &UserId| store.knew_of(*user, position);
                 // Removing someone who is not in does change something: it supersedes the adds that
                 // are under way.

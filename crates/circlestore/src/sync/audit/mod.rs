@@ -267,8 +267,10 @@ impl Audit {
             return Ok(None);
         };
         let (rosters, device, id) = (&self.sync_state.rosters, entry.actor(), entry.first_id());
-        rosters
-            .verify(entry.into_entry())
+        // An enrolment names the keys that signed it, and only the roster says whose those are.
+        let author = rosters.store().principal(entry.author);
+        let keys = author.ok_or(misplaced)?.keys;
+        (entry.into_entry().verify(rosters.id(), keys))
             .map_err(|denial| Tampering::Entry(position, denial))?;
         let user = rosters.store().principal(device).ok_or(misplaced)?.user;
         Ok(Some(LogEntry {

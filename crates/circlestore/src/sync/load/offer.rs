@@ -11,6 +11,7 @@ use crate::{
     Result, Tampering,
     storage::{Database, SealedManifest},
     sync::{
+        publish::witness,
         receive::{batch::ReceiveBatch, circles, inbound::Verified},
         sync_state::{CircleLoad, SyncState},
     },
@@ -102,7 +103,15 @@ pub(in crate::sync) fn read_offer(
         load_plan,
         start,
     )? {
-        Ok(transfer) => begin_transfer(batch, offer, transfer),
+        Ok(transfer) => {
+            if let (Audience::Store, Some(transfer), Some((_, last))) =
+                (audience, &transfer, load_plan.last())
+            {
+                let publisher = batch.sync_state.user_of(last.author);
+                witness::note_horizon(batch, publisher, transfer.schedule.reference_history_after)?;
+            }
+            begin_transfer(batch, offer, transfer)
+        }
         Err(Unusable::Garbage(manifest)) => {
             retry_state::give_up_transfer(batch, audience, &[manifest], true)
         }

@@ -1,14 +1,16 @@
 //! Reading pins, manifests and vouches. Every reader that followed the log is a witness to each
 //! checkpoint.
 
+use std::collections::BTreeMap;
+
 use circlestore_protocol::{
-    Audience, DeviceId, Manifest, Position, VerifiedEntry, Vouch, Write, WriteKind,
+    Audience, DeviceId, Manifest, Position, UserId, VerifiedEntry, Vouch, Write, WriteKind,
 };
 
 use super::export;
 use crate::{
     Error, Event, Result,
-    storage::{Agreed, SealedManifest},
+    storage::{Agreed, SealedManifest, Sql},
     sync::{body::PartBody, load::transfer::Transfer, receive::batch::ReceiveBatch},
 };
 
@@ -182,17 +184,52 @@ fn read_manifest(
                 // Most founders are no keepers, and would note changes for ever.
                 batch.database.rows_mut().stop_tracking(audience)?;
             }
+            note_horizon(batch, user, manifest.reference_history_after)?;
             prune_reference_history(batch)?;
         }
     }
     Ok(())
 }
 
+/// Where each user has last said, in a checkpoint of the store, that the reference history may start.
+const HORIZONS: &str = "publishers' horizons";
+
+fn horizons(batch: &ReceiveBatch<'_>) -> Result<BTreeMap<UserId, Position>> {
+    Ok(batch.database.get(HORIZONS)?.unwrap_or_default())
+}
+
+pub(in crate::sync) fn note_horizon(
+    batch: &ReceiveBatch<'_>,
+    user: Option<UserId>,
+    horizon: Position,
+) -> Result<()> {
+    let mut horizons = horizons(batch)?;
+    horizons.extend(user.map(|user| (user, horizon)));
+    batch.database.put(HORIZONS, &horizons)
+}
+
+/// No vouch covers a manifest's horizon, and a device that prunes too far cannot replay a circle that it
+/// is added to. So wherever a checkpoint needs two users' word, so does this.
+fn believed_horizon(batch: &ReceiveBatch<'_>) -> Result<Position> {
+    let (progress, rosters) = (batch.database.progress(), &batch.sync_state.rosters);
+    let claimed = progress.checkpoint_state.schedule.reference_history_after;
+    if !rosters.has_two_keepers() {
+        return Ok(claimed);
+    }
+    let mut horizons = Vec::from_iter(horizons(batch)?.into_values());
+    horizons.sort();
+    let second = horizons.into_iter().nth_back(1).unwrap_or_default();
+    Ok(claimed.min(second))
+}
+
 /// Keeps what the circles that are loading here still need, and on a keeper, what its next
 /// delta checkpoints will carry.
 pub(in crate::sync) fn prune_reference_history(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    let schedule = &batch.database.progress().checkpoint_state.schedule;
-    let (horizon, oldest_start) = (schedule.reference_history_after, schedule.oldest_start());
+    let horizon = believed_horizon(batch)?;
+    let schedule = &mut batch.database.progress_mut().checkpoint_state.schedule;
+    // The schedule goes into this device's own checkpoints, where it counts as its user's word.
+    schedule.reference_history_after = horizon;
+    let oldest_start = schedule.oldest_start();
     let loads = batch
         .sync_state
         .loads()

@@ -88,7 +88,8 @@ pub(in crate::sync) fn open_if_ready(
     let unsealed = batch.sync_state.unseal(entry, part);
     let body = open_in_circle(batch, circle, position, entry, (part, unsealed))?;
     if body.is_none() {
-        reload(batch, circle, Some(part.epoch))?;
+        // The data cursor moves only at the end of the block.
+        reload_from(batch, circle, Position(position.0 - 1), Some(part.epoch))?;
     }
     Ok(body)
 }
@@ -126,6 +127,17 @@ pub(in crate::sync) fn reload(
     circle: CircleId,
     missing: Option<Epoch>,
 ) -> Result<()> {
+    let cursor = batch.database.progress().data.position;
+    reload_from(batch, circle, cursor, missing)
+}
+
+/// As [`reload`], for a circle whose rows stand at `folded`.
+fn reload_from(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    folded: Position,
+    missing: Option<Epoch>,
+) -> Result<()> {
     let Some(CircleState {
         since,
         checkpoint_state,
@@ -139,7 +151,7 @@ pub(in crate::sync) fn reload(
     if load.is_none() {
         loader::abandon_staging(batch)?;
         batch.take_writes_off()?;
-        held_over::keep(batch.database, circle.into())?;
+        held_over::keep(batch.database, circle.into(), folded)?;
         batch.database.rows_mut().purge(circle)?;
     }
     drop_work_on(batch, circle)?;

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, DeviceId, Entry, Epoch, Invitee, KeyChange, Position,
-    PublicKeys, RosterChange, Rosters, StoreChange, StoreFormat, VerifiedEntry, Wrap,
+    Audience, Change, CircleChange, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange, Position,
+    PublicKeys, RosterChange, Rosters, StoreChange, StoreFormat, VerifiedEntry, Wrap, WriteId,
     message::{EntryReceipt, Mark},
 };
 
@@ -13,7 +13,7 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, held_over, outbox, rebase},
+    storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase},
     sync::{
         connection::phase::EndReason, copies, load::retry_state, publish::witness, restart,
         sync_state::OWED_TO_CODES,
@@ -138,6 +138,7 @@ fn read_change(
         Change::Store(change) => batch.sync_state.rosters.store().revoked_by(change),
         Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => BTreeSet::new(),
     };
+    let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     batch
         .unsaved
@@ -154,6 +155,9 @@ fn read_change(
     {
         drop_false_keys(batch, *audience, opened.epoch)?;
     }
+    let place = (position, Some(entry.first_id()));
+    note_end_of_consent(batch, was_bound, place)?;
+    note_standing_down(batch, change, place)?;
     note_revoked(batch, &revoked);
     note_for_directory(batch, entry, *audience, change);
     // Any change confirms a circle's heir. One that is read behind the store's roster may confirm
@@ -258,6 +262,52 @@ fn read_change(
         )
         | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..)) => Ok(()),
     }
+}
+
+/// A destructive migration that was refused for want of consent stays so. Another copy of the device may have
+/// shown it as rejected, and that leaves no trace in the log.
+pub(super) fn note_end_of_consent(
+    batch: &ReceiveBatch<'_>,
+    was_bound: bool,
+    place: (Position, Option<WriteId>),
+) -> Result<()> {
+    if !was_bound || batch.sync_state.is_bound_to_consent(batch.identity.id()) {
+        return Ok(());
+    }
+    let destroys = |task: &Task| matches!(task, Task::Migrate(it) if it.terms.destroys());
+    overtaken::note(batch.database, place, destroys)
+}
+
+/// An appointment does not undo a standing-down that its author had not seen.
+fn note_standing_down(
+    batch: &ReceiveBatch<'_>,
+    change: &Change,
+    place: (Position, Option<WriteId>),
+) -> Result<()> {
+    let appointment = match *change {
+        Change::Store(StoreChange::Grant {
+            user,
+            right,
+            granted: false,
+        }) => (user, Some(right)),
+        Change::Store(StoreChange::Keeper {
+            user,
+            trusted: false,
+        }) => (user, None),
+        _ => return Ok(()),
+    };
+    overtaken::note(batch.database, place, |task| match *task {
+        Task::Change(Intent::Grant {
+            user,
+            right,
+            granted: true,
+        }) => appointment == (user, Some(right)),
+        Task::Change(Intent::Keeper {
+            user,
+            trusted: true,
+        }) => appointment == (user, None),
+        _ => false,
+    })
 }
 
 /// A paper key cannot ask for a circle's key. So a device that had to ask then opens an epoch, whose key
@@ -533,7 +583,8 @@ pub(super) fn give_up_epochs(
         match audience {
             Audience::Store => {
                 batch.take_writes_off()?;
-                held_over::keep(batch.database, audience)?;
+                let position = batch.database.progress().data.position;
+                held_over::keep(batch.database, audience, position)?;
                 writes::replay_store(batch)?
             }
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Adopted, Audience, Change, CircleId, DeviceId, Epoch, Position, Rosters, SnapshotCopy,
-    StoreChange,
+    Adopted, Audience, Change, CircleId, DeviceId, Epoch, Intent, Period, Position, Rosters,
+    SnapshotCopy, StoreChange, UserId,
 };
 
 use super::{batch::ReceiveBatch, circles, rosters};
 use crate::{
     Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
-    storage::{FirstSchema, Item},
+    storage::{FirstSchema, Item, Task},
     sync::{connection::phase::EndReason, load::tails},
 };
 
@@ -55,6 +55,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     let is_held = (audience.circle())
         .is_none_or(|it| circles::holds_at(batch.sync_state, &batch.identity, it, cursor));
     let followed = if is_held { cursor } else { Position::START };
+    let was_bound = batch.sync_state.is_bound_to_consent(me);
     let rosters = &mut batch.sync_state.rosters;
     let known = rosters
         .chain(audience)
@@ -71,6 +72,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     tracing::debug!(%audience, %position, "a roster starts from a snapshot");
     rosters::require_readable(&batch.sync_state.rosters)?;
     rosters::follow_formats(batch)?;
+    rosters::note_end_of_consent(batch, was_bound, (position, None))?;
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
     batch.unsaved.rosters.extend(rows);
@@ -225,7 +227,8 @@ pub(in crate::sync) fn settle_snapshots(batch: &mut ReceiveBatch<'_>) -> Result<
 }
 
 /// Ends this device's own changes that a relay has called saved, and that a snapshot has taken the
-/// place of. It never sees them in the log, so only the relay's word says that they applied.
+/// place of. It never sees them in the log, so only the relay's word says that they applied. A removal that
+/// the rosters contradict stays, and the device seals nothing behind it.
 fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let (rosters, progress) = (&batch.sync_state.rosters, batch.database.progress());
     let creator = progress.identity.first_id(batch.identity.id());
@@ -242,7 +245,8 @@ fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
             Some(circle) if rosters.has_let_go_of(circle) => progress.roster.position,
             Some(_) => rosters.horizon(Audience::Store),
         };
-        (saved <= through).then_some((item.id, lost))
+        let is_false = is_contradicted(rosters, item, saved);
+        (saved <= through && !is_false).then_some((item.id, lost))
     };
     let skipped: Vec<_> = batch
         .database
@@ -261,4 +265,23 @@ fn finish_skipped_changes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         batch.finish_item(id, ItemState::Saved, Some(OutboxItem::NO_VERDICT))?;
     }
     Ok(())
+}
+
+/// Whether the rosters show that a removal or a revocation is not in the log at `saved`: someone whom
+/// it names has been in since before that.
+fn is_contradicted(rosters: &Rosters, item: &Item, saved: Position) -> bool {
+    let since = saved.max(item.rights_needed_after());
+    let lasts = |span: &Period| span.from <= since && span.until.is_none();
+    let (Task::Change(intent), store) = (&item.task, rosters.store()) else {
+        return false;
+    };
+    if let Intent::Remove { circle, users, .. } = intent {
+        let periods = |user: &UserId| rosters.circle(*circle).map(|it| it.periods(*user));
+        return users.iter().filter_map(periods).flatten().any(lasts);
+    }
+    intent.revocation().is_some_and(|(users, devices)| {
+        let users = users.iter().filter_map(|it| Some(&store.user(*it)?.span));
+        let devices = (devices.iter()).filter_map(|it| Some(&store.principal(*it)?.span));
+        users.chain(devices).any(lasts)
+    })
 }

@@ -86,7 +86,7 @@ pub(in crate::sync) struct Pipeline {
     hold: (Position, u64),
     fruitless: u32,
     /// The entry that was refused for a daily budget, and when to try again. Until then only
-    /// removals go out.
+    /// removals go out, and the writes that may pass it.
     over_budget: Option<(WriteId, u64)>,
     /// Asks for keys have a budget of their own, which holds up nothing else.
     no_asks_until: Option<u64>,
@@ -132,8 +132,11 @@ impl Pipeline {
         self.has_saved
     }
 
+    /// An item that goes out while a budget holds others back has passed them, and they are still to be sent.
     pub fn note_item_sent(&mut self, seq: i64) {
-        self.sent_seq = seq;
+        if self.over_budget.is_none() {
+            self.sent_seq = seq;
+        }
     }
 
     pub fn note_item_saved(&mut self) {

@@ -4,15 +4,15 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    Audience, Chain, DeviceId, Epoch, Guard, Head, Identity, Intent, OtherCopies, Position,
-    Rejection, Right, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
+    Audience, Chain, CircleId, DeviceId, Epoch, Guard, Head, Identity, Intent, OtherCopies,
+    Position, Rejection, Right, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
 };
 use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
 
 use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, shared_writes};
 use crate::{
     Result,
-    storage::{Database, Item, NewCode, QueuedWrite, Task, outbox},
+    storage::{Database, Item, NewCode, QueuedWrite, Task, outbox, overtaken},
     sync::{body::PartBody, sync_state::SyncState},
 };
 
@@ -54,7 +54,12 @@ impl SendPlanner<'_> {
             return Ok(vec![(pipeline.sent_seq(), id, plan)]);
         }
         if let Some(refused) = pipeline.over_budget() {
-            return Ok(Vec::from_iter(self.plan_over_budget(refused, pipeline)));
+            return Ok(Vec::from_iter(
+                match self.plan_over_budget(refused, pipeline) {
+                    None => self.write_behind_changes(refused, pipeline)?,
+                    removal => removal,
+                },
+            ));
         }
         if pipeline.is_stalled()
             && pipeline.is_empty()
@@ -180,6 +185,47 @@ impl SendPlanner<'_> {
             .then(|| (pipeline.sent_seq(), id, SendPlan::Change(removal.clone())))
     }
 
+    /// Writes have a budget of their own. The first that is not saved passes the changes that another budget
+    /// holds back, unless one of them concerns a circle that it touches, or takes a right away.
+    fn write_behind_changes(
+        &self,
+        refused: WriteId,
+        pipeline: &Pipeline,
+    ) -> Result<Option<(i64, WriteId, SendPlan)>> {
+        let items = self.database.outbox().items();
+        let unsaved = || items.iter().filter(|item| item.saved.is_none());
+        let write = unsaved().find(|item| !item.task.is_roster_change());
+        let is_ready = pipeline.is_empty() && !self.sync_state.is_changing_identity;
+        let Some(write) = write.filter(|it| is_ready && it.task.is_write()) else {
+            return Ok(None);
+        };
+        let creator = (self.database.progress().identity).first_id(self.identity.id());
+        let (written, held_back) = (write.task.written(), || {
+            unsaved().take_while(|it| it.seq < write.seq)
+        });
+        let is_unrelated = |item: &Item| match &item.task {
+            Task::Code(_) => true,
+            Task::Change(Intent::Add { role, .. }) if *role == Role::ReadOnly => false,
+            Task::Change(
+                Intent::Create { .. }
+                | Intent::Add { .. }
+                | Intent::Confirm { .. }
+                | Intent::Rename { .. },
+            ) => (item
+                .task
+                .roster_changed(CircleId::created_by(creator, item.id)))
+            .is_some_and(|circle| !written.contains(&circle)),
+            _ => false,
+        };
+        if !held_back().any(|it| it.id == refused) || !held_back().all(is_unrelated) {
+            return Ok(None);
+        }
+        let mut earlier = items.iter().take_while(|it| it.seq < write.seq);
+        let first = earlier.all(|it| it.saved.is_none());
+        let plan = self.plan_item(write, first, pipeline)?;
+        Ok(plan.map(|plan| (write.seq, write.id, plan)))
+    }
+
     /// A member who keeps ending epochs holds up every write and add. Her removal needs no epoch,
     /// and must not wait behind them. It does not pass an add of the same user, and this device
     /// never puts its own end first.
@@ -243,7 +289,9 @@ impl SendPlanner<'_> {
                 item.id,
                 self.plan_reset(Audience::Store, void, pipeline.must_spare(item.id)),
             )),
-            Task::Change(keeper @ Intent::Keeper { .. }) => {
+            Task::Change(keeper @ Intent::Keeper { .. })
+                if matches!(overtaken::has(self.database, item), Ok(false)) =>
+            {
                 Some((item.id, SendPlan::Change(keeper.clone())))
             }
             _ => None,
@@ -372,13 +420,12 @@ impl SendPlanner<'_> {
             Task::Change(intent) if self.takes_last_keys(intent) => {
                 self.reject(Rejection::WouldDestroy)
             }
-            Task::Change(intent) => Some(SendPlan::Change(intent.clone())),
+            Task::Change(intent) => self.plan_change(item, intent)?,
             Task::Code(code) => Some(SendPlan::Code(code.clone())),
-            // If another copy of the device has passed it, that one rejected it for this cause.
             Task::Migrate(migration)
                 if migration.terms.destroys()
                     && self.has_stayed_admin(item)
-                    && (self.needs_consent() || outbox::is_passed(self.database, item)) =>
+                    && self.has_needed_consent(item)? =>
             {
                 self.reject(Rejection::NeedsConsent)
             }
@@ -395,6 +442,13 @@ impl SendPlanner<'_> {
                 Some(SendPlan::as_it_is(item, parts))
             }
             Task::Write(write) => self.plan_write(item, write, first, pipeline)?,
+        })
+    }
+
+    fn plan_change(&self, item: &Item, intent: &Intent) -> Result<Option<SendPlan>> {
+        Ok(match overtaken::has(self.database, item)? {
+            true => self.reject(Rejection::Superseded),
+            false => Some(SendPlan::Change(intent.clone())),
         })
     }
 
@@ -507,9 +561,12 @@ impl SendPlanner<'_> {
         })
     }
 
-    fn needs_consent(&self) -> bool {
-        let user = self.sync_state.user_of(self.identity.id());
-        user.is_some_and(|user| self.sync_state.rosters.store().binds_to_consent(user))
+    /// Whether a destructive migration needs consent, or has at any time since it was made.
+    fn has_needed_consent(&self, item: &Item) -> Result<bool> {
+        Ok(self.sync_state.is_bound_to_consent(self.identity.id())
+            || overtaken::has(self.database, item)?
+            // If another copy of the device has passed it, that one rejected it for this cause.
+            || outbox::is_passed(self.database, item))
     }
 
     /// Whether a circle that this device's user manages is waiting for her word on a user's keys.
