@@ -12,6 +12,8 @@ simulation-2 is the same bug.
 is of version 5. So at each greeting a device now also ends a saved change that it has not read, to a circle whose roster it is no longer sent (`finish_unseen_changes`). It ends as `saved` with `NoVerdict`, since only the relay's word says that it applied.
 
 **Tests.** `an_outside_admins_removal_ends_as_applied_although_she_is_stood_down_before_she_reads_it`, in the simulation's `regressions/rights.rs`, shows the first part, and fails with it undone.
-`a_former_admin_who_was_never_sent_her_own_change_goes_on_syncing`, in `crates/circlestore/tests/attacks/outbox.rs`, shows the second. An earlier staging of it failed before that part was written.
+`a_former_admin_who_was_never_sent_her_own_change_goes_on_syncing`, in `crates/circlestore/tests/attacks/outbox.rs`, shows the second. It fails with that part undone.
 
 **Cost.** If a dishonest relay drops such a change, its author sees `NoVerdict` and not `RelayRolledBack`.
+
+**Attacked.** Its case was run again, and its second test with the fix undone. Nothing new was found.
