@@ -30,6 +30,7 @@ mod merge_rule;
 mod nesting;
 mod order;
 mod part;
+mod quoted_names;
 mod refusal;
 mod rows;
 pub mod schema;

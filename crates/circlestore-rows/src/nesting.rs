@@ -70,6 +70,11 @@ pub(crate) fn tokens(sql: &str) -> impl Iterator<Item = (TokenType, Range<usize>
     let mut rest = sql.as_bytes();
     std::iter::from_fn(move || {
         while !rest.is_empty() {
+            // SQLite allows a vertical tab after other white space, and this tokenizer nowhere.
+            if let Some(after) = rest.strip_prefix(b"\x0b") {
+                rest = after;
+                continue;
+            }
             let (token, length) = Tokenizer::new()
                 .split(rest)
                 .ok()

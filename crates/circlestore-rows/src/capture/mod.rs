@@ -18,7 +18,6 @@ pub(crate) mod moving;
 pub(crate) mod new_keys;
 mod parents;
 pub(crate) mod plain_copy;
-mod quoted_names;
 pub(crate) mod reads;
 pub(crate) mod recorder;
 mod restating;

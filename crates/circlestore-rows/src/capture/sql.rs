@@ -8,12 +8,12 @@ use super::{
     Sandbox,
     authorizer::StatementOrigin,
     counters::{self, Counted},
-    quoted_names::Respelled,
     reads, recorder,
 };
 use crate::{
     Error, Result, StatementRefusal, Value,
     nesting::screen,
+    quoted_names::Respelled,
     schema::{DROPPED_PREFIX, HIDDEN_KEY},
     state::{
         self,

@@ -201,7 +201,8 @@ impl Schema {
     /// update.
     pub fn prepare_migration(ddl: &str, unix_ms: u64) -> String {
         let (edition, rest) = ddl.split_at(edition::line_length(ddl));
-        edition::marked(&[edition, &clock::dated(rest, unix_ms)].concat())
+        let rest = self::parse::source::with_quoted_names_respelled(rest);
+        edition::marked(&[edition, &clock::dated(&rest, unix_ms)].concat())
     }
 
     /// The schema after the migration at `position`, and the statements that take a device there.

@@ -10,6 +10,7 @@ use super::{
     annotation::Annotation,
     statement::{Statement, Token},
 };
+use crate::quoted_names::Respelled;
 use crate::schema::{edition, problem::Problem};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -138,6 +139,20 @@ impl SchemaSource {
             .filter(|statement| !is_seed(statement) && !statement.is_frame())
             .collect()
     }
+}
+
+/// A script in whose writes double quotes always make a name, as in an app's statements. Definitions
+/// keep their text, which SQLite stores.
+pub(in crate::schema) fn with_quoted_names_respelled(sql: &str) -> String {
+    let source = SchemaSource::new(sql);
+    let (mut respelled, mut copied) = (String::new(), 0);
+    for write in source.statements().into_iter().filter(|it| it.is_seed()) {
+        let span = write.span();
+        respelled += &sql[copied..span.start];
+        copied = span.end;
+        respelled += Respelled::new(&sql[span]).text();
+    }
+    respelled + &sql[copied..]
 }
 
 /// The offset of the first CREATE TRIGGER.
