@@ -15,4 +15,5 @@ transactions and live queries.
 
 **Cost.** None.
 
-**What is left.** If the parent is killed, its locks stay held until the child ends too.
+**Attacked.** A parent that was killed left its locks to the child, so nothing could sync. Python's child now lets go of them as it starts. The test is
+`test_a_forked_child_does_not_keep_the_locks_of_a_parent_that_is_killed`.

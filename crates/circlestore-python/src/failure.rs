@@ -14,10 +14,11 @@ use pyo3::{exceptions::PyRuntimeError, prelude::*};
 static HAS_FORKED: AtomicBool = AtomicBool::new(false);
 
 /// A child of `fork` has its parent's devices without their threads and file locks, and would damage
-/// their files.
+/// their files. This returns the descriptors of the locks that it shares with its parent.
 #[pyfunction]
-pub(crate) fn forbid_after_fork() {
+pub(crate) fn forbid_after_fork() -> Vec<i32> {
     HAS_FORKED.store(true, Ordering::Relaxed);
+    circlestore_pages::disk::FileLock::descriptors()
 }
 
 /// For the `Drop` of whatever holds a part of a device. In a child of `fork`, ending a transaction

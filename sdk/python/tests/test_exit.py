@@ -61,6 +61,20 @@ opened.__exit__(None, None, None)
 assert device.query("SELECT count(*) AS n FROM local__scan")[0]["n"] == 31
 """
 
+# The child lives until its input ends.
+KILLED_BESIDE_A_CHILD = """
+import os, signal, sys
+from circlestore import Device
+
+device = Device.open(sys.argv[1])
+device.verdict(device.execute("INSERT INTO item VALUES ('gloves', 1)").write)
+if os.fork() == 0:
+    print("forked", flush=True)
+    sys.stdin.read()
+    os._exit(0)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
 
 class Exit(RelayCase):
     def run_script(self, script):
@@ -77,3 +91,13 @@ class Exit(RelayCase):
 
     def test_a_forked_child_that_exits_leaves_its_parents_transaction_alone(self):
         self.run_script(FORKED_IN_A_TRANSACTION)
+
+    def test_a_forked_child_does_not_keep_the_locks_of_a_parent_that_is_killed(self):
+        Device.create(self.folder / "ada", **self.store).close()
+        command = [sys.executable, "-c", KILLED_BESIDE_A_CHILD, self.folder / "ada"]
+        with subprocess.Popen(command, cwd=PACKAGE, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+            self.assertEqual(parent.stdout.readline(), b"forked\n")
+            parent.wait()
+            with Device.open(self.folder / "ada") as device:
+                device.execute("DELETE FROM item")
+                device.sync()

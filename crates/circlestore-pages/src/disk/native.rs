@@ -1,14 +1,20 @@
 //! A page file in a Unix file system.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, OpenOptions, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::{
+        fd::{AsRawFd, RawFd},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
     path::{Path, PathBuf},
     sync::LazyLock,
     thread,
     time::{Duration, Instant},
 };
+
+use parking_lot::Mutex;
 
 use super::{Disk, File, Lock, LockName};
 
@@ -46,8 +52,20 @@ pub struct FileLock {
     process: u32,
 }
 
+static LOCK_FILES: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
+
+impl FileLock {
+    /// The descriptors of all of them, for a child of `fork` to let go of. It would otherwise keep the
+    /// locks of a parent that is killed. It gets none if the fork came just as the list was changing.
+    pub fn descriptors() -> Vec<RawFd> {
+        let files = LOCK_FILES.try_lock();
+        files.map_or_else(Vec::new, |it| it.iter().copied().collect())
+    }
+}
+
 impl From<fs::File> for FileLock {
     fn from(file: fs::File) -> Self {
+        LOCK_FILES.lock().insert(file.as_raw_fd());
         let process = std::process::id();
         Self { file, process }
     }
@@ -65,6 +83,7 @@ impl Drop for FileLock {
     fn drop(&mut self) {
         if self.process == std::process::id() {
             let _ = self.file.unlock();
+            LOCK_FILES.lock().remove(&self.file.as_raw_fd());
         }
     }
 }
