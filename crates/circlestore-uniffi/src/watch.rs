@@ -12,7 +12,11 @@ use circlestore::Value;
 use circlestore_bindings::{Command, Rows};
 use tokio::sync::watch;
 
-use crate::{error::Result, gate::gated, worker::Queue};
+use crate::{
+    error::{CirclestoreError, Result},
+    gate::gated,
+    worker::Queue,
+};
 
 /// Only the latest rows are kept, so a slow reader costs no memory.
 type LatestRows = Result<Rows>;
@@ -26,6 +30,10 @@ pub(crate) struct WatchTargets {
 
 impl WatchTargets {
     pub fn deliver(&self, name: &str, latest: LatestRows) {
+        // An error ends a loop, a flow or a stream. This one passes by itself, and rows follow it.
+        if matches!(latest, Err(CirclestoreError::StoreReloading(_))) {
+            return;
+        }
         let sender = self.senders().get(name).cloned();
         let _ = sender.map(|sender| sender.send(latest));
     }
@@ -100,5 +108,21 @@ impl CoreWatch {
 impl Drop for CoreWatch {
     fn drop(&mut self) {
         self.cancel();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_live_query_waits_while_the_store_reloads_and_reports_any_other_error() {
+        let (targets, (sender, latest)) =
+            (WatchTargets::default(), watch::channel(Ok(Rows::default())));
+        targets.senders().insert("0".into(), sender);
+        for (error, is_reported) in [("StoreReloading", false), ("InvalidSql", true)] {
+            targets.deliver("0", Err(CirclestoreError::named(error, String::new())));
+            assert_eq!(latest.has_changed().unwrap(), is_reported);
+        }
     }
 }

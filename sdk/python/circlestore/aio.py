@@ -17,7 +17,10 @@ from .values import AS_ARRAYS, AS_RESULT, AS_ROWS, Arrays, Result, Row, Value
 
 def _leave_devices_to_the_parent() -> None:
     """A child of `fork` must neither use its parent's devices nor close them as it exits."""
-    native.forbid_after_fork()
+    # Their owners here still count them as open, so the numbers must not come free.
+    with open(os.devnull) as nothing:
+        for lock in native.forbid_after_fork():
+            os.dup2(nothing.fileno(), lock, inheritable=False)
     for wrapper in vars(core).values():
         if isinstance(wrapper, type) and wrapper.__module__ == core.__name__ and "__del__" in vars(wrapper):
             del wrapper.__del__
@@ -219,19 +222,11 @@ class Device:
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
-        return self._watch(sql, parameters, AS_ROWS)
+        return _LiveQuery(self._sql, sql, parameters, AS_ROWS)
 
     def watch_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[Arrays]:
         """As `watch`, with each row as a list."""
-        return self._watch(sql, parameters, AS_ARRAYS)
-
-    async def _watch(self, sql, parameters, form):
-        live = await outcome_of(self._sql.queue_watch(sql, parameters))
-        try:
-            while (found := await outcome_of(live.next(form))) is not None:
-                yield Arrays(*found) if form == AS_ARRAYS else found
-        finally:
-            live.cancel()
+        return _LiveQuery(self._sql, sql, parameters, AS_ARRAYS)
 
     async def subscribe(self) -> AsyncIterator[core.Event]:
         """Returns the events from this moment until the device is closed."""
@@ -334,6 +329,33 @@ class Device:
 async def _close_when_open(starting: asyncio.Task[Device]) -> None:
     with suppress(Exception):
         await (await starting)._core.shut_down()
+
+
+class _LiveQuery:
+    """Unlike a generator, it can be iterated further after it has raised. Dropping it ends the query."""
+
+    def __init__(self, runner, sql: str, parameters: Sequence[Value], form):
+        self._start = lambda: runner.queue_watch(sql, parameters)
+        self._form = form
+        self._live = None
+        self._is_closed = False
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self):
+        if self._is_closed:
+            raise StopAsyncIteration
+        if self._live is None:
+            self._live = await outcome_of(self._start())
+        if (found := await outcome_of(self._live.next(self._form))) is None:
+            raise StopAsyncIteration
+        return Arrays(*found) if self._form == AS_ARRAYS else found
+
+    async def aclose(self) -> None:
+        self._is_closed = True
+        if self._live is not None:
+            self._live.cancel()
 
 
 async def _each(events: core.Events) -> AsyncIterator[core.Event]:

@@ -64,13 +64,26 @@ def _opening(way: Callable[P, Coroutine[Any, Any, aio.Device]]) -> Callable[P, "
     return staticmethod(call)
 
 
-def _each(items: AsyncIterator[T]) -> Iterator[T]:
-    # The loop closes an asynchronous generator when the last reference to it goes.
-    async def take() -> T | None:
-        return await anext(items, None)
+class _Each(Iterator[T]):
+    """Unlike a generator, it can be iterated further after it has raised."""
 
-    while (item := _wait(take())) is not None:
-        yield item
+    def __init__(self, items: AsyncIterator[T]):
+        # They end when the last reference to them goes.
+        self._items = items
+
+    def __next__(self) -> T:
+        async def take() -> T | None:
+            return await anext(self._items, None)
+
+        if (item := _wait(take())) is None:
+            raise StopIteration
+        return item
+
+    def close(self) -> None:
+        async def end() -> None:
+            await self._items.aclose()
+
+        _wait(end())
 
 
 class Transaction:
@@ -139,15 +152,15 @@ class Device:
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
-        return _each(self._aio.watch(sql, parameters))
+        return _Each(self._aio.watch(sql, parameters))
 
     def watch_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[Arrays]:
         """As `watch`, with each row as a list."""
-        return _each(self._aio.watch_arrays(sql, parameters))
+        return _Each(self._aio.watch_arrays(sql, parameters))
 
     def subscribe(self) -> Iterator[Event]:
         """Returns the events from this moment until the device is closed."""
-        return _each(_wait(self._aio.subscribe()))
+        return _Each(_wait(self._aio.subscribe()))
 
     @property
     def connection(self) -> Connection:
