@@ -84,7 +84,11 @@ pub enum Command {
         expiry: Expiry,
     },
     /// Make a code to print and keep, which enrols a device of this user after all others are lost
-    PaperKey,
+    PaperKey {
+        /// Name the store's custodian and print her key instead, if `init --custodian` was cut short
+        #[arg(long, value_name = "NAME")]
+        custodian: Option<String>,
+    },
     /// Appoint admins, and stand them down
     #[command(subcommand)]
     Admin(administration::AdminCommand),

@@ -2,7 +2,9 @@
 
 use std::{io::IsTerminal, path::PathBuf};
 
-use circlestore::{Code, CodeKind, Device, Error, ExpectedCode, NewStore, Options, Value};
+use circlestore::{
+    Code, CodeKind, Device, Error, ExpectedCode, Invitation, NewStore, Options, Value,
+};
 use serde_json::json;
 
 use crate::{
@@ -37,7 +39,7 @@ pub struct Init {
     #[arg(long, env = "CIRCLESTORE_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// Name a custodian, who reads every circle and can refill an empty one, and print her paper
-    /// key. This can only be done now
+    /// key. This can only be done before anyone is invited
     #[arg(long, value_name = "NAME")]
     custodian: Option<String>,
 }
@@ -103,8 +105,11 @@ pub fn init(
         printable(&new.user)
     );
     let mut json = json!({ "store": store.to_string() });
+    // A store has one custodian, so her key is shown before it is sent, which may be cut short.
+    let mut unsent = None;
     if let Some(name) = custodian {
-        let code = membership::saved_code(&device, || device.name_custodian(&name))?;
+        let Invitation { code, id } = device.name_custodian(&name)?;
+        unsent = Some(id);
         json["custodian"] = code.to_string().into();
         text += &format!(
             "\nThis is the paper key of its custodian, {}. Whoever has it can read every circle, so print it, hand it over \
@@ -113,6 +118,9 @@ pub fn init(
         );
     }
     output.reply(json, text)?;
+    if let Some(id) = unsent {
+        membership::save_code(&device, id)?;
+    }
     output.hint("If you lose this device, the store has no admin. Print a way back in now: circlestore paper-key");
     Ok(())
 }

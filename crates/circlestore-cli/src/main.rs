@@ -137,7 +137,9 @@ fn run(
             expiry.expires_in,
             output,
         ),
-        Command::PaperKey => membership::paper_key(&folder.open()?, output),
+        Command::PaperKey { custodian } => {
+            membership::paper_key(&folder.open()?, custodian, output)
+        }
         Command::Admin(command) => administration::admin(&folder.open()?, command, output),
         Command::Consent(command) => administration::consent(&folder.open()?, command, output),
         Command::Creators(command) => administration::creators(&folder.open()?, command, output),

@@ -55,9 +55,12 @@ pub fn replace(
 
 /// A paper key counts as a way into its user's circles from the moment that it is in the log. So it is
 /// printed before it is sent, and nothing that ends the command can leave one that nobody has.
-pub fn paper_key(device: &Device, output: Output) -> Result<()> {
+pub fn paper_key(device: &Device, custodian: Option<String>, output: Output) -> Result<()> {
     sync_what_it_can(device)?;
-    let Invitation { code, id } = device.paper_key()?;
+    let Invitation { code, id } = match custodian {
+        Some(name) => device.name_custodian(&name)?,
+        None => device.paper_key()?,
+    };
     print_code(&code, output)?;
     save_code(device, id)?;
     let sql = "SELECT coalesce(name, id) FROM circlestore_circles WHERE error = 'BadKey'";
@@ -96,7 +99,7 @@ fn print_code(code: &Code, output: Output) -> Result<()> {
 }
 
 /// Returns a code unless it will never work.
-pub fn saved_code(
+fn saved_code(
     device: &Device,
     make: impl FnOnce() -> circlestore::Result<Invitation>,
 ) -> Result<Code> {
@@ -107,7 +110,7 @@ pub fn saved_code(
 }
 
 /// Sends a code's item. One that stays in the outbox is logged by a later sync, so that is no failure.
-fn save_code(device: &Device, id: WriteId) -> Result<()> {
+pub fn save_code(device: &Device, id: WriteId) -> Result<()> {
     let synced = progress::sync(device, None);
     match device.outbox_item(id)?.map(|item| (item.state, item.error)) {
         Some((ItemState::Pending, _)) => {

@@ -261,3 +261,13 @@ fn a_paper_key_that_stays_in_the_outbox_is_printed() {
     site.device("again")
         .ok(&["join", &code, "--relay", &relay.url]);
 }
+
+#[test]
+fn a_store_whose_init_was_cut_short_can_still_get_its_custodian() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let code = ada.field(&["paper-key", "--custodian", "vault"], "code");
+    let vault = site.device("vault");
+    assert_eq!(vault.field(&["join", &code], "custodian"), "vault");
+}
