@@ -11,3 +11,7 @@ Status: fixed.
 **Tests.** `TestTheTrialsAddNoInterfaceToTheHostsNetwork`.
 
 **Cost.** The test command is longer.
+
+**On a phone.** Its network changes too. So the SDK tries three more times to download its worker and its core, and Larkspur keeps a link's code in the tab's
+session storage until it has a device. The tests are "a tab takes over although its first download of … is cut off" in `tabs.test.js`, and "a link's code
+outlasts a reload until it has been used".

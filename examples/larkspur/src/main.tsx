@@ -13,6 +13,8 @@ const NAME = new URLSearchParams(location.search).get("device") ?? "larkspur";
 const SWITCHED_OFF = `${NAME} is offline`;
 /** Set once the user has said that a link is her own. It is not in the address, which whoever sent the link chose. */
 const EXPECTS_LINK = `${NAME} expects a link`;
+/** The code from the link, until it has been used. A reload after a failure must still find it. */
+const UNUSED_CODE = `${NAME} has a code`;
 
 const KINDS = ["invite", "link", "paper", "replacement"] as const;
 
@@ -47,9 +49,16 @@ function Start() {
     void enrol(code);
   }
 
+  function declineLink() {
+    sessionStorage.removeItem(UNUSED_CODE);
+    setDoubtfulLink(undefined);
+  }
+
   useEffect(() => {
     // A code is a secret, so it travels in the part of a link that no server sees, and leaves the address bar at once.
-    const code = new URLSearchParams(location.hash.slice(1)).get("join");
+    const inLink = new URLSearchParams(location.hash.slice(1)).get("join");
+    if (inLink) sessionStorage.setItem(UNUSED_CODE, inLink);
+    const code = sessionStorage.getItem(UNUSED_CODE);
     history.replaceState(null, "", location.pathname + location.search);
     open(NAME, { online: !localStorage.getItem(SWITCHED_OFF) }).then(setDevice, (error) => {
       setDevice(null);
@@ -58,6 +67,10 @@ function Start() {
       else if (code) void enrol(code);
     });
   }, []);
+
+  useEffect(() => {
+    if (device) sessionStorage.removeItem(UNUSED_CODE);
+  }, [device]);
 
   // A phone in a pocket, or a tab behind others, has no use for every write as it happens.
   useEffect(() => {
@@ -98,7 +111,7 @@ function Start() {
           <button className="primary" onClick={() => confirmLink(doubtfulLink)}>
             I made it on my own phone
           </button>
-          <button onClick={() => setDoubtfulLink(undefined)}>Someone sent it to me</button>
+          <button onClick={declineLink}>Someone sent it to me</button>
         </>
       ) : (
         <form onSubmit={submit}>

@@ -272,6 +272,16 @@ test("a link made on one phone enrols another, once", async (t) => {
   await sees(await linked(link), "has been used");
 });
 
+test("a link's code outlasts a reload until it has been used", async (t) => {
+  const { agency, url, browser } = await morning(t);
+  const page = await browser(`${url}app/#join=${await agency.code("ben")}`);
+  await sees(page, "I made it on my own phone");
+  await page.reload();
+  await press(page, "I made it on my own phone");
+  await sees(page, "All saved");
+  await page.waitForFunction(() => sessionStorage.length === 0);
+});
+
 test("a note shows its author, who alone can correct it", async (t) => {
   const { ben, cleo } = await morning(t);
   await openVisit(ben, WALTER);

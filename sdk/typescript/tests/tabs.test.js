@@ -181,6 +181,19 @@ test("waits and live queries fail when their tab's worker has died", async () =>
   await first.page.waitForFunction(() => globalThis.waited === "Crashed" && globalThis.watched === "Crashed");
 });
 
+for (const file of ["worker.js", "circlestore_wasm_bg.wasm"]) {
+  test(`a tab takes over although its first download of ${file} is cut off`, async () => {
+    let downloads = 0;
+    await browser.context.route(`**/${file}`, (route) =>
+      ++downloads > 1 ? route.continue() : route.abort(),
+    );
+    const second = await anotherTab();
+    await first.page.close();
+    await second.run(({ device }, ADD) => device.execute(ADD, ["second"]), ADD);
+    assert.equal(downloads, 2);
+  });
+}
+
 test("a live query sees other tabs' writes, before and after a hand-over", async () => {
   const [second, third] = [await anotherTab(), await anotherTab()];
   await third.run(({ device }) => {

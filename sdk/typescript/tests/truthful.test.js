@@ -35,6 +35,16 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
       return write;
     }
 
+    test("relays that cannot be used are refused, and the old ones stay", () =>
+      returns(["BadRelayUrl", "BadRelayUrl", "InsecureRelay"], async ({ bo, nameOf }) => {
+        const names = [];
+        for (const relays of [[], ["relay"], ["wss://relay.example", "ws://relay.example"]]) {
+          names.push(await nameOf(bo.setRelays(relays)));
+        }
+        await bo.sync();
+        return names;
+      }));
+
     test("a write that a budget holds back is neither saved nor decided", async () =>
       returns(
         ["Closed", "Closed"],

@@ -213,7 +213,9 @@ export class Owner {
   }
 
   #run(core: Core, caller: Caller, { request, command: text, secret }: Request & { call: "run" }): string {
-    const { command, watch } = JSON.parse(text) as Command & { watch: string };
+    const { command, watch, relays } = JSON.parse(text) as Command & { watch: string; relays: unknown };
+    const failure = command === "setRelays" && Array.isArray(relays) && this.#checkRelays(relays);
+    if (failure) return JSON.stringify({ failure });
     if (command === "watch") caller.watches.add(watch);
     if (command === "unwatch") caller.watches.delete(watch);
     // The owner's own tab cannot outlive it, so only what it asked of the last owner can be a repeat.
@@ -225,6 +227,15 @@ export class Owner {
     // A tab ends its own idle transaction sooner, unless it is stuck.
     if (this.#transacting) this.#after(2 * IDLE_TRANSACTION_MS, () => this.#abandonTransaction());
     return answer;
+  }
+
+  /** The core has no sockets, so it cannot tell. */
+  #checkRelays(relays: string[]): Failure | undefined {
+    if (relays.length === 0) return { name: "BadRelayUrl", message: "there is no relay; give at least one" };
+    for (const url of relays) {
+      const name = this.#socket.refusal(url);
+      if (name) return { name, message: `cannot use the relay ${url}; give a wss:// URL` };
+    }
   }
 
   #read(core: Core, query: string, reply: (answer: string) => void): void {

@@ -29,7 +29,7 @@ export class Socket {
   }
 
   dial(url: string): void {
-    const refusal = this.#refusal(url);
+    const refusal = this.refusal(url);
     if (refusal) return this.#end(refusal, url);
     try {
       this.#socket = new WebSocket(url);
@@ -75,7 +75,8 @@ export class Socket {
     return ending;
   }
 
-  #refusal(text: string): ErrorName | undefined {
+  /** Why it would not dial this URL. */
+  refusal(text: string): ErrorName | undefined {
     const url = URL.canParse(text) ? new URL(text) : undefined;
     if (url?.protocol === "wss:") return undefined;
     if (url?.protocol !== "ws:") return "BadRelayUrl";

@@ -20,6 +20,7 @@ import {
   unwrap,
 } from "../host.js";
 import { Channel } from "./channel.js";
+import { PAUSES_BEFORE_RELOADING_MS } from "./loading.js";
 import type { Call, Request, Start, ToTab } from "./messages.js";
 import { callerLock, ownerChannel, ownerLock, requestChannel } from "./names.js";
 
@@ -131,19 +132,25 @@ class Tab implements Host {
     this.#locks.push(held.catch((error) => this.#end({ name: "StorageFailed", message: String(error) })));
   }
 
-  #startWorker(): void {
+  #startWorker(pauses = PAUSES_BEFORE_RELOADING_MS, broadcast = this.#count): void {
+    if (this.#failure) return;
     const worker = (this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" }));
     worker.onmessage = ({ data }) => this.#receive(data);
-    worker.onerror = ({ message }) =>
+    worker.onerror = ({ message }) => {
+      // With no message, none of its code has run.
+      if (message === undefined && pauses.length > 0) {
+        return void setTimeout(() => this.#startWorker(pauses.slice(1), broadcast), pauses[0]);
+      }
       this.#end({
         name: "Crashed",
         message: `the worker failed (${message ?? "it did not load"}); open it again`,
       });
+    };
     const start: Start = {
       name: this.#name,
       caller: this.#caller,
       opening: this.#opening,
-      broadcast: this.#count,
+      broadcast,
       online: this.#online,
     };
     worker.postMessage(start);

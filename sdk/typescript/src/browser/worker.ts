@@ -4,6 +4,7 @@ import type { Answer, Failure, Opening } from "../host.js";
 import { toBase64 } from "../values.js";
 import init, { Core } from "./core/circlestore_wasm.js";
 import { makeKey, storedKey } from "./key.js";
+import { PAUSES_BEFORE_RELOADING_MS } from "./loading.js";
 import { NOTHING, type Start, type ToTab } from "./messages.js";
 import { directoryOf } from "./names.js";
 import { Owner } from "./owner.js";
@@ -16,7 +17,7 @@ const tellOwnTab = (message: ToTab) => postMessage(message);
 onmessage = async ({ data: start }: MessageEvent<Start>) => {
   try {
     const owner = new Owner(start, tellOwnTab);
-    const [key] = await Promise.all([keyFor(start), init()]);
+    const [key] = await Promise.all([keyFor(start), loadCore()]);
     owner.begin(await openCore(start.name, { ...start.opening, key }, owner));
     onmessage = ({ data }) => owner.receive(data);
     tellOwnTab({ opened: NOTHING });
@@ -24,6 +25,17 @@ onmessage = async ({ data: start }: MessageEvent<Start>) => {
     tellOwnTab({ opened: JSON.stringify({ failure: failureOf(error) }) });
   }
 };
+
+async function loadCore(): Promise<unknown> {
+  for (const pause of PAUSES_BEFORE_RELOADING_MS) {
+    try {
+      return await init();
+    } catch {
+      await new Promise((resolve) => setTimeout(resolve, pause));
+    }
+  }
+  return init();
+}
 
 async function keyFor({ name, opening }: Start): Promise<string> {
   const root = await navigator.storage.getDirectory();
