@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** "going offline ends a sync that is waiting for a relay" and "a sync fails by name when a budget stops all progress", in `truthful.test.js`.
 
 **Cost.** An app that closes without awaiting its sync no longer has that sync finished. Closing still waits for an audit.
+
+**Attacked.** An `Interrupt`, a timeout and closing all waited while the syncer was waiting for another connection's write. That is mended with [sdks-4](bug-sdks-4-reads-behind-another-connection.md).

@@ -204,6 +204,11 @@ impl PageFile {
         self.disk.free_bytes()
     }
 
+    /// The file's length, with what an open transaction has appended.
+    pub fn length(&self) -> Result<u64> {
+        Ok(self.disk.open()?.map_or(Ok(0), |file| file.size())?)
+    }
+
     /// Goes on with a merge that was interrupted, or else starts one with this [`Merge::label`].
     pub fn resume_or_start_merge(&self, label: u64) -> Result<Merge> {
         Merge::resume_or_start(self.clone(), label)

@@ -101,6 +101,16 @@ impl Sql {
         })
     }
 
+    /// As `begin`, for a transaction that takes the write lock at its first write.
+    fn begin_deferred(&self, python: Python<'_>, longest_idle: f64) -> PyResult<SqlTransaction> {
+        call(python, || {
+            let longest_idle =
+                Duration::try_from_secs_f64(longest_idle).map_err(Failure::bad_argument)?;
+            let open = self.device.native()?.device().begin_deferred()?;
+            Ok(SqlTransaction::new(open, longest_idle))
+        })
+    }
+
     fn queue_query(
         &self,
         sql: String,

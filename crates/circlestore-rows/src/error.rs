@@ -161,7 +161,9 @@ pub enum Error {
     #[error("cannot read the database to import: {0}; check that sqlite3 can read all of it")]
     UnreadableSource(#[source] rusqlite::Error),
     /// The device's own records contradict each other.
-    #[error("this device's {0} is damaged; join the store again in a new folder")]
+    #[error(
+        "this device's {0} is damaged; run `circlestore doctor`, and if that cannot mend it, join the store again in a new folder"
+    )]
     Damaged(&'static str),
     /// One circle's fold cannot go on. The store and the other circles can, without it.
     #[error(

@@ -143,6 +143,10 @@ impl DatabaseFiles for EncryptedFiles {
         self.patiently(|| self.file.remove(number))
     }
 
+    fn write_mark(&self, _: u64) -> Option<u64> {
+        self.file.length().ok()
+    }
+
     fn check_copy(&self, number: u64) -> Result<()> {
         self.named(self.file.check(number))
     }

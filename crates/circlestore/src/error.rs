@@ -145,6 +145,10 @@ pub enum Error {
     KeyChangeUnfinished(std::io::Error),
     #[error("{} is open elsewhere; stop everything that uses it, and try again", .0.display())]
     FolderInUse(PathBuf),
+    #[error(
+        "another commit has changed what this transaction read; roll it back, and run it again"
+    )]
+    ReadIsStale,
     #[error("cannot use {}: {source}", path.display())]
     Io {
         path: PathBuf,
@@ -291,7 +295,7 @@ impl Error {
             Self::NewerFormat(_) => "NewerFormat",
             Self::OlderFormat(_) => "OlderFormat",
             Self::WrongKey(_) => "WrongKey",
-            Self::FolderInUse(_) => "Busy",
+            Self::FolderInUse(_) | Self::ReadIsStale => "Busy",
             Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",
             Self::Damaged(_) | Self::TwoDatabases(_) => "DatabaseDamaged",
             Self::StagingCopyDamaged => "StagingCopyDamaged",

@@ -146,6 +146,8 @@ class Connection:
         self._migration_timeout = migration_timeout
         self._transaction = None
         self._has_begun = False
+        # Whether even a read takes the write lock.
+        self._is_immediate = False
         self._savepoints: list[str] = []
         # Releasing the outermost savepoint commits, if that is what began the transaction.
         self._ends_with_savepoint = False
@@ -173,7 +175,7 @@ class Connection:
     def commit(self) -> None:
         """Makes the transaction durable on this device. References are checked now, and a failure rolls it back."""
         self._require_open()
-        self._has_begun = False
+        self._has_begun = self._is_immediate = False
         self._savepoints.clear()
         try:
             self._commit_write()
@@ -187,7 +189,7 @@ class Connection:
             return self.commit()
         self._require_open()
         transaction, self._transaction = self._transaction, None
-        self._has_begun = False
+        self._has_begun = self._is_immediate = False
         self._savepoints.clear()
         self._migration.clear()
         if transaction is not None:
@@ -223,9 +225,10 @@ class Connection:
             raise _error("BadArgument", "this runs one statement at a time; use executescript")
         if kind is Kind.SCHEMA or self._fills_a_new_table(statement, values):
             self._add_to_migration(statement)
-        elif kind is Kind.BEGIN:
+        elif kind is Kind.BEGIN or kind is Kind.BEGIN_IMMEDIATE:
             if not self.in_transaction:
                 self._migrate()
+                self._is_immediate = kind is Kind.BEGIN_IMMEDIATE
             self._has_begun = True
         elif kind is Kind.COMMIT:
             self.commit()
@@ -237,7 +240,10 @@ class Connection:
             if self._transaction is None:
                 if kind is Kind.READ and not self._has_begun:
                     return self._sql.query(statement.sql, values, AS_TUPLES)
-                self._transaction = self._sql.begin(False, self._idle_timeout)
+                if kind is Kind.READ and not self._is_immediate:
+                    self._transaction = self._sql.begin_deferred(self._idle_timeout)
+                else:
+                    self._transaction = self._sql.begin(False, self._idle_timeout)
             try:
                 done = self._transaction.execute(statement.sql, values, AS_TUPLES)
             except BaseException:

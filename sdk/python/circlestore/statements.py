@@ -32,6 +32,7 @@ class Kind(enum.Enum):
     WRITE = enum.auto()
     SCHEMA = enum.auto()
     BEGIN = enum.auto()
+    BEGIN_IMMEDIATE = enum.auto()
     COMMIT = enum.auto()
     ROLLBACK = enum.auto()
     SAVEPOINT = enum.auto()
@@ -66,6 +67,8 @@ def read(sql: str) -> Statement:
             return Statement(Kind.SCHEMA, sql, table=_unquoted(table))
         case ["CREATE" | "ALTER" | "DROP", *_]:
             return Statement(Kind.SCHEMA, sql)
+        case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
+            return Statement(Kind.BEGIN_IMMEDIATE, sql)
         case ["BEGIN", *_]:
             return Statement(Kind.BEGIN, sql)
         case ["COMMIT" | "END", *_]:

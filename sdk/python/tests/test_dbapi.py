@@ -2,7 +2,7 @@ import datetime
 import sqlite3
 from contextlib import closing
 
-from circlestore import Device, dbapi
+from circlestore import CirclestoreError, Device, dbapi
 
 from .rig import ADD, RelayCase
 
@@ -70,6 +70,42 @@ class DbApi(RelayCase):
         self.assertEqual(writer.device.verdict(writer.last_write).state, "applied")
         writes = "SELECT id FROM circlestore_outbox WHERE kind = 'write'"
         self.assertEqual(reader.execute(writes).fetchall(), [(writer.last_write,)])
+
+    def test_after_begin_reads_have_one_snapshot_and_keep_no_writer_out(self):
+        writer, reader = self.connect(), self.connect()
+        writer.execute(ADD, ["gloves", 1])
+        reader.execute("BEGIN")
+        self.assertEqual(reader.execute("SELECT * FROM item").fetchall(), [])
+        writer.commit()
+        self.assertEqual(reader.execute("SELECT * FROM item").fetchall(), [])
+        reader.commit()
+        self.assertEqual(reader.execute("SELECT * FROM item").fetchall(), [("gloves", 1)])
+
+    def test_a_write_after_begin_fails_only_if_what_was_read_has_changed(self):
+        other, connection = self.connect(autocommit=True, online=False), self.connect(online=False)
+        for read, added, error in ("gloves", "gloves", "Busy"), ("gloves", "masks", None):
+            connection.execute("BEGIN")
+            connection.execute("SELECT * FROM item WHERE name = ?", [read])
+            other.execute(ADD, [added, 1])
+            try:
+                connection.execute("UPDATE item SET value = value + 1")
+                connection.commit()
+                self.assertIsNone(error)
+            except dbapi.OperationalError as raised:
+                self.assertEqual(raised.name, error)
+                connection.rollback()
+        self.assertEqual(other.execute("SELECT value FROM item").fetchall(), [(2,), (2,)])
+
+    def test_no_timeout_read_or_closing_waits_for_another_connections_write(self):
+        writer = self.connect(online=False)
+        writer.device.execute(ADD, ["gloves", 1])
+        writer.execute(ADD, ["masks", 1])
+        # It has to record that it sends the first write, as soon as a relay has welcomed it.
+        syncing = self.connect()
+        self.assertRaises(CirclestoreError, syncing.device.sync, datetime.timedelta(seconds=1))
+        self.assertEqual(syncing.execute("SELECT name FROM item").fetchall(), [("gloves",)])
+        syncing.close()
+        writer.commit()
 
     def test_a_failure_in_autocommit_leaves_no_transaction_open(self):
         connection = self.connect(autocommit=True)

@@ -7,7 +7,7 @@ use std::{
 
 use circlestore_protocol::{DeviceId, Identity, StoreId, UserId, WriteId};
 use circlestore_rows::Entropy;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use super::{
     host::Host,
@@ -18,7 +18,10 @@ use super::{
 use crate::{
     Error, Event, ItemState, Result, Subscription, Ticket,
     entropy::Random,
-    storage::{Database, Durability, Settings, Sql, Storage, staging, traces},
+    storage::{
+        Database, Durability, LockedDatabase, Settings, SharedDatabase, Sql, Storage, busy,
+        staging, traces,
+    },
 };
 
 /// One device's copy of a store. Clones share it, and any thread may use them.
@@ -37,7 +40,7 @@ pub struct Device(
 );
 
 pub(crate) struct DeviceInner {
-    pub database: Arc<Mutex<Database>>,
+    pub database: SharedDatabase,
     pub waiting_commits: WaitingCommits,
     pub store: StoreId,
     /// It is replaced when the device turns out to be a copy.
@@ -59,7 +62,7 @@ impl Device {
 
     pub(crate) fn new(database: Database, settings: &Settings, entropy: Arc<dyn Entropy>) -> Self {
         let shared = DeviceInner {
-            database: Arc::new(Mutex::new(database)),
+            database: SharedDatabase::new(database),
             waiting_commits: WaitingCommits::default(),
             store: settings.store,
             identity: Mutex::new(settings.seed.identity().into()),
@@ -163,17 +166,25 @@ impl Device {
         self.lock_current()?.settings()?.ok_or(Error::NotJoined)
     }
 
-    pub(crate) fn lock(&self) -> MutexGuard<'_, Database> {
+    pub(crate) fn lock(&self) -> LockedDatabase {
         self.0.database.lock()
     }
 
+    /// Begins a transaction for the app, for which a long load makes way.
+    pub(crate) fn lock_for_commit(&self) -> Result<LockedDatabase> {
+        self.0.waiting_commits.during(|| {
+            let mut locked = self.lock();
+            locked.begin_write(Durability::Durable).map(|()| locked)
+        })
+    }
+
     /// For work that takes the lock several times.
-    pub(crate) fn database(&self) -> &Mutex<Database> {
+    pub(crate) fn database(&self) -> &SharedDatabase {
         &self.0.database
     }
 
     /// As [`staging::lock_current`].
-    pub(crate) fn lock_current(&self) -> Result<MutexGuard<'_, Database>> {
+    pub(crate) fn lock_current(&self) -> Result<LockedDatabase> {
         staging::lock_current(self.database())
     }
 
@@ -186,7 +197,9 @@ impl Device {
             }
         });
         outcome.unwrap_or_else(|error| {
-            self.announce(self.lock(), [Event::Trouble(error.into())]);
+            if !busy::was_given_up(&error) {
+                self.announce(self.lock(), [Event::Trouble(error.into())]);
+            }
             false
         })
     }
@@ -209,8 +222,8 @@ impl Device {
         &self,
         work: impl FnOnce(&mut Database, WriteId) -> Result<T>,
     ) -> Result<T> {
-        let mut locked = self.0.waiting_commits.during(|| self.lock());
-        let (id, result) = locked.write(Durability::Durable, |database| {
+        let mut locked = self.lock_for_commit()?;
+        let (id, result) = locked.finish(|database| {
             let id = self.next_id(database);
             let before = database.outbox().items().len();
             let result = work(database, id)?;
@@ -225,8 +238,8 @@ impl Device {
 
     /// Makes a durable change that the outbox has no part in.
     pub(crate) fn write<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
-        let mut locked = self.0.waiting_commits.during(|| self.lock());
-        let result = locked.write(Durability::Durable, |database| {
+        let mut locked = self.lock_for_commit()?;
+        let result = locked.finish(|database| {
             let result = work(database)?;
             receipt::leave_receipt(database.connection(), self.1.as_deref(), None).map(|()| result)
         })?;

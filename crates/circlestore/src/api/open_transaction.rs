@@ -3,14 +3,13 @@
 
 use std::ops::Deref;
 
-use circlestore_protocol::WriteId;
+use circlestore_protocol::{Hash, WriteId, codec::digest};
 use circlestore_rows::{ResultSet, Value};
-use parking_lot::{ArcMutexGuard, RawMutex};
 
 use super::{receipt, transaction};
 use crate::{
-    Device, Result, Ticket,
-    storage::{Database, Durability, Sql},
+    Device, Error, Result, Ticket,
+    storage::{Database, Durability, LockedDatabase, Sql},
 };
 
 /// A write in the making. It locks the device, for syncing too, until it is committed or dropped,
@@ -21,20 +20,42 @@ pub struct OpenTransaction {
     device: Device,
     /// SQLite's count of changed rows when it began.
     changes_before: u64,
+    /// What a deferred transaction has read, until it takes the write lock.
+    reads: Option<Vec<Read>>,
 }
 
-struct Locked(ArcMutexGuard<RawMutex, Database>);
+struct Locked(LockedDatabase);
+
+struct Read {
+    sql: String,
+    parameters: Vec<Value>,
+    result: Hash,
+}
 
 impl Device {
     /// Starts what [`Self::transaction`] does in one call.
     pub fn begin(&self) -> Result<OpenTransaction> {
-        let mut database = Locked(self.0.waiting_commits.during(|| self.0.database.lock_arc()));
-        database.0.begin_write(Durability::Durable)?;
+        let mut database = Locked(self.lock_for_commit()?);
         transaction::start_write(&mut database.0)?;
         Ok(OpenTransaction {
             device: self.clone(),
             changes_before: database.connection().total_changes(),
             database,
+            reads: None,
+        })
+    }
+
+    /// As [`Self::begin`], but other handles can commit until its first write, and it reads one snapshot
+    /// meanwhile. That write fails as `Busy`, and ends the transaction, if they have changed what it has
+    /// read.
+    pub fn begin_deferred(&self) -> Result<OpenTransaction> {
+        let mut database = Locked(self.lock());
+        database.0.begin_read()?;
+        Ok(OpenTransaction {
+            device: self.clone(),
+            changes_before: 0,
+            database,
+            reads: Some(Vec::new()),
         })
     }
 }
@@ -42,11 +63,46 @@ impl Device {
 impl OpenTransaction {
     /// Runs one or more statements, and returns the rows of the last that has any columns.
     pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
+        let rows = self.database.rows();
+        if let Some(reads) = self.reads.as_mut().filter(|_| rows.is_read_only(sql)) {
+            let result = rows.query(sql, parameters)?;
+            reads.push(Read {
+                sql: sql.to_owned(),
+                parameters: parameters.to_vec(),
+                result: hash_of(&result),
+            });
+            return Ok(result);
+        }
+        self.take_write_lock()?;
         Ok(self.database.0.rows_mut().execute(sql, parameters)?)
+    }
+
+    /// SQLite would refuse after any other commit, and syncing makes many. So the reads are run again,
+    /// and only a different result counts.
+    fn take_write_lock(&mut self) -> Result<()> {
+        let Some(reads) = self.reads.take() else {
+            return Ok(());
+        };
+        let database = &mut self.database.0;
+        let snapshot = database.seen_version();
+        let waiting_commits = &self.device.0.waiting_commits;
+        waiting_commits.during(|| database.begin_write(Durability::Durable))?;
+        // With no commit in between, a result can differ only by the clock or by chance.
+        let is_same_snapshot = snapshot.is_some() && snapshot == database.seen_version();
+        let outcome = transaction::start_write(database).and_then(|()| {
+            reads.iter().try_for_each(|read| {
+                let again = database.rows_mut().execute(&read.sql, &read.parameters)?;
+                let holds = is_same_snapshot || hash_of(&again) == read.result;
+                holds.then_some(()).ok_or(Error::ReadIsStale)
+            })
+        });
+        self.changes_before = database.connection().total_changes();
+        outcome.inspect_err(|_| database.abandon_unfinished())
     }
 
     /// As [`crate::Transaction::strict`].
     pub fn strict(&mut self) -> Result<()> {
+        self.take_write_lock()?;
         Ok(self.database.0.rows_mut().make_strict()?)
     }
 
@@ -57,7 +113,11 @@ impl OpenTransaction {
             device,
             mut database,
             changes_before,
+            reads,
         } = self;
+        if reads.is_some() {
+            return Ok(None);
+        }
         let (id, write) = database.0.finish(|database| {
             // One that has only read can be run again, and needs no receipt.
             let has_written = database.connection().total_changes() != changes_before;
@@ -69,6 +129,10 @@ impl OpenTransaction {
         device.announce_item(database, id);
         Ok(write)
     }
+}
+
+fn hash_of(result: &ResultSet) -> Hash {
+    digest("result of a read", &result.rows)
 }
 
 impl Deref for Locked {

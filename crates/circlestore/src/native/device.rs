@@ -11,7 +11,6 @@ use std::{
 use circlestore_protocol::{Code, Position, WriteId};
 use circlestore_rows::Entropy;
 use rusqlite::Connection;
-use tokio::sync::Notify;
 
 use super::{
     audit, blocking, commit_watcher,
@@ -31,7 +30,7 @@ use crate::{
 /// hand.
 #[must_use = "the device stops following when this is dropped"]
 pub struct Following {
-    stop: Arc<Notify>,
+    stop: Interrupt,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -45,7 +44,7 @@ impl Following {
 
 impl Drop for Following {
     fn drop(&mut self) {
-        self.stop.notify_one();
+        self.stop.raise();
         if let Some(thread) = self
             .thread
             .take()
@@ -114,7 +113,8 @@ impl Device {
             timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
             Rotation::SYNC_PATIENCE,
         );
-        let Some(_lock) = proxy::lock_or_wait(self, folder, limit, interrupt)? else {
+        let lock = || proxy::lock_or_wait(self, folder, limit, interrupt);
+        let Some(_lock) = interrupt.ending_waits(limit.deadline, lock)? else {
             return Ok(());
         };
         blocking::on_another_thread(|| {
@@ -131,7 +131,7 @@ impl Device {
     /// As [`Self::follow`], and calls `on_end` on the syncing thread once it has stopped, for
     /// whatever reason.
     pub fn follow_then(&self, on_end: impl FnOnce() + Send + 'static) -> Following {
-        let (device, stop) = (self.clone(), Arc::new(Notify::new()));
+        let (device, stop) = (self.clone(), Interrupt::default());
         let goal = Goal::Follow(stop.clone());
         let thread = std::thread::Builder::new()
             .name("circlestore".into())

@@ -1,13 +1,10 @@
 //! The loop around a [`Syncer`]: one thread reads the socket, folds and writes, so that a message
 //! crosses no queue and a device that falls behind simply reads less.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     task::JoinHandle,
     time::{sleep, sleep_until, timeout_at},
 };
@@ -20,7 +17,7 @@ use super::{
     link::{Dialer, RelayLink, silent},
     proxy::SyncRequests,
 };
-use crate::{Device, Error, Event, Result, Rotation, SyncStatus, Syncer};
+use crate::{Device, Error, Event, Result, Rotation, SyncStatus, Syncer, storage::busy};
 
 const PAUSE_IN_A_LAST_PURGE: Duration = Duration::from_secs(2);
 
@@ -56,6 +53,21 @@ impl Interrupt {
         *self.0.borrow()
     }
 
+    /// Runs `work`, whose waits for another handle's write end when this is raised, or at the deadline.
+    pub(super) fn ending_waits<T>(
+        &self,
+        deadline: Option<Instant>,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let interrupt = self.clone();
+        let is_over =
+            move || interrupt.is_raised() || deadline.is_some_and(|it| it <= Instant::now());
+        busy::giving_up_when(is_over, || match work() {
+            Err(error) if busy::was_given_up(&error) => Err(Error::SyncTimeout),
+            outcome => outcome,
+        })
+    }
+
     async fn raised(&self) {
         // It fails only if there is no sender, and this is one.
         let _ = self.0.subscribe().wait_for(|is_raised| *is_raised).await;
@@ -64,7 +76,7 @@ impl Interrupt {
 
 pub(super) enum Goal {
     Once(Limit, Interrupt),
-    Follow(Arc<Notify>),
+    Follow(Interrupt),
 }
 
 struct Driver<'a> {
@@ -87,6 +99,14 @@ struct Driver<'a> {
 
 /// Syncs on this thread. For [`Goal::Once`] the caller holds the folder's lock.
 pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
+    let (interrupt, deadline) = match &goal {
+        Goal::Once(limit, interrupt) => (interrupt.clone(), limit.deadline),
+        Goal::Follow(stop) => (stop.clone(), None),
+    };
+    interrupt.ending_waits(deadline, || pursue(device, folder, goal))
+}
+
+fn pursue(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
     block_on(folder, async {
         match goal {
             Goal::Once(limit, interrupt) => tokio::select! {
@@ -96,8 +116,8 @@ pub(super) fn run(device: &Device, folder: &Folder, goal: Goal) -> Result<()> {
             },
             Goal::Follow(stop) => tokio::select! {
                 biased;
-                () = stop.notified() => Ok(()),
-                result = follow(device, folder) => result,
+                () = stop.raised() => Ok(()),
+                result = follow(device, folder) => if stop.is_raised() { Ok(()) } else { result },
             },
         }
     })
@@ -195,7 +215,7 @@ impl<'a> Driver<'a> {
     /// Reports a failure, and gives up or waits for the next relay's turn.
     async fn back_off(&mut self, began: Instant, error: Error) -> Result<()> {
         // The process that has converted the folder needs the lock, and this one can do no more.
-        if matches!(error, Error::NewerFormat(_)) {
+        if matches!(error, Error::NewerFormat(_)) || busy::was_given_up(&error) {
             return Err(error);
         }
         let was_welcome = self.syncer.heartbeat_ms().is_some();

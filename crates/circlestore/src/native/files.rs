@@ -19,7 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 
-use super::{flusher::Flusher, layout};
+use super::{flusher::Flusher, folder::create_private, layout};
 use crate::{
     DatabaseFiles, Error, FileCopy, Result, database_name, database_number,
     storage::wait_while_busy,
@@ -105,7 +105,12 @@ impl FolderFiles {
     }
 
     fn remove_files(&self, number: u64) -> io::Result<()> {
+        // A database with a successor is deleted only once that has taken its place.
+        if self.path_of(number).try_exists()? && self.path_of(number + 1).try_exists()? {
+            create_private(&self.folder.join(marker_of_use(number + 1)))?;
+        }
         self.remove_file(&database_name(number))?;
+        self.remove_file(&marker_of_use(number))?;
         File::open(&self.folder)?.sync_all()?;
         self.remove_orphaned_logs()?;
         ORIGINALS
@@ -121,6 +126,22 @@ impl DatabaseFiles for FolderFiles {
         layout::remove_unfinished_copies(&self.folder)
             .and_then(|()| self.remove_orphaned_logs())
             .map_err(|source| self.failed(source))
+    }
+
+    fn has_been_in_use(&self, number: u64) -> Result<bool> {
+        let marker = self.folder.join(marker_of_use(number));
+        marker.try_exists().map_err(|source| self.failed(source))
+    }
+
+    fn write_mark(&self, number: u64) -> Option<u64> {
+        // A log that has started over is overwritten, and does not grow.
+        let log = fs::metadata(self.folder.join(database_name(number) + "-wal")).ok()?;
+        let written_at = log
+            .modified()
+            .ok()?
+            .duration_since(std::time::UNIX_EPOCH)
+            .ok()?;
+        Some(log.len().wrapping_add(written_at.as_nanos() as u64))
     }
 
     fn numbers(&self) -> Result<Vec<u64>> {
@@ -183,6 +204,11 @@ impl DatabaseFiles for FolderFiles {
         self.remove_files(number)
             .map_err(|source| self.failed(source))
     }
+}
+
+/// The name of the empty file which says that a database has been switched in.
+fn marker_of_use(number: u64) -> String {
+    database_name(number) + "-used"
 }
 
 /// A copy that another thread is making, so that the download does not wait for the disk.

@@ -167,8 +167,9 @@ pub(super) fn wipe_plain_files(folder: &Path) -> io::Result<()> {
 fn plain_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     files_named(folder, |name| {
         let database = name.split_once('-').map_or(name, |(database, _)| database);
-        let is_sqlites = ["", "-wal", "-shm", "-journal"].contains(&&name[database.len()..]);
-        is_unfinished_copy(name) || (is_sqlites && database_number(database).is_some())
+        let belongs_to_it =
+            ["", "-wal", "-shm", "-journal", "-used"].contains(&&name[database.len()..]);
+        is_unfinished_copy(name) || (belongs_to_it && database_number(database).is_some())
     })
 }
 
@@ -221,7 +222,7 @@ pub(super) fn is_own_name(name: &str) -> bool {
         ),
         _ => {
             ([DECRYPTED, CHANGING_KEY].contains(&file) || database_number(file).is_some())
-                && matches!(suffix, "" | "wal" | "shm" | "journal")
+                && matches!(suffix, "" | "wal" | "shm" | "journal" | "used")
         }
     }
 }

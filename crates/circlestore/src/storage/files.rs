@@ -35,6 +35,17 @@ pub trait DatabaseFiles: Send + Sync {
         Ok(())
     }
 
+    /// Whether a database is known to have been switched in. A backup of the one before it may still
+    /// claim it as a staging copy.
+    fn has_been_in_use(&self, _number: u64) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// A number that changes whenever any process writes to a database, even before it commits.
+    fn write_mark(&self, _number: u64) -> Option<u64> {
+        None
+    }
+
     /// Looks for damage in a staging copy that SQLite's own check would miss.
     fn check_copy(&self, _number: u64) -> Result<()> {
         Ok(())
@@ -98,16 +109,6 @@ pub trait FileMerge: Send {
 
     /// Gives it up, and frees the room that it has taken.
     fn abandon(self: Box<Self>);
-}
-
-/// Pauses for another process's write, and returns whether to try again.
-///
-/// SQLite's own handler sleeps for up to 100 ms, and would seldom find the gap between two of a
-/// catch-up's transactions.
-#[cfg(feature = "encryption")]
-pub(crate) fn wait_while_busy(tries: i32) -> bool {
-    std::thread::sleep(std::time::Duration::from_micros(500));
-    tries < 120_000
 }
 
 /// A copy in the making. Dropping it leaves a file that [`DatabaseFiles::remove`] clears away.

@@ -8,7 +8,7 @@
 
 use rusqlite::Connection;
 
-use super::{Database, Durability, Sql};
+use super::{Database, Durability, LockedDatabase, Sql};
 use crate::Result;
 
 /// Free pages are left for the next writes to use if they are at most this share of the file, or at
@@ -37,7 +37,7 @@ pub(crate) fn has_many_free_pages(database: &mut Database) -> Result<bool> {
 }
 
 /// Gives some free pages back, and returns whether it is worth calling again.
-pub(crate) fn shrink_some(database: &mut Database) -> Result<bool> {
+pub(crate) fn shrink_some(database: &mut LockedDatabase) -> Result<bool> {
     database.write(Durability::Recomputable, |database| {
         let before = count(database.connection(), "freelist_count")?;
         // It frees one page for each row that it returns.

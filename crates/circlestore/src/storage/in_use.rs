@@ -62,7 +62,7 @@ fn is_in_use(
     {
         return Err(circlestore_rows::Error::Damaged("list of files").into());
     }
-    if highest <= last_own_number(connection, number)? {
+    if highest <= last_own_number(files, connection, number)? {
         return Ok(true);
     }
     // The syncer may have removed its copy since the files were listed. It can neither begin another
@@ -89,7 +89,7 @@ pub(super) fn require_no_later_device(
     in_use: &Connection,
     number: u64,
 ) -> Result<()> {
-    let last_own = last_own_number(in_use, number)?;
+    let last_own = last_own_number(files, in_use, number)?;
     for other in files.numbers()?.into_iter().filter(|it| *it > last_own) {
         if files
             .open(other)?
@@ -101,8 +101,9 @@ pub(super) fn require_no_later_device(
     Ok(())
 }
 
-fn last_own_number(in_use: &Connection, number: u64) -> Result<u64> {
-    Ok(number + u64::from(may_have_copy(in_use)?))
+fn last_own_number(files: &dyn DatabaseFiles, in_use: &Connection, number: u64) -> Result<u64> {
+    let has_copy = may_have_copy(in_use)? && !files.has_been_in_use(number + 1)?;
+    Ok(number + u64::from(has_copy))
 }
 
 pub(super) fn may_have_copy(in_use: &Connection) -> Result<bool> {

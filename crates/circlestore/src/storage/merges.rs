@@ -9,11 +9,12 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::{AppendOnlyFiles, Database, DatabaseFiles, Durability, FileMerge, Sql, traces};
+use super::{
+    AppendOnlyFiles, Database, DatabaseFiles, Durability, FileMerge, SharedDatabase, Sql, traces,
+};
 use crate::{Error, Result};
 
 const RECORD: &str = "merges";
@@ -88,7 +89,7 @@ fn append_only(files: &dyn DatabaseFiles) -> &dyn AppendOnlyFiles {
     files.append_only().expect("the caller has checked")
 }
 
-pub(crate) fn merge_reason(shared: &Mutex<Database>) -> Result<Option<MergeReason>> {
+pub(crate) fn merge_reason(shared: &SharedDatabase) -> Result<Option<MergeReason>> {
     let Some(files) = append_only_files(shared) else {
         return Ok(None);
     };
@@ -116,7 +117,7 @@ pub(crate) fn merge_reason(shared: &Mutex<Database>) -> Result<Option<MergeReaso
 /// Takes a step of the merge, and first starts or resumes one if there is none. It leaves none
 /// once that has finished or failed.
 pub(crate) fn advance_merge(
-    shared: &Mutex<Database>,
+    shared: &SharedDatabase,
     merge: &mut Option<Box<dyn FileMerge>>,
 ) -> Result<()> {
     let Some(files) = append_only_files(shared) else {
@@ -143,7 +144,7 @@ pub(crate) fn advance_merge(
 
 /// Fails as a full disk does once a merge of the database in use would barely fit. Only such a merge
 /// can give back the room that a staging copy has taken.
-pub(crate) fn require_room_to_merge(shared: &Mutex<Database>) -> Result<()> {
+pub(crate) fn require_room_to_merge(shared: &SharedDatabase) -> Result<()> {
     let Some(free) = append_only_files(shared).and_then(|it| append_only(&*it).free_bytes()) else {
         return Ok(());
     };
@@ -161,7 +162,7 @@ pub(crate) fn require_room_to_merge(shared: &Mutex<Database>) -> Result<()> {
 }
 
 /// Merges in one go, if there is a reason to.
-pub(crate) fn merge_now(shared: &Mutex<Database>) -> Result<()> {
+pub(crate) fn merge_now(shared: &SharedDatabase) -> Result<()> {
     let mut merge = None;
     if merge_reason(shared)?.is_some() {
         advance_merge(shared, &mut merge)?;
@@ -173,7 +174,7 @@ pub(crate) fn merge_now(shared: &Mutex<Database>) -> Result<()> {
 }
 
 /// A revoked device is about to stop syncing, so its purge cannot wait.
-pub(super) fn merge_if_revoked(shared: &Mutex<Database>) -> Result<()> {
+pub(super) fn merge_if_revoked(shared: &SharedDatabase) -> Result<()> {
     let is_owed = |it: &mut Database| {
         Ok(it.progress.revoked
             && it.is_append_only()
@@ -186,7 +187,7 @@ pub(super) fn merge_if_revoked(shared: &Mutex<Database>) -> Result<()> {
     Ok(())
 }
 
-fn start_merge(shared: &Mutex<Database>, files: &dyn DatabaseFiles) -> Result<Box<dyn FileMerge>> {
+fn start_merge(shared: &SharedDatabase, files: &dyn DatabaseFiles) -> Result<Box<dyn FileMerge>> {
     let label = match files.numbers()?.len() {
         1 => {
             shared
@@ -199,7 +200,7 @@ fn start_merge(shared: &Mutex<Database>, files: &dyn DatabaseFiles) -> Result<Bo
     append_only(files).resume_or_start_merge(label)
 }
 
-fn note_merged(shared: &Mutex<Database>, files: &dyn DatabaseFiles, label: u64) -> Result<()> {
+fn note_merged(shared: &SharedDatabase, files: &dyn DatabaseFiles, label: u64) -> Result<()> {
     let (need, now_ms) = (append_only(files).merge_need()?, unix_ms(shared));
     shared.lock().write(Durability::Recomputable, |database| {
         let mut record = merge_record(database.connection())?;
@@ -215,7 +216,7 @@ fn note_merged(shared: &Mutex<Database>, files: &dyn DatabaseFiles, label: u64) 
 }
 
 /// Returns the merge's own error, since that is the one to report.
-fn pause_merges(shared: &Mutex<Database>, files: &dyn DatabaseFiles, error: Error) -> Error {
+fn pause_merges(shared: &SharedDatabase, files: &dyn DatabaseFiles, error: Error) -> Error {
     let _ = append_only(files).merge_need().and_then(|need| {
         let until = unix_ms(shared) + DAY_MS.min(need.bytes / BYTES_FOR_A_MS_OF_PAUSE);
         shared.lock().write(Durability::Recomputable, |database| {
@@ -227,12 +228,12 @@ fn pause_merges(shared: &Mutex<Database>, files: &dyn DatabaseFiles, error: Erro
     error
 }
 
-fn append_only_files(shared: &Mutex<Database>) -> Option<Arc<dyn DatabaseFiles>> {
+fn append_only_files(shared: &SharedDatabase) -> Option<Arc<dyn DatabaseFiles>> {
     let database = shared.lock();
     database.files.clone().filter(|_| database.is_append_only())
 }
 
-fn unix_ms(shared: &Mutex<Database>) -> u64 {
+fn unix_ms(shared: &SharedDatabase) -> u64 {
     shared.lock().entropy.unix_ms()
 }
 

@@ -2,6 +2,7 @@
 //! so a crash at any point leaves them in step, and a second process sees them in step.
 
 mod awaited;
+pub(crate) mod busy;
 mod checkpoint_state;
 mod code_seed;
 mod conversions;
@@ -23,6 +24,7 @@ pub(crate) mod outbox;
 mod overlay;
 pub(crate) mod overtaken;
 pub(crate) mod rebase;
+mod shared;
 mod sql;
 pub(crate) mod staging;
 mod stored_undo;
@@ -44,9 +46,9 @@ use serde::{Deserialize, Serialize};
 use self::{identity::IdentityHistory, overlay::Overlay};
 use crate::{Error, Result};
 
-pub use self::checkpoint_state::CheckpointRules;
 #[cfg(feature = "encryption")]
-pub(crate) use self::files::wait_while_busy;
+pub(crate) use self::busy::wait_while_busy;
+pub use self::checkpoint_state::CheckpointRules;
 pub use self::files::{
     AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,
     database_number,
@@ -65,6 +67,7 @@ pub(crate) use self::{
     merges::MergeReason,
     new_code::{CodeHolder, NewCode},
     outbox::Outbox,
+    shared::{LockedDatabase, SharedDatabase},
     sql::{Sql, parsed},
     witnessed::Agreed,
     write_ids::{IdCipher, OwnIds},
@@ -343,8 +346,17 @@ impl Database {
 
     /// Runs `work` on one snapshot, without the write lock.
     pub fn read<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.begin(|database| Ok(database.rows.begin_read()?))?;
+        self.begin_read()?;
         self.finish(work)
+    }
+
+    pub fn begin_read(&mut self) -> Result<()> {
+        self.begin(|database| Ok(database.rows.begin_read()?))
+    }
+
+    /// Differs after any commit that this connection has made or seen.
+    pub fn seen_version(&self) -> Option<(u64, u32)> {
+        self.rows.seen_version().map(|it| (self.number, it))
     }
 
     /// Runs an app's query in the file that is in use, under the schema and the user that it has.
@@ -359,7 +371,7 @@ impl Database {
         // A device gets its user once, so one that has been read stays true.
         if self.version.is_some() && self.progress.user.is_some() {
             let result = query(&mut self.rows);
-            let seen = self.rows.seen_version().map(|it| (self.number, it));
+            let seen = self.seen_version();
             let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
             if has_seen_nothing_new
                 || (!in_use::is_replaced(self.connection())? && self.rows.is_schema_current()?)

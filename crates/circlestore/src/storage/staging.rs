@@ -15,11 +15,12 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Hash, codec::digest};
-use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::{CACHE_KIB, Database, Durability, FileCopy, Sql, in_use, traces};
+use super::{
+    CACHE_KIB, Database, Durability, FileCopy, LockedDatabase, SharedDatabase, Sql, in_use, traces,
+};
 use crate::{AudienceState, Result};
 
 const RECORD: &str = "staging copy";
@@ -188,7 +189,7 @@ pub(crate) fn table_names(connection: &Connection) -> Result<Vec<String>> {
 pub(crate) fn check_table(
     database: &mut Database,
     name: &str,
-    shared: &Mutex<Database>,
+    shared: &SharedDatabase,
 ) -> Result<()> {
     // SQLite's check reads the whole table, which can take longer than an app is left to run.
     let is_left_to_files = shared.lock().files()?.finds_all_damage();
@@ -216,7 +217,7 @@ pub(crate) fn delete_downloads(connection: &Connection, audience: Audience) -> R
 /// Afterwards `copy` holds the old connection. Closing that can take a while, so drop it with
 /// no lock held. After an error `copy` must be dropped too.
 pub(crate) fn switch_to<T>(
-    database: &mut Database,
+    database: &mut LockedDatabase,
     copy: &mut Database,
     work: impl FnOnce(&mut Database) -> Result<T>,
 ) -> Result<T> {
@@ -295,7 +296,7 @@ fn carried_tables() -> Result<Vec<String>> {
 
 /// Locks the database for reading outside a transaction, which would otherwise not notice that
 /// another process has switched a staging copy in.
-pub(crate) fn lock_current(shared: &Mutex<Database>) -> Result<MutexGuard<'_, Database>> {
+pub(crate) fn lock_current(shared: &SharedDatabase) -> Result<LockedDatabase> {
     let mut database = shared.lock();
     if database.files.is_some() && in_use::is_replaced(database.rows.connection())? {
         database.follow_switch()?;
@@ -304,7 +305,7 @@ pub(crate) fn lock_current(shared: &Mutex<Database>) -> Result<MutexGuard<'_, Da
 }
 
 /// Opens the staging copy, if it was copied whole and is still there.
-pub(crate) fn open_staging_copy(shared: &Mutex<Database>) -> Result<Option<Database>> {
+pub(crate) fn open_staging_copy(shared: &SharedDatabase) -> Result<Option<Database>> {
     let (record, files, number, may_use_temporary_files) = shared.lock().read(|it| {
         let record = it.get::<StagingRecord>(RECORD)?;
         Ok((
@@ -334,7 +335,7 @@ pub(crate) fn open_staging_copy(shared: &Mutex<Database>) -> Result<Option<Datab
 pub(crate) fn check_staging_copy(
     copy: &mut Database,
     loaded: &BTreeSet<Audience>,
-    shared: &Mutex<Database>,
+    shared: &SharedDatabase,
 ) -> Result<()> {
     let (files, number) = shared
         .lock()
@@ -359,7 +360,7 @@ pub(crate) fn check_staging_copy(
 
 /// Deletes the databases that have been replaced, and a staging copy that has been given up.
 /// Only the syncer may call this, since it alone makes copies.
-pub(crate) fn remove_unused_files(shared: &Mutex<Database>) -> Result<()> {
+pub(crate) fn remove_unused_files(shared: &SharedDatabase) -> Result<()> {
     let Some(files) = shared.lock().files.clone() else {
         return Ok(());
     };
@@ -387,7 +388,7 @@ fn require_no_later_device(database: &Database) -> Result<()> {
 }
 
 /// Deletes the staging copy, which must be closed, although the database still expects one.
-pub(crate) fn remove_staging_copy(shared: &Mutex<Database>) -> Result<()> {
+pub(crate) fn remove_staging_copy(shared: &SharedDatabase) -> Result<()> {
     // A switch that failed may have left its mark in the log, where a restart would find it and
     // look for the copy. A later commit takes that place in the log.
     let mut locked = shared.lock();

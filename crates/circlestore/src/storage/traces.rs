@@ -8,10 +8,12 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, PublicKeys, codec::encode};
-use parking_lot::Mutex;
 use rusqlite::Connection;
 
-use super::{Database, Durability, Seed, Settings, Sql, merges, parsed, staging};
+use super::{
+    Database, Durability, LockedDatabase, Seed, Settings, SharedDatabase, Sql, merges, parsed,
+    staging,
+};
 use crate::{Error, Result};
 
 const OWED: &str = "tables to scrub";
@@ -150,7 +152,7 @@ fn forget_own_content(database: &Database, device: DeviceId, audience: Audience)
 }
 
 /// Scrubs one of the tables that are owed, and no longer owes it.
-fn scrub(database: &mut Database, table: &str) -> Result<()> {
+fn scrub(database: &mut LockedDatabase, table: &str) -> Result<()> {
     database.write(Durability::Recomputable, |database| {
         match table {
             FREE_PAGES => zero_free_pages(database.connection())?,
@@ -179,15 +181,19 @@ pub(crate) fn zero_free_pages(connection: &Connection) -> Result<()> {
 }
 
 /// A reader in another process can need the old pages. The WAL then stays owed.
-fn empty_wal(database: &mut Database) -> Result<()> {
-    let checkpoint = |mode: &str| -> Result<bool> {
+fn empty_wal(database: &mut LockedDatabase, wait_for_log: impl Fn()) -> Result<()> {
+    let checkpoint = |database: &Database, mode: &str| -> Result<bool> {
         let is_whole = |row: &rusqlite::Row<'_>| {
             Ok(row.get::<_, i64>(0)? == 0 && row.get::<_, i64>(1)? == row.get::<_, i64>(2)?)
         };
         Ok(database.select(&format!("PRAGMA wal_checkpoint({mode})"), [], is_whole)? == [true])
     };
-    // Only the second waits for readers, and it keeps writers out meanwhile.
-    if !(checkpoint("PASSIVE")? && checkpoint("TRUNCATE")?) {
+    // Only the second waits, for a writer or for readers of the latest commit.
+    let is_empty = database.patiently(|database| {
+        wait_for_log();
+        Ok(checkpoint(database, "PASSIVE")? && checkpoint(database, "TRUNCATE")?)
+    })?;
+    if !is_empty {
         return Ok(());
     }
     database.write(Durability::Recomputable, forget_old_versions_owed)
@@ -211,7 +217,7 @@ pub(super) fn forget_old_versions_owed(database: &mut Database) -> Result<()> {
 /// that fails holds up no other. It is left for the next call, and the first such error is returned.
 ///
 /// `wait_for_log` returns once no other thread is moving the write-ahead log into the file.
-pub(crate) fn wipe_traces(shared: &Mutex<Database>, wait_for_log: impl Fn()) -> Result<bool> {
+pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> Result<bool> {
     let (mut outcome, mut failed) = (staging::remove_unused_files(shared), BTreeSet::new());
     loop {
         let mut database = shared.lock();
@@ -227,7 +233,7 @@ pub(crate) fn wipe_traces(shared: &Mutex<Database>, wait_for_log: impl Fn()) -> 
         } else if database.is_append_only() {
             break;
         } else {
-            outcome.and(empty_wal(&mut database))?;
+            outcome.and(empty_wal(&mut database, &wait_for_log))?;
             return Ok(database.get::<Vec<String>>(OWED)?.is_none());
         }
     }

@@ -37,7 +37,6 @@ use circlestore_protocol::{
     Audience, CircleClaim, Epoch, Hash, Identity, OfferTerms, Position,
     message::{ToDevice, ToRelay},
 };
-use parking_lot::MutexGuard;
 
 use self::{
     connection::{
@@ -62,7 +61,7 @@ use self::{
 };
 use crate::{
     Device, Event, Result,
-    storage::{Database, Durability, Sql},
+    storage::{Durability, LockedDatabase, Sql},
 };
 
 pub use self::audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject};
@@ -542,11 +541,7 @@ impl Syncer {
         self.follow_commit(locked, events)
     }
 
-    fn follow_commit(
-        &mut self,
-        mut locked: MutexGuard<'_, Database>,
-        events: Vec<Event>,
-    ) -> Result<()> {
+    fn follow_commit(&mut self, mut locked: LockedDatabase, events: Vec<Event>) -> Result<()> {
         if events
             .iter()
             .any(|event| matches!(event, Event::Copied { .. }))

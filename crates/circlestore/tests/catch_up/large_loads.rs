@@ -364,3 +364,25 @@ fn so_is_one_in_the_records_that_no_digest_covers() {
     assert_eq!(watch.count(|event| matches!(event, Event::Trouble(_))), 1);
     assert_eq!(supplies(&device), MISSED.into());
 }
+
+#[test]
+fn a_backup_from_the_middle_of_a_load_does_not_take_the_newer_database_for_its_copy() {
+    let agency = stopped_in_mid_load();
+    let device = agency.open_again("copy");
+    let (original, backup) = (
+        agency.path_of("copy").join(database_name(0)),
+        agency.path_of("backup.db"),
+    );
+    let reader = rusqlite::Connection::open(&original).unwrap();
+    let saved = reader.execute("VACUUM INTO ?", [backup.to_str()]);
+    saved.unwrap();
+    drop(reader);
+    sync(&device);
+    drop(device);
+    assert_eq!(agency.databases("copy"), [1]);
+    std::fs::copy(backup, &original).unwrap();
+    let error = Device::open(&agency.path_of("copy"), options(false)).unwrap_err();
+    assert_eq!(error.name(), "DatabaseDamaged");
+    std::fs::remove_file(original).unwrap();
+    assert_eq!(supplies(&agency.open_again("copy")), MISSED.into());
+}
