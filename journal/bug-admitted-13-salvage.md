@@ -21,3 +21,5 @@ in `crates/circlestore-cli/tests/end_to_end/disks.rs`.
 
 **What is left.** Commits after a damaged one are differences from it, and are lost with it. A block that the disk cannot read at all must first be
 copied around. Only Rust and the command line have the call, as with a change of key, so an app in another language cannot yet salvage its own folder.
+
+**Attacked.** `doctor` was killed at 20 points and run again, and a commit that had already been sent was destroyed. No earlier commit was lost, and none applied twice. The error's advice was to join again, and now names `doctor` first.

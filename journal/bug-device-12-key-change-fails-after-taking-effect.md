@@ -14,3 +14,5 @@ any other error the old key opens the folder.
 `a_change_of_key_on_a_disk_that_stays_broken_says_when_both_keys_must_be_kept`, in `crates/circlestore-cli/tests/end_to_end/failing_calls.rs`.
 
 **Cost.** One new error name.
+
+**Attacked.** All three kinds of change were killed at 101 syncs, writes, renames and deletions. Exactly one key opened the folder each time, with its unsent write, and a second try worked.

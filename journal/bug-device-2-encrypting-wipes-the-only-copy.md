@@ -15,3 +15,5 @@ and only then put in place (`native/rekey.rs`). An opening wipes leftover plain 
 `crates/circlestore-cli/tests/end_to_end/failing_calls.rs`. It fails each sync and each write of all three kinds of change in turn.
 
 **Cost.** Encrypting reads the new file once more.
+
+**Attacked.** All three kinds of change were killed at 101 syncs, writes, renames and deletions. Exactly one key opened the folder each time, with its unsent write, and a second try worked.

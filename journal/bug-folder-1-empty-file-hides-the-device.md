@@ -22,3 +22,5 @@ number for its own copy.
 **A backup of the other kind.** A page file that was copied into a plain folder took its place, and the plain files were wiped as the leftovers of a
 change of key. Such a change now leaves a marker file while the folder has both kinds, and without that two devices are refused here too. So is a folder
 in which an older version's change of key was cut short. The test is `an_encrypted_backup_that_is_copied_into_a_plain_folder_wipes_nothing`.
+
+**Attacked.** A backup from the middle of a load was copied beside the newer database, which was lost: see [apps-3](bug-apps-3-backup-from-during-a-load.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** The last four tests of `test_dbapi.py`, of which one compares with `sqlite3`.
 
 **Cost.** None beyond those refusals.
+
+**Attacked.** Savepoints were followed through failed statements and commits, by reading only. Nothing was found.

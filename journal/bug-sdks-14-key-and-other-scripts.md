@@ -13,3 +13,5 @@ A script of the origin can still delete the device's files, hold its locks, and 
 **Test.** "a script without the key learns nothing from the tabs' channels", in `tabs.test.js`.
 
 **Cost.** With a key, each call from a tab that is not the owner waits for four operations of WebCrypto, which was not measured. A hand-over takes one more exchange.
+
+**Attacked.** Recorded requests, challenges and refusals were followed through a hand-over, by reading only. Nothing was found.

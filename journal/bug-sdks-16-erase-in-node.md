@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** "an open device cannot be erased" and "erasing a folder …", in `truthful.test.js`.
 
 **Cost.** None.
+
+**Attacked.** Races with an opening were looked for, by reading only. The lock is on the folder itself, so none was found.

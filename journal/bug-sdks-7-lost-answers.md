@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** The tests in `tabs.test.js` whose names speak of an answer that died.
 
 **Cost.** The receipt's encoding changed, within folder format 6. Each request between tabs is 36 bytes longer.
+
+**Attacked.** The receipts of each kind of request were followed through a hand-over, by reading only. Nothing was found.

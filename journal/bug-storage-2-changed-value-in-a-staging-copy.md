@@ -17,3 +17,5 @@ saves a hash of the schema, of the load's progress and of the system tables that
 measured. Folder format 6 has one more record in `circlestore__meta` while there is a copy.
 
 **What is left.** Damage to a plain file while it is in use is found only by `doctor`, as before.
+
+**Attacked.** A load of a circle, with two search indexes in the schema, was killed six times, with writes and searches in between. No copy was wrongly called damaged.
