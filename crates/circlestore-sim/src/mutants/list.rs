@@ -292,7 +292,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-pages/src/merge.rs", "self.source.log.erase_header()?;", ""),
     ]},
     Mutant { name: "purge-leaves-the-wal", breaks: Secrecy, edits: &[
-        edit("circlestore/src/storage/traces.rs", "&& checkpoint(\"TRUNCATE\")?", ""),
+        edit("circlestore/src/storage/traces.rs", "&& checkpoint(database, \"TRUNCATE\")?", ""),
     ]},
     Mutant { name: "purge-rewrites-no-table", breaks: Secrecy, edits: &[
         edit("circlestore/src/storage/traces.rs", "table => database.rows.scrub(table)?", "_ => {}"),
