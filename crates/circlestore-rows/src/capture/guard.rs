@@ -8,6 +8,7 @@ use circlestore_protocol::{Audience, CircleId, Guard, Position, StoreGuard, Subj
 use super::Draft;
 use crate::{
     OpenedPart, RowChange, Value, WritePurpose,
+    fold::is_long,
     key::Key,
     schema::{KeyColumn, LATEST, OnDelete, Table, TableId},
     state::catalog::Catalog,
@@ -29,8 +30,8 @@ impl<'a> GuardRules<'a> {
     ///
     /// That is so when the part depends on no undecided write, and only inserts under keys that
     /// `uuid7()` minted in it and edits, not strictly, columns with no constraint and no merge
-    /// rule, in tables whose rows anyone may update. Any delete can lose: even if nothing references its table now, a migration and a child
-    /// row may reach the log first.
+    /// rule, with no long value, in tables whose rows anyone may update. Any delete can lose: even if
+    /// nothing references its table now, a migration and a child row may reach the log first.
     pub fn can_lose(&self, draft: &Draft, circle: CircleId) -> bool {
         let audience = Audience::Circle(circle);
         let Some(part) = draft.parts.get(&audience) else {
@@ -73,6 +74,7 @@ impl<'a> GuardRules<'a> {
         let own_keys = own_keys.collect();
         !part.after.is_empty()
             || part.terms.strict
+            || self.may_overfill_a_row(part)
             || !part.terms.purpose.restored().is_empty()
             || self.catalog.schema().has_write_rules() && !part.terms.purpose.resolved().is_empty()
             || inserted.iter().any(|(table, row)| {
@@ -167,11 +169,24 @@ impl<'a> GuardRules<'a> {
             matches!(change, RowChange::Update { .. })
                 && table.is_none_or(|table| table.rules().restricts_updates())
         };
-        if part.terms.strict || !part.after.is_empty() || part.changes.iter().any(needs_permission)
+        if part.terms.strict
+            || !part.after.is_empty()
+            || part.changes.iter().any(needs_permission)
+            || self.may_overfill_a_row(part)
         {
             return None;
         }
         schema.contested_keys(part, |value| is_minted(draft, value))
+    }
+
+    /// Whether it could break the bound on a row's size, once another write has grown that row. An
+    /// insert that may be merged into a row is not considered: its part is guarded against every write.
+    fn may_overfill_a_row(&self, part: &OpenedPart) -> bool {
+        part.changes.iter().any(|change| {
+            let table = self.catalog.schema().table(change.table());
+            matches!((change, table), (RowChange::Update { values, .. }, Some(table))
+                if values.iter().any(|(_, value)| is_long(table, LATEST, value)))
+        })
     }
 
     /// Makes a spanning write that holds here apply whole or lose whole, however much of the log this

@@ -13,12 +13,9 @@ use crate::{
     Error, Loss, OpenedPart, Result, RowChange, Value,
     key::as_integer,
     schema::{Affinity, ColumnId, Table},
-    state::{edit::RowEdit, tables::Tables},
-    value::{Row, bytes_in},
+    state::tables::Tables,
+    value::Row,
 };
-
-/// The most that a write may leave in one row's texts and blobs.
-const ROW_BYTES: u64 = 8 << 20;
 
 impl<'a> Fold<'a> {
     /// The change's table, and a row with its key. For an insert that is the whole row.
@@ -111,22 +108,6 @@ impl<'a> Fold<'a> {
 }
 
 impl Fold<'_> {
-    /// From format 6, refuses an edit that makes a large row larger still. Its text as a conflict, or
-    /// as a deleted row, could otherwise outgrow what SQLite or a checkpoint holds.
-    pub(super) fn check_size(&self, edit: &RowEdit) -> Result<()> {
-        let (old, new) = (
-            bytes_in(edit.old.iter().flatten()),
-            bytes_in(edit.new.iter().flatten()),
-        );
-        if new > ROW_BYTES && new > old && self.is_in_format_6()? {
-            let table = self.tables.catalog().schema()[edit.table].name_at(self.position);
-            return Err(
-                Loss::CheckFailed.because(format!("a row of {table} would hold more than 8 MiB"))
-            );
-        }
-        Ok(())
-    }
-
     /// From format 6, a lost part with only the first of its changes that name no row. Each would be a
     /// conflict of 30 times its size, and no honest writer makes one under any schema.
     pub(super) fn without_shapeless_changes<'p>(

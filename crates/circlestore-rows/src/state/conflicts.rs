@@ -11,11 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{digest::Sum, tables::read_row};
 use crate::{
-    Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
+    Error, Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
     schema::{Affinity, ColumnId, Schema, Table},
     sum::Number,
     value::Row,
 };
+
+/// For a conflict's content and parents together. SQLite holds 10^9 bytes in a row.
+const MOST_TEXT_BYTES: usize = 999_999_000;
 
 /// The write that a conflict is put down to.
 #[derive(Debug, Clone, Copy)]
@@ -298,6 +301,10 @@ pub(crate) fn record(
         .query_one(place, |row| row.get(0))?;
     let mut parents = parents.into_iter();
     for (ordinal, conflict) in (first..).zip(conflicts) {
+        let content = storable(conflict.content)?;
+        let parents = parents
+            .next()
+            .filter(|it| it.len() + content.len() <= MOST_TEXT_BYTES);
         let row: Row = vec![
             audience.to_string().into(),
             origin.position.0.cast_signed().into(),
@@ -307,13 +314,31 @@ pub(crate) fn record(
             conflict.error.into_owned().into(),
             conflict.table.into(),
             conflict.change.map(Cow::into_owned).into(),
-            Value::Text(conflict.content),
-            parents.next().into(),
+            Value::Text(content),
+            parents.into(),
             (conflict.parts as i64).into(),
         ];
         insert(connection, &row, digest)?;
     }
     Ok(())
+}
+
+/// The content, with NULL for its longest values if SQLite could not store it. Only a row that was grown
+/// in format 5 can be so large, and to fail on it would stop its circle's readers for good.
+fn storable(content: String) -> Result<String> {
+    if content.len() <= MOST_TEXT_BYTES {
+        return Ok(content);
+    }
+    let mut columns: serde_json::Map<_, _> =
+        serde_json::from_str(&content).map_err(|_| Error::Damaged("record of conflicts"))?;
+    let share = MOST_TEXT_BYTES / 2 / columns.len().max(1);
+    for value in columns
+        .values_mut()
+        .filter(|it| it.to_string().len() > share)
+    {
+        value.take();
+    }
+    Ok(serde_json::Value::from(columns).to_string())
 }
 
 /// Takes a row of `circlestore_conflicts`.

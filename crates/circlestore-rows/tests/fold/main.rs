@@ -17,6 +17,7 @@ mod kept_rows;
 mod kept_writes;
 mod key_updates;
 mod large_circles;
+mod large_rows;
 mod late_circles;
 mod late_writes;
 mod load_plan;

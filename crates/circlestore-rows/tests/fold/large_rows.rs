@@ -1,0 +1,129 @@
+//! The bound on a row's size splits neither a spanning write nor a circle's readers.
+
+use circlestore_protocol::{Position, StoreFormat};
+use circlestore_rows::{Loss, RowChange};
+
+use crate::{
+    device::{A, Device, Entry},
+    late_circles::fold_lagging,
+};
+
+const SCHEMA: &str = "
+    CREATE TABLE patient (id INTEGER PRIMARY KEY);
+    CREATE TABLE form (circle TEXT NOT NULL REFERENCES circlestore_circles, id INTEGER,
+        patient INTEGER REFERENCES patient ON DELETE CASCADE, a, b, c, d, e, f, PRIMARY KEY (circle, id))";
+const FIRST_ROWS: &str =
+    "INSERT INTO patient VALUES (1); INSERT INTO form (circle, id, patient) VALUES ($A, 1, 1)";
+
+fn fill(column: char, bytes: usize) -> String {
+    format!("UPDATE form SET {column} = zeroblob({bytes})")
+}
+
+/// A form of 8,000,000 bytes, which is 388,608 short of the bound, and the log that made it.
+fn nearly_full(schema: &str) -> (Device, Vec<Entry>) {
+    let mut device = Device::new(schema, &[A]);
+    let mut log = vec![device.write(FIRST_ROWS)];
+    log.extend(('a'..='d').map(|column| device.write(&fill(column, 2_000_000))));
+    (device, log)
+}
+
+#[test]
+fn a_spanning_write_that_the_bound_could_stop_in_its_circle_is_guarded_against_every_write() {
+    let upsert = SCHEMA.replace("f, PRIMARY", "f /* merge: upsert */, PRIMARY");
+    let mut losses = 0;
+    for bytes in [100, 100_000, 300_000] {
+        let insert = format!(
+            "INSERT INTO form (circle, id, patient, f) VALUES ($A, 1, 1, zeroblob({bytes}))"
+        );
+        for (schema, change) in [(SCHEMA, fill('f', bytes)), (&upsert, insert)] {
+            let (mut device, _) = nearly_full(schema);
+            let mut author = Device::new(schema, &[A]);
+            author.write(match change.starts_with("INSERT") {
+                true => "INSERT INTO patient VALUES (1)",
+                false => FIRST_ROWS,
+            });
+            let draft = author
+                .draft(&format!("INSERT INTO patient VALUES (2); {change}"))
+                .unwrap();
+            let guard = author.rows.guard_rules().guard(&draft, A, Position::START);
+            let is_guarded = guard.is_some_and(|it| it.tags.is_none());
+            assert_eq!(is_guarded, bytes == 300_000 || schema == upsert, "{change}");
+
+            device.write(&fill('e', 388_550));
+            let loss = device.loss(&Entry::new(draft.parts));
+            assert!(is_guarded || loss.is_none(), "{change} loses alone");
+            losses += usize::from(loss.is_some());
+        }
+    }
+    assert_eq!(losses, 1);
+}
+
+#[test]
+fn a_column_that_is_added_later_does_not_count_towards_the_bound_when_a_circle_is_replayed() {
+    let (mut member, mut log) = nearly_full(SCHEMA);
+    log.push(member.write(&fill('e', 388_550)));
+    let mut joiner = Device::new(SCHEMA, &[]);
+    log.iter().for_each(|entry| drop(joiner.fold(entry)));
+    let ddl = format!(
+        "ALTER TABLE form ADD COLUMN g TEXT DEFAULT '{}'",
+        "x".repeat(100)
+    );
+    member.migrate(&ddl);
+    joiner.migrate(&ddl);
+    for (position, entry) in (1..).zip(&log) {
+        fold_lagging(&mut joiner, position, entry);
+    }
+    joiner.rows.end_lag(A, joiner.position).unwrap();
+    assert_eq!(joiner.read("SELECT length(e) FROM form"), ["388550"]);
+    joiner.assert_agrees(&member, A);
+}
+
+#[test]
+fn a_row_beyond_the_bound_that_was_set_aside_can_be_restored() {
+    let mut device = Device::new(SCHEMA, &[A]);
+    let formats = [
+        (Position::START, StoreFormat::FIRST),
+        (Position(7), StoreFormat::SIX),
+    ];
+    device.rows.set_formats(&formats[..1]).unwrap();
+    device.write(FIRST_ROWS);
+    for column in 'a'..='e' {
+        device.write(&fill(column, 2_000_000));
+    }
+    device.rows.set_formats(&formats).unwrap();
+    let delete = device.write("DELETE FROM patient");
+    let restore = device.rows.resolver().draft_restoration(delete.id, None);
+    assert_eq!(device.loss(&Entry::new(restore.unwrap().parts)), None);
+    assert_eq!(device.read("SELECT length(e) FROM form"), ["2000000"]);
+    assert_eq!(
+        device.refusal(&fill('f', 2_000_000)),
+        Loss::CheckFailed.name()
+    );
+}
+
+/// Each of these characters takes six bytes in JSON, and SQLite holds 10^9.
+#[test]
+#[ignore = "it needs 4 GB of memory"]
+fn in_format_5_a_row_whose_text_no_conflict_can_hold_does_not_stop_its_circle() {
+    let schema = SCHEMA.replace("PRIMARY KEY);", "PRIMARY KEY, notes);");
+    for sql in ["UPDATE form SET a = 1", "UPDATE patient SET notes = 1"] {
+        let mut device = Device::new(&schema, &[A]);
+        device
+            .rows
+            .set_formats(&[(Position::START, StoreFormat::FIRST)])
+            .unwrap();
+        device.write("INSERT INTO patient (id) VALUES (1); INSERT INTO form (circle, id, patient, b) VALUES ($A, 1, 1, 'kept')");
+        let delete = device.make("DELETE FROM patient");
+        let mut grow = device.make(sql);
+        if let RowChange::Update { values, .. } = &mut grow.parts[0].1.as_mut().unwrap().changes[0]
+        {
+            values[0].1 = "\u{1}".repeat(170_000_000).into();
+        }
+        assert_eq!(device.loss(&grow), None);
+        assert_eq!(device.loss(&delete), None);
+        assert_eq!(
+            device.read("SELECT content ->> 'b' FROM circlestore_conflicts"),
+            ["kept"]
+        );
+    }
+}
