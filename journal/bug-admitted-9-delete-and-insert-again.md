@@ -11,4 +11,6 @@ The guide and the simulation's checker no longer allow the old outcome.
 
 **Test.** The tests in `crates/circlestore-rows/tests/fold/insiders.rs`. One makes 3,000 random transactions as an outsider and as a member, and requires the same parts. A write with no part for a circle cannot be refused for being read-only in it.
 
-**Cost.** No format changes. A member's transaction sees the rows go, and its commit shows them again. If she nulls a reference herself after such an action has nulled it, and the parent is back, her statement is taken for the action and is not sent.
+**Cost.** No format changes. A member's transaction sees the rows go, and its commit shows them again.
+
+**Attacked.** 3,000 random transactions mixed a member's own changes to a circle with deletes, replaces and savepoints in the store. Her part for the store was always the outsider's, and carried no action. Her own NULL after an action was lost: [fold-4](bug-fold-4-own-null-is-not-sent.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `any_transaction_on_the_store_is_the_same_write_from_an_outsider_and_from_a_member` in `crates/circlestore-rows/tests/fold/insiders.rs`.
 
 **Cost.** See [admitted-9](bug-admitted-9-delete-and-insert-again.md).
+
+**Attacked.** See [admitted-9](bug-admitted-9-delete-and-insert-again.md). Key updates and assignments that were rolled back left no trace in the write.

@@ -8,7 +8,7 @@
 use rusqlite::Connection;
 
 use super::{into_circles::Reached, key_updates::KeyUpdate};
-use crate::{Result, key::Key};
+use crate::{Result, key::Key, schema::ColumnId};
 
 /// How a row left its key.
 pub(super) enum Departure {
@@ -18,6 +18,8 @@ pub(super) enum Departure {
     Deleted,
     /// A delete in the store removed a circle's row, or nulled its reference.
     Reached(Reached),
+    /// After such a nulling, the app's statement set these columns of the row. It stays at its key.
+    Assigned(Vec<ColumnId>),
 }
 
 #[derive(Default)]

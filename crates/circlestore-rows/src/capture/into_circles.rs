@@ -10,7 +10,7 @@ use super::departures::Departure;
 use crate::{
     Result,
     key::Key,
-    schema::{OnDelete, Reference, ReferenceId},
+    schema::{ColumnId, OnDelete, Reference, ReferenceId, Table, TableId},
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -22,6 +22,44 @@ pub(super) struct Reached {
     pub(super) row: Row,
 }
 
+impl Reached {
+    fn has_nulled_any(&self, catalog: &Catalog, columns: &[ColumnId]) -> bool {
+        let reference = catalog.reference(self.reference);
+        reference.on_delete != OnDelete::Cascade
+            && reference.columns.iter().any(|id| columns.contains(id))
+    }
+}
+
+/// The columns that the running statement names in a `SET`. The hook cannot tell that the app has set a
+/// nulled reference to NULL herself, so the authorizer reports them as the statement is compiled.
+#[derive(Default)]
+pub(super) struct Assignments {
+    /// Whether a delete in the store has nulled a reference in a circle. Nothing is noted until then.
+    pub(super) are_wanted: bool,
+    /// Each says whether it is a trigger's.
+    columns: BTreeSet<(TableId, bool, ColumnId)>,
+}
+
+impl Assignments {
+    pub(super) fn note(&mut self, table: &Table, column: &str, by_a_trigger: bool) {
+        let column = table.column_named(column);
+        self.columns
+            .extend(column.map(|id| (table.id, by_a_trigger, id)));
+    }
+
+    pub(super) fn of(&self, table: &Table, by_a_trigger: bool) -> Vec<ColumnId> {
+        let own = self
+            .columns
+            .iter()
+            .filter(|it| (it.0, it.1) == (table.id, by_a_trigger));
+        own.map(|it| it.2).collect()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.columns.clear();
+    }
+}
+
 /// For each row, the actions since the app last deleted it, in order. Each says whether the parent
 /// is back at the commit.
 pub(super) struct ReachedRows<'a>(BTreeMap<&'a Key, Vec<(&'a Reached, bool)>>);
@@ -29,13 +67,22 @@ pub(super) struct ReachedRows<'a>(BTreeMap<&'a Key, Vec<(&'a Reached, bool)>>);
 impl<'a> ReachedRows<'a> {
     /// `tables` are as the write's statements have left them.
     pub(super) fn new(tables: Tables<'_>, departures: &'a [(Key, Departure)]) -> Result<Self> {
-        let (catalog, mut rows) = (tables.catalog(), BTreeMap::<_, Vec<_>>::new());
+        let (catalog, mut rows) = (tables.catalog(), BTreeMap::<_, Vec<(&Reached, _)>>::new());
         // The values of the rows that will be put back. A parent's action precedes its children's.
         let mut returning = BTreeSet::new();
         for (key, departure) in departures {
-            let Departure::Reached(reached) = departure else {
-                rows.remove(key);
-                continue;
+            let reached = match departure {
+                Departure::Reached(reached) => reached,
+                Departure::Assigned(columns) => {
+                    if let Some(actions) = rows.get_mut(key) {
+                        actions.retain(|(it, _)| !it.has_nulled_any(catalog, columns));
+                    }
+                    continue;
+                }
+                Departure::Rekeyed(_) | Departure::Deleted => {
+                    rows.remove(key);
+                    continue;
+                }
             };
             let reference = catalog.reference(reached.reference);
             let values = reference.values(&reached.row).unwrap_or_default();

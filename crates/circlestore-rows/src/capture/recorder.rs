@@ -18,7 +18,7 @@ use super::{
     authorizer::StatementOrigin,
     counters::Counters,
     departures::{Departure, Departures},
-    into_circles::{Reached, ReachedRows},
+    into_circles::{Assignments, Reached, ReachedRows},
     key_updates::{self, KeyUpdate},
     new_keys,
 };
@@ -26,7 +26,7 @@ use crate::{
     Error, Result, Value,
     key::Key,
     local::{LocalTables, Touches, WantedRowids, sides},
-    schema::{Column, ColumnId, Rowid, Table, TableId},
+    schema::{Column, ColumnId, OnDelete, Rowid, Table, TableId},
     state::{self, catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -36,6 +36,7 @@ pub(super) struct Recording {
     catalog: Arc<Catalog>,
     touched: BTreeMap<Key, Touched>,
     departures: Departures,
+    pub(super) assignments: Assignments,
     pub(super) actions: DeleteActions,
     local: Touches,
     unreadable_key: bool,
@@ -122,6 +123,13 @@ impl Recording {
                 self.departures
                     .push(from.clone(), Departure::Rekeyed(update));
             }
+            (Some((key, _)), Some(_), Some(new)) if self.actions.has_changed(key) => {
+                let columns = self.assignments.of(table, new.get_query_depth() > 0);
+                if !columns.is_empty() {
+                    self.departures
+                        .push(key.clone(), Departure::Assigned(columns));
+                }
+            }
             (Some((key, _)), None, _) => {
                 if self.touched.contains_key(key) && !self.actions.is_reaching_into_a_circle() {
                     self.departures.push(key.clone(), Departure::Deleted);
@@ -155,7 +163,18 @@ impl Recording {
     }
 
     pub(super) fn note_reached(&mut self, key: Key, reached: Reached) {
+        self.assignments.are_wanted |=
+            self.catalog.reference(reached.reference).on_delete != OnDelete::Cascade;
         self.departures.push(key, Departure::Reached(reached));
+    }
+
+    /// The app's statement that is being compiled sets this column.
+    pub(super) fn note_assignment(&mut self, table: &str, column: &str, by_a_trigger: bool) {
+        if self.assignments.are_wanted
+            && let Some(table) = self.catalog.schema().table_named(table)
+        {
+            self.assignments.note(table, column, by_a_trigger);
+        }
     }
 
     fn read_key<'v>(
@@ -213,6 +232,7 @@ pub(crate) fn start_capture(
         catalog: catalog.clone(),
         touched: BTreeMap::new(),
         departures: Departures::default(),
+        assignments: Assignments::default(),
         actions: DeleteActions::default(),
         local: local_tables.touches(),
         unreadable_key: false,
@@ -275,15 +295,16 @@ pub(super) fn take_edits(
         Ok(departures) => (departures, Ok(())),
         Err(error) => (Vec::new(), Err(error)),
     };
-    let is_the_apps = |(_, it): &&(Key, Departure)| !matches!(it, Departure::Reached(_));
+    let leaves_its_key =
+        |(_, it): &&(Key, Departure)| matches!(it, Departure::Rekeyed(_) | Departure::Deleted);
     let last_departures: BTreeMap<_, _> = departures
         .iter()
-        .filter(is_the_apps)
+        .filter(leaves_its_key)
         .map(|(key, it)| (key, it))
         .collect();
     let children_left = last_departures.values().try_for_each(|it| match it {
         Departure::Rekeyed(update) => update.refuse_children_left(tables),
-        Departure::Deleted | Departure::Reached(_) => Ok(()),
+        Departure::Deleted | Departure::Reached(_) | Departure::Assigned(_) => Ok(()),
     });
     let reached = ReachedRows::new(tables, &departures);
     let local = local_tables.read(tables.connection(), recording.local);
@@ -344,6 +365,9 @@ pub(crate) fn abandon_capture(connection: &Connection, sandbox: &Sandbox) -> Res
 /// Runs the delete actions of the statement that has just ended and notes its departures,
 /// unless SQLite took it back.
 pub(super) fn end_statement(tables: Tables<'_>, sandbox: &Sandbox, stands: bool) -> Result<()> {
+    if let Some(recording) = &mut sandbox.state().recording {
+        recording.assignments.clear();
+    }
     if stands && is_capturing(tables.connection(), sandbox) {
         // The statement cannot be taken back by itself any more.
         if let Err(error) = (ActionRunner { tables, sandbox }).run() {

@@ -8,7 +8,7 @@ use std::{
 use circlestore_protocol::UserId;
 use rusqlite::{
     Connection,
-    hooks::{Action, AuthContext, Authorization, PreUpdateCase},
+    hooks::{Action, AuthAction, AuthContext, Authorization, PreUpdateCase},
 };
 
 use super::{
@@ -205,6 +205,15 @@ impl Sandbox {
 
     fn authorize(&self, context: &AuthContext<'_>) -> Authorization {
         let mut state = self.state();
+        if let AuthAction::Update {
+            table_name,
+            column_name,
+        } = context.action
+            && state.caller == StatementOrigin::AppWrite
+            && let Some(recording) = &mut state.recording
+        {
+            recording.note_assignment(table_name, column_name, context.accessor.is_some());
+        }
         match authorize(state.caller, context.action) {
             Ok(()) if reads_dropped_column(state.caller, context.action) => Authorization::Ignore,
             Ok(()) => Authorization::Allow,

@@ -230,7 +230,7 @@ fn run_statements(
             if statement.column_count() > 0 {
                 result.columns = statement
                     .column_names()
-                    .map(|name| respelled.column_name(name))
+                    .map(|name| respelled.column_name(&crate::schema::as_written(name)))
                     .collect();
                 result.rows = rows;
                 result.omit_hidden_columns();
@@ -278,7 +278,12 @@ fn each_statement(
     };
     // The authorizer runs only when a statement is compiled, so one that was compiled for
     // another caller must not be found in the cache.
-    let cached = sql.matches(';').nth(SEMICOLONS_IN_A_CACHED_TEXT).is_none();
+    // Nor may one whose assignments the capture has to hear of.
+    let is_watched = (sandbox.state().recording.as_mut()).is_some_and(|it| {
+        it.assignments.clear();
+        it.assignments.are_wanted
+    });
+    let cached = !is_watched && sql.matches(';').nth(SEMICOLONS_IN_A_CACHED_TEXT).is_none();
     let cached = cached.then(|| {
         tables
             .connection()

@@ -99,15 +99,20 @@ pub(super) fn steps(draft: &DeclaredSchema) -> Vec<InstallStep> {
         let references = declared.table.references.iter().filter(|it| it.since <= at);
         steps.extend(NamedTable::new(table, &table.table.name).lookups(references));
     }
-    let views = draft
-        .views
-        .iter()
-        .map(|view| (view.at, view.sql.clone(), StepKind::View(view.name.clone())));
+    let tables = || draft.tables.iter().map(|it| &it.table);
+    let hiding = |sql: &str| rewrite::without_hidden_columns(sql, tables()).into_owned();
+    let views = draft.views.iter().map(|view| {
+        (
+            view.at,
+            hiding(&view.sql),
+            StepKind::View(view.name.clone()),
+        )
+    });
     let plans = search::feeds::plans(draft);
     let triggers = draft.triggers.iter().filter_map(|it| {
         let sql = search::writes::in_trigger(&it.sql, &plans)?;
-        let sql = rewrite::with_new_keys(&sql, draft.tables.iter().map(|it| &it.table));
-        Some((it.at, sql.into_owned(), StepKind::Trigger(it.name.clone())))
+        let sql = rewrite::with_new_keys(&sql, tables());
+        Some((it.at, hiding(&sql), StepKind::Trigger(it.name.clone())))
     });
     let searches = draft.searches.iter().map(|it| {
         let sql = search::create_keys_sql(&it.name);

@@ -53,6 +53,7 @@ mod trigger;
 mod unique_constraints;
 mod write_rules;
 
+pub(crate) use rewrite::as_written;
 use std::{borrow::Cow, collections::BTreeSet};
 
 pub(crate) use self::check::checker::SchemaChecker;

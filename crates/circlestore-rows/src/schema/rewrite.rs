@@ -89,7 +89,7 @@ pub(super) fn with_new_keys<'s, 't>(
 }
 
 /// The text, in which no query compares or counts a hidden key or a dropped column. Other queries have
-/// those taken out of their results.
+/// those taken out of their results, and a view, which any query may read, never has them.
 pub(super) fn without_hidden_columns<'s, 't>(
     sql: &'s str,
     tables: impl Iterator<Item = &'t Table> + Clone,
@@ -109,11 +109,8 @@ pub(super) fn without_hidden_columns<'s, 't>(
     }
     let (source, mut replacements) = (SchemaSource::new(sql), Replacements::default());
     for query in source.statements() {
-        let writes = [TK_INTO, TK_UPDATE, TK_DELETE]
-            .into_iter()
-            .any(|it| query.find(it).is_some());
-        if matches!(query.kind(0), TK_SELECT | TK_WITH) && !writes && depends_on_every_column(query)
-        {
+        let is_a_view = query.is(0, TK_CREATE) && query.is(1, TK_VIEW);
+        if is_a_view && query.selects_all() || depends_on_every_column(query) {
             let read = tables
                 .clone()
                 .filter(|it| !is_a_common_table(query, &it.name));
@@ -126,9 +123,17 @@ pub(super) fn without_hidden_columns<'s, 't>(
 /// Whether it may compare whole rows, or name a column of `*` by its number.
 fn depends_on_every_column(query: Statement<'_>) -> bool {
     let places = || 0..query.tokens.len();
+    let first_by = query.find(TK_BY);
     let is_numbered = |at: usize| {
-        let starts_a_term = matches!(query.kind(at.wrapping_sub(1)), TK_BY | TK_COMMA);
-        query.is(at, TK_INTEGER) && starts_a_term && query.find(TK_BY).is_some_and(|by| by < at)
+        // SQLite also takes `(2)` and `+2` for a column's number.
+        let before = || {
+            (0..at)
+                .map(|it| query.kind(it))
+                .rfind(|it| !matches!(it, TK_LP | TK_PLUS))
+        };
+        query.is(at, TK_INTEGER)
+            && first_by.is_some_and(|by| by < at)
+            && matches!(before(), Some(TK_BY | TK_COMMA))
     };
     let compares_rows = |at| {
         matches!(
@@ -183,10 +188,9 @@ fn read_shown_columns<'t>(
         match query.kind(at) {
             TK_LP => in_from.push(is_a_source),
             TK_RP if level > 0 => drop(in_from.pop()),
-            TK_FROM => in_from[level] = before != TK_DISTINCT,
-            TK_SELECT | TK_VALUES | TK_WITH | TK_WHERE | TK_GROUP | TK_ORDER | TK_LIMIT => {
-                in_from[level] = false
-            }
+            TK_FROM => in_from[level] = !matches!(before, TK_DISTINCT | TK_DELETE),
+            TK_SELECT | TK_VALUES | TK_WITH | TK_WHERE | TK_GROUP | TK_ORDER | TK_LIMIT
+            | TK_RETURNING | TK_SET | TK_SEMI => in_from[level] = false,
             _ if is_a_source => {
                 let name = query.skip_schema(at);
                 let Some(table) = tables
@@ -199,17 +203,43 @@ fn read_shown_columns<'t>(
                     .shown_columns()
                     .map(|id| quote(&table.columns[id].name))
                     .collect();
-                let (columns, quoted) = (columns.join(", "), quote(&table.name));
-                let has_alias = matches!(query.kind(name + 1), TK_AS | TK_ID | TK_STRING);
-                let alias = if has_alias { "" } else { &quoted };
+                let (columns, source) = (columns.join(", "), query.slice(at..name + 1));
+                let alias = match ends_a_source(query, name + 1) {
+                    true => quote(&table.name),
+                    false => String::new(),
+                };
+                let ([open, close], written) = (ADDED, source.text());
                 replacements.replace(
-                    query.slice(at..name + 1).span(),
-                    format!(" (SELECT {columns} FROM {quoted}) {alias} "),
+                    source.span(),
+                    format!("{open}(SELECT {columns} FROM {close}{written}{open}) {alias}{close}"),
                 );
             }
             _ => {}
         }
     }
+}
+
+/// Whether what follows a table's name there is no alias. Most keywords can be one.
+fn ends_a_source(query: Statement<'_>, at: usize) -> bool {
+    match query.kind(at) {
+        TK_WINDOW => query.is(at + 2, TK_AS),
+        TK_SEMI | TK_RP | TK_COMMA | TK_JOIN | TK_JOIN_KW | TK_ON | TK_USING | TK_WHERE
+        | TK_GROUP | TK_HAVING | TK_ORDER | TK_LIMIT | TK_UNION | TK_INTERSECT | TK_EXCEPT
+        | TK_RETURNING => true,
+        _ => at >= query.tokens.len(),
+    }
+}
+
+/// The comments around what [`read_shown_columns`] adds to a text.
+const ADDED: [&str; 2] = ["/*circlestore(*/", "/*)circlestore*/"];
+
+/// SQLite names a column that has no alias by its expression's text. This takes out what was added to it.
+pub(crate) fn as_written(name: &str) -> String {
+    let [open, close] = ADDED;
+    let pieces = name.split(open);
+    pieces
+        .map(|it| it.split_once(close).map_or(it, |(_, after)| after))
+        .collect()
 }
 
 /// Whether the letters occur in the text, in any case. It saves reading a text that cannot matter.

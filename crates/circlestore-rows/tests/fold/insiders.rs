@@ -1,6 +1,7 @@
 //! A write to the store is the same whichever circles its author reads.
 
 use circlestore_protocol::Audience;
+use circlestore_rows::RowChange;
 
 use crate::device::{A, B, Device, Entry};
 
@@ -111,4 +112,97 @@ fn a_members_own_changes_to_a_circle_outlast_a_store_row_that_she_deletes_and_pu
             "{sql}"
         );
     }
+}
+
+#[test]
+fn a_reference_that_a_member_nulls_herself_stays_null_when_its_parent_is_put_back() {
+    let cases = [
+        ("UPDATE note SET about = NULL", "null"),
+        (
+            "UPDATE note SET about = 2; UPDATE note SET about = NULL",
+            "null",
+        ),
+        (
+            "INSERT INTO note (circle, id) VALUES ($A, 2) ON CONFLICT DO UPDATE SET about = NULL",
+            "null",
+        ),
+        (
+            "UPDATE note SET about = NULL WHERE id = 7; UPDATE note SET body = 'z'",
+            "1",
+        ),
+        (
+            "SAVEPOINT s; UPDATE note SET about = NULL; ROLLBACK TO s; RELEASE s",
+            "1",
+        ),
+    ];
+    for (own, about) in cases {
+        let [_, mut member] = devices(SCHEMA);
+        let own = own.replace("$A", &format!("'{A}'"));
+        // One at a time, and twice, so that they come from the cache of statements.
+        for _ in 0..2 {
+            member.rows.start_capture().unwrap();
+            let statements = ["DELETE FROM patient WHERE id = 1"].into_iter();
+            let back = "INSERT INTO patient VALUES (1, 1)";
+            for sql in statements.chain(own.split("; ")).chain([back]) {
+                member.rows.execute(sql, &[]).unwrap();
+            }
+            let write = Entry::new(member.rows.finish_capture().unwrap().parts);
+            let (_, undo) = member.show(&write);
+            assert_eq!(
+                member.read("SELECT about FROM note WHERE id = 2"),
+                [about],
+                "{own}"
+            );
+            member.rows.shown().undo(&undo).unwrap();
+        }
+    }
+}
+
+/// A statement that neither deletes nor replaces a row, on the rows of one circle.
+fn circle_statement(rng: &mut fastrand::Rng) -> String {
+    let (id, other) = (rng.u8(1..4), rng.u8(1..3));
+    let note = format!("WHERE circle = $A AND id = {id}");
+    match rng.u8(..5) {
+        0 => format!("UPDATE note SET body = 'z' {note}"),
+        1 => format!("UPDATE note SET about = (SELECT id FROM patient WHERE id = {other}) {note}"),
+        2 => format!(
+            "INSERT OR IGNORE INTO note SELECT $A, 3, 'new', id, patient FROM visit WHERE id = {other}"
+        ),
+        3 => format!("INSERT OR IGNORE INTO reply SELECT $A, 3, id FROM note {note}"),
+        _ => "SAVEPOINT s; UPDATE note SET id = id + 10; ROLLBACK TO s; RELEASE s".into(),
+    }
+}
+
+#[test]
+fn a_members_changes_to_one_circle_never_make_her_write_carry_what_the_store_did_to_circles() {
+    let ([mut outsider, mut member], mut rng) = (devices(SCHEMA), fastrand::Rng::with_seed(2));
+    let mut made = 0;
+    for _ in 0..3000 {
+        let (mut all, mut on_the_store) = (Vec::new(), Vec::new());
+        for _ in 0..rng.u8(2..8) {
+            if rng.bool() {
+                all.push(circle_statement(&mut rng));
+            } else {
+                on_the_store.push(statement(&mut rng, 0));
+                all.extend(on_the_store.last().cloned());
+            }
+        }
+        let sql = all.join("; ");
+        let (Ok(theirs), Ok(hers)) = (outsider.draft(&on_the_store.join("; ")), member.draft(&sql))
+        else {
+            continue;
+        };
+        made += 1;
+        let store = Audience::Store;
+        assert_eq!(hers.parts.get(&store), theirs.parts.get(&store), "{sql}");
+        assert!(!hers.parts.contains_key(&B.into()), "{sql}");
+        // She deletes nothing in the circle, so whatever goes there must be set aside.
+        let own = hers.parts.get(&A.into());
+        let mut changes = own.iter().flat_map(|it| &it.changes);
+        assert!(
+            changes.all(|it| !matches!(it, RowChange::Delete { .. })),
+            "{sql}"
+        );
+    }
+    assert!(made > 2500, "{made}");
 }

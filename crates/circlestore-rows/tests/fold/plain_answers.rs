@@ -97,3 +97,89 @@ fn a_search_index_that_the_app_fills_by_a_devices_own_rowids_finds_the_same_row_
     );
     assert_eq!(found, ["warfarin"], "the reader finds another row");
 }
+
+/// `player` has a dropped column, and `tag` a hidden key.
+fn with_hidden_columns() -> Device {
+    let mut device = Device::new(
+        "CREATE TABLE player (name TEXT PRIMARY KEY, team TEXT, score INTEGER);
+         CREATE TABLE tag (place TEXT NOT NULL REFERENCES circlestore_audiences, name TEXT);
+         CREATE TABLE result (what TEXT PRIMARY KEY, value);
+         CREATE TABLE poke (id TEXT PRIMARY KEY);
+         CREATE VIEW everyone AS SELECT * FROM player;
+         CREATE VIEW tags AS SELECT * FROM tag;
+         CREATE VIEW last AS SELECT * FROM player ORDER BY 2 LIMIT 1;
+         CREATE TRIGGER count_tags AFTER INSERT ON poke BEGIN
+             INSERT INTO result SELECT 'tags', count(*) FROM (SELECT DISTINCT * FROM tag);
+             DELETE FROM tag;
+         END",
+        &[],
+    );
+    device.write(
+        "INSERT INTO player VALUES ('Al', 'x', 9), ('Bo', 'y', 7), ('Cy', 'z', 8);
+         INSERT INTO tag VALUES ('store', 'x'), ('store', 'x')",
+    );
+    device.migrate("ALTER TABLE player DROP COLUMN team");
+    device
+}
+
+#[test]
+fn hidden_columns_do_not_count_in_a_view() {
+    let device = with_hidden_columns();
+    assert_eq!(
+        device.read("SELECT * FROM everyone ORDER BY 2 LIMIT 1"),
+        ["Bo|7"]
+    );
+    assert_eq!(device.read("SELECT name FROM last"), ["Bo"]);
+    assert_eq!(device.read("SELECT DISTINCT * FROM tags"), ["store|x"]);
+}
+
+#[test]
+fn hidden_columns_do_not_count_in_a_statement_that_writes_or_in_a_trigger() {
+    let mut device = with_hidden_columns();
+    let last = "(SELECT name FROM (SELECT * FROM player ORDER BY 2 LIMIT 1))";
+    device.write(&format!(
+        "INSERT INTO result VALUES ('last', {last}); INSERT INTO poke VALUES ('p')"
+    ));
+    assert_eq!(
+        device.read("SELECT * FROM result ORDER BY what"),
+        ["last|Bo", "tags|1"]
+    );
+    device.write(&format!("DELETE FROM player WHERE name = {last}"));
+    device.write(&format!("UPDATE player SET score = 0 WHERE name = {last}"));
+    assert_eq!(
+        device.read("SELECT * FROM player ORDER BY name"),
+        ["Al|9", "Cy|0"]
+    );
+}
+
+#[test]
+fn hiding_columns_takes_any_spelling_of_a_query_and_changes_no_columns_name() {
+    let device = with_hidden_columns();
+    for sql in [
+        "SELECT * FROM player ORDER BY (2) LIMIT 1",
+        "SELECT * FROM player ORDER BY +2 LIMIT 1",
+        "SELECT first.* FROM player first ORDER BY 2 LIMIT 1",
+        "SELECT * FROM player key WHERE key.score < 9 ORDER BY 2 LIMIT 1",
+        "SELECT * FROM player WINDOW w AS () ORDER BY 2 LIMIT 1",
+    ] {
+        assert_eq!(device.read(sql), ["Bo|7"], "{sql}");
+    }
+    let count = r#"(SELECT count(*) FROM "player")"#;
+    let sql = format!("SELECT *, {count} FROM player ORDER BY 2");
+    assert_eq!(
+        device.rows.query(&sql, &[]).unwrap().columns,
+        ["name", "score", count]
+    );
+}
+
+// Known issue rows-15.
+#[test]
+#[should_panic(expected = "sorts by the dropped column")]
+fn a_number_in_order_by_does_not_count_a_dropped_column_in_a_query_that_names_a_rowid() {
+    let sql = "SELECT * FROM player WHERE rowid NOT NULL ORDER BY 2 LIMIT 1";
+    assert_eq!(
+        with_hidden_columns().read(sql),
+        ["Bo|7"],
+        "it sorts by the dropped column"
+    );
+}
