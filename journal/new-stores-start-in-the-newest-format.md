@@ -5,9 +5,10 @@ Every store used to start in format 5 and stay there until an admin raised it. A
 The store's first entry now names its format, in the byte that said whether it has imported rows. The founder signs that entry, and every later roster change names its hash, so a relay cannot show a joining device another.
 A raise as the second entry would have needed no new bytes. But the first schema, and an import's first checkpoint, would have been in the old format.
 
-An old relay cannot read the new entry. So a founder who meets one, or whom a cluster tells `RelaysOutdated`, founds the store in format 5. It stays there until an admin raises it, since old apps may have joined.
-A dishonest relay can claim to be old, as it can hold up a raise. `circlestore_settings` shows the format.
+An old relay cannot read the new entry. A founder who meets one, or whom a cluster tells `RelaysOutdated`, is refused by name unless she has asked for format 5.
 
 The fold asks `Tables::format_at`. That reads a small table which the syncer copies from the roster, also into a staging copy, so steps that have no roster at hand can ask too.
 
 It costs this: an app of version 5 cannot join a store that this version has made on new relays.
+
+**Attacked.** At first she fell back by herself, so a dishonest relay could choose the format: [fold-5](bug-fold-5-relay-chooses-the-format.md).

@@ -92,7 +92,7 @@ impl Router for MixedCluster {
 }
 
 #[test]
-fn a_store_that_is_founded_while_a_relay_is_old_starts_in_the_format_that_it_knows() {
+fn a_relay_that_says_it_is_old_cannot_choose_a_new_stores_format_and_its_founder_can() {
     let (mut old_relay, mut mixed) = (Stage::new(), Stage::new());
     old_relay.lie = Box::new(|message| {
         if let ToDevice::Challenge { version, .. } = message {
@@ -109,6 +109,9 @@ fn a_store_that_is_founded_while_a_relay_is_old_starts_in_the_format_that_it_kno
     for mut stage in [old_relay, mixed] {
         let ada = founder(SCHEMA);
         run(&ada, "INSERT INTO notice VALUES ('a', 'b')");
+        let refused = stage.sync_with(&ada, |_, _| {}).map_err(|it| it.name());
+        assert_eq!(refused, Err("UnsupportedVersion"));
+        ada.found_in_format(StoreFormat::FIRST).unwrap();
         stage.sync(&[&ada]);
         assert_eq!(states(&ada), ["applied".into()]);
         assert!(is_in_format(&ada, StoreFormat::FIRST));

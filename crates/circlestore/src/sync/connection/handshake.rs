@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{
     Audience, AudienceKey, Change, Composer, Denial, Epoch, Identity, Intent, Keyring, Position,
     Rejection, Rosters, Stamp, Start, StoreFormat, Submission, Unready, WriteId,
-    message::{CloseReason, Mark, Refusal, ToDevice, ToRelay},
+    message::{CloseReason, Mark, OLDEST_VERSION, Refusal, ToDevice, ToRelay},
 };
 
 use super::{
@@ -202,15 +202,17 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
     Ok(())
 }
 
-/// The format in which to found the store: the newest that the relays can follow.
+/// The format in which to found the store. A relay has no say in it: one that claimed to be old could
+/// otherwise leave the store without the later formats' defences.
 fn first_format(syncer: &Syncer) -> Result<StoreFormat> {
     let versions = syncer.greeting.versions();
+    let chosen = syncer.device.lock().get(FIRST_FORMAT)?;
+    let format = chosen.unwrap_or(versions.store);
     // A relay that speaks only version 5 knows no later format.
-    if versions.wire < 6 {
-        return Ok(StoreFormat::FIRST);
+    if versions.wire < 6 && format > StoreFormat::FIRST {
+        return Err(Error::UnsupportedVersion(versions.wire));
     }
-    let limit = syncer.device.lock().get(FIRST_FORMAT)?;
-    Ok(limit.unwrap_or(versions.store))
+    Ok(format)
 }
 
 fn name_circles(syncer: &mut Syncer) -> Result<()> {
@@ -325,12 +327,7 @@ fn enrolment_refused(syncer: &mut Syncer, refusal: Refusal) -> Result<()> {
             .greeting
             .reconnect_as(&mut syncer.session, ConnectionPurpose::Device),
         // Some relay of the cluster is still old.
-        Refusal::RelaysOutdated if first_format(syncer)? > StoreFormat::FIRST => {
-            syncer.device.found_in_format(StoreFormat::FIRST)?;
-            syncer
-                .greeting
-                .reconnect_as(&mut syncer.session, ConnectionPurpose::Device);
-        }
+        Refusal::RelaysOutdated => return Err(Error::UnsupportedVersion(OLDEST_VERSION)),
         Refusal::OverBudget(_) if syncer.sync_state.is_changing_identity => {
             syncer.copy_enrolment = CopyEnrolment::Refused;
             syncer
