@@ -7,6 +7,8 @@ read again without it. The app hears of it as `DatabaseDamaged`, with the circle
 
 The circle is then loaded from nothing, which mends damage that was only this device's. If that fails too, it rests as a circle with no good checkpoint does, and `sync` ends as `BadCheckpoint` for it. It is tried again later, since a newer checkpoint may get past the fault.
 
-A full disk or a failed read is not put down to a circle. Nor is an error while a migration rewrites circles' rows.
+A full disk or a failed read is not put down to a circle.
 
 `an_error_in_a_circles_fold_takes_only_that_circle_out_of_view` shows it, in `crates/circlestore/tests/attacks/failed_circles.rs`. That file also tests [the publisher's check](publishers-check-their-checkpoints.md).
+
+**Attacked.** With a fault in a circle of 9,000 rows, the reload failed in a staging copy. The store went on, the copy was removed, and the circle came back once the fault was gone. During a migration the fault stopped the store: [fold-6](bug-fold-6-circle-fails-in-a-migration.md).

@@ -74,7 +74,10 @@ impl Folding<'_> {
                 .circles_reached_by(&deaths)?;
             circles.extend(reached.into_iter().filter_map(|it| it.circle()));
         }
-        (circles.into_iter()).try_for_each(|circle| self.follow_migration(circle, position, false))
+        (circles.into_iter()).try_for_each(|circle| {
+            self.follow_migration(circle, position, false)
+                .map_err(|error| error.in_audience(circle.into()))
+        })
     }
 
     /// Follows it in a circle that has been folded up to there. The store may be ahead of one that

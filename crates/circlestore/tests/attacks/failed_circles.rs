@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use circlestore::{Device, Event, Invitation, Subscription, SyncStatus, SystemEntropy};
+use circlestore::{Allow, Device, Event, Invitation, Subscription, SyncStatus, SystemEntropy};
 use rusqlite::Connection;
 use tempfile::TempDir;
 
@@ -81,6 +81,27 @@ fn an_error_in_a_circles_fold_takes_only_that_circle_out_of_view() {
     stage.sync(&[&ben, &ada]);
     assert_eq!(column(&ben, "SELECT count(*) FROM note"), [2.into()]);
     assert_eq!(column(&ada, "SELECT count(*) FROM patient"), [2.into()]);
+}
+
+#[test]
+fn an_error_while_a_circle_follows_a_migration_takes_only_that_circle_out_of_view() {
+    let (mut stage, ben, folder, circle) = plot();
+    let ada = stage.ada.clone();
+    let fault = "CREATE UNIQUE INDEX fault ON note (coalesce(patient, ''))";
+    file_in(&folder).execute(fault, []).unwrap();
+    let ddl = "DELETE FROM patient; CREATE TABLE ward (id TEXT PRIMARY KEY)";
+    ada.migrate_with(ddl, Allow { destroy: true }).unwrap();
+    stage.sync(&[&ada]);
+    run(&ada, "INSERT INTO ward VALUES ('w')");
+    stage.sync(&[&ada]);
+
+    let standing = stage.sync_with(&ben, |_, _| {}).unwrap();
+    assert_eq!(standing, SyncStatus::BadCheckpoint(circle.into()));
+    assert_eq!(column(&ben, "SELECT id FROM ward"), ["w".into()]);
+
+    file_in(&folder).execute("DROP INDEX fault", []).unwrap();
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, "SELECT count(*) FROM note"), [2.into()]);
 }
 
 #[test]
