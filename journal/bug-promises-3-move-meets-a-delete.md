@@ -8,8 +8,11 @@ Status: partly fixed.
 
 **Fix.** A move's guards now name the store's tables from which a delete could reach its rows. The relay refuses an overtaken move, the device reads the delete, and the move loses whole. One copy is kept, in the old circle.
 
-Still open: a write that deletes a row which has already been set aside applies and leaves that conflict, so undoing the parent's delete brings the row back. Taking one row out of an earlier position's conflicts needs a new record in delta checkpoints, and would shift the ordinals that pending restores name.
+Any other write that deletes a row which has already been set aside still applies, and the conflict stays. Each reader now notes that row, and those that would have gone with it, among the write's deletions (`state/deleted_since.rs`). A restore or an undo
+of the conflicts leaves such rows out, and undoing the later write brings them back. That record is no part of the state, so this changes no verdict and holds in format 5 too.
 
-**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. `a_row_whose_delete_applied_does_not_come_back_with_its_parent` in the rows' `kept_writes.rs` shows what is open.
+Still open: the row comes back with its parent if its table has a write rule, if the record has expired, or if over 1 MiB of the circle's conflicts were newer. Taking the row out of the conflicts themselves needs a new record in delta checkpoints, and would shift the ordinals that pending restores name.
 
-**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. No format changes.
+**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The last three tests in `crates/circlestore-rows/tests/fold/undeleting.rs` are for the other deletes, and the last of them shows what is open.
+
+**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts. No format changes.

@@ -207,6 +207,15 @@ impl ModelRow {
         }
     }
 
+    /// Whether the content of a conflict, or of a deleted row, has this row's id.
+    pub fn has_key_of(&self, content: &str) -> bool {
+        let content: serde_json::Value = serde_json::from_str(content).unwrap_or_default();
+        match key_in(&content) {
+            serde_json::Value::String(id) => self.id == format!("'{id}'"),
+            id => self.id == format!("{id}"),
+        }
+    }
+
     /// Every row of a plain database that has the catalog's tables.
     pub fn all_in(
         database: &Connection,

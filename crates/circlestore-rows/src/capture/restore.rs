@@ -129,13 +129,17 @@ impl<'a> ConflictResolver<'a> {
             return Err(NOT_WHOLE);
         }
 
+        let count = kept.len();
+        tables.leave_out_deleted_since(&mut kept)?;
+        let has_left_out = kept.len() < count;
+
         let mut restoration = Restoration::new(tables);
         // A lost change may be to a row that the same write set aside.
         kept.sort_by_key(|conflict| !conflict.is_set_aside());
         for conflict in kept {
             restoration.redo(&conflict)?;
         }
-        if restoration.edits.is_empty() {
+        if restoration.edits.is_empty() && !has_left_out {
             return Err(Error::CannotRestore(
                 "their tables or columns have been dropped",
             ));

@@ -1,5 +1,7 @@
 //! Folding the log's entries: verdicts that are final, and the state that every reader shares.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position};
 
 use super::{
@@ -7,7 +9,7 @@ use super::{
     permission::Writer, undo::Effect, verdict,
 };
 use crate::{
-    Entropy, Error, LossDetail, OpenedPart, Result, Verdicts,
+    Entropy, Error, LossDetail, OpenedPart, Result, RowChange, Verdicts,
     key::Key,
     state::{
         changes::Changes,
@@ -98,6 +100,7 @@ impl Folding<'_> {
             // deletes.
             if let Some(part) = unseen.remove(&effect.audience).flatten() {
                 effect.complete(&confirmed.fold, part)?;
+                confirmed.note_missed_deletes(effect.audience, part, &effect.merged)?;
             }
             confirmed.adopt(effect)?;
         }
@@ -172,6 +175,7 @@ impl Confirmed<'_> {
         let is_admitted = admitted.is_ok();
         match verdict(admitted.and_then(|part| self.fold.apply(audience, part, store_deaths)))? {
             Ok(merged) => {
+                part.map_or(Ok(()), |it| self.note_missed_deletes(audience, it, &merged))?;
                 self.resolve(
                     audience,
                     &part.map_or(Vec::new(), |part| part.terms.purpose.resolved()),
@@ -214,6 +218,43 @@ impl Confirmed<'_> {
                 Ok(Err(failure))
             }
         }
+    }
+
+    /// Notes the rows that a circle's part has applied a delete to, and that were already set aside.
+    fn note_missed_deletes(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+        merged: &Merged,
+    ) -> Result<()> {
+        let is_a_delete = |change: &&RowChange| matches!(change, RowChange::Delete { .. });
+        if audience == Audience::Store
+            || merged.is_a_move
+            || !part.changes.iter().any(|it| is_a_delete(&it))
+        {
+            return Ok(());
+        }
+        let (tables, mut missed) = (self.fold.tables, BTreeSet::new());
+        if let Ok(part) = verdict(self.fold.translated(audience, part))? {
+            for change in part.changes.iter().filter(is_a_delete) {
+                let named = verdict(self.fold.check_shape(audience, change))?;
+                missed.extend(named.map(|(table, row)| Key::primary(table, &row)));
+            }
+        }
+        for edit in &merged.edits {
+            if let Some(row) = &edit.old {
+                missed.remove(&Key::primary(&tables.catalog().schema()[edit.table], row));
+            }
+        }
+        if missed.is_empty() {
+            return Ok(());
+        }
+        let deletions = Deletions {
+            edits: &tables.deletes_of_set_aside(audience, self.origin.position, missed)?,
+            set_aside: &BTreeSet::new(),
+            has_nulled: false,
+        };
+        tables.note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())
     }
 
     /// Follows the store's deaths in an audience where the write has no part, or its part lost.

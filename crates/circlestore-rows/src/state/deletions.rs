@@ -3,7 +3,8 @@
 //! Each device notes this as it folds, and checkpoints carry it to those that load. It is not state:
 //! it is in no digest, and no verdict depends on it.
 //!
-//! Rows that were set aside are not here. Conflicts keep those, until somebody dismisses them.
+//! Rows that were set aside are not here. Conflicts keep those, until somebody dismisses them. The
+//! exception is one that a write has [deleted since](super::deleted_since).
 
 use std::collections::BTreeSet;
 

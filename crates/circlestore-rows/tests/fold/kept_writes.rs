@@ -232,18 +232,3 @@ fn a_restore_depends_on_the_undecided_write_that_shows_its_row() {
     dependencies.fill(&mut restore);
     assert_eq!(restore.parts[&Audience::Circle(A)].after, [entry.id]);
 }
-
-// Known issue promises-3.
-#[test]
-#[should_panic(expected = "a deleted row is kept to come back")]
-fn a_row_whose_delete_applied_does_not_come_back_with_its_parent() {
-    let mut device = Device::new(BASKETS, &[A]);
-    device.write("INSERT INTO basket VALUES ('b', 5); INSERT INTO note VALUES ($A, 'n', 'b', '')");
-    let delete = device.make("DELETE FROM note; INSERT INTO basket VALUES ('other', 1)");
-    device.write("DELETE FROM basket");
-    let is_applied = device.loss(&delete).is_none();
-    assert!(
-        !is_applied || device.conflicts().is_empty(),
-        "a deleted row is kept to come back"
-    );
-}

@@ -9,7 +9,7 @@ use circlestore_protocol::{Audience, UserId, limits};
 use circlestore_rows::{Draft, Entropy, ImportMode, Rows};
 use rusqlite::Connection;
 
-use crate::device::{A, BEN, CLEO, Device, Entry};
+use crate::device::{A, BEN, CLEO, Device, Entry, MAY};
 
 const SCHEMA: &str = "
     CREATE TABLE ward (id TEXT PRIMARY KEY, name TEXT, secret TEXT);
@@ -303,4 +303,84 @@ fn an_undo_of_a_replace_sets_the_references_that_it_nulled() {
     assert_eq!(device.read(linked), ["0"]);
     assert_eq!(device.undo(&replace, BEN).1, 0);
     assert_eq!(device.read(linked), ["2"]);
+}
+
+const CARE: &str = "
+    CREATE TABLE patient (id TEXT PRIMARY KEY);
+    CREATE TABLE medication (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+        patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));
+    CREATE TABLE dose (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, medication TEXT,
+        PRIMARY KEY (circle, id), FOREIGN KEY (circle, medication) REFERENCES medication ON DELETE CASCADE);";
+const MEDICATIONS: &str = "INSERT INTO patient VALUES ('p');
+    INSERT INTO medication VALUES ($A, 'aspirin', 'p'), ($A, 'warfarin', 'p');
+    INSERT INTO dose SELECT circle, id || ' dose', id FROM medication";
+const IN_CARE: &str = "SELECT id FROM medication UNION SELECT id FROM dose";
+
+/// The patient's delete reaches the log just before `sql`, and is undone. Returns the write of `sql`.
+fn stopped_beside_a_delete(schema: &str, sql: &str) -> (Device, Entry) {
+    let mut device = Device::new(schema, &[A]);
+    device.write(MEDICATIONS);
+    let stop = device.make(sql);
+    let delete = device.write("DELETE FROM patient");
+    assert_eq!(device.loss(&stop), None);
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    (device, stop)
+}
+
+#[test]
+fn a_row_whose_delete_applied_does_not_come_back_with_its_parent_and_that_delete_can_be_undone() {
+    for (sql, left) in [
+        (
+            "DELETE FROM medication WHERE id = 'warfarin'",
+            &["aspirin", "aspirin dose"][..],
+        ),
+        (
+            "DELETE FROM dose; INSERT INTO patient VALUES ('other')",
+            &["aspirin", "warfarin"],
+        ),
+        ("DELETE FROM medication", &[]),
+    ] {
+        let (mut device, stop) = stopped_beside_a_delete(CARE, sql);
+        assert_eq!(device.read(IN_CARE), left, "{sql}");
+        assert_eq!(device.conflicts(), [""; 0]);
+        assert_eq!(device.undo(&stop, BEN).1, 0);
+        assert_eq!(device.read(IN_CARE).len(), 4, "{sql}");
+    }
+}
+
+#[test]
+fn a_deleted_row_comes_back_if_a_row_that_was_set_aside_with_it_needs_it() {
+    let mut device = Device::new(CARE, &[A]);
+    device.write(MEDICATIONS);
+    let delete = device.write("DELETE FROM patient");
+    device.write(
+        "INSERT INTO patient VALUES ('p'); INSERT INTO medication VALUES ($A, 'aspirin', 'p')",
+    );
+    device.write("DELETE FROM medication");
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    assert_eq!(device.read(IN_CARE).len(), 4);
+}
+
+// Known issue promises-3.
+#[test]
+#[should_panic(expected = "a deleted row has come back")]
+fn a_row_under_a_write_rule_whose_delete_applied_does_not_come_back_with_its_parent() {
+    let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
+    let mut device = Device::new(&schema, &[A]);
+    device.write(MEDICATIONS);
+    let stop = Entry::new(device.draft("DELETE FROM dose").unwrap().parts);
+    let delete = device.write("DELETE FROM patient");
+    assert_eq!(
+        device.loss(&Entry {
+            author: MAY,
+            ..stop
+        }),
+        None
+    );
+    device.undo(&delete, MAY);
+    assert_eq!(
+        device.read("SELECT id FROM dose"),
+        [""; 0],
+        "a deleted row has come back"
+    );
 }

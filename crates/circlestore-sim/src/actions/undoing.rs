@@ -15,6 +15,9 @@ use crate::{
 const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_deletions
     UNION SELECT write, position, audience, 'set aside' FROM circlestore_conflicts WHERE error = 'ParentDeleted'";
 
+const DELETED_AFTER: &str =
+    "SELECT audience, content FROM circlestore_deletions WHERE position > ? AND change = 'delete'";
+
 pub fn undo(world: &mut World) -> Checked {
     let Some(phone) = world.any_usable_phone() else {
         return Ok(());
@@ -86,10 +89,21 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
             let (before, after) = (expected.at(position - 1), expected.at(position));
             if undone.left == 0 && Rc::ptr_eq(&before.catalog, &catalog) {
                 let shown = catalog.rows_of(world.phones[phone].device())?;
+                // A write that has deleted such a row since keeps it in its own record.
+                let later = select(
+                    world.phones[phone].device(),
+                    DELETED_AFTER,
+                    &[position.cast_signed().into()],
+                )?;
+                let is_deleted_since = |row: &ModelRow| {
+                    later.iter().any(|[audience, content]| {
+                        *audience == row.audience.to_string() && row.has_key_of(content)
+                    })
+                };
                 // Only its conflict keeps a row that was set aside. Once that has been restored or
                 // dismissed, the delete has no more to do with the row, which may be gone for good.
                 let was_resolved = |row: &ModelRow| {
-                    !with_conflicts.contains(&row.audience)
+                    (!with_conflicts.contains(&row.audience) || is_deleted_since(row))
                         && world.checker.was_shown_as_set_aside(position, row)
                 };
                 let taken = before

@@ -175,16 +175,9 @@ impl Checker {
 
     /// Whether an app that was about to resolve the conflicts at `position` was shown this row as set aside.
     pub fn was_shown_as_set_aside(&self, position: u64, row: &ModelRow) -> bool {
-        let has_its_id = |content: &str| {
-            let content: serde_json::Value = serde_json::from_str(content).unwrap_or_default();
-            match crate::catalog::key_in(&content) {
-                serde_json::Value::String(id) => row.id == format!("'{id}'"),
-                id => row.id == format!("{id}"),
-            }
-        };
         let shown = self.restoring.get(&(position, row.audience));
         (shown.into_iter().flatten())
-            .any(|it| it.is_a_former_row && it.table == row.table && has_its_id(&it.content))
+            .any(|it| it.is_a_former_row && it.table == row.table && row.has_key_of(&it.content))
     }
 
     /// Notes the conflicts at `position` that an app is about to restore.
