@@ -22,10 +22,7 @@ pub struct Seen {
     /// A statement that deleted a row, and left a child as it was.
     late_action: Option<String>,
     has_seen_an_action: bool,
-    /// The circles' rows that statements on the store have removed or changed.
-    reached: Vec<ModelRow>,
-    /// The store's rows that those statements have removed.
-    parents: Vec<ModelRow>,
+    reaches: Vec<Reach>,
     /// The table and the key of each row that the library numbered.
     made_keys: Vec<(String, String)>,
 }
@@ -69,17 +66,13 @@ impl Seen {
             rows.map(texts).map(ModelRow::from_texts).collect(),
         );
         if audience == Audience::Store {
-            let changed = before.difference(&self.rows).cloned();
-            let (parents, reached): (Vec<_>, Vec<_>) =
-                changed.partition(|it| it.audience == audience);
-            if !reached.is_empty() {
-                self.reached.extend(reached);
-                self.parents.extend(
-                    parents
-                        .into_iter()
-                        .filter(|it| self.rows.iter().all(|row| row.key() != it.key())),
-                );
-            }
+            let changed = || before.difference(&self.rows).cloned();
+            self.reaches.push(Reach {
+                reached: changed().filter(|it| it.audience != audience).collect(),
+                removed: changed()
+                    .filter(|it| with_key(&self.rows, it).is_none())
+                    .collect(),
+            });
         }
         let now_awaiting = Self::awaiting(transaction, catalog)?;
         self.has_dangling_row = now_awaiting > 0;
@@ -99,24 +92,47 @@ impl Seen {
         Ok(())
     }
 
+    /// What a statement on the store did to a circle's row is taken back if the row's parent is back. So
+    /// each value that the transaction saw go must be one from just before such a statement.
+    fn may_return_as(&self, row: &ModelRow) -> bool {
+        let cells = |row: &ModelRow| {
+            serde_json::from_str::<Vec<serde_json::Value>>(&row.values).unwrap_or_default()
+        };
+        let is_back = |parent: &ModelRow| {
+            [Audience::Store, row.audience].contains(&parent.audience)
+                && parent.key() != row.key()
+                && with_key(&self.rows, parent).is_some()
+        };
+        let undone = self
+            .reaches
+            .iter()
+            .filter(|it| it.removed.iter().any(is_back));
+        let earlier: Vec<_> = undone
+            .filter_map(|it| with_key(&it.reached, row))
+            .map(cells)
+            .collect();
+        let seen = with_key(&self.rows, row).map(cells).unwrap_or_default();
+        cells(row)
+            .iter()
+            .enumerate()
+            .all(|(index, value)| match seen.get(index) {
+                Some(seen) if seen == value => true,
+                Some(seen) if !seen.is_null() => false,
+                _ => earlier.iter().any(|it| it.get(index) == Some(value)),
+            })
+    }
+
     /// Call it right after the commit.
     pub fn check(self, world: &mut World, phone: usize, catalog: &ModelCatalog) -> Checked {
-        let (device, late) = (world.phones[phone].device(), self.late_action);
+        let (device, late) = (world.phones[phone].device(), &self.late_action);
         ensure!(
             late.is_none(),
             Order,
             "d{phone} still shows a child after {late:?}"
         );
         let (committed, user) = (catalog.rows_of(device)?, device.user()?);
-        // A circle's row is as if nothing had reached it if its parent in the store is back.
-        let is_among =
-            |rows: &[ModelRow], row: &ModelRow| rows.iter().any(|it| it.key() == row.key());
-        let has_parent_back = self.rows.iter().any(|row| is_among(&self.parents, row));
-        let has_returned = |row: &ModelRow| {
-            has_parent_back
-                && is_among(&self.reached, row)
-                && committed.iter().any(|it| it.key() == row.key())
-        };
+        let has_returned =
+            |row: &ModelRow| with_key(&committed, row).is_some_and(|it| self.may_return_as(it));
         ensure!(
             self.has_dangling_row || committed.symmetric_difference(&self.rows).all(has_returned),
             Order,
@@ -138,4 +154,19 @@ impl Seen {
         }
         Ok(())
     }
+}
+
+/// A statement on the store that has removed or changed circles' rows.
+struct Reach {
+    /// Those rows, as they were just before.
+    reached: Vec<ModelRow>,
+    /// The rows that it has removed, in any audience.
+    removed: Vec<ModelRow>,
+}
+
+fn with_key<'a>(
+    rows: impl IntoIterator<Item = &'a ModelRow>,
+    like: &ModelRow,
+) -> Option<&'a ModelRow> {
+    rows.into_iter().find(|it| it.key() == like.key())
 }

@@ -519,9 +519,9 @@ impl Expected {
             .filter(|row| !left.contains(&row.key()))
         {
             self.may_keep.insert((position, row.audience));
-            // Nobody means to delete a row that she inserts.
-            let is_new = self.insider.is_in_format_6 && effect.inserted.contains(row);
-            if is_new || row.audience != Audience::Store && !deletes(row.audience) {
+            // A row that an applied write wrote is in its table, or is kept. Nobody means to delete it.
+            let is_written = effect.written.iter().any(|it| it.key() == row.key());
+            if is_written || row.audience != Audience::Store && !deletes(row.audience) {
                 let is_untouched = changes(row.audience).next().is_none();
                 let texts = if is_untouched {
                     texts_in(row)

@@ -37,6 +37,8 @@ pub struct Effect {
     pub missed: Vec<(Audience, RowChange)>,
     /// The keys of the rows that were inserted, whether or not they were still there at the end.
     pub inserted: Vec<ModelRow>,
+    /// From format 6, the keys of the rows that were inserted or changed, likewise.
+    pub written: Vec<ModelRow>,
     /// How many rows the orphan rule took.
     pub orphans: usize,
     /// How many inserts were merged into a row that had their key.
@@ -231,11 +233,13 @@ impl Oracle {
         let (mut effect, mut postponed) = (Effect::default(), Vec::new());
         let mut written = Vec::new();
         for edit in others {
-            if self.is_in_format_6 && self.would_change_its_row(edit)? {
-                written.push(edit);
-            }
+            let is_written = self.is_in_format_6 && self.would_change_its_row(edit)?;
             if let RowChange::Insert { .. } = edit.change {
                 effect.inserted.push(self.insert_key(edit)?);
+            }
+            if is_written {
+                written.push(edit);
+                effect.written.extend(self.key_of(edit)?);
             }
             match self.write_references(edit)? {
                 Some(rest) => postponed.push((edit, rest)),
@@ -302,6 +306,23 @@ impl Oracle {
             )?;
         }
         Ok(effect)
+    }
+
+    /// Nothing, if the row is not there.
+    fn key_of(&self, edit: &ModelEdit<'_>) -> rusqlite::Result<Option<ModelRow>> {
+        let (table, key) = (&edit.table.name, edit.table.key());
+        let sql = format!("SELECT quote({key}) FROM {table} {}", edit.filter());
+        let mut select = self.connection.prepare_cached(&sql)?;
+        let id = select
+            .query_map([edit.id], |row| row.get(0))?
+            .next()
+            .transpose()?;
+        Ok(id.map(|id| ModelRow {
+            audience: edit.audience,
+            table: table.clone(),
+            id,
+            values: String::new(),
+        }))
     }
 
     fn has_row(&self, edit: &ModelEdit<'_>) -> rusqlite::Result<bool> {
