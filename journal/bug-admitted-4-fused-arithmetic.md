@@ -8,6 +8,8 @@ Status: fixed.
 
 **Fix.** `.cargo/config.toml` sets `-ffp-contract=off` for the targets that have such an instruction. `require_supported` evaluates that date, so any other build that fuses refuses to open a device, as `UnsupportedSqlite`.
 
-**Test.** `a_build_whose_differences_cannot_be_undone_is_refused` in `dialect.rs`. It only pretends that a build fuses. The fix has not been run on ARM, and no test of the project's runs there.
+**Test.** `a_build_whose_differences_cannot_be_undone_is_refused` in `dialect.rs`. It only pretends that a build fuses. No test of the project's runs on ARM.
 
 **Cost.** An app that builds the library for ARM in its own workspace must set `CFLAGS`.
+
+**Attacked.** The command line was built for 64-bit ARM, with SQLite fully optimised, and run under qemu beside an x86 device. They agree on that date, and on 20,000 others with their roundings. A second ARM build, with fusing on, refused to join as `UnsupportedSqlite`.

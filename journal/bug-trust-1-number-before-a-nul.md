@@ -12,3 +12,5 @@ A publisher also checks what it publishes: see [its own page](publishers-check-t
 **Test.** `text_is_malformed_exactly_if_its_column_would_store_it_as_a_number` in `crates/circlestore-rows/tests/fold/peers_bytes.rs` compares 10,000 texts with what SQLite stores.
 
 **Cost.** None for an honest write.
+
+**Attacked.** A modified member logged such text through a relay as a second spelling of a key, in a circle and in the store, as a reference, and before two keepers' checkpoints and a trim. Every device went on, they agreed, and a newcomer joined.

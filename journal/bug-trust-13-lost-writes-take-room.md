@@ -13,3 +13,5 @@ Still open: a lost write of well-formed deletes takes five or six bytes a change
 **Test.** `from_format_6_a_malformed_write_takes_little_more_room_than_it_had_in_the_log` in `crates/circlestore-rows/tests/fold/peers_bytes.rs`. The test after it shows what is open.
 
 **Cost.** A rule of format 6.
+
+**Attacked.** Through a relay, 100,000 deletes with no key took under ten times their size on a reader. No remedy was found for the rest. Dropping the deletes of absent rows would leave inserts of four bytes, whose content must be kept. Padding every change would cut the rows in an honest write several times over.

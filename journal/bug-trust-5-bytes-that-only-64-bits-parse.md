@@ -12,3 +12,5 @@ This holds in every format, because readers of format 5 already disagreed.
 **Test.** `a_part_that_a_32_bit_machine_cannot_parse_parses_on_none` in `crates/circlestore-rows/tests/fold/peers_bytes.rs`, and a test in `checkpoint/block.rs`. Both run natively.
 
 **Cost.** Each part is encoded once more as it is read. No honest library's bytes change. A part that a modified library spelled in a longer way, and that every reader of version 5 applied, now loses when it is replayed.
+
+**Attacked.** A part that reads column 2^32 went through a relay to Chromium and to a native device, and lost as `Malformed` on both. One with a padded length lost on a native device. A format-5 log with such a part cannot replay as all its old readers had it, since they differed.
