@@ -12,4 +12,6 @@ Any other late change to that table loses whole as `SchemaChanged`. So does a la
 **Tests.** The first two in `crates/circlestore-rows/tests/fold/late_writes.rs`.
 
 **Cost.** A rule of format 6, for migrations that are folded in it. A device stores the record after its schema. A late update or delete cannot follow a change of key, nor an insert into a table whose key the migration numbers: those lose, and cannot be
-restored. A write does not say exactly which migrations it had seen, so one that changes a dropped table can also lose because an older migration read that table.
+restored.
+
+**Attacked.** With copies through temporary tables, by joins and `WITH`, and across three migrations. Those held. A copy that kept the old table under another name did not: see [migrations-2](bug-migrations-2-late-change-misses-a-copy.md).

@@ -12,3 +12,5 @@ references too, which needs `--destroy`. A circle's row that is left without its
 **Tests.** `a_migration_changes_a_referenced_value_only_together_with_the_references_to_it`, and the two after it.
 
 **Cost.** A rule of format 6. It goes by the rows, so such a statement still passes where it matches none, and it is found in the log, not when it is queued. A key is changed by an insert and a delete.
+
+**Attacked.** With referenced values that were swapped or changed by `REPLACE`, a temporary table or a rebuild, and a key that an upsert assigned. Those held. A change of key by an insert and a delete did not: see [migrations-2](bug-migrations-2-late-change-misses-a-copy.md).

@@ -13,4 +13,4 @@ something other than zero. A `first` column gets a new version if a statement ch
 
 **Cost.** Rules of format 6. Some late writes that applied now lose.
 
-**What remains.** A late amount is still added as it is to a `sum` that a subquery or a join has changed. Only statements that work on each row by itself are repeated for late writes.
+**Attacked.** With sums that were converted by a subquery, a join, `REPLACE`, an upsert, a temporary table and a second column. Each took a late amount unconverted, which is [migrations-1](bug-migrations-1-late-values-left-unconverted.md).

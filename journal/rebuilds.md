@@ -80,6 +80,9 @@ be awkward, 31 passed. These still fail, all but the last two by name:
 - a backfill that counts on a trigger, since none fires;
 - new integer keys that count on the order in which rows were inserted.
 
+Those histories are not in the repository. After the rules of format 6 were added, a new one was made from Django's own apps, Wagtail, django-allauth, django-taggit and django-celery-beat.
+All 133 of its steps passed, with the 71 that copy a table. Some ran on empty tables, for the same reason as above.
+
 ## What it costs
 
 The `migration_speed` example with 2 million rows of about 110 bytes: a release build, unencrypted, in memory-backed files, one run at a load of

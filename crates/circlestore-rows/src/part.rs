@@ -50,8 +50,8 @@ pub struct PartConditions {
     /// this if it was sent by a device that was [behind](crate::GuardRules::adapt_to_go_early).
     pub needs_rows: bool,
     /// How many times migrations had rewritten a table when it was made. Readers take its values
-    /// through the later rewrites. A rewrite that makes no difference to writes counts only once
-    /// another follows it.
+    /// through the later rewrites. In a circle's part, a rewrite that makes no difference to writes
+    /// counts only once another follows it.
     pub rewrites_seen: u32,
     /// Whether it restates rows after a restart, to which no write rule applies. Whoever opens a part
     /// must take this as a claim, and check it against the entry.

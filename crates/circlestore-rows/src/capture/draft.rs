@@ -105,7 +105,7 @@ impl Draft {
             self.parts.entry(audience).or_default(),
             read(tables, audience, &edit, strict)?,
         );
-        part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen();
+        part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
         part.terms.strict |= strict && edit.old.is_some();
         if !read.is_empty() {
             part.terms.reads.resize(part.changes.len(), Read::new());
@@ -123,7 +123,7 @@ pub(super) fn part_of(
     edits: Vec<RowEdit>,
 ) -> Result<OpenedPart> {
     let mut part = OpenedPart::default();
-    part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen();
+    part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
     for edit in edits {
         part.terms.reads.push(read(tables, audience, &edit, false)?);
         part.changes

@@ -69,6 +69,9 @@ impl<'a> Translator<'a> {
             RowChange::Update { key, values, .. } => translation.update(key, values, read)?,
             RowChange::Delete { .. } => None,
         };
+        for change in translated.iter().chain([change]) {
+            self.check_side_effects(table, change)?;
+        }
         self.check_nothing_is_left_behind(table, translated.as_ref().unwrap_or(change))?;
         Ok(translated)
     }
@@ -159,22 +162,74 @@ impl<'a> Translator<'a> {
         let effects = self.side_effects_on(table)?.into_iter();
         let read = effects.filter_map(|(_, kind)| match kind {
             SideEffectKind::Read(columns) => Some(columns),
-            SideEffectKind::Copied { .. } | SideEffectKind::KeyAssigned => None,
+            SideEffectKind::Copied { .. }
+            | SideEffectKind::KeyAssigned
+            | SideEffectKind::Converted(_)
+            | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
     }
 
-    /// A value for a column that was meant to go is kept as a conflict, and the rest of its write
-    /// applies. That would be half a write if the column's values live on elsewhere.
-    fn check_nothing_is_left_behind(&self, table: &Table, change: &RowChange) -> Result<()> {
-        let written: Vec<_> = match change {
+    fn columns_written(&self, table: &Table, change: &RowChange) -> Vec<ColumnId> {
+        match change {
             RowChange::Insert { values, .. } => {
                 let values = table.sent_columns(self.position).zip(values);
                 values.filter(|it| !it.1.is_null()).map(|it| it.0).collect()
             }
             RowChange::Update { values, .. } => values.iter().map(|it| it.0).collect(),
             RowChange::Delete { .. } => Vec::new(),
-        };
+        }
+    }
+
+    /// Refuses a change that would have had another outcome just before a statement that cannot be
+    /// repeated for it.
+    fn check_side_effects(&self, table: &Table, change: &RowChange) -> Result<()> {
+        let schema = self.tables.catalog().schema();
+        let (read, written) = (
+            self.columns_read(table)?,
+            self.columns_written(table, change),
+        );
+        let mut changed = BTreeSet::new();
+        for (index, effect) in self.side_effects_on(table)? {
+            let position = schema.side_effects()[index].position;
+            let is_replaced = match effect {
+                // Apps now know another table by its name.
+                SideEffectKind::Read(_) => {
+                    let name = table.name_at(Position(position.0 - 1));
+                    (schema.table_named_at(&name, self.position))
+                        .is_some_and(|it| it.id != table.id)
+                }
+                SideEffectKind::Refilled => !read.is_empty(),
+                SideEffectKind::Converted(columns) => {
+                    changed.extend(columns);
+                    false
+                }
+                SideEffectKind::Copied { .. } | SideEffectKind::KeyAssigned => false,
+            };
+            if is_replaced {
+                return Err(taken_elsewhere(table, position));
+            }
+        }
+        // What has been taken out of a column may have come back to it by way of another.
+        for missed in self.conversions_of(table.id) {
+            let outputs = missed.conversion.outputs.iter();
+            let overwritten = outputs.filter(|it| !it.inputs.contains(&it.column));
+            changed.extend(
+                overwritten
+                    .map(|it| it.column)
+                    .filter(|id| read.contains(id)),
+            );
+        }
+        match written.into_iter().find(|id| changed.contains(id)) {
+            Some(id) => Err(converted(table, id, self.position)),
+            None => Ok(()),
+        }
+    }
+
+    /// A value for a column that was meant to go is kept as a conflict, and the rest of its write
+    /// applies. That would be half a write if the column's values live on elsewhere.
+    fn check_nothing_is_left_behind(&self, table: &Table, change: &RowChange) -> Result<()> {
+        let written = self.columns_written(table, change);
         let mut read = self.columns_read(table)?.into_iter();
         match read.find(|&id| !table.keeps(id, self.position) && written.contains(&id)) {
             Some(id) => Err(converted(table, id, self.position)),
@@ -190,12 +245,7 @@ impl<'a> Translator<'a> {
         change: &RowChange,
     ) -> Result<Option<RowChange>> {
         let (catalog, effects) = (self.tables.catalog(), self.side_effects_on(table)?);
-        let lost = || {
-            let name = table.name_at(Position(dropped.0 - 1));
-            Loss::SchemaChanged.because(format!(
-                "a migration has taken the rows of {name} elsewhere since this write was made"
-            ))
-        };
+        let lost = || taken_elsewhere(table, dropped);
         let (index, into, conversion, values) = match (effects.last(), change) {
             (None, _) => return Ok(None),
             (
@@ -245,6 +295,13 @@ impl<'a> Translator<'a> {
         let translated = after.translate(&insert, &Read::new(), stored)?;
         Ok(Some(translated.unwrap_or(insert)))
     }
+}
+
+fn taken_elsewhere(table: &Table, migration: Position) -> Error {
+    let name = table.name_at(Position(migration.0 - 1));
+    Loss::SchemaChanged.because(format!(
+        "a migration has taken the rows of {name} elsewhere since this write was made"
+    ))
 }
 
 fn converted(table: &Table, id: ColumnId, position: Position) -> Error {
@@ -355,7 +412,9 @@ impl Translation<'_> {
                 used.extend(output.other_inputs());
             }
         }
-        written.retain(|id| self.keeps(*id) || !used.contains(id));
+        // A dropped column's value is no loss if it has gone into another, or if only a conversion wrote it.
+        let is_its_own = |id: &ColumnId| !self.is_exact || values.iter().any(|it| it.0 == *id);
+        written.retain(|id| self.keeps(*id) || !used.contains(id) && is_its_own(id));
         let values = written
             .into_iter()
             .map(|id| (id, std::mem::take(&mut row[id])));
@@ -401,6 +460,15 @@ impl Translation<'_> {
             let is_converted = written.contains(&id) && output.inputs.contains(&id);
             let is_derived =
                 !written.contains(&id) && !output.inputs.contains(&id) && !changed.is_empty();
+            // Or its new value has been taken elsewhere, and something else has been put in its place.
+            let is_displaced = self.is_exact
+                && written.contains(&id)
+                && !is_converted
+                && self.missed[..=index].iter().any(|it| {
+                    let mut outputs = it.conversion.outputs.iter();
+                    outputs.any(|it| it.other_inputs().any(|it| it == id))
+                });
+            let is_made_anew = is_displaced && (output.inputs.is_empty() || !changed.is_empty());
             // An amount that was added, or a version that was read, cannot be converted.
             let is_plain = !self.has_a_rule(id)
                 || is_converted && !self.keeps(id)
@@ -411,8 +479,9 @@ impl Translation<'_> {
                 && is_plain
                 && !self.table.columns[id].immutable;
             let must_convert = is_converted
+                || is_displaced
                 || leaves_a_value && (is_derived || self.is_exact && !written.contains(&id));
-            if (is_converted || is_derived) && can_convert {
+            if (is_converted || is_derived || is_made_anew) && can_convert {
                 affected.push((place, output));
             } else if must_convert {
                 return Err(converted(self.table, id, self.position));

@@ -209,3 +209,104 @@ fn a_key_that_a_migration_makes_is_not_one_that_a_device_has_made_meanwhile() {
         member.assert_a_newcomer_agrees();
     }
 }
+
+const PRICES: &str = "CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER, earlier INTEGER,
+      takings INTEGER /* merge: sum */);
+    CREATE TABLE exchange (rate INTEGER PRIMARY KEY)";
+const REPRICE: &str = "UPDATE price SET amount = 7";
+const SELL: &str = "UPDATE price SET takings = takings + 3";
+const STOCK: &str = "INSERT INTO price (id, amount) VALUES ('milk', 9)";
+
+/// The verdict on a write that misses these migrations, and the amounts that there are then. The same
+/// statement must apply if it is made after them.
+fn after_missing(late: &str, migrations: &[&str]) -> (Option<Loss>, String) {
+    let mut member = Member::new(PRICES);
+    member.write("INSERT INTO price VALUES ('tea', 5, 4, 10); INSERT INTO exchange VALUES (100)");
+    let entry = member.device.make(late);
+    migrations.iter().for_each(|ddl| member.migrate(ddl));
+    let loss = member.fold(&entry);
+    let amounts = member.device.read("SELECT amount FROM price ORDER BY id");
+    if loss.is_some() {
+        member.write(late);
+    } else {
+        assert_eq!(member.device.conflicts(), [""; 0], "{migrations:?}");
+    }
+    member.assert_a_newcomer_agrees();
+    (loss, amounts.join(" "))
+}
+
+#[test]
+fn a_late_value_loses_if_its_column_was_converted_by_a_statement_that_cannot_be_repeated() {
+    let conversions = [
+        "UPDATE price SET $X = $X * (SELECT rate FROM exchange)",
+        "UPDATE price SET $X = price.$X * rate FROM exchange",
+        "UPDATE price SET $X = $X * 100 WHERE EXISTS (SELECT 1 FROM exchange)",
+        "UPDATE price SET ($X, earlier) = ($X * 100, 0)",
+        "UPDATE price SET $X = (SELECT p.$X * rate FROM price p, exchange WHERE p.id = price.id)",
+        "INSERT INTO price (id) VALUES ('tea') ON CONFLICT DO UPDATE SET $X = $X * 100",
+        "REPLACE INTO price (id, $X) SELECT id, $X * 100 FROM price",
+        "CREATE TEMP TABLE t AS SELECT id, $X * 100 AS cents FROM price;
+         UPDATE price SET $X = (SELECT cents FROM t WHERE t.id = price.id)",
+        "CREATE TEMP TABLE t AS SELECT id, $X * rate AS cents FROM price, exchange;
+         DELETE FROM price; INSERT INTO price (id, $X) SELECT * FROM t",
+        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = $X * rate FROM exchange;
+         UPDATE price SET $X = cents",
+    ];
+    for (late, column) in [(SELL, "takings"), (REPRICE, "amount"), (STOCK, "amount")] {
+        for ddl in conversions.map(|it| it.replace("$X", column)) {
+            let (loss, _) = after_missing(late, &[&ddl]);
+            assert_eq!(loss, Some(Loss::SchemaChanged), "{late} after {ddl}");
+        }
+    }
+}
+
+#[test]
+fn a_late_value_passes_a_backfill_or_a_seed_that_does_not_convert_its_column() {
+    for ddl in [
+        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * (SELECT rate FROM exchange)",
+        "UPDATE price SET earlier = earlier * rate FROM exchange WHERE amount > 0",
+        "UPDATE price SET amount = coalesce(amount, (SELECT rate FROM exchange))",
+        "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE amount IS NULL AND id > ''",
+        "UPDATE price SET amount = 1 WHERE amount IN (SELECT rate FROM exchange)",
+        "INSERT INTO price (id) SELECT 'salt' WHERE NOT EXISTS (SELECT 1 FROM price WHERE id = 'salt')",
+        "DELETE FROM price WHERE id = 'salt'; REPLACE INTO price (id) VALUES ('sugar')",
+    ] {
+        for late in [REPRICE, SELL, STOCK] {
+            assert_eq!(after_missing(late, &[ddl]).0, None, "{late} after {ddl}");
+        }
+    }
+}
+
+#[test]
+fn a_late_value_follows_a_conversion_that_passes_through_another_column() {
+    let there = "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;";
+    let back = "UPDATE price SET amount = cents; ALTER TABLE price DROP cents";
+    let converted = (None, "700".to_owned());
+    assert_eq!(after_missing(REPRICE, &[there, back]), converted);
+    assert_eq!(
+        after_missing(REPRICE, &[&[there, back].concat()]),
+        converted
+    );
+
+    let [there, back] = [there, back].map(|it| it.replace("amount", "takings"));
+    let (loss, _) = after_missing(SELL, &[&there, &back]);
+    assert_eq!(loss, Some(Loss::SchemaChanged));
+    let swap = "UPDATE price SET amount = earlier, earlier = amount";
+    let lost = (Some(Loss::SchemaChanged), "4".to_owned());
+    assert_eq!(after_missing(REPRICE, &[swap]), lost);
+}
+
+#[test]
+fn a_late_change_loses_if_a_migration_has_left_only_copies_where_the_app_looks() {
+    let new_keys = "INSERT INTO price SELECT upper(id), amount, earlier, takings FROM price;
+        DELETE FROM price WHERE id <> upper(id)";
+    let new_table = "ALTER TABLE price RENAME TO backup;
+        CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER);
+        INSERT INTO price SELECT id, amount FROM backup";
+    for ddl in [new_keys, new_table] {
+        for late in [REPRICE, STOCK, "DELETE FROM price"] {
+            let lost = (Some(Loss::SchemaChanged), "5".to_owned());
+            assert_eq!(after_missing(late, &[ddl]), lost, "{late} after {ddl}");
+        }
+    }
+}

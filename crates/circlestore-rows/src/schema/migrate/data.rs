@@ -61,7 +61,10 @@ impl StatementReader {
             self.leave_to_sqlite(statement, &parts, target, followed.as_ref())?;
         }
         if followed.as_ref().is_none_or(|it| it.is_incomplete) {
-            self.note_side_effects(&parts, target);
+            self.note_reads(&parts, target);
+        }
+        if followed.is_none() {
+            self.note_overwrites(&parts, target);
         }
         let unfollowed = || {
             let mut lineage = self.lineage_of(target, position)?;

@@ -27,6 +27,10 @@ pub(in crate::schema) struct MigrationSoFar {
     pub(super) lineages: BTreeMap<usize, Lineage>,
     /// The tables that a statement has written to.
     pub(super) written: BTreeSet<usize>,
+    /// The older tables that have been given the rows of a query, and those in which rows may have been
+    /// deleted or replaced.
+    pub(super) filled: BTreeSet<usize>,
+    pub(super) emptied: BTreeSet<usize>,
     /// The tables whose rowids have been made the same on every device.
     pub(super) sorted: BTreeSet<usize>,
     pub(super) temporary: BTreeSet<usize>,
@@ -211,7 +215,7 @@ impl Lineage {
             }
             let (column, change) = match named[..] {
                 [id] if is_a_name(text) => (Some(id), self.flows[id].change),
-                [id] if fills_nulls(text, table) => {
+                [id] if filled_by(text, table).is_some() => {
                     (Some(id), self.flows[id].change.max(ValueChange::FillsNulls))
                 }
                 _ => (None, ValueChange::Computed),
@@ -312,14 +316,14 @@ fn is_a_name(text: Statement) -> bool {
     text.tokens.len() == text.skip_schema(0) + 1 && !matches!(text.kind(0), TK_CTIME_KW | TK_BLOB)
 }
 
-/// Whether an expression that names one column, once, is `coalesce(column, …)`.
-fn fills_nulls(text: Statement, table: &Table) -> bool {
+/// The column, if the expression is `coalesce(column, …)`.
+pub(super) fn filled_by(text: Statement, table: &Table) -> Option<ColumnId> {
     let (name, arguments) = (text.name(0).to_ascii_lowercase(), text.parenthesised());
     let first = arguments.items()[0];
-    ["coalesce", "ifnull"].contains(&&*name)
+    let fills_nulls = ["coalesce", "ifnull"].contains(&&*name)
         && arguments.tokens.len() + 3 == text.tokens.len()
-        && is_a_name(first)
-        && columns_in(first, table).next().is_some()
+        && is_a_name(first);
+    columns_in(first, table).next().filter(|_| fills_nulls)
 }
 
 /// The column, if the condition is `column IS NULL`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Audience, Position};
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
 
@@ -119,7 +119,16 @@ impl Schema {
         self.rewrites.partition_point(|it| it.position <= position) as u32
     }
 
-    /// What a part that is made now says of the rewrites that it has seen.
+    /// What a part that is made now says of the rewrites that it has seen. The store's counts them all, which
+    /// also says that it has seen their [side effects](super::side_effects).
+    pub(crate) fn rewrites_seen_in(&self, audience: Audience) -> u32 {
+        match audience {
+            Audience::Store => self.rewrites.len() as u32,
+            Audience::Circle(_) => self.rewrites_seen(),
+        }
+    }
+
+    /// How many rewrites there are, up to the last that makes a difference to writes.
     pub(crate) fn rewrites_seen(&self) -> u32 {
         let mut rewrites = self.rewrites.iter();
         let last = rewrites.rposition(|it| self.concerns_writes(it));

@@ -125,6 +125,33 @@ impl<'a> RowStatement<'a> {
             && count(TK_OVER) == 0
     }
 
+    /// Each column that an UPDATE or an upsert of any form assigns to, with the text of its value.
+    pub fn assigned(&self) -> Vec<(String, Statement<'a>)> {
+        let mut assigned = Vec::new();
+        for at in self.rest.outermost(TK_SET) {
+            let set = self.rest.after(at);
+            let ends = [TK_WHERE, TK_ON].map(|kind| set.outermost(kind).next());
+            let end = ends.into_iter().chain([from_in(set)]).flatten().min();
+            for item in set.slice(0..end.unwrap_or(set.tokens.len())).items() {
+                let value = item.after(item.outermost(TK_EQ).next().unwrap_or(0));
+                let names = match item.is(0, TK_LP) {
+                    true => item.parenthesised().items(),
+                    false => vec![item],
+                };
+                assigned.extend(names.iter().map(|it| (it.name(0), value)));
+            }
+        }
+        assigned
+    }
+
+    /// A test that every row which an UPDATE changes has passed: its WHERE, up to the first AND.
+    pub fn first_condition(&self) -> Option<Statement<'a>> {
+        let filter = self.rest.after(self.rest.outermost(TK_WHERE).next()?);
+        let end = filter.outermost(TK_AND).next();
+        let is_certain = self.verb == RowVerb::Update && filter.outermost(TK_OR).next().is_none();
+        is_certain.then(|| filter.slice(0..end.unwrap_or(filter.tokens.len())))
+    }
+
     /// `None` unless it has the plainest form.
     pub fn assignments(&self) -> Option<Assignments<'a>> {
         let end = self.rest.outermost(TK_WHERE).next();

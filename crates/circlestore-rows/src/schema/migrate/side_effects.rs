@@ -6,15 +6,18 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
-use sqlite3_parser::lexer::sql::TokenType::{TK_LP, TK_SET, TK_STAR};
+use sqlite3_parser::lexer::sql::TokenType::{TK_DOT, TK_FROM, TK_STAR};
 
 use super::{
-    lineage::Lineage,
+    lineage::{Lineage, filled_by, tested_for_null},
     rewrite::Conversion,
     row_statement::{RowStatement, RowVerb},
     succession::output,
 };
-use crate::schema::{ColumnId, Schema, TableId, parse::reader::StatementReader};
+use crate::schema::{
+    ColumnId, Schema, TableId,
+    parse::{reader::StatementReader, statement::Statement},
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SideEffect {
@@ -36,6 +39,11 @@ pub(crate) enum SideEffectKind {
     },
     /// A statement assigns to a column of the primary key.
     KeyAssigned,
+    /// A statement that cannot be repeated for one row has made these columns' values out of their earlier
+    /// ones. Any assignment to a `sum` counts, since an amount means nothing apart from what it is added to.
+    Converted(BTreeSet<ColumnId>),
+    /// The rows of a query have taken the place of some of its own.
+    Refilled,
 }
 
 impl Schema {
@@ -60,9 +68,9 @@ impl Schema {
 }
 
 impl StatementReader {
-    /// Notes the side effects of a statement that does more than any lineage says. Any of its words
+    /// Notes what is read by a statement that does more than any lineage says. Any of its words
     /// counts as a table or a column if there is one of that name.
-    pub(super) fn note_side_effects(&mut self, parts: &RowStatement, target: usize) {
+    pub(super) fn note_reads(&mut self, parts: &RowStatement, target: usize) {
         if parts.verb == RowVerb::Delete {
             return;
         }
@@ -88,20 +96,83 @@ impl StatementReader {
             let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
             self.note_side_effect(&lineage, SideEffectKind::Read(inputs.copied().collect()));
         }
-        let table = &self.draft.tables[target].table;
-        let is_key = |name: String| table.column_named(&name).is_some_and(|id| table.is_key(id));
-        let mut assignments = rest.outermost(TK_SET).flat_map(|at| rest.after(at).items());
-        let assigns_a_key = assignments.any(|it| match it.is(0, TK_LP) {
-            true => it
-                .parenthesised()
-                .items()
-                .iter()
-                .any(|it| is_key(it.name(0))),
-            false => is_key(it.name(0)),
-        });
-        if let Some(lineage) = self.lineage_of(target, position).filter(|_| assigns_a_key) {
+    }
+
+    /// Notes what a statement that cannot be repeated for one row does to the values in its table.
+    pub(super) fn note_overwrites(&mut self, parts: &RowStatement, target: usize) {
+        let Some(lineage) = self.lineage_of(target, self.draft.position) else {
+            return;
+        };
+        let (table, assigned) = (&self.draft.tables[target].table, parts.assigned());
+        let (mut converted, mut assigns_a_key) = (BTreeSet::new(), false);
+        for (name, value) in &assigned {
+            let Some(id) = table.column_named(name) else {
+                continue;
+            };
+            assigns_a_key |= table.is_key(id);
+            let tested = (parts.first_condition()).and_then(|it| tested_for_null(it, table));
+            let only_fills = [tested, filled_by(*value, table)].contains(&Some(id));
+            let source = &self.draft.tables[lineage.source].table;
+            converted.extend(lineage.flows[id].inputs.iter().filter(|&&input| {
+                source.columns[input].merge.is_kept_as_amount()
+                    || !only_fills && self.draws_on(parts, *value, target, (lineage.source, input))
+            }));
+        }
+        if !converted.is_empty() {
+            self.note_side_effect(&lineage, SideEffectKind::Converted(converted));
+        }
+        if assigns_a_key {
             self.note_side_effect(&lineage, SideEffectKind::KeyAssigned);
         }
+
+        let (migration, source) = (&mut self.migration, lineage.source);
+        let is_an_insert = parts.verb == RowVerb::Insert;
+        if is_an_insert
+            && parts
+                .with
+                .find(TK_FROM)
+                .or(parts.rest.find(TK_FROM))
+                .is_some()
+        {
+            migration.filled.insert(source);
+        }
+        let replaces = parts.on_conflict == "REPLACE" || is_an_insert && !assigned.is_empty();
+        if replaces || parts.verb == RowVerb::Delete {
+            migration.emptied.insert(source);
+        }
+        if migration.filled.contains(&source) && migration.emptied.contains(&source) {
+            self.note_side_effect(&lineage, SideEffectKind::Refilled);
+        }
+    }
+
+    /// Whether a value that is assigned in `target` may be made from a column of an older table: in the
+    /// statement's own row, in another, or in a copy that this migration has made.
+    fn draws_on(
+        &self,
+        parts: &RowStatement,
+        value: Statement,
+        target: usize,
+        (source, column): (usize, ColumnId),
+    ) -> bool {
+        let is_in = |index: usize, name: &str| {
+            let lineage = self.lineage_of(index, self.draft.position);
+            let id = self.draft.tables[index].table.column_named(name);
+            (lineage.filter(|it| it.source == source).zip(id))
+                .is_some_and(|(lineage, id)| lineage.flows[id].inputs.contains(&column))
+        };
+        let queried = [parts.with, parts.rest].into_iter().flat_map(|text| {
+            let names = (0..text.tokens.len()).filter(move |at| !text.is(at + 1, TK_DOT));
+            names.filter_map(move |at| self.draft.position_of(&text.name(at)))
+        });
+        let queried = BTreeSet::from_iter(queried);
+        let own = parts.alias.as_ref().unwrap_or(&parts.table);
+        let mut words = (0..value.tokens.len()).filter(|&at| value.is_column(at));
+        words.any(|at| {
+            let is_qualified = at > 1 && value.is(at - 1, TK_DOT);
+            let may_be_own = !is_qualified || value.name(at - 2).eq_ignore_ascii_case(own);
+            let mut tables = queried.iter().copied().chain(may_be_own.then_some(target));
+            tables.any(|index| is_in(index, &value.name(at)))
+        })
     }
 
     /// The new tables that remain and were filled from older ones, apart from the `successors`. Each is
@@ -165,10 +236,11 @@ impl StatementReader {
             .take_while(|it| it.position == position);
         for known in own.filter(|it| it.table == table) {
             match (&mut known.kind, &kind) {
-                (SideEffectKind::Read(known), SideEffectKind::Read(more)) => {
+                (SideEffectKind::Read(known), SideEffectKind::Read(more))
+                | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
                     return known.extend(more);
                 }
-                (SideEffectKind::KeyAssigned, SideEffectKind::KeyAssigned) => return,
+                (known, kind) if known == kind => return,
                 _ => {}
             }
         }
