@@ -91,3 +91,11 @@ fn members_see_each_migration_that_has_gone_over_their_rows() {
         .unwrap();
     assert_eq!(newcomer.read(listed), member.read(listed));
 }
+
+// Known issue migrations-8.
+#[test]
+#[should_panic(expected = "the size shows the secret")]
+fn one_secret_does_not_decide_the_size_of_a_checkpoint_that_is_just_under_a_power_of_two() {
+    let [plain, secret] = [0, 1].map(|secret| sizes_after(PROBES[0], 1, 30_000, secret));
+    assert_eq!(plain, secret, "the size shows the secret");
+}

@@ -462,3 +462,38 @@ fn a_name_in_double_quotes_that_no_column_has_is_not_taken_for_a_string() {
     assert_eq!(found.columns, [r#"max("label")"#, "id"]);
     assert_eq!(found.rows, [[Value::from("visit"), Value::Integer(1)]]);
 }
+
+/// Asserts that a query which shows no secret shows none in its place after a migration, if it still runs.
+fn assert_keeps_its_meaning(query: &str, ddl: &str) {
+    let schema = "CREATE TABLE van (id TEXT PRIMARY KEY, label TEXT);
+        CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, label TEXT, topic TEXT)";
+    let mut device = Device::new(schema, &[A]);
+    device.write(
+        "INSERT INTO van VALUES ('v', 'open'); INSERT INTO note VALUES ($A, 'secret', 'open')",
+    );
+    let before = device.read(query);
+    if device.try_migrate(ddl).is_ok() && device.draft(query).is_ok() {
+        assert_eq!(device.read(query), before, "the app reads the secret");
+    }
+}
+
+// Known issue migrations-7.
+#[test]
+#[should_panic(expected = "the app reads the secret")]
+fn a_rebuild_does_not_change_what_a_star_shows_in_each_place() {
+    assert_keeps_its_meaning(
+        "SELECT * FROM note",
+        "CREATE TABLE next (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, topic TEXT, label TEXT);
+         INSERT INTO next SELECT circle, topic, label FROM note; DROP TABLE note; ALTER TABLE next RENAME TO note",
+    );
+}
+
+// Known issue migrations-7.
+#[test]
+#[should_panic(expected = "the app reads the secret")]
+fn a_qualified_name_does_not_pass_to_an_outer_table_with_the_same_alias() {
+    assert_keeps_its_meaning(
+        "SELECT (SELECT t.label FROM van t) FROM note t",
+        "ALTER TABLE van DROP label",
+    );
+}
