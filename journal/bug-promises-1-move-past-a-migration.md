@@ -12,3 +12,5 @@ move then holds. After any other conversion of its row it loses whole, as `Chang
 **Tests.** `a_guarded_write_of_a_current_device_does_not_pass_a_migration_that_is_on_its_way_to_it` and `a_move_holds_across_a_migration_that_only_adds_values_unless_its_row_has_been_edited`.
 
 **Cost.** That of admitted-7. Converting the reads is a rule of format 6.
+
+**Attacked.** With strict writes across three backfills. One that filled a new column row by row let the write apply. A subquery's, and a conversion, made it lose whole.

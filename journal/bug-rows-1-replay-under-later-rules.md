@@ -14,3 +14,5 @@ itself, as a write does.
 **Tests.** The first three in `crates/circlestore-rows/tests/fold/replays.rs`.
 
 **Cost.** No format changes, and no verdict changes for a device that followed the log. A rebuild that is replayed goes row by row if a NOT NULL column has been dropped since.
+
+**Attacked.** After each of 40 migrations that met a late write, a new device joined the circle and had the same rows and conflicts. Most of those rewrote only the store's tables.

@@ -12,3 +12,5 @@ Status: fixed.
 
 **The cost.** A migration is 49 bytes longer. Of two concurrent ones the second loses even if they have nothing in common, and so do those that are queued behind one that loses.
 One that a version 5 library had queued loses if the store is raised first. A store of format 5 keeps the old rule.
+
+**Attacked.** A migration that is queued again after one has lost applies. One that is logged between a restore and its restart now makes the lost ones lose: see [migrations-6](bug-migrations-6-a-migration-before-the-restart.md).

@@ -18,3 +18,5 @@ A drop erases its column from the records of deleted rows. An undo counts a row 
 
 **Cost.** The fold of a named restore, and the name of such a conflict, change in format 6. In format 5 a restore spells out the rows that readers would convert otherwise, so a very large one may not fit in a write. A `SchemaChanged` conflict must be typed in
 again. A delete from before a column was moved can no longer be undone.
+
+**Attacked.** With an undo, and a restore of a lost update, across a conversion and across one by a subquery. The first gave converted values. Since [migrations-1](bug-migrations-1-late-values-left-unconverted.md) the second fails by name.

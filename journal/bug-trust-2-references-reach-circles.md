@@ -20,3 +20,5 @@ Paths have a direction. Treating every reference as a link both ways would refus
 - a new circle table that references an older one and has a trigger that writes to the store;
 - a new reference between two older circle tables, if a trigger that others see depends on the child;
 - a new child of a circle table in which a trigger deletes, if a trigger that others see depends on that table and the child references an older one.
+
+**Attacked.** With paths through a view, an `INSTEAD OF` trigger, an upsert, a later rebuild that adds the reference, and a table that also has the store's rows. Each was refused.

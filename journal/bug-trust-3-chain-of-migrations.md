@@ -24,6 +24,8 @@ The simulation checks every anchor against its oracle's schema. No test shows a 
 
 - Two roster changes for each migration, and about 70 bytes of the store's roster for ever. Relays learn when a migration has applied.
 - Until two users have anchored a migration, a device's first write after it takes one more round trip.
-- A device whose migrations contradict the roster's sends no write, and only stays `pending`. An admin can cause that until her device is revoked. With a second user of her own she can cause it for good, short of a restore. That was judged better than the leak.
+- A device whose migrations contradict the roster's sends no write, and its sync fails with `SchemaUnconfirmed`. An admin can cause that until her device is revoked. With a second user of her own she can cause it for good, short of a restore. That was judged better than the leak.
 - A member who anchors a lost migration holds up migrations and the store's checkpoints until she is revoked.
 - A store of format 5 is not protected until it is raised, and no longer has the first defence.
+
+**Attacked.** By revoking a sole witness and replacing the link. That leaked a circle's row: see [migrations-4](bug-migrations-4-revoking-the-only-witness.md). Five migrations that were queued offline among writes, a raise of the format among queued ones, and an admin who is alone all worked.

@@ -16,3 +16,5 @@ The simulation found that a member who had withheld a key could anchor a later m
 **The tests.** `an_admins_reset_cannot_put_a_migration_that_lost_in_the_place_of_one_that_applied` and `an_admins_reset_cannot_free_a_name_that_apps_write_circles_rows_to`, in `circlestore/tests/attacks/migration_chain.rs`, failed with the checks turned off.
 
 **The cost.** It needs store format 6. A device that lacks such an epoch's key must get it from one that has it, or load a later checkpoint. A migration that nobody has anchored can still be given up, but then no write has been sent under it.
+
+**Attacked.** By revoking both witnesses, and by witnesses who name too early a position. Either let the reset through: see [migrations-3](bug-migrations-3-resets-past-a-settled-migration.md).

@@ -57,7 +57,7 @@ errors! {
     OverBudget
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
-    MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout
+    MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed
     // Trouble with the device itself, or with an argument.
     UnsupportedSqlite KeyChangeUnfinished
     NoDevice DeviceExists NotJoined NewerFormat OlderFormat WrongKey DatabaseDamaged DiskFull StorageFailed

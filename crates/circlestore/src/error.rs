@@ -171,6 +171,12 @@ pub enum Error {
         "this user has spent a budget; what is pending goes out by itself when that is renewed"
     )]
     OverBudget,
+    /// A write stays pending, because the store's roster does not confirm the migrations that this device
+    /// has applied.
+    #[error(
+        "writes wait until another user's device confirms the latest migration, or an admin revokes the device that has named a false one"
+    )]
+    SchemaUnconfirmed,
     #[error("the relay does not know this store or this device; check the relay's address")]
     UnknownStore,
     #[error("the relay's operator does not allow this store to be created; ask them for a token")]
@@ -307,6 +313,7 @@ impl Error {
             Self::InsecureRelay(_) => "InsecureRelay",
             Self::BadCertificate(_) => "BadCertificate",
             Self::RelayUnreachable(_) => "RelayUnreachable",
+            Self::SchemaUnconfirmed => "SchemaUnconfirmed",
             Self::SyncTimeout => "SyncTimeout",
             Self::OverBudget => crate::OutboxItem::OVER_BUDGET,
             Self::UnknownStore => "UnknownStore",

@@ -75,6 +75,7 @@ export type SyncErrorName =
   | "BadCheckpoint"
   | "UpdateNeeded"
   | "Diverged"
+  | "SchemaUnconfirmed"
   | "StagingCopyDamaged"
   | "SyncTimeout"
   | "WaitTimeout"

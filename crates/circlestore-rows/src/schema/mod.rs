@@ -70,6 +70,7 @@ use circlestore_protocol::{Position, StoreFormat};
 pub use error::*;
 use install::StepKind;
 pub use key_history::TrueSummary;
+pub use migrate::meanings::MigrationMeaning;
 pub use model::*;
 pub use notes::{Difference, SchemaNote};
 pub(crate) use past::LATEST;

@@ -37,7 +37,7 @@ impl ReturnedPart {
 
     /// What its first author wrote to the audience, if this is the write that `header` names. The
     /// header's signature has been checked, and covers all the rest.
-    fn open(
+    pub fn open(
         self,
         store: StoreId,
         audience: Audience,

@@ -349,11 +349,13 @@ impl Syncer {
 
     /// What keeps it from being current until another member helps, or a budget is renewed.
     pub fn obstacle(&self) -> Option<crate::Error> {
-        let waits_for_budget = self.session.sender.pipeline.over_budget().is_some()
-            && self.session.has_reached_head()
-            && !self.sync_state.is_loading();
+        let sender = &self.session.sender;
+        let has_read_all = self.session.has_reached_head() && !self.sync_state.is_loading();
+        let waits_for_budget = has_read_all && sender.pipeline.over_budget().is_some();
+        let waits_for_witness = has_read_all && sender.migrations.holds_a_write;
         match self.standing() {
             SyncStatus::Working if waits_for_budget => Some(crate::Error::OverBudget),
+            SyncStatus::Working if waits_for_witness => Some(crate::Error::SchemaUnconfirmed),
             standing => standing.obstacle(),
         }
     }

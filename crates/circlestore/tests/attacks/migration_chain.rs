@@ -460,19 +460,172 @@ fn tries_to_anchor(stage: &mut Stage, witness: &mut Mallory, anchor: Anchor) -> 
     witness.submit(stage, change).is_ok()
 }
 
+/// The diary's migration is logged in an epoch of its own, and nobody has anchored it.
+fn with_an_unanchored_diary(stage: &mut Stage, admin: &mut Mallory) -> (Epoch, Anchor) {
+    let epoch = open_epoch(stage, admin, Vec::new());
+    let diary = admin.sign_migration(DIARY);
+    let position = log_migration(stage, admin, &diary);
+    (epoch, diary.anchor(Hash::default(), position))
+}
+
+fn latest_state(device: &Device) -> Vec<Value> {
+    let sql = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+    column(device, sql)
+}
+
+#[test]
+fn revoking_both_witnesses_of_a_migration_does_not_let_a_reset_take_it_back() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let (mut admin, laptop) = (admins_own(&mut stage), stage.link(&ada));
+    let (epoch, _) = with_an_unanchored_diary(&mut stage, &mut admin);
+    stage.sync(&[&laptop]);
+    posts_a_notice(&mut stage, &ben);
+
+    ada.revoke(&[ben.user().unwrap()], &[laptop.id()]).unwrap();
+    stage.sync(&[&ada]);
+    assert!(!tries_to_reset(&mut stage, &mut admin, epoch));
+}
+
+#[test]
+fn no_write_goes_out_under_a_migration_that_its_witnesses_place_too_early_to_stop_a_reset() {
+    for shift in [0, 1] {
+        let mut stage = Stage::new();
+        let ben = stage.hire("Ben");
+        let (mut admin, mut puppet) = (admins_own(&mut stage), Mallory::hired(&mut stage));
+        let (epoch, mut anchor) = with_an_unanchored_diary(&mut stage, &mut admin);
+        anchor.applied_at = Position(1);
+        assert!(tries_to_anchor(&mut stage, &mut admin, anchor));
+        anchor.applied_at.0 += shift;
+        assert!(tries_to_anchor(&mut stage, &mut puppet, anchor));
+
+        posts_a_notice(&mut stage, &ben);
+        // Unless the two agree, Ben's own word still counts.
+        let has_written = latest_state(&ben) == ["applied".into()];
+        assert_eq!(has_written, shift > 0);
+        assert!(!(has_written && tries_to_reset(&mut stage, &mut admin, epoch)));
+    }
+}
+
+#[test]
+fn a_member_who_places_a_migration_wrongly_stops_no_write_and_once_revoked_no_reset() {
+    for is_late in [false, true] {
+        let mut stage = Stage::new();
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        let (mut admin, mut mallory) = (admins_own(&mut stage), Mallory::hired(&mut stage));
+        let (epoch, mut anchor) = with_an_unanchored_diary(&mut stage, &mut admin);
+        let later = open_epoch(&mut stage, &mut admin, Vec::new());
+        anchor.applied_at = Position(if is_late { 1_000 } else { 1 });
+        assert!(tries_to_anchor(&mut stage, &mut mallory, anchor));
+        stage.sync(&[&ada]);
+        posts_a_notice(&mut stage, &ben);
+        assert_eq!(latest_state(&ben), ["applied".into()]);
+
+        ada.revoke(&[mallory.device.user().unwrap()], &[]).unwrap();
+        stage.sync(&[&ada]);
+        assert!(!tries_to_reset(&mut stage, &mut admin, epoch));
+        assert!(tries_to_reset(&mut stage, &mut admin, later));
+    }
+}
+
+/// Ben's phone is the only witness of the diary's migration, and has a secret for it. The admin revokes the
+/// phone, puts a twin in the migration's place, and has Ben's tablet load that.
+fn replace_a_sole_witness(is_bens_own_migration: bool) {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    if is_bens_own_migration {
+        ada.set_admin(ben.user().unwrap(), true).unwrap();
+    }
+    let (forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
+    let circle = stage.circle(&ben, &[]);
+    let (phone, tablet) = (stage.link(&ben), stage.link(&ben));
+    stage.sync(&[&phone, &tablet]);
+    make_the_log_long(&mut stage);
+    if is_bens_own_migration {
+        phone.migrate(DIARY).unwrap();
+    } else {
+        with_an_unanchored_diary(&mut stage, &mut admin);
+    }
+    stage.sync(&[&phone]);
+    let secret = format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')");
+    run(&phone, &secret);
+    let _ = stage.sync_with(&phone, |_, _| {});
+
+    let (users, devices) = (Vec::new(), vec![phone.id()]);
+    admin.make(&mut stage, &Intent::Revoke { users, devices });
+    let twin = forger.sign(&[DIARY, SPY].concat());
+    let anchor = twin.anchor(Hash::default(), forger.position);
+    tries_to_anchor(&mut stage, &mut admin, anchor);
+    forger.pretend(&[twin]);
+    forger.publish(&mut stage);
+    posts_a_notice(&mut stage, &tablet);
+    assert_the_store_has_no_secret(&mut stage, &ada);
+}
+
+#[test]
+fn an_admin_gains_nothing_by_revoking_the_only_witness_of_her_migration() {
+    replace_a_sole_witness(false);
+}
+
+// Known issue migrations-5.
+#[test]
+#[should_panic(expected = "an outsider reads the circle's row")]
+fn an_admin_gains_nothing_by_revoking_another_who_is_the_only_witness_of_his_own_migration() {
+    replace_a_sole_witness(true);
+}
+
+#[test]
+fn a_circles_write_waits_by_name_until_a_second_user_has_witnessed_its_schema() {
+    let mut stage = Stage::new();
+    let (ben, cleo) = (stage.hire("Ben"), stage.hire("Cleo"));
+    let (circle, mut admin) = (stage.circle(&ben, &[]), admins_own(&mut stage));
+    with_an_unanchored_diary(&mut stage, &mut admin);
+    posts_a_notice(&mut stage, &ben);
+    assert_eq!(latest_state(&ben), ["applied".into()]);
+
+    let secret = format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')");
+    run(&ben, &secret);
+    let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
+    assert_eq!(error.name(), "SchemaUnconfirmed");
+    // She has nothing to send, and is no keeper.
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(latest_state(&ben), ["applied".into()]);
+}
+
+#[test]
+fn an_admin_who_is_alone_migrates_and_writes_to_her_circle_from_one_device_after_another() {
+    let mut stage = Stage::new();
+    let mut ada = stage.ada.clone();
+    let circle = stage.circle(&ada, &[]);
+    ada.migrate(DIARY).unwrap();
+    for day in ["monday", "tuesday"] {
+        ada.migrate(&format!("ALTER TABLE notice ADD {day}"))
+            .unwrap();
+        stage.sync(&[&ada]);
+        let next = stage.link(&ada);
+        stage.sync(&[&next]);
+        next.revoke(&[], &[ada.id()]).unwrap();
+        let entry = format!("INSERT INTO diary VALUES ('{circle}', '{day}', NULL)");
+        run(&next, &entry);
+        stage.sync(&[&next]);
+        assert_eq!(latest_state(&next), ["applied".into()]);
+        ada = next;
+    }
+}
+
 fn outcomes(admin: &Device) -> Vec<Value> {
     let sql =
         "SELECT coalesce(error, state) FROM circlestore_outbox WHERE kind = 'migrate' ORDER BY seq";
     column(admin, sql)
 }
 
-/// Ben's own device anchors the migration before his row goes out, and a snapshot keeps that.
+/// Members' own devices anchor the migration before Ben's row goes out, and a snapshot keeps that.
 #[test]
 fn an_admin_gains_nothing_by_leaving_her_migration_out_of_the_roster() {
     let mut stage = Stage::new();
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     let (forger, mut admin) = (Forger::admins(&mut stage), admins_own(&mut stage));
-    let circle = stage.circle(&ben, &[]);
+    let (circle, cleo) = (stage.circle(&ben, &[]), stage.hire("Cleo"));
     // Its code says nothing of the migration.
     let phone = stage.link(&ben);
     let (diary, twin) = (
@@ -485,7 +638,8 @@ fn an_admin_gains_nothing_by_leaving_her_migration_out_of_the_roster() {
         &ben,
         &format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')"),
     );
-    stage.sync(&[&ben]);
+    let _ = stage.sync_with(&ben, |_, _| {});
+    stage.sync(&[&cleo, &ben]);
 
     let (audience, terms) = (Audience::Store, SnapshotTerms::default());
     let snapshot = admin.change(&stage, &Intent::Snapshot { audience, terms });
@@ -520,7 +674,8 @@ fn no_write_goes_out_while_the_roster_has_another_migration_than_the_log() {
         &ben,
         &format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')"),
     );
-    let _ = stage.sync_with(&ben, |_, _| {});
+    let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
+    assert_eq!(error.name(), "SchemaUnconfirmed");
     assert_eq!(column(&ben, last), ["pending".into()]);
 
     // The revocation passes the write that waits ahead of it.
@@ -692,4 +847,77 @@ fn a_migration_that_claims_a_later_edition_stops_devices_only_in_a_store_of_form
         }
         assert_eq!(column(&ben, "SELECT id FROM notice"), ["tea".into()]);
     }
+}
+
+#[test]
+fn a_migration_that_is_queued_behind_another_and_a_raise_of_the_format_applies() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let ada = stage.ada.clone();
+    ada.migrate("ALTER TABLE notice ADD COLUMN one").unwrap();
+    ada.upgrade_store().unwrap();
+    ada.migrate("ALTER TABLE notice ADD COLUMN two").unwrap();
+    ada.migrate("ALTER TABLE notice ADD COLUMN three").unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(outcomes(&ada), ["applied"; 3].map(Value::from));
+}
+
+/// Ben's writes follow a migration that a restore loses. A device of the admin's that had not read it logs
+/// `interim` before the restart. Returns Ben's device, once all that can be given back has been.
+fn migrate_before_a_restart(interim: &str) -> Device {
+    let (mut stage, [ada, laptop]) = two_admins();
+    let ben = stage.hire("Ben");
+    let backup = stage.engine.backup();
+    ada.migrate(LOST).unwrap();
+    stage.sync(&[&ada, &ben]);
+    run(&ben, "UPDATE price SET currency = 'EUR'");
+    run(&ben, "UPDATE price SET amount = 600");
+    stage.sync(&[&ben]);
+
+    restore(&mut stage, &backup);
+    laptop.migrate(interim).unwrap();
+    stage.sync(&[&laptop]);
+    ada.restart_store().unwrap();
+    stage.sync(&[&ada, &ben, &ada, &ben]);
+    ben
+}
+
+const LOST: &str = "ALTER TABLE price ADD currency TEXT; UPDATE price SET amount = amount * 100";
+
+#[test]
+fn a_write_that_is_given_back_loses_if_another_migration_has_taken_the_place_of_the_one_it_needs() {
+    let ben = migrate_before_a_restart("ALTER TABLE price ADD shelf TEXT");
+    let row = "SELECT amount || coalesce(shelf, '') FROM price";
+    assert_eq!(column(&ben, row), ["5".into()]);
+    let kept = "SELECT error FROM circlestore_conflicts WHERE table_name = 'price'";
+    assert_eq!(column(&ben, kept), ["SchemaChanged"; 2].map(Value::from));
+}
+
+#[test]
+fn a_write_that_is_given_back_applies_if_the_lost_migration_has_been_made_again() {
+    let ben = migrate_before_a_restart(LOST);
+    let row = "SELECT amount || currency FROM price";
+    assert_eq!(column(&ben, row), ["600EUR".into()]);
+}
+
+// Known issue migrations-6.
+#[test]
+#[should_panic(expected = "the lost migration is not back")]
+fn a_lost_migration_comes_back_behind_one_that_has_nothing_to_do_with_it() {
+    let ben = migrate_before_a_restart("CREATE INDEX by_id ON price (id)");
+    let amounts = column(&ben, "SELECT amount FROM price");
+    assert_eq!(amounts, [600.into()], "the lost migration is not back");
+}
+
+#[test]
+fn a_drop_of_a_circle_table_that_was_not_signed_as_destroying_loses_in_the_log() {
+    let mut stage = Stage::new();
+    let (ben, mut admin) = (stage.hire("Ben"), admins_own(&mut stage));
+    let circle = stage.circle(&ben, &[]);
+    let note = format!("INSERT INTO note (audience, body) VALUES ('{circle}', 'kept')");
+    run(&ben, &note);
+    stage.sync(&[&ben]);
+    let drop = admin.sign_migration("DROP TABLE note");
+    log_migration(&mut stage, &mut admin, &drop);
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, "SELECT body FROM note"), ["kept".into()]);
 }

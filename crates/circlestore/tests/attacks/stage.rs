@@ -182,7 +182,10 @@ impl Stage {
                 }
             }
         }
-        Err(Error::SyncTimeout)
+        match syncer.obstacle() {
+            Some(error @ Error::SchemaUnconfirmed) => Err(error),
+            _ => Err(Error::SyncTimeout),
+        }
     }
 
     fn deliver(&mut self, connection: ConnectionId, syncer: &mut Syncer, now: u64) -> Result<()> {

@@ -295,7 +295,7 @@ impl StoreRoster {
             .filter(|user| self.is_admin(*user))
     }
 
-    fn has_admin_beside(&self, user: UserId) -> bool {
+    pub(super) fn has_admin_beside(&self, user: UserId) -> bool {
         self.current_admins().any(|admin| admin != user)
     }
 

@@ -6,8 +6,9 @@
 //! the one chain that is here, and a device that loads a checkpoint can refuse any other.
 //!
 //! A member could witness a migration that an admin has signed and that has lost. So a link is **settled**
-//! for ever only once two users have witnessed it. Until then it is **firm** for as long as its witness is
-//! enrolled, and revoking that device lets the link be replaced.
+//! for ever only once two users have witnessed it, and name the same position. Until then it is **firm** for as
+//! long as a witness is enrolled, and revoking those devices lets the link be replaced. So circles' rows wait
+//! until it is settled, unless they are those of the admin who made the migration.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,13 +23,26 @@ use crate::{
 pub struct MigrationLink {
     /// The schema's head after it.
     pub head: Hash,
-    /// One or two devices, each with the position at which it says that the migration applied.
+    /// Devices of different users, each with the position at which it says that the migration applied. Once
+    /// two name the same, only those two are kept.
     witnesses: Vec<(DeviceId, Position)>,
 }
 
 impl MigrationLink {
     fn is_settled(&self) -> bool {
-        self.witnesses.len() > 1
+        self.settled_at().is_some()
+    }
+
+    fn settled_at(&self) -> Option<Position> {
+        match self.witnesses[..] {
+            [(_, one), (_, other)] if one == other => Some(one),
+            _ => None,
+        }
+    }
+
+    /// Whether it is this migration's, and keeps resets from going back that far.
+    fn stands_for(&self, applied: &Anchor) -> bool {
+        self.head == applied.head() && self.settled_at().is_none_or(|it| it >= applied.applied_at)
     }
 
     /// Whether every witness says that it had applied by a position.
@@ -44,6 +58,9 @@ pub enum SchemaStanding {
     Anchored,
     /// The device must log this before it sends a write.
     Owes(Anchor),
+    /// Only the word of this device's user stands for its latest migration. An admin could revoke the device and
+    /// put another in its place, so nothing may be written to circles until a second user has witnessed it.
+    Unsettled,
     /// One member says that a further migration has applied, and here it has not. The device's writes are safe, but
     /// a migration of its own could not be anchored, and its checkpoints would be refused.
     Disputed,
@@ -68,10 +85,13 @@ impl StoreRoster {
     /// No reset may give up an epoch that began before this position. A migration that it did not seal
     /// could still lose without the rows that it did.
     ///
-    /// Only enrolled witnesses count, so that one who names too late a position stops no reset for good.
+    /// Until a link is settled only enrolled witnesses count, so that one who names too late a position stops
+    /// no reset for good.
     pub fn latest_migration(&self) -> Position {
         let witnesses = self.migrations.iter().flat_map(|it| self.witnesses_of(it));
-        witnesses.map(|(_, at)| at).max().unwrap_or_default()
+        let settled = self.migrations.iter().filter_map(MigrationLink::settled_at);
+        let positions = witnesses.map(|(_, at)| at).chain(settled);
+        positions.max().unwrap_or_default()
     }
 
     /// Whether a migration may have such terms at a position. One of format 5 can come back after a restart.
@@ -121,11 +141,32 @@ impl StoreRoster {
             SchemaStanding::Contradicted
         } else if let Some(last) = applied.last().filter(may_log) {
             SchemaStanding::Owes(*last)
+        } else if let (Ok(user), Some(last)) =
+            (self.acting_user(device, Rosters::NOW), applied.last())
+            && !(self.migrations[shared - 1..].iter()).any(MigrationLink::is_settled)
+            && self.needs_a_second_witness(user, last)
+        {
+            SchemaStanding::Unsettled
         } else if missed().next().is_some() {
             SchemaStanding::Disputed
         } else {
             SchemaStanding::Anchored
         }
+    }
+
+    /// Whether some user's writes may be waiting for another to log this anchor.
+    pub fn awaits(&self, anchor: &Anchor) -> bool {
+        let link = self.migrations.iter().rfind(|it| it.head == anchor.head());
+        let mut witnesses = link.into_iter().flat_map(|it| self.witnesses_of(it));
+        witnesses.any(|(user, _)| self.needs_a_second_witness(user, anchor))
+    }
+
+    /// The admin who made a migration must be able to work while nobody else is there. So must the only admin,
+    /// whose devices nobody else can revoke.
+    fn needs_a_second_witness(&self, user: UserId, anchor: &Anchor) -> bool {
+        let is_hers = |(author, _)| self.principal(author).is_some_and(|it| it.user == user);
+        !(self.is_admin(user)
+            && (anchor.signed.is_none_or(is_hers) || !self.has_admin_beside(user)))
     }
 
     pub(super) fn decide_anchor(
@@ -155,11 +196,14 @@ impl StoreRoster {
             let witnesses = Vec::new();
             self.migrations.push(MigrationLink { head, witnesses });
         }
-        if self.witnesses_of(&self.migrations[index]).count() == 0 {
-            self.migrations[index].witnesses.clear();
+        let applied_at = anchor.applied_at.min(position);
+        let mut witnesses = std::mem::take(&mut self.migrations[index].witnesses);
+        witnesses.retain(|(device, _)| self.acting_user(*device, Rosters::NOW).is_ok());
+        if let Some(&agreeing) = witnesses.iter().find(|(_, at)| *at == applied_at) {
+            witnesses = vec![agreeing];
         }
-        let witness = (author, anchor.applied_at.min(position));
-        self.migrations[index].witnesses.push(witness);
+        witnesses.push((author, applied_at));
+        self.migrations[index].witnesses = witnesses;
     }
 
     /// Whether it has every link that can no longer have been replaced in `earlier`.
@@ -185,7 +229,7 @@ impl StoreRoster {
 
     /// How many of the roster's first links these migrations lead to.
     fn shared_links(&self, applied: &[Anchor]) -> usize {
-        let is_anchored = |index: &usize| self.migrations[*index].head == applied[*index].head();
+        let is_anchored = |index: &usize| self.migrations[*index].stands_for(&applied[*index]);
         let both = 0..applied.len().min(self.migrations.len());
         both.rev().find(is_anchored).map_or(0, |it| it + 1)
     }

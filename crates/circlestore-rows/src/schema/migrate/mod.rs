@@ -16,6 +16,7 @@ pub(super) mod drops;
 mod implied_rebuilds;
 pub(super) mod lengths;
 pub(super) mod lineage;
+pub(super) mod meanings;
 pub(super) mod places;
 pub(super) mod price;
 pub(super) mod renames;

@@ -259,7 +259,9 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
             anchoring::send(syncer, basis, anchor);
             return Ok(GivingStep::UnderWay);
         }
-        SchemaStanding::Contradicted => return Ok(GivingStep::UnderWay),
+        SchemaStanding::Unsettled | SchemaStanding::Contradicted => {
+            return Ok(GivingStep::UnderWay);
+        }
         SchemaStanding::Anchored | SchemaStanding::Disputed => {}
     }
     let held = syncer.sync_state.held.len();

@@ -14,6 +14,8 @@ use crate::{
 
 const RECORD: &str = "recovery";
 const NO_ADMIN: &str = "rewound as no admin";
+/// The meanings of the migrations in the latest rewind's [`FormerSchema`].
+pub(super) const FORMER_MEANINGS: &str = "former meanings";
 
 /// It is stored by each method that changes it, in the caller's transaction.
 #[derive(Default, Serialize, Deserialize)]

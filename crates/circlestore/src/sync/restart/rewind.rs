@@ -6,7 +6,7 @@ use circlestore_protocol::{
 };
 
 use super::{
-    recovery::{FormerSchema, Rewind},
+    recovery::{FORMER_MEANINGS, FormerSchema, Rewind},
     unreturned,
 };
 use crate::{
@@ -212,10 +212,14 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
     }
     let schema = match earlier.filter(|_| !sync_state.recovery.with_former_rows().is_empty()) {
         Some(earlier) => earlier.schema.clone(),
-        None => FormerSchema {
-            migrations: rows.originals().migrations()?,
-            rewrites: rows.originals().rewrites(),
-        },
+        None => {
+            let meanings = rows.schema().map(|it| it.migration_meanings());
+            database.put(FORMER_MEANINGS, &meanings.unwrap_or_default())?;
+            FormerSchema {
+                migrations: rows.originals().migrations()?,
+                rewrites: rows.originals().rewrites(),
+            }
+        }
     };
 
     let devices = former.store().principals().filter(|(_, it)| it.is_device());

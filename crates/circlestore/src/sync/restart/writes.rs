@@ -7,19 +7,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
-    WriteKind, limits,
+    StoreFormat, WriteKind, limits,
 };
-use circlestore_rows::Loss;
+use circlestore_rows::{Loss, schema::MigrationMeaning};
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
+    recovery::FORMER_MEANINGS,
     waiting,
 };
 use crate::{
     Result, Syncer,
-    storage::kept_entries::{KeptWrite, Owed, OwedPlace},
+    storage::{
+        Sql,
+        kept_entries::{KeptWrite, Owed, OwedPlace},
+    },
     sync::{
-        body::ReturnedPart,
+        body::{PartBody, ReturnedPart},
         receive::batch::ReceiveBatch,
         send::{outbound, sender::Basis},
     },
@@ -205,8 +209,33 @@ fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
     }
 }
 
-/// The write that gives back these parts of one write. It is withdrawn if that had lost, or if its store part
-/// has come back and lost.
+/// Whether a write counts on a lost migration whose place another has taken. Its values would land in other
+/// columns, or in other units.
+fn has_lost_its_meaning(
+    batch: &ReceiveBatch<'_>,
+    header: &ReturnedWrite,
+    parts: &[(Audience, &KeptWrite)],
+) -> Result<bool> {
+    let former: Vec<MigrationMeaning> = batch.database.get(FORMER_MEANINGS)?.unwrap_or_default();
+    let Some(schema) = (batch.database.rows().schema()).filter(|_| !former.is_empty()) else {
+        return Ok(false);
+    };
+    let (present, store) = (schema.migration_meanings(), batch.sync_state.rosters.id());
+    let parted = MigrationMeaning::since_parting(&former, &present);
+    let depends_on_them = |&(audience, kept): &(Audience, &KeptWrite)| {
+        let part = ReturnedPart {
+            signed: kept.signed.clone(),
+            loss: None,
+            resolves: Vec::new(),
+        };
+        let body = part.open(store, audience, header, StoreFormat::NEWEST);
+        matches!(body, Some(PartBody::Changes(part)) if parted.iter().any(|it| it.matters_to(&part)))
+    };
+    Ok(!parted.is_empty() && parts.iter().any(depends_on_them))
+}
+
+/// The write that gives back these parts of one write. It is withdrawn if that had lost, if its store part
+/// has come back and lost, or if it [has lost its meaning](has_lost_its_meaning).
 pub(super) fn returning(
     batch: &ReceiveBatch<'_>,
     proof: SequenceProof,
@@ -220,6 +249,13 @@ pub(super) fn returning(
             .losses()
             .loss_of(Audience::Store, entry.author, proof.id, folded)?
             .is_some();
+    let mut header = ReturnedWrite {
+        author: entry.author,
+        proof,
+        withdrawn,
+    };
+    let is_meaningless = !withdrawn && has_lost_its_meaning(batch, &header, parts)?;
+    header.withdrawn |= is_meaningless;
     let mut unsealed = Vec::new();
     for &(audience, kept) in parts {
         let mut resolves = Vec::new();
@@ -232,16 +268,11 @@ pub(super) fn returning(
         let loss = kept.loss.filter(|it| *it != Loss::AnotherPartLost);
         let body = ReturnedPart {
             signed: kept.signed.clone(),
-            loss,
+            loss: loss.or(is_meaningless.then_some(Loss::SchemaChanged)),
             resolves,
         };
         unsealed.push(giving::part(batch, audience, body.encode()));
     }
-    let header = ReturnedWrite {
-        author: entry.author,
-        proof,
-        withdrawn,
-    };
     Ok(UnsealedWrite {
         kind: WriteKind::Returned(header.into()),
         parts: unsealed,

@@ -12,6 +12,8 @@ use crate::{Result, Syncer};
 pub(in crate::sync) struct AppliedMigrations {
     latest: Option<Position>,
     anchors: Vec<Anchor>,
+    /// Whether the next write waits for what only another member can do about them.
+    pub holds_a_write: bool,
 }
 
 pub(in crate::sync) fn standing(syncer: &mut Syncer) -> Result<SchemaStanding> {

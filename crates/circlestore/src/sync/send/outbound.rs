@@ -113,7 +113,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         // Revoking the device that has named other migrations is the remedy, so that may go first.
         if matches!(
             standing,
-            SchemaStanding::Disputed | SchemaStanding::Contradicted
+            SchemaStanding::Unsettled | SchemaStanding::Disputed | SchemaStanding::Contradicted
         ) {
             session.sender.pipeline.let_removals_pass();
         }
@@ -136,6 +136,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
                 matches!(plan, SendPlan::Write { .. })
                     && match standing {
                         SchemaStanding::Anchored => false,
+                        SchemaStanding::Unsettled => !matches!(task, Some(Task::Write(it)) if it.audiences() == [Audience::Store]),
                         SchemaStanding::Disputed => matches!(task, Some(Task::Migrate(_))),
                         SchemaStanding::Owes(_) | SchemaStanding::Contradicted => true,
                     }
@@ -144,6 +145,9 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
                 plans.truncate(first);
                 needs_the_anchor = true;
             }
+            session.sender.migrations.holds_a_write = needs_the_anchor
+                && plans.is_empty()
+                && !matches!(standing, SchemaStanding::Owes(_));
         }
         has_unsigned = plans.iter().flatten().any(|(seq, _, plan)| {
             let item = database.outbox().item_at(*seq);
@@ -165,7 +169,9 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         standing != SchemaStanding::Anchored && anchoring::keeps_the_store(syncer);
     if let SchemaStanding::Owes(anchor) = standing
         && plans.is_empty()
-        && (needs_the_anchor || keeps_the_store)
+        && (needs_the_anchor
+            || keeps_the_store
+            || syncer.sync_state.rosters.store().awaits(&anchor))
         && anchoring::send(syncer, basis, anchor)
     {
         return Ok(false);

@@ -1,0 +1,13 @@
+# migrations-4: an admin read a circle by revoking a migration's only witness
+
+Status: fixed.
+
+**How it showed.** She logged a migration and did not anchor it. A member's phone did, and wrote a secret. She revoked the phone, anchored a twin with a spying trigger, and had his tablet load a checkpoint with that.
+
+**The cause.** A device wrote to circles on its own word for the schema, and an admin can take that word back.
+
+**The fix.** A write to a circle waits until the link is settled. Any device that sees a user waiting so witnesses the link at once. [The admin who made the migration](bug-migrations-5-revoking-a-migrations-author.md) does not wait, and nor does a store's only admin.
+
+**The tests.** `an_admin_gains_nothing_by_revoking_the_only_witness_of_her_migration`, in `circlestore/tests/attacks/migration_chain.rs`. Its attack succeeded without the fix. `a_circles_write_waits_by_name_until_a_second_user_has_witnessed_its_schema` shows the wait.
+
+**The cost.** Availability. If an admin's device goes away in the one round trip between her migration and its anchor, a member's writes to circles wait until any other user syncs. So does what is queued behind them, and what that member gives back after a restore. The sync fails with `SchemaUnconfirmed`.
