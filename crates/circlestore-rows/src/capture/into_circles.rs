@@ -3,6 +3,9 @@
 //! The transaction sees those actions, and the write never carries them: an outsider's could not. If the
 //! store's row is gone at the commit, each circle's readers derive the actions and set the rows aside. If
 //! it is back, nothing has happened to them. The writer's own changes to a row that stays are sent.
+//!
+//! If she inserts a removed circle's row again, readers see an update, and derive nothing below it. What
+//! happened to that row's children is then sent, as it is after any delete within one audience.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,16 +63,27 @@ impl Assignments {
     }
 }
 
-/// For each row, the actions since the app last deleted it, in order. Each says whether the parent
-/// is back at the commit.
-pub(super) struct ReachedRows<'a>(BTreeMap<&'a Key, Vec<(&'a Reached, bool)>>);
+/// What has become of an action's parent by the commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Parent {
+    /// The store's row is back, so the action is taken back.
+    Back,
+    /// Readers derive the action.
+    Gone,
+    /// It was a circle's row, and the app has put another in its place.
+    Replaced,
+}
+
+/// For each row, the actions since the app last deleted it, in order.
+pub(super) struct ReachedRows<'a>(BTreeMap<&'a Key, Vec<(&'a Reached, Parent)>>);
 
 impl<'a> ReachedRows<'a> {
     /// `tables` are as the write's statements have left them.
     pub(super) fn new(tables: Tables<'_>, departures: &'a [(Key, Departure)]) -> Result<Self> {
         let (catalog, mut rows) = (tables.catalog(), BTreeMap::<_, Vec<(&Reached, _)>>::new());
-        // The values of the rows that will be put back. A parent's action precedes its children's.
-        let mut returning = BTreeSet::new();
+        // The values of the rows that cascades have removed, and whether each will be put back. A parent's
+        // action precedes its children's.
+        let mut removed = BTreeMap::new();
         for (key, departure) in departures {
             let reached = match departure {
                 Departure::Reached(reached) => reached,
@@ -86,12 +100,17 @@ impl<'a> ReachedRows<'a> {
             };
             let reference = catalog.reference(reached.reference);
             let values = reference.values(&reached.row).unwrap_or_default();
-            let is_back = returning.contains(&Key::referenced(reference, &values))
-                || tables.has_parent(reached.reference, &values)?;
-            if is_back && reference.on_delete == OnDelete::Cascade {
-                returning.extend(catalog.referenced_values(reached.reference.child, &reached.row));
+            let parent = match removed.get(&Key::referenced(reference, &values)) {
+                Some(true) => Parent::Back,
+                _ if !tables.has_parent(reached.reference, &values)? => Parent::Gone,
+                Some(false) => Parent::Replaced,
+                None => Parent::Back,
+            };
+            if reference.on_delete == OnDelete::Cascade {
+                let values = catalog.referenced_values(reached.reference.child, &reached.row);
+                removed.extend(values.map(|value| (value, parent == Parent::Back)));
             }
-            rows.entry(key).or_default().push((reached, is_back));
+            rows.entry(key).or_default().push((reached, parent));
         }
         Ok(Self(rows))
     }
@@ -106,16 +125,18 @@ impl<'a> ReachedRows<'a> {
         gone: &mut BTreeSet<Key>,
     ) -> bool {
         let last = self.0.get(key).and_then(|actions| actions.last());
-        let Some(&(reached, is_back)) = last.filter(|_| edit.new.is_none()) else {
+        let Some(&(reached, parent)) = last.filter(|_| edit.new.is_none()) else {
             return true;
         };
-        if is_back {
+        if parent == Parent::Back {
             edit.new = Some(reached.row.clone());
             // It may have another parent that has gone meanwhile.
             let mut whole = edit.clone();
             self.undo_nulling(catalog, &mut whole);
             return whole.old != whole.new;
-        } else if had_that_parent(catalog.reference(reached.reference), edit, reached) {
+        } else if parent == Parent::Gone
+            && had_that_parent(catalog.reference(reached.reference), edit, reached)
+        {
             gone.extend(
                 edit.old
                     .iter()
@@ -133,7 +154,7 @@ impl<'a> ReachedRows<'a> {
             .as_ref()
             .map(|row| Key::primary(&catalog.schema()[edit.table], row));
         let actions = key.and_then(|key| self.0.get(&key));
-        for (index, &(reached, is_back)) in actions
+        for (index, &(reached, parent)) in actions
             .into_iter()
             .flat_map(|it| it.iter().rev().enumerate())
         {
@@ -146,7 +167,11 @@ impl<'a> ReachedRows<'a> {
                     false => return,
                 }
             }
-            let is_derived = is_back || had_that_parent(reference, edit, reached);
+            let is_derived = match parent {
+                Parent::Back => true,
+                Parent::Gone => had_that_parent(reference, edit, reached),
+                Parent::Replaced => false,
+            };
             if let Some(new) = edit.new.as_mut().filter(|_| is_derived)
                 && reference.columns.iter().all(|&id| new[id].is_null())
             {

@@ -206,3 +206,15 @@ fn a_members_changes_to_one_circle_never_make_her_write_carry_what_the_store_did
     }
     assert!(made > 2500, "{made}");
 }
+
+#[test]
+fn a_circles_row_that_is_inserted_again_does_not_get_back_the_children_that_the_store_took() {
+    let [mut outsider, mut member] = devices(SCHEMA);
+    let sql = "DELETE FROM visit WHERE id = 1; INSERT INTO note VALUES ($A, 1, 'z', 2, NULL)";
+    outsider.fold(&member.write(sql));
+    assert_eq!(
+        member.read("SELECT id, body FROM note ORDER BY id"),
+        ["1|z", "2|b"]
+    );
+    assert_eq!(member.read("SELECT id FROM reply"), ["2"]);
+}

@@ -70,7 +70,7 @@ impl Seen {
             self.reaches.push(Reach {
                 reached: changed().filter(|it| it.audience != audience).collect(),
                 removed: changed()
-                    .filter(|it| with_key(&self.rows, it).is_none())
+                    .filter(|it| it.audience == audience && with_key(&self.rows, it).is_none())
                     .collect(),
             });
         }
@@ -92,17 +92,13 @@ impl Seen {
         Ok(())
     }
 
-    /// What a statement on the store did to a circle's row is taken back if the row's parent is back. So
+    /// What a statement on the store did to a circle's row is taken back if the store's row is back. So
     /// each value that the transaction saw go must be one from just before such a statement.
     fn may_return_as(&self, row: &ModelRow) -> bool {
         let cells = |row: &ModelRow| {
             serde_json::from_str::<Vec<serde_json::Value>>(&row.values).unwrap_or_default()
         };
-        let is_back = |parent: &ModelRow| {
-            [Audience::Store, row.audience].contains(&parent.audience)
-                && parent.key() != row.key()
-                && with_key(&self.rows, parent).is_some()
-        };
+        let is_back = |parent: &ModelRow| with_key(&self.rows, parent).is_some();
         let undone = self
             .reaches
             .iter()
@@ -160,7 +156,7 @@ impl Seen {
 struct Reach {
     /// Those rows, as they were just before.
     reached: Vec<ModelRow>,
-    /// The rows that it has removed, in any audience.
+    /// The store's rows that it has removed.
     removed: Vec<ModelRow>,
 }
 
