@@ -13,3 +13,5 @@ verdict, and no verdict was taken for no loss.
 **Test.** `a_copy_that_reads_its_write_under_its_next_id_while_the_circle_loads_waits_for_the_verdict`, in `crates/circlestore-sim/src/regressions/copies.rs`.
 
 **Cost.** None.
+
+**Attacked.** By reading only: a write with no judged part leaves its item waiting, under each of the device's ids. Nothing was found.

@@ -14,3 +14,5 @@ the liar could sync and still get `BadKey`, and a manager might then reset a key
 `key_upkeep.rs` counts a day's asks of an app that syncs twice a second.
 
 **Cost.** A liar can draw up to 16 more asks from such an app. A device whose app never asks for a sync still waits out its pause.
+
+**Attacked.** By reading only: repeated syncs do not use up the 16 early asks while one is already due. Nothing was found.

@@ -13,3 +13,5 @@ snapshot. So it got the circle's writes without the roster changes that they res
 **Test.** `a_revoked_device_whose_user_became_an_admin_while_it_was_away_accuses_nobody`, in `crates/circlestore-sim/src/regressions/snapshots.rs`.
 
 **Cost.** None. A new admin is sent less.
+
+**Attacked.** By reading only: the new admin's cursor is trusted on the same condition as a member's, also after a removal and after a replacement code. Nothing was found.

@@ -15,3 +15,5 @@ revoked. It has no rows, and its keys are of no use for what was written after i
 a join that is in the log end so, if a snapshot has forgotten the device and its disk knows no user.
 
 **Cost.** None. A relay could already say `InviteEnded` to a device that is joining.
+
+**Attacked.** By reading only: a relay can reach this end only for a device that is still joining, and it erases nothing. Nothing was found.

@@ -13,3 +13,5 @@ afterwards, when the inviter was a member.
 **Test.** `someone_who_is_added_together_with_her_inviter_still_needs_her_pass`, in `crates/circlestore-sim/src/regressions/rights.rs`.
 
 **Cost.** It changes a rule of rosters. Passes are new in version 6, so no older log is affected.
+
+**Attacked.** By reading only: the wraps and the roster now ask one function, before the add, also for a user who already has a place. Nothing was found.

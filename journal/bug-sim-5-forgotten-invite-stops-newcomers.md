@@ -14,3 +14,5 @@ unused. A newcomer therefore decided the add otherwise than those who had follow
 
 **Cost.** Some used invites stay in the store's roster until the circle's own snapshot has passed the add. An add that lands after the invite was forgotten still needs
 its pass, on every device alike.
+
+**Attacked.** By reading only: a pass that was used, or dropped by a removal, still keeps the invite until the circle's snapshot has passed the add. Nothing was found.

@@ -12,3 +12,5 @@ The next change of id waited for it, and let removals pass meanwhile.
 **Test.** `a_copy_that_was_once_refused_for_a_budget_takes_a_further_id_without_a_pause`, in `crates/circlestore-sim/src/regressions/copies.rs`.
 
 **Cost.** None.
+
+**Attacked.** By reading only: the pause is cleared only when no change of id is under way. Nothing was found.

@@ -18,3 +18,5 @@ less than 256 KiB of the store's.
 **Cost.** A manager's device stores more, within the same bound in bytes, so her oldest kept writes go sooner. The loss remains if no admin, keeper or manager has kept
 the earlier write: it was made in a busy store before its author joined the circle, a checkpoint took the manager past it, or only plain members read it. Giving the later
 write back across the gap would lose the earlier one for good if the phone did return.
+
+**Attacked.** By reading only: a manager keeps and gives back only signed writes to the store, which she could read anyway. Any member can use up her spare room, which leads to the loss above. Nothing else was found.

@@ -12,3 +12,5 @@ given back all that they could. The circle's part stayed missing while they stay
 **Test.** `a_member_who_stays_connected_gives_back_a_circles_part_once_the_stores_has_come_back`, in `crates/circlestore-sim/src/restoring/scenes.rs`.
 
 **Cost.** During a restart a device looks more often at the owed writes that it cannot give yet.
+
+**Attacked.** By reading only: the owed writes are gone through again only after another device's returned write, so this cannot loop by itself. Nothing was found.

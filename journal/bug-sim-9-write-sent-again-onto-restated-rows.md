@@ -14,3 +14,5 @@ its rows hold that write.
 
 **Cost.** Such a device's outbox waits until the restarting device is done, or until another admin restarts the store. A write that is already on its way when the restart
 begins is not held back.
+
+**Attacked.** With a restarting device that is lost midway. The waiting write kept another admin's restart from being sent: [seeds-2](bug-seeds-2-second-restart-stuck-behind-a-write.md), now fixed.

@@ -168,3 +168,43 @@ fn a_write_is_not_sent_again_onto_restated_rows_that_hold_it() {
         Ok(())
     });
 }
+
+#[test]
+fn an_admin_whose_write_waits_for_a_lost_restarting_device_can_restart_the_store_again() {
+    stage(|story, _| {
+        let admin = story.stage.device(ADMIN);
+        admin.set_admin(story.users[AUTHOR].0, true)?;
+        story.stage.settle()?;
+        let (backup, length) = (story.stage.backup(), story.stage.log().len());
+        // She hears nothing of it, and so has nothing to give back.
+        let write = story.note(AUTHOR, 1000, &[Audience::Store])?;
+        while story.stage.log().len() == length {
+            story.stage.let_pass(1)?;
+        }
+        story.stage.set_online(AUTHOR, false);
+        story.stage.settle()?;
+
+        story.stage.put_back(&backup);
+        story.restart()?;
+        while story.stage.log().len() == length {
+            story.stage.let_pass(1)?;
+        }
+        story.stage.set_online(ADMIN, false);
+        story.stage.set_online(AUTHOR, true);
+        story.stage.let_pass(40)?;
+        let state = |story: &Story| -> Checked<_> {
+            Ok(story
+                .stage
+                .device(AUTHOR)
+                .outbox_item(write)?
+                .unwrap()
+                .state)
+        };
+        assert_eq!(state(story)?, ItemState::Pending);
+        story.stage.device(AUTHOR).restart_store()?;
+        story.stage.settle()?;
+        assert_ne!(state(story)?, ItemState::Pending);
+        assert_eq!(story.audiences_with_note(MANAGER, 1000)?, 1);
+        Ok(())
+    });
+}

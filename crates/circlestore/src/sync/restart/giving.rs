@@ -146,6 +146,14 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
             restart.is_some_and(|it| covered::may_be_restated(database, it.position)),
         ))
     })?;
+    // The device that began the restart goes first, alone.
+    let is_another_first = restart.is_some_and(|it| it.author != me && !it.has_resumed);
+    let is_held_back = is_another_first && (is_owing || has_absent || has_older_write);
+    let waits = if is_held_back {
+        NextToSend::Giving
+    } else {
+        waits
+    };
     let pipeline = &mut syncer.session.sender.pipeline;
     if !pipeline.is_open(now_ms, basis.cursor)
         || !pipeline.is_empty()
@@ -153,13 +161,12 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     {
         return Ok(waits);
     }
-    if let Some(id) = asked.filter(|_| is_owing) {
+    // That device may be lost, and then only a new restart ends the wait.
+    if let Some(id) = asked.filter(|_| is_owing || is_held_back) {
         return send_restart(syncer, basis, id).map(|()| waits);
     }
-    // The device that began the restart goes first, alone.
-    let is_another_first = restart.is_some_and(|it| it.author != me && !it.has_resumed);
-    if is_another_first && (is_owing || has_absent || has_older_write) {
-        return Ok(NextToSend::Giving);
+    if is_held_back {
+        return Ok(waits);
     }
     let is_over_budget = syncer.session.sender.pipeline.over_budget().is_some();
     if syncer.session.giving.is_busy && !is_another_first {
