@@ -179,6 +179,12 @@ impl Goal {
     }
 }
 
+/// The circle and the users in a removal's content, unless it may destroy the circle.
+pub fn careful_removal(content: &Value) -> Option<(CircleId, Vec<UserId>)> {
+    let removal = id(&content["circle"]).zip(ids(&content["users"]));
+    removal.filter(|_| content["destroy"] == false)
+}
+
 fn id<T: FromStr>(text: &Value) -> Option<T> {
     text.as_str()?.parse().ok()
 }

@@ -208,6 +208,9 @@ impl Checker {
                 .try_for_each(|user| expected.add_user(user))?;
         }
         self.unconfirmed_keys.follow(position, &self.members);
+        let mut wraps = self.log.last().into_iter().flat_map(|it| &it.wraps);
+        let lacks_a_wrap = wraps.any(|filed| filed.wrap.bytes.is_empty());
+        (self.key_holders).follow(position, (author, roster), lacks_a_wrap, &self.members);
         self.review_goals();
         self.review_checkpoints(roster);
         self.name_users();

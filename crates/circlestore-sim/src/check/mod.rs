@@ -10,6 +10,7 @@ mod consent;
 mod directory;
 mod expected;
 mod goals;
+mod key_holders;
 mod last_copies;
 pub mod log;
 mod losses;
@@ -116,6 +117,7 @@ pub struct Checker {
     lifetimes: BTreeMap<DeviceId, u64>,
     pub members: Members,
     unconfirmed_keys: new_keys::UnconfirmedKeys,
+    key_holders: key_holders::KeyHolders,
     pub log: Vec<Arc<FullRecord>>,
     pub keys: BTreeMap<(Audience, Epoch), AudienceKey>,
     /// The audiences in whose parts each write's marker has been.

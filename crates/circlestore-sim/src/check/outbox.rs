@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Audience, CircleId, Device, Event, OutboxItem, WriteId};
+use circlestore::{Audience, CircleId, Device, Event, OutboxItem, UserId, WriteId};
 use circlestore_protocol::{
     Change, CircleChange, Entry, KeyChange, StoreChange,
     message::{Budget, Refusal, ToDevice, ToRelay},
@@ -12,7 +12,7 @@ use circlestore_protocol::{
 use super::{
     Checker, Restart, Watched,
     expected::{ExpectedVerdicts, Opened},
-    goals::Goal,
+    goals::{Goal, careful_removal},
 };
 use crate::{
     catalog::select,
@@ -59,8 +59,8 @@ pub struct ObservedItem {
     gives: Option<Option<CircleId>>,
     is_write: bool,
     goal: Option<Goal>,
-    /// The circle that it takes members out of, if it is a removal.
-    removes_from: Option<Audience>,
+    /// Whom it takes out of which circle, if it is a removal that may not destroy it.
+    removes: Option<(CircleId, Vec<UserId>)>,
     /// At some time since it was made, and since the changes ahead of it were logged, the roster has
     /// been as it asks.
     was_goal_met: bool,
@@ -141,11 +141,7 @@ impl Checker {
             }
             _ => None,
         };
-        let sql = format!(
-            "SELECT content ->> 'circle' FROM circlestore_outbox WHERE id = '{id}' AND kind = 'remove'"
-        );
-        let removes_from = select(device, &sql, &[])?.pop();
-        let removes_from = removes_from.and_then(|[circle]| circle.parse().ok());
+        let removes = careful_removal(&content).filter(|_| kind.as_deref() == Some("remove"));
         let is_migration = kind.as_deref() == Some("migrate");
         let is_write = match made {
             Made::Write { .. } | Made::Repair { .. } => true,
@@ -177,7 +173,7 @@ impl Checker {
                 gives,
                 is_write,
                 goal,
-                removes_from,
+                removes,
                 was_goal_met,
                 was_needless: false,
                 is_revived: false,
@@ -751,9 +747,9 @@ impl Checker {
             // Those who would remain may all be waiting for a key.
             Made::Change { .. }
                 if error == "WouldDestroy"
-                    && item
-                        .removes_from
-                        .is_some_and(|it| self.has_awaited_a_key(it)) =>
+                    && item.removes.as_ref().is_some_and(|(circle, users)| {
+                        self.key_holders.explain(*circle, users, item.made_at)
+                    }) =>
             {
                 true
             }
@@ -763,15 +759,6 @@ impl Checker {
             Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
             Made::Unanswered => true,
         }
-    }
-
-    /// Whether someone has asked for a circle's key, or has entered it with an old one.
-    fn has_awaited_a_key(&self, circle: Audience) -> bool {
-        let mut changes = self.entries().filter_map(|(_, entry)| entry.roster());
-        self.members.may_await_key(circle)
-            || changes.any(|it| {
-                it.audience == circle && matches!(it.change, Change::Key(KeyChange::AskKey(_)))
-            })
     }
 
     pub(super) fn check_logged(&mut self, entry: &Entry) -> Checked {

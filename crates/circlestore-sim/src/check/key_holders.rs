@@ -1,0 +1,108 @@
+//! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key.
+//!
+//! A device judges by its rosters, which may be anywhere from where it made the removal to the head
+//! of the log. So each state of a circle is kept with the position at which it ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore::{CircleId, DeviceId, Epoch, UserId};
+use circlestore_protocol::{Change, CircleChange, KeyChange, RosterChange};
+
+use super::members::{Members, STILL};
+
+#[derive(Default)]
+pub(super) struct KeyHolders(BTreeMap<CircleId, CircleKeys>);
+
+#[derive(Default)]
+struct CircleKeys {
+    /// Those that have had no answer, and whose epoch has not been given up.
+    asks: BTreeSet<(Epoch, DeviceId)>,
+    /// The epochs that do not lead back to an earlier one, and where each began.
+    breaks: BTreeMap<Epoch, u64>,
+    /// Where each member last entered.
+    entered: BTreeMap<UserId, u64>,
+    /// Who has entered with a pass that lacks the newest key, while nobody has asked for that one.
+    yet_to_ask: BTreeSet<UserId>,
+    /// The members who were waiting, and those who were not, and until where.
+    states: Vec<([BTreeSet<UserId>; 2], u64)>,
+}
+
+impl KeyHolders {
+    /// Call it after each roster change. `lacks_a_wrap` says whether the change has left a
+    /// recipient without the newest key.
+    pub fn follow(
+        &mut self,
+        position: u64,
+        (author, roster): (DeviceId, &RosterChange),
+        lacks_a_wrap: bool,
+        members: &Members,
+    ) {
+        if let Some(circle) = roster.audience.circle() {
+            let keys = self.0.entry(circle).or_default();
+            match &roster.change {
+                Change::Key(KeyChange::AskKey(epoch)) => {
+                    keys.asks.insert((*epoch, author));
+                }
+                Change::Key(KeyChange::Rewrap(epoch, devices)) => {
+                    (keys.asks).retain(|(asked, it)| asked != epoch || !devices.contains(it));
+                    let given = devices.iter().filter_map(|it| members.devices.get(it));
+                    given.for_each(|user| _ = keys.yet_to_ask.remove(user));
+                }
+                Change::Key(KeyChange::Open(opening)) => {
+                    keys.asks.retain(|(asked, _)| !opening.void.contains(asked));
+                    keys.yet_to_ask.clear();
+                    if opening.back.is_empty() {
+                        keys.breaks.insert(opening.epoch, position);
+                    }
+                }
+                Change::Circle(CircleChange::Enter { .. }) if lacks_a_wrap => {
+                    keys.yet_to_ask.extend(members.devices.get(&author));
+                }
+                _ => {}
+            }
+        }
+        for (circle, listed) in &members.circles {
+            let keys = self.0.entry(*circle).or_default();
+            keys.note_state(position, listed.iter().map(|it| it.0).collect(), members);
+        }
+    }
+
+    /// Whether, at some time since `made_at`, removing these users would have left only members who wait.
+    pub fn explain(&self, circle: CircleId, users: &[UserId], made_at: u64) -> bool {
+        let mut states = self.0.get(&circle).into_iter().flat_map(|it| &it.states);
+        states.any(|([waiting, holders], until)| {
+            *until > made_at
+                && holders.iter().all(|it| users.contains(it))
+                && waiting.iter().any(|it| !users.contains(it))
+        })
+    }
+}
+
+impl CircleKeys {
+    fn note_state(&mut self, position: u64, listed: BTreeSet<UserId>, members: &Members) {
+        self.entered.retain(|user, _| listed.contains(user));
+        self.yet_to_ask.retain(|user| listed.contains(user));
+        for user in &listed {
+            self.entered.entry(*user).or_insert(position);
+        }
+        let is_waiting = |user: &UserId| {
+            let came_after_a_break = |asked: &Epoch| {
+                let mut breaks = self.breaks.iter();
+                breaks.any(|(epoch, began)| epoch > asked && *began < self.entered[user])
+            };
+            self.yet_to_ask.contains(user)
+                || self.asks.iter().any(|(epoch, device)| {
+                    let asker = members.devices.get(device);
+                    asker.is_some_and(|asker| asker == user || came_after_a_break(epoch))
+                })
+        };
+        let (waiting, holders) = listed.into_iter().partition(is_waiting);
+        let state = [waiting, holders];
+        match self.states.last_mut() {
+            Some((last, _)) if *last == state => return,
+            Some((_, until)) => *until = position,
+            None => {}
+        }
+        self.states.push((state, STILL));
+    }
+}
