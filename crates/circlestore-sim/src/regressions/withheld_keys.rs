@@ -10,7 +10,11 @@ use super::{
     LIAR, NURSE,
     scene::{FOUNDER, NEVER, SOON, stage_with_checkpoints},
 };
-use crate::{actions::liar, violation::Checked, world::World};
+use crate::{
+    actions::{faults, liar},
+    violation::Checked,
+    world::World,
+};
 
 const GUEST: usize = 3;
 const ACCOMPLICE: usize = 4;
@@ -370,5 +374,27 @@ fn a_member_who_was_given_a_withheld_key_keeps_the_rows_that_its_reset_takes_awa
         world.look_at(ACCOMPLICE)?;
         assert!(world.has_counted("a row is kept through a reset"));
         Ok(())
+    });
+}
+
+// Known issue seeds-3.
+#[test]
+#[should_panic(expected = "which no other copy had")]
+fn a_restored_backups_new_write_applies_although_its_circle_waits_for_a_key() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        world.back_up(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.settle()?;
+        world.open_an_epoch_for_all(circle)?;
+        let guest = world.user(GUEST);
+        world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        faults::restore(world)?;
+        world.insert(NURSE, &[circle.into()])?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()
     });
 }
