@@ -164,9 +164,20 @@ pub enum Motion {
         granted: bool,
     },
     Consent(Option<u32>),
+    /// The naming of a keeper, from format 6 on.
+    Keeper(UserId),
 }
 
 impl Motion {
+    /// The user whom it would trust with something.
+    pub fn appointee(&self) -> Option<UserId> {
+        match *self {
+            Self::Admin { user, granted } => granted.then_some(user),
+            Self::Keeper(user) => Some(user),
+            Self::Revoke { .. } | Self::Consent(_) => None,
+        }
+    }
+
     /// What an admin would propose in order to make this change, if it is of such a kind.
     pub fn of(change: &StoreChange) -> Option<Self> {
         fn sorted<T: Ord + Copy>(items: &[T]) -> Vec<T> {
@@ -183,10 +194,10 @@ impl Motion {
                 granted,
             } => Some(Self::Admin { user, granted }),
             StoreChange::Set(Setting::Consent(users)) => Some(Self::Consent(*users)),
+            &StoreChange::Keeper { user, trusted } => trusted.then_some(Self::Keeper(user)),
             StoreChange::Found { .. }
             | StoreChange::Invite { .. }
             | StoreChange::Join { .. }
-            | StoreChange::Keeper { .. }
             | StoreChange::Copy { .. }
             | StoreChange::Grant {
                 right: Right::CreateCircles,
@@ -210,6 +221,10 @@ impl Motion {
                 granted,
             },
             Self::Consent(users) => StoreChange::Set(Setting::Consent(users)),
+            Self::Keeper(user) => StoreChange::Keeper {
+                user,
+                trusted: true,
+            },
         }
     }
 }

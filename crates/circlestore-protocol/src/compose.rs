@@ -170,6 +170,10 @@ impl From<Motion> for Intent {
                 granted,
             },
             Motion::Consent(threshold) => Self::Set(Setting::Consent(threshold)),
+            Motion::Keeper(user) => Self::Keeper {
+                user,
+                trusted: true,
+            },
         }
     }
 }

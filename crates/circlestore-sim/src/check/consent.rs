@@ -43,6 +43,7 @@ impl ModelConsent {
                     ..
                 }
             )
+            || matches!(change, StoreChange::Keeper { trusted: true, .. } if !members.is_format_five)
             || matches!(change, StoreChange::Set(Setting::Consent(new)) if new.is_none_or(|new| new > above));
         !is_drastic || self.proposer(author, change).is_some()
     }
@@ -103,6 +104,13 @@ fn is_same(motion: &Motion, change: &StoreChange) -> bool {
                     user,
                     right: Right::Admin,
                     granted,
+                }
+        }
+        &Motion::Keeper(user) => {
+            *change
+                == StoreChange::Keeper {
+                    user,
+                    trusted: true,
                 }
         }
         Motion::Consent(above) => *change == StoreChange::Set(Setting::Consent(*above)),

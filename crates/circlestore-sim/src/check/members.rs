@@ -68,7 +68,7 @@ pub struct Members {
     /// The users whom an admin has named as keepers.
     keepers: BTreeSet<UserId>,
     /// In that format, a keeper who has left the store is one again if she comes back.
-    is_format_five: bool,
+    pub is_format_five: bool,
     /// Each circle's members, longest-standing first, and whether they manage it.
     pub circles: BTreeMap<CircleId, Vec<(UserId, bool)>>,
     /// The members who may not write.
@@ -450,11 +450,12 @@ impl Members {
         self.keys_changed.insert(user, position);
         self.last_departure = position;
         self.consent.proposals.retain(|it| {
-            it.motion
-                != Motion::Admin {
-                    user,
-                    granted: true,
-                }
+            it.motion != Motion::Keeper(user)
+                && it.motion
+                    != Motion::Admin {
+                        user,
+                        granted: true,
+                    }
         });
     }
 

@@ -226,7 +226,20 @@ fn one_admin_cannot_drop_circles_rows_where_consent_is_required() {
 
 // Known issue admitted-11.
 #[test]
-#[should_panic(expected = "NeedsConsent")]
+#[should_panic(expected = "the circle is gone")]
+fn one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her() {
+    let (mut stage, [ada, _, dan]) = with_consent(1);
+    let eve = stage.hire("Eve");
+    stage.sync(&[&dan]);
+    let circle = stage.circle(&dan, &[&eve]);
+    stage.sync(&[&ada]);
+    ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    assert!(is_in(&mut stage, &eve), "the circle is gone");
+}
+
+#[test]
 fn naming_a_keeper_takes_two_admins_where_consent_is_required() {
     let (mut stage, [ada, bea, dan]) = with_consent(0);
     let item = ada.trust_keeper(dan.user().unwrap(), true).unwrap();

@@ -50,10 +50,13 @@ impl StoreRoster {
                     granted: true,
                     ..
                 }
-                | StoreChange::Propose(Motion::Admin {
-                    user,
-                    granted: true,
-                }),
+                | StoreChange::Propose(
+                    Motion::Keeper(user)
+                    | Motion::Admin {
+                        user,
+                        granted: true,
+                    },
+                ),
             ) => has_author_gained() || has_gained(user),
             Change::Circle(CircleChange::Create { .. }) => {
                 let mut lifted = self
@@ -333,9 +336,9 @@ impl StoreRoster {
             StoreChange::Set(Setting::Consent(threshold)) => {
                 threshold.is_none() || *threshold > self.consent.threshold()
             }
+            StoreChange::Keeper { trusted, .. } => *trusted && self.format() >= StoreFormat::SIX,
             StoreChange::Found { .. }
             | StoreChange::Join { .. }
-            | StoreChange::Keeper { .. }
             | StoreChange::Copy { .. }
             | StoreChange::Grant {
                 right: Right::CreateCircles,

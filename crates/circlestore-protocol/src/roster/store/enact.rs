@@ -181,14 +181,9 @@ impl StoreRoster {
             }
             Invitee::Replacement { .. } => {
                 self.user_mut(user).come_back(keys, position);
-                // Whoever proposed her as an admin meant the holder of her old keys.
-                self.consent.end_proposals(|it| {
-                    it.motion
-                        == Motion::Admin {
-                            user,
-                            granted: true,
-                        }
-                });
+                // Whoever proposed her as an admin or a keeper meant the holder of her old keys.
+                self.consent
+                    .end_proposals(|it| it.motion.appointee() == Some(user));
             }
             Invitee::OwnDevice | Invitee::PaperKey | Invitee::Custodian { .. } => {}
         }
