@@ -35,6 +35,7 @@ mod error;
 mod event;
 #[cfg(test)]
 mod layering;
+mod milestone;
 #[cfg(feature = "native")]
 mod native;
 mod states;
@@ -60,9 +61,10 @@ pub use circlestore_rows::{Entropy, LoggedChange, NewConflicts, ResultSet, Value
 pub use encryption::FolderKey;
 pub use error::{Error, KeyProblem, Result, Tampering};
 pub use event::{Event, UserDevice};
+pub use milestone::Milestone;
 #[cfg(feature = "native")]
 pub use native::{CopyProgress, Following, Interrupt, Options, SystemEntropy};
-pub use states::{AudienceState, ItemState, Milestone, OutboxItem};
+pub use states::{AudienceState, ItemState, OutboxItem};
 pub use storage::{
     AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,
     database_number, open_database, prepare_new_database,

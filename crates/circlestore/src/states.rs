@@ -1,7 +1,5 @@
 //! The states of outbox items and of audiences, as the system tables name them.
 
-use crate::{Error, Result, WriteId};
-
 /// Whether an audience's rows are in view.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum AudienceState {
@@ -99,28 +97,4 @@ impl OutboxItem {
     /// The error of a `pending` item that a relay has refused because its user has spent a budget.
     /// The items behind it wait too. All go out by themselves when the budget is renewed.
     pub const OVER_BUDGET: &str = "OverBudget";
-}
-
-/// How far an outbox item must come to end a wait for it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub enum Milestone {
-    /// It is durable on the relays, or has been rejected. The wait fails if it ends as unknown.
-    Saved,
-    /// It has applied, lost or been rejected, is unknown, or is saved with [`OutboxItem::NO_VERDICT`].
-    Verdict,
-}
-
-impl Milestone {
-    /// Whether the item has come so far. A pending one has not, whatever its error.
-    pub fn is_reached_by(self, id: WriteId, item: &OutboxItem) -> Result<bool> {
-        Ok(match item.state {
-            ItemState::Pending => false,
-            // A saved item has an error only if this device can never learn its verdict.
-            ItemState::Saved => self == Self::Saved || item.error.is_some(),
-            // No relay may ever have had it.
-            ItemState::Unknown if self == Self::Saved => return Err(Error::DeviceCopied(id)),
-            ItemState::Applied | ItemState::Lost | ItemState::Rejected | ItemState::Unknown => true,
-        })
-    }
 }
