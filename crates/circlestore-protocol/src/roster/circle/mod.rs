@@ -414,6 +414,13 @@ impl CircleRoster {
         position: Position,
     ) -> Result<(), Denial> {
         let actor = store.acting_user(author, position)?;
+        // An author has not left when her wait for a pass ends. That can come after `decided_at` when both are
+        // given back after a restart.
+        let ends_by_entering = |period: &Period| {
+            store.format_at(position) >= StoreFormat::SIX
+                && self.is_barred(actor, period.from)
+                && (self.periods(actor).iter()).any(|next| Some(next.from) == period.until)
+        };
         // A change that its author decided on before being removed or made read-only stays dead if
         // that is undone, so one that was shown as rejected cannot turn up later from an old
         // connection.
@@ -421,10 +428,11 @@ impl CircleRoster {
             // A period from before a replacement code ends only when the user is confirmed. It was
             // never this device's.
             let keys_since = store.principal(author).map(|it| it.keys_since);
-            let has_left = self
-                .periods(actor)
-                .iter()
-                .any(|period| Some(period.from) >= keys_since && period.until > Some(decided_at));
+            let has_left = self.periods(actor).iter().any(|period| {
+                Some(period.from) >= keys_since
+                    && period.until > Some(decided_at)
+                    && !ends_by_entering(period)
+            });
             let role = self.role(store, actor, position).filter(|_| !has_left);
             let role = role.map(|role| {
                 if self.demoted_since(actor, decided_at) {
