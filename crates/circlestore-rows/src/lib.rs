@@ -59,6 +59,7 @@ pub use state::conflicts::NewConflicts;
 pub use state::former_state::FormerState;
 pub use state::lost::Losses;
 pub use state::originals::Originals;
+pub use state::replaced_parents::{FormerDeletes, ReplacedParents, Replacements};
 pub use state::sequences::{MadeAt, Sequences};
 pub use value::Value;
 pub use verdict::{Loss, LossDetail, Verdicts};

@@ -56,6 +56,10 @@ pub struct PartConditions {
     /// Whether it restates rows after a restart, to which no write rule applies. Whoever opens a part
     /// must take this as a claim, and check it against the entry.
     pub restates: bool,
+    /// Set by whoever opens a circle's part that is given back after a restart, and never sent. The part comes
+    /// behind deletes in the store that it was logged ahead of, so it does not lose for a missing parent.
+    #[serde(skip)]
+    pub given_back: Option<crate::ReplacedParents>,
 }
 
 /// Why a write was made. Only an edit leaves conflicts when it loses: what the others hold is still

@@ -46,6 +46,8 @@ pub(super) struct RowMerge<'a> {
     pub(super) strict: bool,
     /// Whether the part restates rows after a restart, and so is under no write rule.
     pub(super) restates: bool,
+    /// For a circle's part that is given back: the store values that it must take as missing.
+    pub(super) replaced_parents: Option<BTreeSet<Key>>,
     needs_rows: bool,
     pub(super) reach: &'a Reach,
     /// Every row looked at so far, by primary key.
@@ -55,6 +57,8 @@ pub(super) struct RowMerge<'a> {
     pub(super) broken_links: BTreeMap<ParentKey, Vec<Value>>,
     /// Those of them that the part's own deletes have broken.
     pub(super) links_cut_by_writer: BTreeSet<ParentKey>,
+    /// Those of them whose key another parent now has. Only the rows that the part links by one are orphans.
+    pub(super) links_to_replaced: BTreeSet<ParentKey>,
     pub(super) conflicts: Vec<Conflict>,
     pub(super) wanted_parents: Vec<Key>,
     pub(super) foreseen: Vec<Position>,
@@ -102,6 +106,7 @@ impl<'a> RowMerge<'a> {
             audience,
             strict: terms.strict,
             restates: terms.restates,
+            replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
             needs_rows: terms.needs_rows,
             reach,
             rows: BTreeMap::new(),
@@ -116,6 +121,7 @@ impl<'a> RowMerge<'a> {
             is_an_edit: terms.purpose == WritePurpose::Edit,
             lives: BTreeMap::new(),
             links_cut_by_writer: BTreeSet::new(),
+            links_to_replaced: BTreeSet::new(),
             writer_manages: None,
         }
     }
@@ -246,7 +252,11 @@ impl<'a> RowMerge<'a> {
             .into_iter()
             .flat_map(|linked| linked.rows.iter().cloned())
             .collect();
-        let stored = |most| (self.fold.tables).first_children(link.0, values, self.audience, most);
+        let is_replaced = self.links_to_replaced.contains(link);
+        let stored = |most| match is_replaced {
+            true => Ok(Vec::new()),
+            false => (self.fold.tables).first_children(link.0, values, self.audience, most),
+        };
         for row in self.reach.read(&self.fold, self.audience, stored)? {
             let key = Key::primary(table, &row);
             self.fold.note_row(&key);

@@ -112,24 +112,32 @@ impl RowMerge<'_> {
     fn check_not_written(&self, child: &Key, id: ReferenceId, removed: Removed) -> Result<()> {
         let edit = &self.rows[child];
         let is_written = edit.new.is_some() && edit.new != edit.old;
-        let is_spared = removed == Removed::SetAside && self.fold.orphan_rule;
+        let is_spared = removed == Removed::SetAside && self.sets_orphans_aside();
         if is_written && !is_spared && self.fold.is_in_format_6()? {
             return Err(self.broken(Loss::ParentMissing, id, "which this write deletes"));
         }
         Ok(())
     }
 
+    fn sets_orphans_aside(&self) -> bool {
+        self.fold.orphan_rule || self.replaced_parents.is_some()
+    }
+
     /// The parents that written rows name and that were gone before this write, if the part can
     /// bear it.
     fn missing_parents(&mut self) -> Result<Vec<Gone>> {
-        let orphan_rule = self.fold.orphan_rule && self.audience != Audience::Store;
+        let orphan_rule = self.sets_orphans_aside() && self.audience != Audience::Store;
         let (mut missing, mut foreseen) = (Vec::new(), Vec::new());
         for (link, linked) in &self.written_links {
             let survives = linked.rows.iter().any(|key| self.rows[key].new.is_some());
-            if !survives
-                || self.broken_links.contains_key(link)
-                || self.finds_parent(link, linked, &mut foreseen)?
-            {
+            if !survives || self.broken_links.contains_key(link) {
+                continue;
+            }
+            let is_replaced = linked.parent_audience != self.audience
+                && (self.replaced_parents.as_ref()).is_some_and(|it| it.contains(&link.1));
+            if is_replaced {
+                self.links_to_replaced.insert(link.clone());
+            } else if self.finds_parent(link, linked, &mut foreseen)? {
                 continue;
             }
             match self.catalog.reference(link.0).on_delete {

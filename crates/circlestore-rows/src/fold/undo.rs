@@ -94,6 +94,7 @@ impl Fold<'_> {
                 purpose,
                 needs_rows: _,
                 restates: _,
+                given_back: _,
                 rewrites_seen,
             } = &part.terms;
             (&part.changes, reads, strict, purpose, rewrites_seen)

@@ -59,6 +59,20 @@ impl Rows {
         crate::Restater::new(self.tables())
     }
 
+    /// The deletes that circles follow, for a device that is about to leave a log which it has read up to `through`.
+    pub fn former_deletes(&self, through: Position) -> Result<crate::FormerDeletes> {
+        crate::FormerDeletes::read(self.tables(), through)
+    }
+
+    /// The store values that have died and been born again since the restart at `restart`.
+    pub fn replacements(
+        &self,
+        former: &crate::FormerDeletes,
+        restart: Position,
+    ) -> Result<crate::Replacements> {
+        former.replacements(self.tables(), restart)
+    }
+
     /// Copies rows out of their tables, and plans the writes that put such copies back.
     pub fn loose_rows(&self) -> crate::LooseRows<'_> {
         crate::LooseRows::new(self.tables())

@@ -18,6 +18,7 @@ pub(crate) mod kept;
 pub(crate) mod lost;
 pub(crate) mod originals;
 pub(crate) mod reference_history;
+pub(crate) mod replaced_parents;
 mod resolved;
 pub(crate) mod sequences;
 pub(crate) mod statements;

@@ -76,6 +76,11 @@ impl OwedPlace {
         era: i64::MIN,
         position: 0,
     };
+
+    /// Its position in the log that the device left when it rewound for this time, if it is from that one.
+    pub fn position_at(self, rewinds: u32) -> Option<Position> {
+        (self.era == -i64::from(rewinds)).then_some(Position(self.position.cast_unsigned()))
+    }
 }
 
 pub(crate) struct Owed<T> {

@@ -6,7 +6,7 @@ use circlestore_protocol::{
     WriteKind,
     codec::{decode_canonical, encode},
 };
-use circlestore_rows::{Loss, OpenedPart};
+use circlestore_rows::{Loss, OpenedPart, ReplacedParents};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{SealedManifest, kept_entries::SignedPart};
@@ -15,6 +15,7 @@ const CHANGES: u8 = 0;
 const MIGRATION: u8 = 1;
 const CONTENTS: u8 = 2;
 const RETURNED: u8 = 3;
+const RETURNED_TO_CIRCLE: u8 = 4;
 
 /// The body of a part that gives another back.
 #[derive(Serialize, Deserialize)]
@@ -24,26 +25,45 @@ pub(super) struct ReturnedPart {
     pub loss: Option<Loss>,
     /// Where the conflicts that it resolves are now.
     pub resolves: Vec<Position>,
+    /// A circle's part has this from format 6 on. It follows the rest, under a tag of its own.
+    #[serde(skip)]
+    pub replaced: Option<ReplacedParents>,
 }
 
 impl ReturnedPart {
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(RETURNED, self))
+        match &self.replaced {
+            Some(replaced) => encode(&(RETURNED_TO_CIRCLE, self, replaced)),
+            None => encode(&(RETURNED, self)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_canonical(bytes.strip_prefix(&[RETURNED])?).ok()
+        match bytes {
+            [RETURNED, rest @ ..] => decode_canonical(rest).ok(),
+            [RETURNED_TO_CIRCLE, rest @ ..] => {
+                let (part, replaced): (Self, _) = decode_canonical(rest).ok()?;
+                Some(Self {
+                    replaced: Some(replaced),
+                    ..part
+                })
+            }
+            _ => None,
+        }
     }
 
     /// What its first author wrote to the audience, if this is the write that `header` names. The
     /// header's signature has been checked, and covers all the rest.
     pub fn open(
-        self,
+        &self,
         store: StoreId,
         audience: Audience,
         header: &ReturnedWrite,
         format: StoreFormat,
     ) -> Option<PartBody> {
+        if self.replaced.is_some() && (format < StoreFormat::SIX || audience == Audience::Store) {
+            return None;
+        }
         let SignedPart { entry, key } = &self.signed;
         let write = entry.write()?;
         // No relay sees the first write's format. If it could be newer than that of the write which
@@ -58,6 +78,7 @@ impl ReturnedPart {
         let mut body = PartBody::open(&write.format.unpad(bytes)?, store, audience, write);
         if let PartBody::Changes(part) = &mut body {
             part.terms.purpose.move_conflicts(&self.resolves);
+            part.terms.given_back.clone_from(&self.replaced);
             if header.withdrawn {
                 *part = part.withdrawn(self.loss.or(part.withdrawn_for));
             }

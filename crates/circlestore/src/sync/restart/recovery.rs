@@ -13,6 +13,8 @@ use crate::{
 };
 
 const RECORD: &str = "recovery";
+/// The record of the deletes in the log that the device last left.
+pub(super) const FORMER_DELETES: &str = "former deletes";
 const NO_ADMIN: &str = "rewound as no admin";
 /// The meanings of the migrations in the latest rewind's [`FormerSchema`].
 pub(super) const FORMER_MEANINGS: &str = "former meanings";
@@ -80,6 +82,10 @@ impl Recovery {
 
     pub(super) fn with_former_rows(&self) -> Vec<Audience> {
         self.former.iter().copied().collect()
+    }
+
+    pub(super) fn rewinds(&self) -> u32 {
+        self.rewinds
     }
 
     pub(super) fn has_seen(&self, restart: WriteId) -> bool {
@@ -183,6 +189,7 @@ impl Recovery {
         }
         database.kept_entries().forget_owed()?;
         waiting::forget(database, |_| true)?;
+        database.forget(FORMER_DELETES)?;
         self.latest = None;
         database.put(RECORD, self)
     }

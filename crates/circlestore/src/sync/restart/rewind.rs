@@ -258,6 +258,10 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
         queued_restart(database).is_some() || user.is_some_and(|it| former.store().is_admin(it));
     let rewinds = (sync_state.recovery).note_rewind(database, rewind, is_admin)?;
     let reached = database.progress().data.position;
+    database.put(
+        super::recovery::FORMER_DELETES,
+        &rows.former_deletes(reached)?,
+    )?;
     database.kept_entries().owe_all(rewinds, |audience, entry| {
         Ok(rows.losses().loss_of(
             audience,

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
-    StoreFormat, WriteKind, limits,
+    StoreFormat, WriteKind, codec::encode, limits,
 };
-use circlestore_rows::{Loss, schema::MigrationMeaning};
+use circlestore_rows::{Loss, ReplacedParents, Replacements, schema::MigrationMeaning};
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
-    recovery::FORMER_MEANINGS,
+    recovery::{FORMER_DELETES, FORMER_MEANINGS},
     waiting,
 };
 use crate::{
@@ -82,6 +82,7 @@ impl WriteGiver {
             .kept_entries()
             .owed_writes(self.after, AT_ONCE)?;
         let (mut writes, mut planned, mut bytes) = (Vec::new(), Planned::new(), 0);
+        let mut replacements = None;
         for parts in owed.chunk_by(|a, b| a.place == b.place) {
             let lacking = self.lacking(batch, parts, &planned)?;
             if let Some(&(first, proof)) = lacking.first() {
@@ -102,7 +103,11 @@ impl WriteGiver {
                         .map(|it| ((it.audience, author), proof.write_sequence)),
                 );
                 let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
-                let write = returning(batch, proof, &parts)?;
+                if replacements.is_none() && parts.iter().any(|it| it.0 != Audience::Store) {
+                    replacements = Some(replacements_since_restart(batch)?);
+                }
+                let position = first.place.position_at(batch.sync_state.recovery.rewinds());
+                let write = returning(batch, proof, &parts, replacements.as_ref().zip(position))?;
                 bytes += write.parts.iter().map(|it| it.body.len()).sum::<usize>();
                 writes.push(write);
             } else if writes.is_empty() {
@@ -197,6 +202,16 @@ impl WriteGiver {
     }
 }
 
+fn replacements_since_restart(batch: &ReceiveBatch<'_>) -> Result<Replacements> {
+    let restart = batch.sync_state.rosters.restarts().latest();
+    Ok(match batch.database.get(FORMER_DELETES)?.zip(restart) {
+        Some((former, restart)) => {
+            (batch.database.rows()).replacements(&former, restart.position)?
+        }
+        None => Replacements::default(),
+    })
+}
+
 /// Has the relay refuse the first write to each circle, and so all after it, if the circle has a write that
 /// this device has not read. That may be a manager's restated rows.
 fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
@@ -227,6 +242,7 @@ fn has_lost_its_meaning(
             signed: kept.signed.clone(),
             loss: None,
             resolves: Vec::new(),
+            replaced: None,
         };
         let body = part.open(store, audience, header, StoreFormat::NEWEST);
         matches!(body, Some(PartBody::Changes(part)) if parted.iter().any(|it| it.matters_to(&part)))
@@ -236,10 +252,12 @@ fn has_lost_its_meaning(
 
 /// The write that gives back these parts of one write. It is withdrawn if that had lost, if its store part
 /// has come back and lost, or if it [has lost its meaning](has_lost_its_meaning).
+/// `first_at` has its position in the lost log, if that is known.
 pub(super) fn returning(
     batch: &ReceiveBatch<'_>,
     proof: SequenceProof,
     parts: &[(Audience, &KeptWrite)],
+    first_at: Option<(&Replacements, Position)>,
 ) -> Result<UnsealedWrite> {
     let (rows, entry) = (batch.database.rows(), &parts[0].1.signed.entry);
     let folded = Position::START..=batch.database.progress().data.position;
@@ -256,6 +274,13 @@ pub(super) fn returning(
     };
     let is_meaningless = !withdrawn && has_lost_its_meaning(batch, &header, parts)?;
     header.withdrawn |= is_meaningless;
+    let (store, format) = (
+        batch.sync_state.rosters.id(),
+        batch.sync_state.rosters.store().format(),
+    );
+    // The replaced parents must not make the write too large to be sent.
+    let bytes = parts.iter().map(|it| encode(&it.1.signed).len()).sum();
+    let mut room = limits::WRITE_BYTES.saturating_sub(bytes);
     let mut unsealed = Vec::new();
     for &(audience, kept) in parts {
         let mut resolves = Vec::new();
@@ -266,11 +291,23 @@ pub(super) fn returning(
             resolves.push(now.flatten().unwrap_or(Position::START));
         }
         let loss = kept.loss.filter(|it| *it != Loss::AnotherPartLost);
-        let body = ReturnedPart {
+        let mut body = ReturnedPart {
             signed: kept.signed.clone(),
             loss: loss.or(is_meaningless.then_some(Loss::SchemaChanged)),
             resolves,
+            replaced: (audience != Audience::Store && format >= StoreFormat::SIX)
+                .then(ReplacedParents::default),
         };
+        if let Some((replacements, position)) = first_at
+            && body.replaced.is_some()
+            && !replacements.is_empty()
+            && let Some(PartBody::Changes(part)) = body.open(store, audience, &header, format)
+        {
+            let replaced = replacements.after(position, &part);
+            if let Some(left) = room.checked_sub(encode(&replaced).len()) {
+                (body.replaced, room) = (Some(replaced), left);
+            }
+        }
         unsealed.push(giving::part(batch, audience, body.encode()));
     }
     Ok(UnsealedWrite {
