@@ -257,18 +257,19 @@ fn an_admins_checkpoint_cannot_have_a_device_that_was_away_copy_a_circle() {
     assert_the_store_has_no_secret(&mut stage, &ada);
 }
 
-/// Two honest keepers and a second admin's consent are no protection: she enrols a keeper of her own.
+/// Two honest keepers and a second admin's consent are no protection: she has named a keeper of her own before that was required.
 #[test]
 fn an_admin_cannot_have_a_user_of_her_own_vouch_for_a_false_schema() {
     let mut stage = Stage::new();
     let (ada, ben, bea) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Bea"));
     ada.set_admin(bea.user().unwrap(), true).unwrap();
-    ada.require_consent(Some(0)).unwrap();
     let _honest = ["Kim", "Kit"].map(|name| Forger::keeper(&mut stage, name));
     let (puppet, mut forger) = (
         Forger::keeper(&mut stage, "Puppet"),
         Forger::admins(&mut stage),
     );
+    ada.require_consent(Some(0)).unwrap();
+    stage.sync(&[&ada]);
     with_a_diary(&mut stage, &ben);
 
     forger.position = puppet.position;
