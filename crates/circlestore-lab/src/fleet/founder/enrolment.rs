@@ -37,7 +37,9 @@ impl Founder<'_> {
             name: format!("user {user}"),
             admin: user == ADMIN,
         };
-        self.change((0..).zip(codes).map(invite).collect()).await?;
+        for invite in (0..).zip(codes).map(invite) {
+            self.change(vec![invite]).await?;
+        }
         self.join(0..users).await?;
 
         let further =
@@ -97,44 +99,46 @@ impl Founder<'_> {
     }
 
     /// Has each user's first device make the codes for some others.
-    async fn link(&mut self, mut links: Vec<(u32, Vec<u32>)>) -> Result<()> {
-        links.retain(|(_, devices)| !devices.is_empty());
+    async fn link(&mut self, links: Vec<(u32, Vec<u32>)>) -> Result<()> {
+        let most = links.iter().map(|(_, devices)| devices.len()).max();
+        for round in 0..most.unwrap_or(0) {
+            let next = |(user, devices): &(u32, Vec<u32>)| Some((*user, *devices.get(round)?));
+            self.link_one_each(links.iter().filter_map(next).collect())
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// A device's next link must have seen this one, so no user may be named twice.
+    async fn link_one_each(&mut self, links: Vec<(u32, u32)>) -> Result<()> {
         let (secret, stamps, composer) = (self.secret, &self.stamps, self.composer(&self.identity));
-        let build = |(user, devices): &(u32, Vec<u32>)| {
-            let (identity, mut last) = (secret.device(*user), stamps[*user as usize]);
-            let link = |device: &u32| {
-                let intent = Intent::Link {
-                    keys: secret.code(*device).keys(),
-                    expires: NEVER,
-                };
-                Composer {
-                    identity: &identity,
-                    ..composer
-                }
-                .change(advance(&mut last), &intent, &mut rand::rng())
+        let build = |&(user, device): &(u32, u32)| {
+            let (identity, mut last) = (secret.device(user), stamps[user as usize]);
+            let intent = Intent::Link {
+                keys: secret.code(device).keys(),
+                expires: NEVER,
             };
-            let submissions = devices.iter().map(link).collect::<Result<Vec<_>, _>>()?;
-            Ok((identity, submissions, last))
+            let submission = Composer {
+                identity: &identity,
+                ..composer
+            }
+            .change(advance(&mut last), &intent, &mut rand::rng())?;
+            Ok((identity, submission))
         };
-        let built: Vec<(Identity, Vec<Submission>, Stamp)> =
+        let built: Vec<(Identity, Submission)> =
             links.par_iter().map(build).collect::<Result<_>>()?;
         let sessions = built
             .iter()
-            .map(|(identity, submissions, _)| self.pipeline.submit(identity, submissions));
+            .map(|(identity, it)| self.pipeline.submit(identity, std::slice::from_ref(it)));
         let positions: Vec<_> = stream::iter(sessions)
             .buffered(LINKS_AT_ONCE)
             .try_concat()
             .await?;
-        links
-            .iter()
-            .zip(&built)
-            .for_each(|((user, _), (.., last))| self.stamps[*user as usize] = *last);
-        self.apply(
-            positions
-                .into_iter()
-                .zip(built.into_iter().flat_map(|(_, it, _)| it))
-                .collect(),
-        )
+        for ((user, _), (_, submission)) in links.iter().zip(&built) {
+            self.stamps[*user as usize] = submission.entry.stamp;
+        }
+        let submissions = built.into_iter().map(|(_, it)| it);
+        self.apply(positions.into_iter().zip(submissions).collect())
     }
 
     async fn join(&mut self, devices: std::ops::Range<u32>) -> Result<()> {

@@ -115,13 +115,13 @@ impl<'a> Founder<'a> {
             })
         };
         let circles = self.directory.circles.iter().zip(members);
-        let adds = circles.flat_map(|(id, members)| {
-            [
-                add(id, &members[..1], Role::Manager),
-                add(id, &members[1..], Role::Member),
-            ]
-        });
-        self.change(adds.flatten().collect()).await.map(drop)
+        let managers = circles
+            .clone()
+            .filter_map(|(id, it)| add(id, &it[..1], Role::Manager));
+        let others = circles.filter_map(|(id, it)| add(id, &it[1..], Role::Member));
+        let (managers, others) = (managers.collect(), others.collect());
+        self.change(managers).await?;
+        self.change(others).await.map(drop)
     }
 
     pub async fn add_member(&mut self, circle: u32, user: u32) -> Result<()> {
@@ -187,7 +187,8 @@ impl<'a> Founder<'a> {
         }
     }
 
-    /// Makes roster changes, none of which depends on another. Returns their stamps.
+    /// Makes roster changes, and returns their stamps. Each must be to another roster, since a device's
+    /// change is stale unless it has seen that device's last one there.
     async fn change(&mut self, intents: Vec<Intent>) -> Result<Vec<Stamp>> {
         let mut stamps = Vec::new();
         for batch in intents.chunks(BATCH) {
