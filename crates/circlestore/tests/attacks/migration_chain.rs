@@ -922,3 +922,19 @@ fn a_drop_of_a_circle_table_that_was_not_signed_as_destroying_loses_in_the_log()
     stage.sync(&[&ben]);
     assert_eq!(column(&ben, "SELECT body FROM note"), ["kept".into()]);
 }
+
+#[test]
+fn a_member_writes_to_his_circle_after_an_admin_has_migrated_and_revoked_her_own_device() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let (circle, laptop) = (stage.circle(&ben, &[]), stage.link(&ada));
+    stage.sync(&[&laptop]);
+    laptop.migrate(DIARY).unwrap();
+    laptop.revoke(&[], &[laptop.id()]).unwrap();
+    let _ = stage.sync_with(&laptop, |_, _| {});
+    stage.sync(&[&ben]);
+    let entry = format!("INSERT INTO diary VALUES ('{circle}', 'monday', NULL)");
+    run(&ben, &entry);
+    stage.sync(&[&ben]);
+    assert_eq!(latest_state(&ben), ["applied".into()]);
+}

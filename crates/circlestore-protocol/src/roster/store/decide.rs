@@ -298,7 +298,7 @@ impl StoreRoster {
             .filter(|user| self.is_admin(*user))
     }
 
-    pub(super) fn has_admin_beside(&self, user: UserId) -> bool {
+    fn has_admin_beside(&self, user: UserId) -> bool {
         self.current_admins().any(|admin| admin != user)
     }
 

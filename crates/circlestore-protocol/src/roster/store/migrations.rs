@@ -161,12 +161,15 @@ impl StoreRoster {
         witnesses.any(|(user, _)| self.needs_a_second_witness(user, anchor))
     }
 
-    /// The admin who made a migration must be able to work while nobody else is there. So must the only admin,
-    /// whose devices nobody else can revoke.
+    /// The admin who made a migration must be able to work while nobody else is there. So must a user whose
+    /// devices nobody else can revoke, since no other admin has a device or a code.
     fn needs_a_second_witness(&self, user: UserId, anchor: &Anchor) -> bool {
         let is_hers = |(author, _)| self.principal(author).is_some_and(|it| it.user == user);
-        !(self.is_admin(user)
-            && (anchor.signed.is_none_or(is_hers) || !self.has_admin_beside(user)))
+        if self.is_admin(user) && anchor.signed.is_none_or(is_hers) {
+            return false;
+        }
+        let mut live = (self.principals()).filter(|(_, it)| it.span.holds(Rosters::NOW));
+        live.any(|(_, it)| it.user != user && self.is_admin(it.user))
     }
 
     pub(super) fn decide_anchor(
@@ -198,9 +201,12 @@ impl StoreRoster {
         }
         let applied_at = anchor.applied_at.min(position);
         let mut witnesses = std::mem::take(&mut self.migrations[index].witnesses);
-        witnesses.retain(|(device, _)| self.acting_user(*device, Rosters::NOW).is_ok());
-        if let Some(&agreeing) = witnesses.iter().find(|(_, at)| *at == applied_at) {
-            witnesses = vec![agreeing];
+        // A witness who has been revoked since still counts, if another user agrees with her.
+        let user_of = |device| self.principal(device).map(|it| it.user);
+        let is_anothers = |device| user_of(device).is_some_and(|it| Some(it) != user_of(author));
+        match (witnesses.iter()).find(|(device, at)| *at == applied_at && is_anothers(*device)) {
+            Some(&agreeing) => witnesses = vec![agreeing],
+            None => witnesses.retain(|it| self.acting_user(it.0, Rosters::NOW).is_ok()),
         }
         witnesses.push((author, applied_at));
         self.migrations[index].witnesses = witnesses;

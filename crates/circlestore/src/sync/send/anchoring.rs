@@ -1,10 +1,15 @@
 //! Puts the migrations that this device has applied in the store's roster, ahead of the writes that were
 //! made under them. `protocol/src/roster/store/migrations.rs` says why.
 
-use circlestore_protocol::{Anchor, Intent, Position, Rosters, SchemaStanding, StoreFormat};
+use circlestore_protocol::{
+    Anchor, DeviceId, Intent, Position, Rosters, SchemaStanding, StoreFormat, UserId,
+};
 
 use super::{outbound, sender::Basis};
-use crate::{Result, Syncer};
+use crate::{
+    Result, Syncer,
+    storage::{Database, Task},
+};
 
 /// The migrations that the device has applied. A session ends if the schema is built anew, so the position
 /// of the latest says whether these are still all.
@@ -43,6 +48,29 @@ pub(super) fn keeps_the_store(syncer: &Syncer) -> bool {
     let user = syncer.sync_state.user_of(syncer.identity.id());
     let user = user.and_then(|it| syncer.sync_state.rosters.store().user(it));
     user.is_some_and(|it| it.may_keep(Rosters::NOW))
+}
+
+/// Whether a change revokes this very device, ahead of the anchor of a migration that it has sent or applied.
+/// Another user's writes could then wait for a second witness who never comes.
+pub(super) fn would_leave_unanchored(
+    database: &Database,
+    standing: SchemaStanding,
+    (device, user): (DeviceId, Option<UserId>),
+    (seq, intent): (i64, &Intent),
+) -> bool {
+    let (Intent::Revoke { users, devices } | Intent::RevokeLineage { users, devices, .. }) = intent
+    else {
+        return false;
+    };
+    let mut earlier = database.outbox().items().iter().filter(|it| it.seq < seq);
+    (devices.contains(&device) || user.is_some_and(|it| users.contains(&it)))
+        && match standing {
+            SchemaStanding::Owes(_) => true,
+            SchemaStanding::Anchored => earlier.any(|it| matches!(it.task, Task::Migrate(_))),
+            SchemaStanding::Unsettled | SchemaStanding::Disputed | SchemaStanding::Contradicted => {
+                false
+            }
+        }
 }
 
 /// Returns whether it was sent.

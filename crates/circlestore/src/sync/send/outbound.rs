@@ -113,7 +113,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         // Revoking the device that has named other migrations is the remedy, so that may go first.
         if matches!(
             standing,
-            SchemaStanding::Unsettled | SchemaStanding::Disputed | SchemaStanding::Contradicted
+            SchemaStanding::Disputed | SchemaStanding::Contradicted
         ) {
             session.sender.pipeline.let_removals_pass();
         }
@@ -133,6 +133,10 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         if let Some(plans) = &mut plans {
             let waits = |(seq, _, plan): &(_, _, SendPlan)| {
                 let task = database.outbox().item_at(*seq).map(|item| &item.task);
+                if let SendPlan::Change(intent) = plan {
+                    let me = (identity.id(), database.progress().user);
+                    return anchoring::would_leave_unanchored(database, standing, me, (*seq, intent));
+                }
                 matches!(plan, SendPlan::Write { .. })
                     && match standing {
                         SchemaStanding::Anchored => false,
@@ -147,7 +151,7 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             }
             session.sender.migrations.holds_a_write = needs_the_anchor
                 && plans.is_empty()
-                && !matches!(standing, SchemaStanding::Owes(_));
+                && !matches!(standing, SchemaStanding::Owes(_) | SchemaStanding::Anchored);
         }
         has_unsigned = plans.iter().flatten().any(|(seq, _, plan)| {
             let item = database.outbox().item_at(*seq);
