@@ -1,0 +1,208 @@
+"""Shows that the checker can fail: each function falsifies a true record in one way, and the promise that it names must then be broken."""
+from collections import Counter
+
+from judge import Judge, Record
+
+LIES = []
+
+
+def breaks(promise):
+    return lambda lie: LIES.append((promise, lie))
+
+
+def entries(record, wanted):
+    return [entry for it in record.of["audit"] for entry in it["entries"] if wanted(entry)]
+
+
+def lone_write(judge, verdict, shape=None):
+    """The position of the last write to the store alone with this verdict."""
+    return [position for position, it in judge.log.items() if it["verdicts"] == {"store": verdict}
+            and "saw" in judge.items[it["id"]] and shape in (None, judge.items[it["id"]]["shape"])][-1]
+
+
+def in_last_view(record, change, user="witness"):
+    target = next(it for it in record.of["look"] if it["final"] and it["phone"].startswith(user + "~"))
+    true_view = record.view
+
+    def view(look):
+        view = true_view(look)
+        if look is target:
+            change(view)
+        return view
+    record.view = view
+
+
+def a_circle(view):
+    return max(view.circles, key=lambda it: len(view.rows[it]["tick"]))
+
+
+def set_outbox(view, was, state, error=None):
+    index = max(n for n, it in enumerate(view.outbox) if it[1:3] == ("write", was))
+    view.outbox[index] = (*view.outbox[index][:2], state, error, "[]")
+
+
+@breaks(1)
+def a_saved_write_is_not_in_the_log(record, judge):
+    position = lone_write(judge, "applied", "transfer")
+    for it in record.of["audit"]:
+        it["entries"] = [entry for entry in it["entries"] if entry["position"] != position]
+
+
+@breaks(3)
+def an_outbox_forgets_an_item(record, _):
+    in_last_view(record, lambda view: view.outbox.pop(), "boss")
+
+
+@breaks(4)
+def a_write_applies_twice(record, judge):
+    position = lone_write(judge, "applied", "transfer")
+    free = next(it for it in range(position, 0, -1) if it not in judge.log)
+    record.of["audit"][0]["entries"].append(dict(entries(record, lambda it: it["position"] == position)[0], position=free))
+
+
+@breaks(5)
+def a_conflict_is_dropped(record, _):
+    in_last_view(record, lambda view: view.conflicts.pop())
+
+
+@breaks(7)
+def a_write_carries_a_delete_that_no_app_made(record, judge):
+    position = lone_write(judge, "applied")
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["changes"].append({"change": "delete", "table": "stock", "content": {"id": "none"}})
+
+
+@breaks(12)
+def a_row_misses_a_conversion(record, judge):
+    assert judge.model.version
+    in_last_view(record, lambda view: view.conversions.update(Counter({("chart", judge.model.version - 1): 1})))
+
+
+@breaks(16)
+def a_local_row_is_lost(record, _):
+    in_last_view(record, lambda view: view.journal.clear(), "boss")
+
+
+@breaks(19)
+def one_value_differs(record, _):
+    in_last_view(record, lambda view: view.rows["store"]["stock"]["k7"].update(label="other"))
+
+
+@breaks(21)
+def a_second_claim_wins_too(record, judge):
+    position = lone_write(judge, "DuplicateKey")
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["verdict"] = "applied"
+
+
+@breaks(22)
+def a_good_write_loses(record, judge):
+    position = lone_write(judge, "applied", "transfer")
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["verdict"] = "CheckFailed"
+
+
+@breaks(23)
+def an_author_is_told_that_her_applied_write_lost(record, _):
+    in_last_view(record, lambda view: set_outbox(view, "applied", "lost", "UniqueTaken"), "boss")
+
+
+@breaks(24)
+def a_rejected_write_is_in_the_log(record, _):
+    in_last_view(record, lambda view: set_outbox(view, "applied", "rejected", "AccessLost"), "boss")
+
+
+@breaks(25)
+def two_writes_of_a_device_change_places(record, judge):
+    first, second = [it for it in judge.made[next(it for it in judge.phones if it.startswith("boss"))] if it["id"] in judge.positions][-2:]
+    swap = {judge.positions[a["id"]][0]: judge.positions[b["id"]][0] for a, b in [(first, second), (second, first)]}
+    for entry in entries(record, lambda it: it["position"] in swap):
+        entry["position"] = swap[entry["position"]]
+
+
+@breaks(26)
+def a_view_lacks_one_row_of_a_write(record, _):
+    in_last_view(record, lambda view: view.rows[a_circle(view)]["tick"].popitem())
+
+
+@breaks(27)
+def a_reference_dangles(record, _):
+    in_last_view(record, lambda view: view.rows[a_circle(view)]["note"].update(x={"id": "x", "visit": "none"}))
+
+
+@breaks(36)
+def a_sync_ends_early(record, _):
+    [it for it in record.of["sync"] if not it["revoked"]][-1]["position"] //= 2
+
+
+@breaks(37)
+def a_live_query_shows_half_a_transfer(record, _):
+    next(it for it in record.watches.values() if it).insert(0, {"rows": [[599, 1]]})
+
+
+@breaks(43)
+def a_device_misses_a_change_of_members(record, _):
+    in_last_view(record, lambda view: view.members.pop())
+
+
+@breaks(44)
+def a_write_to_the_store_is_refused_during_a_load(record, _):
+    next(it for it in record.of["write"] if it["error"] and it["shape"] == "claim")["error"] = "CircleReloading"
+
+
+@breaks(45)
+def a_write_stays_pending(record, _):
+    in_last_view(record, lambda view: set_outbox(view, "applied", "pending"), "boss")
+
+
+@breaks(48)
+def a_removed_member_opens_a_later_write(record, judge):
+    phone, aud = next((phone, aud) for phone in judge.phones for aud in judge.audited - {"store"}
+                      if judge.periods[aud, judge.user_of(phone)] and not judge.may_read(phone, aud, judge.written[aud][-1]))
+    position = judge.written[aud][-1]
+    record.events[phone].append({"event": "decided", "position": position, "id": judge.log[position]["id"], "verdicts": {aud: judge.log[position]["verdicts"][aud]}})
+
+
+@breaks(49)
+def the_admins_files_hold_a_circles_row(record, judge):
+    next(it for it in record.of["search"] if it["phone"] == judge.admin)["found"].append([min(judge.audited), "boss"])
+
+
+@breaks(90)
+def a_key_update_leaves_its_old_row(record, judge):
+    position = [position for position, it in judge.log.items() if judge.items[it["id"]]["shape"] == "new key" and any(change[0] == "delete" for part in it["parts"].values() for change in part)][-1]
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["changes"] = [it for it in entry["changes"] if it["change"] != "delete"]
+
+
+@breaks(49)
+def a_circle_is_read_without_its_pass(record, judge):
+    user, aud = next((entry["name"], it["aud"]) for it in record.of["roster"] for entry in it["entries"] if entry["changes"][0]["change"] == "enter"
+                     and len(judge.periods[it["aud"], entry["user"]]) == 1
+                     and any(judge.phones[look["phone"]]["user"] == entry["name"] and look["circles"].get(it["aud"]) == "ready" for look in judge.of["look"]))
+    for it in record.of["roster"]:
+        it["entries"] = [entry for entry in it["entries"] if (entry["name"], it["aud"], entry["changes"][0]["change"]) != (user, aud, "enter")]
+
+
+@breaks(97)
+def both_admins_migrations_apply(record, judge):
+    position = [position for position, it in judge.log.items() if it["id"] in judge.migrations and it["verdicts"]["store"] != "applied"][-1]
+    assert judge.log[position]["verdicts"]["store"] == "SchemaChanged"
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["verdict"] = "applied"
+
+
+def falsify(root, judge):
+    """Returns whether any lie went unnoticed."""
+    missed = 0
+    for promise, lie in LIES:
+        record = Record(root)
+        try:
+            lie(record, judge)
+        except (AssertionError, IndexError, StopIteration):
+            print(f"this record gives no occasion for: {lie.__name__}")
+            continue
+        is_noticed = len(Judge(record).broken[promise]) > len(judge.broken[promise])
+        missed += not is_noticed
+        print(f"{'noticed' if is_noticed else 'NOT NOTICED'} as P{promise}: {lie.__name__.replace('_', ' ')}", flush=True)
+    return bool(missed)

@@ -1,0 +1,865 @@
+"""Checks a record against the promises. The numbers are those of docs/internals/promises.md."""
+import gzip
+import json
+import re
+import sqlite3
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+from math import inf
+from pathlib import Path
+
+from model import STORE_PARENTS, Model, filled, footprint, name_of, plain, reference, tidy
+
+ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
+CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull"}
+REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}
+FULL = {"DiskFull", "StorageFailed"}
+EXACT = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotPermitted", "AlreadyResolved"}
+
+
+def parse(changes):
+    return [(it["change"], plain(it["table"]), tidy(it["content"])) for it in changes if it["table"]]
+
+
+def nullable(table):
+    column, action = reference(table)
+    return action == "null" and column
+
+
+def short(value, length=700):
+    return str(value)[:length]
+
+
+class View:
+    """One export of one device."""
+
+    def __init__(self, path):
+        database = sqlite3.connect(":memory:")
+        database.deserialize(gzip.decompress(path.with_suffix(".db.gz").read_bytes()))
+        ask = lambda sql: database.execute(sql).fetchall()
+        self.device, self.position = ask("SELECT device, position FROM circlestore_export")[0]
+        names = [it for it, in ask("SELECT name FROM sqlite_master WHERE type = 'table' AND name NOT GLOB 'circlestore*' AND name NOT GLOB 'local*'")]
+        self.circles = dict(ask("SELECT id, state FROM circlestore_circles"))
+        self.members = set(ask("SELECT audience, user, role FROM circlestore_members"))
+        self.outbox = ask("SELECT id, kind, state, error, content FROM circlestore_outbox ORDER BY seq")
+        self.conflicts = ask("SELECT * FROM circlestore_conflicts ORDER BY audience, position, ordinal")
+        has_journal = ask("SELECT 1 FROM sqlite_master WHERE name = 'local__journal'")
+        self.journal = {it for it, in ask("SELECT token FROM local__journal")} if has_journal else set()
+        self.rows, self.conversions = defaultdict(lambda: defaultdict(dict)), Counter()
+        for name in names:
+            cursor, table = database.execute(f"SELECT * FROM {name}"), plain(name)
+            columns = [it[0] for it in cursor.description]
+            if columns == ["aud", "id", "label"]:
+                for aud, key, label in cursor:
+                    self.rows[aud][table][key] = {"id": key, "label": label}
+                continue
+            for values in cursor:
+                row = {column: it for column, it in zip(columns, values) if it is not None}
+                if "level" in row:
+                    row["level"], conversions = divmod(row["level"], 1000)
+                    self.conversions[table, conversions] += 1
+                self.rows[row.pop("aud", "store")][table][row["id"]] = row
+        database.close()
+
+
+class Record:
+    def __init__(self, root):
+        self.root, self.of, self.events, self.texts = root, defaultdict(list), {}, {}
+        self.after_restore = defaultdict(list)
+        for line in open(root / "record.jsonl"):
+            it = json.loads(line)
+            (self.after_restore if self.of["restored"] else self.of)[it["kind"]].append(it)
+        for path in (root / "events").iterdir():
+            self.events[path.name], self.texts[path.name] = [], []
+            for line in open(path, errors="replace"):
+                try:
+                    self.events[path.name].append(dict(json.loads(line)))
+                except (ValueError, TypeError):
+                    self.texts[path.name].append(line)
+        self.watches = {it.name: [json.loads(line) for line in open(it) if line.endswith("}\n")] for it in (root / "watches").iterdir()}
+        self.panics = [f"{it.name}: {line}" for it in (root / "logs").iterdir() for line in open(it, errors="replace") if re.search("panicked|^panic:|fatal error|STORE STOPPED", line)]
+
+    def view(self, look):
+        return View(self.root / "views" / look["file"])
+
+
+class Judge:
+    def __init__(self, record):
+        self.record, self.of = record, record.of
+        self.checked, self.broken, self.excused, self.counts, self.remarks = Counter(), defaultdict(list), defaultdict(list), Counter(), []
+        self.phones = {it["phone"]: it for it in self.of["born"]}
+        self.has_short_window = self.of["settings"][0].get("loss_window", inf) < 10**6
+        self.admin = next(it["phone"] for it in self.of["born"])
+        reports = sorted((it["t"], it["position"]) for it in self.of["sync"] + self.of["look"])
+        self.report_times, self.heads = [it[0] for it in reports], [0, *accumulate((it[1] for it in reports), max)]
+        for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_end, self.check_restore):
+            step()
+
+    def check(self, promises, holds, evidence=lambda: ""):
+        for promise in promises if isinstance(promises, tuple) else (promises,):
+            self.checked[promise] += 1
+            if not holds:
+                self.broken[promise].append(evidence())
+        return holds
+
+    def exercised(self, promise, times, through):
+        """A promise about a situation holds if the situation arose, and the promises that it is stated through held."""
+        self.checked[promise] += times
+        self.broken[promise] += [f"see P{it}" for it in through if times and self.broken[it]]
+
+    def read_orders(self):
+        self.items = {}
+        for it in self.of["write"]:
+            if it["id"]:
+                self.items[it["id"]] = dict(it, kind="write")
+        for it in self.of["order"]:
+            self.items.update({id: dict(it, kind=it["shape"], id=id) for id in it["ids"]})
+        self.migrations = {it["id"]: it for it in self.of["migration"]}
+        self.dismissed = {id for it in self.of["dismissed"] for id in it["ids"]}
+        self.all_circles = {it["reply"].get("id") for it in self.of["order"] if it["shape"] == "create"}
+        self.made, self.progress = defaultdict(list), defaultdict(list)
+        for it in sorted(self.items.values(), key=lambda it: it["t"]):
+            self.made[it["phone"]].append(it)
+        for it in sorted(self.of["look"] + self.of["sync"], key=lambda it: it["t"]):
+            self.progress[it["phone"]].append(it)
+        for name, phone in self.phones.items():
+            for inherited in (self.made, self.progress) if phone["parent"] else ():
+                inherited[name][:0] = [it for it in inherited[phone["parent"]] if it["t"] < phone["t"]]
+        self.holders = Counter(it["id"] for items in self.made.values() for it in items)
+
+    def read_log(self):
+        """The order of the log and each part's changes, as the witness read them while they were there."""
+        self.log, self.covered, self.complete = {}, {}, inf
+        for it in self.of["audit"]:
+            aud = it["aud"]
+            imported = 2 * (aud == "store" and bool(self.of["imported"]))
+            if it["after"] > max(self.covered.get(aud, imported), it["asked"]):
+                self.complete = min(self.complete, self.covered.get(aud, 0))
+                self.remarks.append(f"The witness missed {aud} from {self.covered.get(aud, 0)} to {it['after']}, so the model stops there.")
+            self.covered[aud] = it["through"]
+            for entry in it["entries"]:
+                known = self.log.setdefault(entry["position"], {**entry, "parts": {}, "verdicts": {}})
+                self.check(1, known["id"] == entry["id"], lambda: f"position {entry['position']} was {known['id']}, and later {entry['id']}")
+                known["parts"][aud], known["verdicts"][aud] = parse(entry["changes"]), entry["verdict"]
+        self.complete = min(self.complete, self.covered.get("store", 0))
+        self.log = dict(sorted(self.log.items()))
+        self.positions, self.written = defaultdict(list), defaultdict(list)
+        for position, entry in self.log.items():
+            self.positions[entry["id"]].append(position)
+            for aud in entry["parts"]:
+                self.written[aud].append(position)
+        self.counts["roster audits that a snapshot had cut short"] = sum(it["after"] > 0 for it in self.of["last-roster"])
+        for it in self.of["last-audit"]:
+            if self.check((1, 40), "entries" in it["reply"], lambda: f"the last audit of {it['aud']} failed: {it['reply']}"):
+                last = {entry["position"]: (entry["id"], entry["verdict"]) for entry in it["reply"]["entries"]}
+                self.counts["trimmed writes"] += bisect_right(self.written[it["aud"]], it["reply"]["after"])
+                for position in self.written[it["aud"]]:
+                    entry = self.log[position]
+                    if position > it["reply"]["after"]:
+                        self.check((1, 40), last.get(position) == (entry["id"], entry["verdicts"][it["aud"]]),
+                                   lambda: f"{entry['id']} was {entry['verdicts']} at {position}; a new device's audit of {it['aud']} has {last.get(position)} there")
+
+    def head_at(self, time):
+        """The log had at least this length then, since some device had shown it."""
+        return self.heads[bisect_right(self.report_times, time)]
+
+    def last_write(self, aud, position):
+        return ([0] + self.written[aud])[bisect_right(self.written[aud], position)]
+
+    def read_rosters(self):
+        """Who was in which circle, and which devices were enrolled, at each position."""
+        self.periods, self.roles, self.revoked, self.roster_ids = defaultdict(list), defaultdict(list), {}, {}
+        entries = sorted(((entry, it["aud"]) for it in self.of["roster"] for entry in it["entries"]), key=lambda it: it[0]["position"])
+        read = {}
+        for it in self.of["roster"]:
+            if it["after"] > max(read.get(it["aud"], 0), it["asked"]):
+                self.complete = min(self.complete, read.get(it["aud"], 0))
+                self.remarks.append(f"The witness missed the roster of {it['aud']} up to {it['after']}, so nothing that rests on it can be trusted.")
+            read[it["aud"]] = it["through"]
+        self.audited, self.owner, self.user_id = {aud for _, aud in entries}, {}, {}
+        role, waiting, awaiting_pass, codes, custodian, admin = {}, {}, {}, {}, None, entries and entries[0][0]["user"]
+
+        def assign(aud, user, new):
+            if new and not role.get((aud, user)):
+                self.periods[aud, user].append([position, inf, self.items.get(entry["id"], {}).get("began", 0)])
+            elif not new and role.get((aud, user)):
+                self.periods[aud, user][-1][1] = position
+            role[aud, user] = new
+            self.roles[aud, user].append((position, new))
+
+        def shut_out(user):
+            self.revoked.update({it: position for it, owner in self.owner.items() if owner == user and it not in self.revoked})
+
+        for entry, aud in entries:
+            position, author, (change,) = entry["position"], entry["user"], entry["changes"]
+            what, content = change["change"], change["content"]
+            self.roster_ids[entry["id"]] = position
+            self.user_id[entry["name"]] = author
+            self.counts[f"roster {what}"] += 1
+            if what in ("add", "remove", "confirm", "close"):
+                # In a circle without the boss, who succeeds a manager is not modelled.
+                may = role.get((aud, author)) == "manager" or role.get((aud, author)) and not role.get((aud, self.user_id.get("boss")))
+                self.check(56, may or what == "remove" and (role.get(("store", author)) == "admin" or [it["id"] for it in content["users"]] == [author]), lambda: f"{entry['name']} is no manager of {aud}, but made {entry}")
+                self.check(56, entry["id"] in self.items, lambda: f"nobody asked for {entry}")
+            if what == "custodian":
+                custodian = content["user"]["id"]
+                codes[custodian] = what
+            elif what in ("invite", "link", "paper", "replacement"):
+                codes[content["code"]] = what
+            elif what in ("found", "join", "copy"):
+                if what == "join" and self.check(53, content["code"] in codes, lambda: f"a code was used twice: {entry}") and codes.pop(content["code"]) == "replacement":
+                    shut_out(author)
+                    for (circle, user), had in list(role.items()):
+                        if user == author and had and circle != "store":
+                            waiting[circle, user] = had
+                            assign(circle, user, None)
+                for circle, user in list(waiting) if author not in self.owner.values() else []:
+                    if user == author:
+                        assign(circle, user, waiting.pop((circle, user)))
+                self.owner[entry["device"]] = author
+                assign("store", author, role.get(("store", author)) or ("admin" if author == admin else "custodian" if author == custodian else "member"))
+            elif what == "revoke":
+                self.revoked.update({it: position for it in content["devices"] if it not in self.revoked})
+                for user in content["users"]:
+                    shut_out(user["id"])
+                left = {owner for it, owner in self.owner.items() if it not in self.revoked}
+                for place, user in list(role):
+                    if user not in left:
+                        assign(place, user, None)
+            elif what == "grant" and role.get(("store", content["user"]["id"])):
+                assign("store", content["user"]["id"], "admin" if content["granted"] else "member")
+            elif what == "close":
+                self.roles[aud, "closed"].append((position, content["closed"]))
+            elif what == "create":
+                assign(aud, author, "manager")
+                assign(aud, custodian, custodian and "custodian")
+            elif what in ("add", "remove"):
+                for user in content["users"]:
+                    awaiting_pass.pop((aud, user["id"]), None)
+                    has_pass = user["id"] in self.items.get(entry["id"], {}).get("reply", {}).get("passes", {})
+                    if has_pass and not role.get((aud, user["id"])):
+                        awaiting_pass[aud, user["id"]] = content["role"]
+                    elif user["id"] in self.owner.values():
+                        assign(aud, user["id"], content.get("role"))
+                    else:
+                        waiting[aud, user["id"]] = content.get("role")
+            elif what == "enter":
+                if self.check((56, 88), (aud, author) in awaiting_pass, lambda: f"no pass was waiting for {entry}"):
+                    assign(aud, author, awaiting_pass.pop((aud, author)))
+            elif what == "reset":
+                # Only those who have every key pass --destroy.
+                self.check((2, 13, 96), False, lambda: f"a reset gave up keys that members have: {entry}")
+            elif what == "confirm":
+                assign(aud, content["user"]["id"], waiting.pop((aud, content["user"]["id"]), "member"))
+        self.members = {(aud, user, it) for (aud, user), it in role.items() if it}
+
+    def role(self, aud, user, position):
+        return next((role for at, role in reversed(self.roles[aud, user]) if at <= position), None)
+
+    def roles_since(self, aud, user, position):
+        return {self.role(aud, user, position)} | {role for at, role in self.roles[aud, user] if at > position}
+
+    def user_of(self, phone):
+        return self.user_id.get(self.phones[phone]["user"])
+
+    def may_read(self, phone, aud, position, when=inf):
+        """Whether her user was a member at the position, or had been added again by then."""
+        periods = self.periods[aud, self.user_of(phone)]
+        return aud not in self.audited or any(end > position and asked <= when for _, end, asked in periods)
+
+    def replay(self):
+        self.model, self.conflicts_seen, self.furthest = Model(), {}, {}
+        self.failed, self.last_migration = defaultdict(int), 0
+        for _, table, aud, row in [row for it in self.of["imported"] for row in it["rows"]]:
+            self.model.rows[aud][table][row["id"]] = row
+        self.find_rejections()
+        looks = sorted(self.of["look"], key=lambda it: -it["position"])
+        for position, entry in [*self.log.items(), (inf, None)]:
+            while looks and looks[-1]["position"] < position:
+                self.check_view(looks.pop())
+            if entry and position <= self.complete:
+                self.fold(position, entry)
+
+    def find_rejections(self):
+        """The rows that each user's writes touched and that never entered the log."""
+        self.unlogged = defaultdict(set)
+        for id, it in self.items.items():
+            if id not in self.positions and it["kind"] == "write":
+                self.unlogged[self.phones[it["phone"]]["user"]].update(footprint(self.intended(it)))
+
+    def intended(self, item):
+        """The net changes of a write, from its statements and from what its transaction saw."""
+        parts, saw = defaultdict(list), iter(item["saw"])
+        item["reads"] = []
+        for change, table, aud, row in item["changes"]:
+            seen, parent, *children = next(saw) if table not in ("tick", "stock", "scan") else ({} if change != "insert" else None, None)
+            if change != "insert" and seen is None:
+                continue
+            if change == "new key":
+                item["strict"] = True
+                item["reads"].append(("delete", table, aud, {"id": row["id"]}, tidy(seen), None))
+                parts[aud] += [("delete", table, {"id": row["id"]}), ("insert", table, {**tidy(seen), "id": row["to"], "label": row["label"]})]
+                for child in children[0]:
+                    item["reads"].append(("update", "intake", aud, {"id": child["id"]}, child, None))
+                    parts[aud].append(("update", "intake", {"id": child["id"], table: row["to"]}))
+                continue
+            item["reads"].append((change, plain(table), aud, row, seen and tidy(seen), parent))
+            if change == "insert" and seen:
+                change, row = "update", {**row, "balance": {"add": row["balance"]}}
+            elif change == "update":
+                row = {name: value for name, value in row.items() if name == "id" or name not in seen or tidy(seen)[name] != value}
+            if change != "update" or len(row) > 1:
+                parts[aud].append((change, plain(table), row))
+        return parts
+
+    def floor(self, item):
+        return max([it["position"] for it in self.progress[item["phone"]] if it["t"] < item["began"]], default=0)
+
+    def rests_on_a_loss(self, item, parts):
+        """Whether an earlier item of its device, which did not apply, put in a row that it edits or references."""
+        keys, floor = set(footprint(parts)) | self.model.touched, self.floor(item)
+        for earlier in self.made[item["phone"]]:
+            if earlier["id"] == item["id"]:
+                return False
+            entries = [self.log[it] for it in self.positions.get(earlier["id"], [])]
+            if entries and all("applied" in it["verdicts"].values() for it in entries) or earlier["kind"] not in ("write", "restore", "undo", "move"):
+                continue
+            if earlier["kind"] != "write":
+                if not entries or entries[-1]["position"] > floor:
+                    return True
+            elif any(change in ("insert", "new key") and (aud, plain(table), row.get("to", row.get("id"))) in keys for change, table, aud, row in earlier["changes"]):
+                return True
+
+    def is_contended(self, item, parts, touched=None):
+        """Whether anything that the write rests on may have changed, or lost, after its author looked."""
+        floor, keys, unlogged = self.floor(item), set(footprint(parts)) | (self.model.touched if touched is None else touched), self.unlogged[self.phones[item["phone"]]["user"]]
+        return any(max(self.model.stirred.get(it, 0), self.failed[it]) > floor or it in unlogged for it in keys) or any(
+            it["kind"] in ("restore", "undo", "move") and it["t"] < item["began"] and self.positions.get(it["id"], [inf])[-1] > floor
+            and not any("applied" in self.log[at]["verdicts"].values() for at in self.positions.get(it["id"], [])) for it in self.made[item["phone"]])
+
+    def read_rules(self, item):
+        """The rules that depend on what the author read: `first`, strict writes, and building on a write that lost."""
+        must = set()
+        for change, table, aud, row, seen, parent_born in item.get("reads", []):
+            now = self.model.rows[aud][table].get(row.get("id"))
+            if seen and "carer" in row and (not now or now.get("carer") != seen["carer"]):
+                must.add("ChangedSinceRead")
+            if seen and item["strict"] and (not now or {k: v for k, v in now.items() if not k.startswith("added")} != filled(seen)):
+                must.add("ChangedSinceRead")
+            column = reference(table)[0]
+            parent = self.model.rows["store" if column in STORE_PARENTS else aud][column].get(row.get(column)) if parent_born else None
+            for born, there in [((seen or {}).get("born"), now), (parent_born, parent)]:
+                if born and there and there.get("born") != born and not any(it.get("born") == born for it in self.model.ever[there["id"]]):
+                    must.add("DependsOnLostWrite")
+        return must
+
+    def fold(self, position, entry):
+        model, item, parts, verdicts = self.model, self.items.get(entry["id"]), entry["parts"], entry["verdicts"]
+        where = lambda: f"{entry['id']} at {position} ({item and item.get('token', item['phone'])}, {item and item['shape']}) is {verdicts}"
+        if not self.check((7, 8, 42), bool(item), lambda: f"no app made {where()}: {short(parts)}"):
+            item = {"kind": "write", "phone": self.admin, "began": 0, "shape": "unknown"}
+        self.check(52, position < self.revoked.get(entry["device"], inf), lambda: f"{where()}, by a device that was revoked at {self.revoked[entry['device']]}")
+        for aud in set(parts) & self.audited:
+            self.check(35, self.role(aud, entry["user"], position) in ("member", "manager", "admin") + ("read-only",) * (not self.role(aud, self.user_id.get("boss"), position))
+                       and not self.role(aud, "closed", position), lambda: f"{where()}, but its author may not write to {aud}")
+        if item["kind"] == "migrate":
+            self.counts["migrations"] += 1
+            migration = self.migrations[entry["id"]]
+            due = "applied" if self.last_migration <= migration["seen"] else "SchemaChanged"
+            self.check((34, 97) if migration["is_raced"] else 34, verdicts["store"] == due, lambda: f"{where()}, and must be {due}")
+            if verdicts["store"] == "applied":
+                model.migrate(position, migration)
+                self.last_migration = position
+            else:
+                model.keep("store", position, verdicts["store"], None, "none", {})
+                model.touched = set()
+                model.commit(position)
+            return
+        kind, applied = item["kind"], "applied" in verdicts.values()
+        if "saw" in item:
+            self.check_changes(item, parts, where)
+        read = self.read_rules(item)
+        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", item.get("deleted", ()))
+        if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
+            read.add("ChangedSinceRead")
+        reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
+        self.counts["verdict " + "+".join(sorted(errors) or ["applied" if applied else "AnotherPartLost"])] += 1
+        self.counts[f"{kind} {'applied' if applied else 'lost'}"] += 1
+        if len(parts) > 1:
+            self.check(26, not applied or not errors, lambda: f"half of a write applied: {where()}")
+        if applied:
+            if kind == "undo":
+                self.check(10, "DuplicateKey" not in reasons, lambda: f"{where()}: it was added to a row that was back already: {short(parts)}")
+            if item["shape"] == "new key":
+                self.check(90, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")
+            if kind == "move":
+                self.check(33, "orphan" not in may, lambda: f"{where()}, but a delete in the store had overtaken it")
+            if "orphan" in may:
+                self.excused[26].append(f"{where()}, but a row of it was set aside by the orphan rule")
+            self.check(22, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")
+            for promise, names in {21: {"DuplicateKey", "UniqueTaken"}, 29: {"ChangedSinceRead", "CheckFailed"}, 30: {"DependsOnLostWrite"}, 35: {"NotPermitted"}}.items():
+                if names & reasons:
+                    self.check(promise, False, lambda: f"{where()}, but must lose as {reasons}")
+            self.check(4, sum("applied" in self.log[it]["verdicts"].values() for it in self.positions[entry["id"]]) == 1, lambda: f"applied twice: {where()}")
+            self.check_effect(item, parts, where)
+            model.commit(position)
+            return
+        model.roll_back()
+        is_justified = errors == {"DeviceCopied"} and any(it["parent"] and it["user"] == entry["name"] for it in self.phones.values())
+        if len(parts) == 1 and errors and errors <= EXACT and kind == "write":
+            is_justified = errors <= reasons
+        elif errors == {"DependsOnLostWrite"} and kind == "write" and not self.has_short_window:
+            is_justified = self.rests_on_a_loss(item, parts)
+        elif errors == {"ChangedSinceRead"} and len(parts) == 1 and kind == "write" and not item["strict"]:
+            is_justified = "ChangedSinceRead" in reasons or self.is_contended(item, {aud: [it for it in changes if "carer" in it[2]] for aud, changes in parts.items()}, set())
+        else:
+            is_justified = is_justified or self.has_short_window and errors == {"DependsOnLostWrite"} or reasons or errors & may or not all(parts.values()) or self.is_contended(item, parts) or set(self.intended(item) if "saw" in item else ()) - self.audited
+        self.check(22, bool(is_justified), lambda: f"{where()}, but by the model it {f'loses as {reasons}' if reasons else 'holds'}: {short(parts)}")
+        for promise, names in {21: {"DuplicateKey", "UniqueTaken"}, 29: {"ChangedSinceRead", "CheckFailed"}, 30: {"DependsOnLostWrite"}, 14: {"DeviceCopied"}}.items():
+            self.checked[promise] += bool(names & errors)
+        self.failed.update(dict.fromkeys(footprint(parts), position))
+        for aud, changes in parts.items() if kind == "write" else ():
+            for change, table, row in changes:
+                model.keep(aud, position, verdicts[aud], change, table, row)
+        model.touched = set()
+        model.commit(position)
+
+    def check_changes(self, item, parts, where):
+        """The log has exactly what the app's statements did: no delete or anything else besides, and no less."""
+        def canonical(changes):
+            return sorted(str((change, table, sorted((k, v) for k, v in filled(row).items() if k != "id" or table not in ("tick", "note")))) for change, table, row in changes)
+        wanted = self.intended(item)
+        for aud in (set(wanted) | set(parts)) & self.audited:
+            # A strict delete also names the children that its author saw go.
+            parents = {table for change, table, _ in wanted.get(aud, []) if change == "delete" and item["strict"]}
+            ours, theirs = canonical(wanted.get(aud, [])), canonical(it for it in parts.get(aud, []) if it[0] != "delete" or reference(it[1])[0] not in parents)
+            self.check((7, 26, 40) + (90,) * (item["shape"] == "new key"), ours == theirs, lambda: f"{where()}; in {aud} the log lacks {short(set(ours) - set(theirs))} and adds {short(set(theirs) - set(ours))}")
+
+    def check_effect(self, item, parts, where):
+        model, kind = self.model, item["kind"]
+        changes = [(aud, *it) for aud in parts for it in parts[aud] if it[1] != "circlestore_conflicts"]
+        for place, at, before in model.journal if kind in ("restore", "undo") and self.of["settings"][0]["flags"][1] == "7d" else ():
+            for aud in [aud for aud in parts if place is model.conflicts[aud]]:
+                for it in [it for it in before or [] if it["aside"] and at < model.missed.get(name_of(aud, it["content"]), 0) <= self.floor(item)]:
+                    self.check((9, 10), it in model.left_out, lambda: f"{where()}: it brings back {it}, which another write had deleted")
+        if kind == "move" and len(parts) > 1:
+            source = item["words"][-3]
+            same = lambda table, row: str((table, sorted((k, v) for k, v in filled(row).items() if k not in model.dropped and k != nullable(table))))
+            gone = sorted(same(table, row) for aud, table, row in model.removed + model.cascaded if aud == source)
+            come = sorted(same(table, row) for _, change, table, row in changes if change == "insert" and table not in model.dropped)
+            self.check(33, gone == come, lambda: f"{where()}: it took {short(gone)} and brought {short(come)}")
+        elif kind == "dismiss":
+            self.check((7, 8), not changes, lambda: f"{where()}: a dismissal changed rows: {short(changes)}")
+        elif kind == "undo":
+            for aud, change, table, row in changes:
+                known = lambda it: {k: v for k, v in it.items() if k not in model.dropped and k != nullable(table)}
+                self.check(10, change == "update" or change == "insert" and any(known(filled(row)) == known(it) for it in model.ever[row["id"]]) or table in model.dropped,
+                           lambda: f"{where()}: the undo makes {change} {table} {row}, and no such row was deleted")
+        elif kind == "restore":
+            resolved = [(aud, it) for place, _, before in model.journal for aud in parts if place is model.conflicts[aud] for it in before or []]
+            for aud, it in resolved:
+                if (it["aside"] or it["change"] == "insert") and it["content"] and it not in model.left_out and it["table"] not in model.dropped and (it["table"] != "basket" or it["aside"]):
+                    there = model.rows[aud][it["table"]].get(it["content"]["id"])
+                    is_aside = any(aside["content"] and aside["content"]["id"] == it["content"]["id"] for aside in model.conflicts[aud].get(self.positions[item["id"]][-1], []))
+                    self.check(9, is_aside or bool(there) and there.get("label") == it["content"].get("label"), lambda: f"{where()}: the restore took away the conflict {it}, and the row is {there}")
+            for aud, change, table, row in changes:
+                self.check((7, 8), change != "delete" or any(it["change"] == "delete" and it["content"]["id"] == row["id"] for _, it in resolved), lambda: f"{where()}: it deletes {table} {row}")
+
+    def check_view(self, look):
+        view, model, phone = self.record.view(look), self.model, look["phone"]
+        where = lambda: f"{phone} at position {view.position} ({look['file']}, {look['t']:.0f} s)"
+        look["ticks"], look["circles"] = sum(len(it["tick"]) for it in view.rows.values()), view.circles
+        self.check_outbox(look, view, where)
+        if view.position >= self.revoked.get(view.device, inf) or not view.rows["store"]:
+            if view.device in self.revoked:
+                self.check(52, not any(any(it.values()) for it in view.rows.values()) or view.position <= self.revoked[view.device] and not look["final"],
+                           lambda: f"{where()} shows rows, and was revoked at {self.revoked[view.device]}")
+            elif view.position > self.written["store"][0] and not self.of["imported"]:
+                self.check(19, False, lambda: f"{where()} shows no rows at all")
+            return
+        ready = ["store"] + [it for it, state in view.circles.items() if state == "ready"]
+        strays = [aud for aud, tables in view.rows.items() if aud not in ready and any(tables.values())]
+        self.check((32, 51), not strays, lambda: f"{where()} shows rows of {strays}, which it does not list as ready")
+        for aud in set(ready[1:]) & self.audited:
+            promise = 48 if self.periods[aud, self.user_of(phone)] else 49
+            self.check(promise, self.may_read(phone, aud, self.last_write(aud, view.position), look["t"]), lambda: f"{where()} shows {aud}; its user's periods there: {self.periods[aud, self.user_of(phone)]}")
+            self.check(51, self.may_read(phone, aud, view.position, look["t"]), lambda: f"{where()} still shows {aud}; its user's periods there: {self.periods[aud, self.user_of(phone)]}")
+        self.check_constraints(view, where)
+        tokens = {it["token"] for it in self.made[phone] if it["kind"] == "write" and it["t"] < look["began"] and it["shape"] != "first rows"}
+        self.check(16, tokens <= view.journal, lambda: f"{where()} has lost the local rows {short(tokens - view.journal)}")
+        if view.position > self.complete:
+            return
+        undecided = [it for it in view.outbox if it[1] == "write" and it[2] in ("pending", "saved") and it[3] != "NoVerdict"]
+        is_sure = self.put_on_top(look, view, undecided, ready, where)
+        for aud in set(ready) & self.audited if is_sure is not None else ():
+            tables = [it for it in set(view.rows[aud]) | set(model.rows[aud]) if view.rows[aud][it] != model.rows[aud][it]]
+            if tables and not is_sure:
+                self.counts["views too uncertain to compare"] += 1
+                continue
+            promises = (31,) if undecided else (19, 2, 8, 26) + ((28,) if len(ready) == 1 else ())
+            self.check(promises + ((25,) if "tick" in tables or not tables else ()), not tables, lambda: f"{where()}, with {len(undecided)} undecided, differs from the model in {aud}: " + short("; ".join(
+                f"{table} {key} is {view.rows[aud][table].get(key)}, not {model.rows[aud][table].get(key)}" for table in tables
+                for key in set(view.rows[aud][table]) | set(model.rows[aud][table]) if view.rows[aud][table].get(key) != model.rows[aud][table].get(key))))
+        model.roll_back()
+        wrong = {it: n for it, n in view.conversions.items() if it[1] != model.version}
+        self.check(12, not wrong, lambda: f"{where()}: after {model.version} conversions, rows by (table, conversions) are {wrong}") if model.version else None
+        self.checked[34] += bool(model.version or model.dropped)
+        for aud in set(ready) & self.audited if not undecided else ():
+            self.check_conflicts(view, aud, where)
+
+    def put_on_top(self, look, view, undecided, ready, where):
+        """Folds the device's undecided writes into the model, for the moment. Its ticks say which of them it shows."""
+        model, is_sure = self.model, True
+        for id, _, _, _, content in undecided:
+            if any(it <= view.position for it in self.positions.get(id, [])):
+                continue
+            item, parts = self.items.get(id), defaultdict(list)
+            for change in json.loads(content):
+                parts[change["audience"]] += parse([change])
+            if not item or set(parts) - self.audited:
+                return None
+            ticks = [row["id"] in view.rows[aud]["tick"] for aud in parts if aud in ready or aud not in view.circles
+                     for _, table, row in parts[aud] if table == "tick" and item["kind"] == "write"]
+            self.check(26, all(ticks) or not any(ticks), lambda: f"{where()} shows half of its own {id}")
+            if set(parts) - set(ready):
+                if not set(parts) - {"store"} <= set(view.circles):
+                    continue
+                # A circle that reloads hides only its own part.
+                self.counts["own writes in view while a circle reloads"] += any(aud in ready for aud in parts)
+                parts = {aud: changes for aud, changes in parts.items() if aud in ready}
+                if not parts:
+                    continue
+            length = len(model.journal)
+            self.intended(item) if "saw" in item and "reads" not in item else None
+            read = self.read_rules(item) - {"DependsOnLostWrite"}
+            must, may = model.attempt(inf, parts, item["kind"], True, item.get("deleted", ()))
+            reasons = read.union(*must.values())
+            may |= {"NotPermitted"} if any(it[1] == "price" for it in parts.get("store", [])) else set()
+            is_shown = all(ticks) if item["kind"] == "write" else not reasons and not may
+            is_sure &= item["kind"] == "write"
+            if is_sure and not is_shown:
+                self.check(31, bool(reasons or may or self.is_contended(item, parts) or any(set(footprint(parts)) & set(footprint(self.intended(self.items[it[0]]))) for it in undecided if it[0] != id and "saw" in self.items.get(it[0], ())) or self.holders[id] > 1),
+                           lambda: f"{where()} hides its own {item['token']}, which holds")
+            elif is_sure:
+                self.check(31, not reasons, lambda: f"{where()} shows its own {item['token']}, which breaks {reasons}")
+            if not is_shown:
+                model.roll_back(length)
+        return is_sure
+
+    def check_constraints(self, view, where):
+        faults = []
+        for aud, tables in list(view.rows.items()):
+            for table, rows in list(tables.items()):
+                parent = reference(table)[0]
+                parents = view.rows["store" if parent in STORE_PARENTS else aud][parent] if parent else None
+                faults += [f"{table} {it} has no parent" for it in rows.values() if parent in it and it[parent] not in parents] if parent else []
+                if table in ("patient", "med"):
+                    faults += [f"{table} has the slot {it} {n} times" for it, n in Counter(it["slot"] for it in rows.values() if "slot" in it).items() if n > 1]
+                if table in ("account", "purse"):
+                    faults += [f"{table} {it}" for it in rows.values() if it["balance"] < 0]
+        self.check(27, not faults, lambda: f"{where()}: {faults[:3]}")
+        total = sum(it["balance"] for it in view.rows["store"]["account"].values())
+        self.check((26, 29), total == 600, lambda: f"{where()}: the accounts add up to {total}, not 600")
+
+    def check_conflicts(self, view, aud, where):
+        rows = [it for it in view.conflicts if it[0] == aud]
+        moment = aud, self.last_write(aud, view.position), aud == "store" or self.last_write("store", view.position)
+        first, digest = self.conflicts_seen.setdefault(moment, (where(), hash(tuple(rows))))
+        if first != where():
+            self.check(20, digest == hash(tuple(rows)), lambda: f"{where()} and {first} have different conflicts in {aud}")
+        line = lambda position, error, table, content: (position, error, table, error != "ColumnDropped" and str(sorted(filled(content).items())))
+        theirs = Counter(line(it[1], it[5], plain(it[6] or "none"), tidy(json.loads(it[8] or "{}"))) for it in rows)
+        ours = Counter(line(position, it["error"], it["table"], it["content"]) for position, its in self.model.conflicts[aud].items() for it in its)
+        self.check(5, ours == theirs, lambda: f"{where()}: the conflicts of {aud} lack {short(list(ours - theirs)[:3])} and add {short(list(theirs - ours)[:3])}")
+
+    def check_state(self, phone, id, state, error, where):
+        """What an outbox says of an item, against the log."""
+        item = self.items.get(id)
+        if not item or item["kind"] not in ("write", "restore", "dismiss", "undo", "move", "migrate") or self.complete < self.covered.get("store", 0):
+            return
+        verdicts = [set(self.log[it]["verdicts"].values()) for it in self.positions.get(id, [])]
+        is_known = verdicts or item["kind"] in ("write", "migrate") and {it[2] for it in item.get("changes", [])} <= self.audited or set(self.covered) >= self.all_circles
+        if state in ("saved", "applied") or state == "lost":
+            if is_known and not self.check((1, 2), bool(verdicts), lambda: f"{where()}: {id} was {state}, and is not in the log"):
+                return
+        if state == "applied" and verdicts:
+            self.check(23, {"applied"} in verdicts, lambda: f"{where()}: {id} is applied there, and {verdicts} in the log")
+        elif state == "lost" and verdicts:
+            self.check(23, any(error in it for it in verdicts) and {"applied"} not in verdicts, lambda: f"{where()}: {id} lost there as {error}, and is {verdicts} in the log")
+        elif state == "unknown":
+            self.check((14, 23), error == "DeviceCopied" and self.has_copies(phone), lambda: f"{where()}: {id} is unknown as {error}, on a device that has no copy")
+            self.excused[45].append(f"{where()}: {id} ends unknown, as DeviceCopied")
+        elif state == "rejected":
+            self.check(24, not verdicts, lambda: f"{where()}: {id} is rejected there, and {verdicts} in the log")
+
+    def has_copies(self, phone):
+        return bool(self.phones[phone]["parent"]) or any(it["parent"] == phone for it in self.phones.values())
+
+    def check_outbox(self, look, view, where):
+        phone, outbox = look["phone"], {it[0]: it for it in view.outbox}
+        missing = [it.get("token", it["id"]) for it in self.made[phone] if it["t"] < look["began"] and it["id"] not in outbox and it["id"] not in self.dismissed]
+        self.check(3, not missing, lambda: f"{where()}: the outbox has lost {missing[:5]}")
+        seen = self.furthest.setdefault(phone, {})
+        for id, kind, state, error, content in view.outbox:
+            if seen.get(id) != (state, error):
+                seen[id] = state, error
+                self.check_state(phone, id, state, error, where)
+                if id in self.items and look["device"] not in self.revoked:
+                    self.check_cause(phone, self.items[id], state, error)
+            item = self.items.get(id)
+            if state == "rejected" and item and item["kind"] == "write" and look["final"]:
+                self.check(6, f"-{item['token']};" in content, lambda: f"{where()}: the rejected {item['token']} has the content {content}")
+            if item and state != "pending" and state != "rejected" and kind == "write" and error != "DeviceCopied":
+                for outage in self.of["outage"]:
+                    if outage["began"] < item["began"] and look["t"] < outage["t"]:
+                        self.check(67, False, lambda: f"{where()}: {id} was made and {state} while nothing could be saved")
+        if look["final"]:
+            look["outbox"], look["members"] = [it[:4] for it in view.outbox], view.members
+
+    def met_a_clone(self, phone, item):
+        """Whether a copy of this device had a write of its own in the log, between the item's last look and its place there."""
+        clones = [name for name, it in self.phones.items() if it["parent"] == phone]
+        return any(it["phone"] == clone and self.floor(item) < at < self.positions[item["id"]][0]
+                   for clone in clones for it in self.made[clone] for at in self.positions.get(it["id"], []))
+
+    def check_order(self):
+        for phone, items in self.made.items():
+            last = 0, None
+            for item in items:
+                places = [it for it in self.positions.get(item["id"], []) if "DeviceCopied" not in self.log[it]["verdicts"].values()]
+                if places:
+                    self.check(25, places[0] > last[0], lambda: f"{phone} made {last[1]} and then {item['id']}, which the log has at {last[0]} and {places[0]}")
+                    last = places[0], item["id"]
+                if self.holders[item["id"]] == 1 and self.phones[phone]["parent"] and item["phone"] == phone:
+                    # With two copies in use, a write that is on its way as the other's arrives may end so. Here the original is gone.
+                    if not places and item["id"] in self.positions and self.met_a_clone(phone, item):
+                        self.excused[14].append(f"{phone}'s {item['id']} lost as DeviceCopied, while a clone of the device was writing")
+                    elif any(it["phone"] == self.phones[phone]["parent"] and it["t"] < item["began"] for it in self.of["retired"]):
+                        self.check(14, bool(places) or item["id"] not in self.positions, lambda: f"{phone}'s {item['shape']} {item['id']}, made at {item['t']:.0f} s after its backup was restored, lost as DeviceCopied")
+        for phone in self.phones:
+            positions = [(it["position"], it["t"]) for it in self.progress[phone] if not it.get("revoked")]
+            for before, after in zip(positions, positions[1:]):
+                self.check(31, before[0] <= after[0], lambda: f"{phone} went back from position {before[0]} at {before[1]:.0f} s to {after[0]} at {after[1]:.0f} s")
+        for it in self.of["sync"]:
+            due = self.last_write("store", self.head_at(it["began"]))
+            if not it["revoked"]:
+                self.check(36, it["position"] >= due, lambda: f"{it['phone']}'s sync from {it['began']:.1f} s to {it['t']:.1f} s ended at {it['position']}, though another device had shown {due} before it began")
+                self.counts["syncs that left something pending"] += it["pending"] > 0
+
+    def check_events(self):
+        for phone, events in self.record.events.items():
+            is_full = False
+            for it in events:
+                what = it.get("event")
+                is_full = it["is_full"] if what == "disk" else is_full
+                if what == "decided":
+                    entry = self.log.get(it["position"])
+                    for aud, verdict in it["verdicts"].items():
+                        if aud in self.audited and it["position"] <= self.complete:
+                            self.check((23, 28) if aud == "store" else 23, bool(entry) and (entry["id"], entry["verdicts"].get(aud)) == (it["id"], verdict),
+                                       lambda: f"{phone} decided {it}; the witness has {entry and (entry['id'], entry['verdicts'])}")
+                        if aud != "store":
+                            self.check(48, self.may_read(phone, aud, it["position"]), lambda: f"{phone} opened {it}, after its user's last removal")
+                elif what == "outbox":
+                    self.check_state(phone, it["id"], it["state"], it["error"], lambda: f"{phone}'s events")
+                elif what in ("trouble", "disconnected"):
+                    self.counts[f"{what} {it['error']}"] += 1
+                    self.check(41, it["error"] not in ACCUSATIONS, lambda: f"{phone}: {it}")
+                    self.check(47, it["error"] not in CRASHES or is_full and it["error"] in FULL, lambda: f"{phone}: {it}")
+                    if is_full and it["error"] in FULL:
+                        self.check(98, it["error"] == "DiskFull", lambda: f"{phone}, on a full disk: {it}")
+                elif what == "published":
+                    self.counts["checkpoints published by followers"] += 1
+            for line in self.record.texts[phone]:
+                if "panicked" in line:
+                    self.check(47, False, lambda: f"{phone}: {line}")
+                for name, pattern in {"loads": "caught up from checkpoints", "staging copies": "staging copy has been made", "resumed loads": "resumes in its staging copy"}.items():
+                    self.counts[name] += bool(re.search(pattern, line))
+        for phone, results in self.record.watches.items():
+            for it in results:
+                if "rows" in it and it["rows"][0][0] is not None:
+                    self.check((26, 37), it["rows"][0][0] == 600, lambda: f"a live query of {phone} gave {it}")
+        for it in self.of["indexes"]:
+            self.check(37, not it["differences"], lambda: f"the search indexes of {it['phone']} differ from their tables at {it['t']:.0f} s: {short(it['differences'])}")
+        for line in self.record.panics:
+            self.check(47, False, lambda: line)
+
+    def met_a_full_disk(self, call):
+        return call["error"] in FULL and any(it["phone"] == call["phone"] and it["began"] < call["t"] and call["began"] < it["t"] for it in self.of["full"])
+
+    def check_calls(self):
+        for it in self.of["failover"]:
+            self.check(66, it["done"], lambda: f"{it['node']}'s Patroni had hung for {it['t'] - it['began']:.0f} s, and no other node was the primary: {it['status']}")
+        for it in self.of["error"]:
+            self.counts[f"error {it['words'][0]} {it['error']}"] += 1
+            self.check(41, it["error"] not in ACCUSATIONS, lambda: short(it))
+            self.check(47, it["error"] not in CRASHES or self.met_a_full_disk(it), lambda: short(it))
+            if self.met_a_full_disk(it):
+                self.check(98, it["error"] == "DiskFull", lambda: f"on a full disk: {short(it)}")
+        messages = {(it["phone"], round(it["began"], 1)): it["message"] or "" for it in self.of["error"] if it["words"][0] == "sql"}
+        for it in self.of["write"]:
+            error, in_circle = it["error"], any(change[2] != "store" for change in it["changes"])
+            is_fair = not error or error in REFUSALS or error == "CircleReloading" and in_circle or error == "InvalidSql" or self.met_a_full_disk(it)
+            self.check(44, is_fair, lambda: f"{it['token']} ({it['shape']}) at {it['t']:.0f} s was refused as {error}: {messages.get((it['phone'], round(it['began'], 1)))}")
+            self.checked[42] += bool(error)
+            if any(outage["began"] < it["began"] and it["t"] < outage["t"] for outage in self.of["outage"]):
+                self.check(67, is_fair, lambda: f"{it['token']} was refused as {error} during an outage")
+        for it in self.of["follower-exit"]:
+            self.check(47, bool(it["revoked"]) and it["code"] == 0, lambda: f"a follower ended by itself: {it}")
+        for it in self.of["node-exit"]:
+            self.counts[f"exits of {it['node'].split('-')[0]}"] += 1
+            self.check(47, not it["node"].startswith("relay"), lambda: f"a relay ended by itself: {it}")
+        for it in self.of["transfer"]:
+            self.counts[f"{it['what']}s of the log"] += 1
+            self.check(17, not it["code"] or it["what"] == "backup" and "panicked" not in it["reply"], lambda: short(it))
+            self.counts["backups that failed " + "".join(re.findall(r'"error":"(\w+)"', it["reply"]))] += bool(it["code"])
+        for it in self.of["from-backup"]:
+            self.check(17, sorted(it["circles"] or []) == sorted(id for id, in it["wanted"]), lambda: f"a device that joined on a restored backup: {it}")
+        for it in self.of["reuse"]:
+            self.check(53, "error" in it["reply"], lambda: f"a code worked twice: {it}")
+        for it in self.of["join"]:
+            self.check(15, it["reply"].get("error") in (None, "InviteEnded") and (it["code_kind"] != "invite" or "error" not in it["reply"]), lambda: f"a join failed: {it}")
+
+    def check_secrets(self):
+        for it in self.of["search"]:
+            phone, status = it["phone"], it["status"]
+            keyed = ([self.phones[phone]] + [change for change in self.of["rekeyed"] if change["phone"] == phone and change["t"] < it["t"]])[-1]["keyed"]
+            if "audiences" in status and not status["revoked"] and not status["pending"]:
+                due = {aud for aud in self.audited if self.role(aud, self.user_of(phone), status["position"])}
+                has = {aud for aud, state in status["audiences"].items() if state["state"] == "ready" or state["error"] == "BadKey"}
+                self.check(36, due == has & self.audited, lambda: f"{phone} has synced at {it['t']:.0f} s, and has {status['audiences']} at {status['position']}, where its user is in {due}")
+            others = {aud for aud, user in it["found"] if user != self.phones[phone]["user"]}
+            if keyed:
+                self.check(58, not it["found"], lambda: f"the encrypted files of {phone} show {it['found'][:3]}")
+            elif status.get("revoked"):
+                self.check(52, not others, lambda: f"the files of the revoked {phone} hold rows of {others} at {it['t']:.0f} s")
+            elif "audiences" in status:
+                for aud in self.audited - set(status["audiences"]):
+                    self.check(51 if self.periods[aud, self.user_of(phone)] else 49, aud not in others, lambda: f"the files of {phone} hold rows of {aud} at {it['t']:.0f} s, which it is not in")
+        for it in self.of["servers-searched"]:
+            self.check(50, not it["files"], lambda: f"rows are in clear in {it['files']}")
+
+    def check_cause(self, phone, item, state, error):
+        """A rejection has a cause in the roster, and a change of members that applied without entering the log changed nothing."""
+        user, words, floor = self.user_of(phone), item.get("words", []), self.floor(item)
+        places = {it[2] for it in item.get("changes", [])} - {"store"}
+        if state == "rejected" and item["kind"] == "write" and places <= self.audited and user:
+            who, cause = {"AccessLost": (user, None), "NotPermitted": (user, "read-only"), "CircleClosed": ("closed", True)}.get(error, (None, "none"))
+            self.check((45, 70), any(cause in self.roles_since(it, who, floor) for it in places), lambda: f"{item['token']}, made after position {floor}, is rejected as {error} with no cause in the rosters of {places}")
+        elif state == "applied" and words[:2] in (["circle", "add"], ["circle", "remove"]) and item["id"] not in self.roster_ids and words[2] in self.audited and words[3] in self.user_id:
+            wanted = None if words[1] == "remove" else {"--manager": "manager", "--read-only": "read-only"}.get(words[-1], "member")
+            had = self.roles_since(words[2], self.user_id[words[3]], self.head_at(item["began"]))
+            self.check(43, wanted in had or wanted == "member" and "manager" in had or not self.role(words[2], self.user_id.get("boss"), inf), lambda: f"{phone}'s {words} at {item['t']:.0f} s is applied and not in the roster; that user's roles since were {had}")
+
+    def check_end(self):
+        for it in self.of["whole"]:
+            self.check(68 if self.of["settings"][0]["embedded"] else 66, not it["obstacle"], lambda: f"at {it['t']:.0f} s, {it['waited']:.0f} s after the last fault: {it['obstacle']}")
+        for it in self.of["settled"]:
+            self.check(68, it["done"], lambda: f"{it['phone']} cannot sync after the faults: {short([(e['error'], e['message']) for e in self.of['error'] if e['phone'] == it['phone']][-1:])}")
+        for it in self.of["doctor"]:
+            self.check(19, it["reply"].get("intact", False), lambda: short(it))
+        digests, statuses = {}, {it["phone"]: it["status"] for it in self.of["search"]}
+        for look in [it for it in self.of["look"] if it["final"]]:
+            phone, user, is_revoked = look["phone"], self.user_of(look["phone"]), look["device"] in self.revoked
+            self.check(52, statuses[phone].get("revoked") == is_revoked, lambda: f"{phone} says {statuses[phone]}; by the roster its revocation is at {self.revoked.get(look['device'])}")
+            for id, kind, state, error in look["outbox"]:
+                self.counts[f"ended {state}" + f" {error}" * (state in ("rejected", "saved"))] += 1
+                is_write, item = kind in ("write", "migrate"), self.items.get(id, {})
+                is_out = is_revoked or any(not self.role(aud, user, inf) for position in self.positions.get(id, []) for aud in self.log[position]["parts"])
+                self.check(45 if is_write else 43, state in ("applied", "lost", "rejected") or state == "unknown" and self.has_copies(phone)
+                           or error == "NoVerdict" and (is_out or self.has_short_window or id not in self.positions),
+                           lambda: f"{phone}'s {kind} {id} ({item.get('shape')}, made at {item.get('t', 0):.0f} s, logged at {self.positions.get(id)}) is still {state}, {error}")
+                if error == "NoVerdict":
+                    self.excused[45].append(f"{phone}'s {id} ends with NoVerdict")
+                if not is_write and state == "rejected":
+                    self.check((43, 24), id not in self.roster_ids, lambda: f"{phone}'s {kind} {id} is rejected, and in the roster at {self.roster_ids[id]}")
+            if is_revoked:
+                continue
+            circles = {aud for aud, member, _ in self.members if member == user and aud != "store"}
+            shown = {aud for aud, state in look["circles"].items() if state == "ready"} & self.audited
+            joined_by = next((it["code_kind"] for it in self.of["join"] if it["phone"] == phone), None)
+            self.check((2, 68) + {"replacement": (54,), "link": (55,), "paper": (55,)}.get(joined_by, ()), circles == shown, lambda: f"{phone} ends with the circles {look['circles']}, but its user is in {circles}")
+            self.check(2, look["position"] >= self.last_write("store", inf), lambda: f"{phone} ends at {look['position']}")
+            ours, theirs = ({it if self.role(it[0], self.user_id.get("boss"), inf) else it[:2] for it in members if it[0] in shown | {"store"}} for members in (self.members, look["members"]))
+            self.check(43, ours == theirs, lambda: f"{phone}'s members lack {ours - theirs} and add {theirs - ours}")
+            for aud, it in statuses[phone].get("audiences", {}).items():
+                first, digest = digests.setdefault(aud, (phone, it["digest"]))
+                self.check(20, digest == it["digest"], lambda: f"{phone} and {first} end with different digests of {aud}")
+            if any(it["phone"] == phone for it in self.of["watching"]):
+                last = self.record.watches[phone][-1:]
+                self.check(37, bool(last) and last[0].get("rows") == [[600, look["ticks"]]], lambda: f"{phone}'s live query ends at {last}, and its table has {look['ticks']} ticks")
+        faults = [it for it in self.of["fault"] if it["on"] == "server"]
+        right = (1, 2, 4, 19, 22, 23, 25, 26, 36, 41)
+        self.exercised(64, len(faults), right)
+        self.exercised(65, sum(state != "copy" for it in faults for name, state in it["disks"] if not name.startswith("relay-")), right)
+        self.exercised(17, len(self.of["from-backup"]), (1, 2, 19))
+        self.exercised(18, len(self.of["imported"]), (19,))
+        self.exercised(11, self.counts["trimmed writes"], (2, 5, 19))
+        self.exercised(32, self.counts["loads"], (19, 27))
+        self.exercised(15, sum(it["what"] in ("kill sync", "kill join", "kill follower", "kill sql", "full disk") for it in self.of["fault"]), (3, 16, 68))
+        self.exercised(69, sum(it["t"] - before["t"] > 20 for its in self.progress.values() for syncs in [[it for it in its if it["kind"] == "sync"]] for before, it in zip(syncs, syncs[1:])), (45, 68))
+        self.exercised(70, self.counts["roster rotate"], (1, 45, 68))
+        self.exercised(71, sum(it["what"] == "full disk" for it in faults), (1, 2, 68))
+        self.exercised(85, self.counts["roster audits that a snapshot had cut short"], (43, 48, 51))
+        self.exercised(87, self.counts["roster enter"], (48, 49))
+        self.checked[96] += sum(it["shape"] == "reset" for it in self.of["order"])
+        self.exercised(75, sum(it["what"] == "kill sql" for it in self.of["fault"]), (3, 4))
+
+    def check_restore(self):
+        """Every device that had read the lost part came back, and the restored relay took nothing that could beat a lost write. So all must be as it was."""
+        later, digests = self.record.after_restore, {}
+        before = {it["phone"]: it for it in self.of["look"] if it["final"]}
+        late_ticks = {it["label"] for it in later["tick"]}
+        rows = lambda view, aud: {(table, key): row for table, its in view.rows[aud].items() for key, row in its.items() if row.get("label") not in late_ticks}
+        for it in later["rolled-back"]:
+            self.check(84, it["error"] == "RelayRolledBack", lambda: f"{it['phone']} had read further than the restored log, and its sync said {it['error']}")
+        for it in later["error"]:
+            self.check(41, it["error"] not in ACCUSATIONS - {"RelayRolledBack"}, lambda: f"after the restore: {short(it)}")
+            self.check(47, it["error"] not in CRASHES, lambda: f"after the restore: {short(it)}")
+        for it in later["settled"]:
+            self.check(81, it["done"], lambda: f"{it['phone']} cannot sync after the restart: {short([(e['error'], e['message']) for e in later['error'] if e['phone'] == it['phone']][-1:])}")
+        for look in later["look"]:
+            phone, view, old = look["phone"], self.record.view(look), self.record.view(before[look["phone"]])
+            where = lambda: f"{phone} ({look['file']}, and {before[phone]['file']} before the restore)"
+            for aud in ["store", *old.circles]:
+                was, now = rows(old, aud), rows(view, aud)
+                differences = [f"{it} is {short(now.get(it), 150)}, not {short(was.get(it), 150)}" for it in was.keys() | now.keys() if was.get(it) != now.get(it)]
+                self.check(81 if look["final"] else 84, not differences, lambda: f"{where()} has {len(differences)} other rows in {aud}: {short(sorted(differences))}")
+            if not look["final"]:
+                continue
+            labels = Counter(row["label"] for tables in view.rows.values() for row in tables["tick"].values())
+            self.check(82, max(labels.values(), default=1) == 1, lambda: f"{where()} has a tick twice: {labels.most_common(1)}")
+            self.check(83, view.members == old.members, lambda: f"{where()}: the members lack {old.members - view.members} and add {view.members - old.members}")
+            missing = [it["label"] for it in later["tick"] if it["aud"] in ("store", *view.circles) and it["label"] not in labels]
+            in_doubt = {it["label"] for it in later["tick"] if self.has_copies(it["phone"]) and any(row[5] == "DeviceCopied" and it["label"] in row[8] for row in view.conflicts)}
+            self.excused[14] += [f"{where()} has {it} only as a conflict, since two copies of a device wrote" for it in in_doubt]
+            missing = set(missing) - in_doubt
+            self.check(81, not missing, lambda: f"{where()} lacks {missing}, which were written after the restore")
+            self.check_constraints(view, where)
+        for it in later["search"]:
+            for aud, state in it["status"].get("audiences", {}).items():
+                first, digest = digests.setdefault(aud, (it["phone"], state["digest"]))
+                self.check(81, digest == state["digest"], lambda: f"after the restart, {it['phone']} and {first} have different digests of {aud}")
+
+    def report(self):
+        settings, faults = self.of["settings"][0], Counter(it["on"] for it in self.of["fault"])
+        failures = self.of["recorder-failed"] + self.record.after_restore["recorder-failed"]
+        print("Counts:", ", ".join(f"{name} {n}" for name, n in sorted(self.counts.items()) if n))
+        print("Faults:", ", ".join(f"{name} {n}" for name, n in sorted(Counter(f"{it['on']} {it['what']}" for it in self.of["fault"]).items())))
+        for line in self.remarks + [f"THE RECORDER FAILED in {it['thread']}: {it['trace']}" for it in failures]:
+            print(line)
+        promises = re.findall(r"^- \*\*P(\d+)\.\*\* (.*)", (Path(__file__).resolve().parents[2] / "docs/internals/promises.md").read_text(), re.M)
+        for number, text in promises:
+            number, text = int(number), text[:70].rsplit(" ", 1)[0] + "…"
+            if evidence := self.broken[number]:
+                print(f"P{number} BROKEN, {len(evidence)} times: {text}", *[f"      {it}" for it in evidence[:3]], sep="\n")
+            elif evidence := self.excused[number]:
+                print(f"P{number} held only with the documents' exception, which arose {len(evidence)} times: {text}", f"      {evidence[0]}", sep="\n")
+            else:
+                print(f"P{number} " + (f"held, in {self.checked[number]} checks" if self.checked[number] else "not exercised") + f": {text}")
+        broken = sorted(it for it, evidence in self.broken.items() if evidence)
+        print(f"Seed {settings['seed']}, {'embedded' if settings['embedded'] else 'cluster'}, {settings['seconds']:.0f} s, retention {settings['flags'][1]}: {len(self.of['born']) - len(self.of['reuse'])} devices, "
+              f"{len(self.items)} items made, {len(self.log)} writes in the log, {len(self.of['look'])} views, {faults['server']} server faults, {faults['device']} device faults, "
+              f"{faults['life']} changes of device, {self.counts['loads']} loads, {self.counts['trimmed writes']} parts trimmed{', the model stopped early' * bool(self.remarks)}. Broken: {', '.join(f'P{it}' for it in broken) or 'none'}.")
+        return bool(broken or failures)

@@ -1,0 +1,243 @@
+"""What the guides say a log of writes does to rows and conflicts, for schema.sql. It shares no code with the product, and uses no SQLite."""
+import re
+from collections import defaultdict
+from functools import cache
+
+# The child table: its referencing column, which is named after its parent, and the delete action.
+REFERENCES = {"visit": ("patient", "cascade"), "trolley": ("patient", "null"), "bill": ("patient", "restrict"), "task": ("patient", "null"),
+              "step": ("task", "cascade"), "note": ("visit", "cascade"), "med": ("patient", "cascade"), "intake": ("med", "cascade"),
+              "chart": ("patient", "cascade")}
+# The circle tables that migrations create are named extraN. N chooses the reference, and no circle's row referenced a trolley or a dose before.
+EXTRAS = [("patient", "cascade"), ("trolley", "cascade"), ("dose", "cascade"), ("med", "cascade"), ("dose", "null"), ("visit", "cascade"), ("trolley", "null")]
+STORE_PARENTS = ("patient", "visit", "trolley", "dose")
+
+
+@cache
+def plain(name):
+    """A table's or a column's name without the suffix that a rename or a drop gives it."""
+    return name if name.startswith("circlestore_conflicts") else re.match(r"[a-z]+\d*", name)[0]
+
+
+@cache
+def reference(table):
+    return EXTRAS[int(plain(table)[5:]) % len(EXTRAS)] if table.startswith("extra") else REFERENCES.get(table, (None, None))
+
+
+def tidy(content):
+    """The thousands of `level` are its value. The rest counts conversions, and is checked apart."""
+    return {plain(name): value // 1000 if name == "level" and value is not None else value for name, value in content.items() if name != "aud"}
+
+
+def filled(row):
+    return {name: value for name, value in row.items() if value is not None}
+
+
+def name_of(aud, row):
+    return aud, row["id"], row.get("label")
+
+
+def needs(child, parent):
+    """Whether one conflict's row cannot be there without another's."""
+    column, action = reference(child["table"])
+    return action != "null" and (column, child["content"].get(column)) == (parent["table"], parent["content"]["id"])
+
+
+def footprint(parts):
+    for aud, changes in parts.items():
+        for _, table, row in changes:
+            yield aud, table, row.get("id")
+            if parent := row.get(column := reference(table)[0]):
+                yield "store" if column in STORE_PARENTS else aud, column, parent
+            if row.get("slot"):
+                yield aud, table, "slot", row["slot"]
+
+
+class Model:
+    def __init__(self):
+        self.rows = defaultdict(lambda: defaultdict(dict))
+        self.conflicts = defaultdict(dict)
+        self.unique, self.dropped, self.version, self.journal = {"patient", "med"}, set(), 0, []
+        self.stirred, self.ever = {}, defaultdict(list)
+        # Where each row was last deleted, by its audience, key and label; and the same for deletes that found their row set aside.
+        self.deleted, self.missed = {}, {}
+
+    def put(self, place, key, value):
+        self.journal.append((place, key, place.get(key)))
+        place.pop(key, None) if value is None else place.__setitem__(key, value)
+
+    def set_row(self, aud, table, key, row):
+        for it in filter(None, [self.rows[aud][table].get(key), row]):
+            self.touched.update(footprint({aud: [(None, table, it)]}))
+        if not row and self.rows[aud][table].get(key):
+            self.put(self.deleted, name_of(aud, self.rows[aud][table][key]), self.position)
+        self.put(self.rows[aud][table], key, row)
+
+    def keep(self, aud, position, error, change, table, content, aside=False):
+        conflict = {"error": error, "change": change, "table": table, "content": content, "aside": aside}
+        self.put(self.conflicts[aud], position, self.conflicts[aud].get(position, []) + [conflict])
+
+    def roll_back(self, length=0):
+        while len(self.journal) > length:
+            place, key, value = self.journal.pop()
+            place.pop(key, None) if value is None else place.__setitem__(key, value)
+
+    def commit(self, position):
+        self.stirred.update(dict.fromkeys(self.touched, position))
+        for place, key, before in self.journal:
+            if isinstance(before, dict) and key not in place:
+                self.ever[key].append(before)
+        self.journal.clear()
+
+    def children(self, aud, table, key):
+        for place in list(self.rows) if table in STORE_PARENTS else [aud]:
+            for child, rows in list(self.rows[place].items()):
+                if reference(child)[0] == table:
+                    yield from ((place, child, row) for row in list(rows.values()) if row.get(table) == key)
+
+    def delete_actions(self, origin, aud, table, key, position, reasons, aside=False):
+        """Rows that go in another audience than the delete's own are set aside."""
+        for place, child, row in list(self.children(aud, table, key)):
+            action = reference(child)[1]
+            if action == "restrict":
+                reasons.add("RowStillReferenced")
+            elif action == "null":
+                self.set_row(place, child, row["id"], filled({**row, table: None}))
+            else:
+                self.set_row(place, child, row["id"], None)
+                self.cascaded.append((place, child, row))
+                if aside or place != origin:
+                    self.keep(place, position, "ParentDeleted", None, child, row, True)
+                self.delete_actions(origin, place, child, row["id"], position, reasons, aside)
+
+    def miss_delete(self, aud, table, key, position):
+        """A row that was set aside counts as deleted by a write that comes too late to find it, and so do its descendants."""
+        conflicts = [[it for it in its if it["aside"]] for _, its in sorted(self.conflicts[aud].items(), reverse=True)]
+        for its in conflicts:
+            if due := [it for it in its if (it["table"], it["content"]["id"]) == (table, key)]:
+                for gone in due:
+                    self.put(self.missed, name_of(aud, gone["content"]), position)
+                    due += [it for it in its if needs(it, gone)]
+                return
+
+    def leave_out(self, aud, at, conflicts, known):
+        """The set-aside rows that a restore must not bring back: those that its author knew to have been deleted since, unless another needs them."""
+        is_deleted = lambda name: known.get(name, 0) > at and max(self.deleted.get(name, 0), self.missed.get(name, 0)) > at
+        aside = [it for it in conflicts if it["aside"]]
+        staying = [it for it in aside if not is_deleted(name_of(aud, it["content"]))]
+        for child in staying:
+            staying += [it for it in aside if it not in staying and needs(child, it)]
+        return [it for it in aside if it not in staying]
+
+    def attempt(self, position, parts, kind, is_admin, known_deleted=()):
+        """Applies a write, whatever it breaks. Returns the rules that it must lose by in each audience, and those that it may lose by."""
+        self.touched, self.cascaded, self.removed, self.left_out = set(), [], [], []
+        self.known_deleted = {tuple(it[:3]): it[3] for it in sorted(known_deleted, key=lambda it: it[3])}
+        must, may, self.position = {}, set(), position
+        for aud in sorted(parts, key=lambda it: it != "store"):
+            must[aud] = set()
+            self.fold(position, aud, parts[aud], kind, is_admin, len(parts) > 1, must[aud], may)
+        return must, may
+
+    def fold(self, position, aud, changes, kind, is_admin, spans, must, may):
+        rows, written, deleted = self.rows[aud], [], []
+        carried = {(table, row.get("id")) for _, table, row in changes}
+        for change, table, row in list(changes):
+            if table == "circlestore_conflicts":
+                named = self.conflicts[aud].get(row["position"])
+                if named is None and kind != "dismiss":
+                    must.add("AlreadyResolved")
+                self.put(self.conflicts[aud], row["position"], None)
+                if kind != "dismiss":
+                    self.left_out += self.leave_out(aud, row["position"], named or [], self.known_deleted)
+                    changes = changes + [("insert", it["table"], it["content"]) for it in named or []
+                                         if it["aside"] and it not in self.left_out and (it["table"], it["content"]["id"]) not in carried and it["table"] not in self.dropped
+                                         and rows[it["table"]].get(it["content"]["id"]) != it["content"]]
+        for change, table, row in changes:
+            if table == "circlestore_conflicts":
+                continue
+            if table in self.dropped:
+                self.keep(aud, position, "TableDropped", change, table, row)
+                continue
+            if table == "price" and not is_admin:
+                must.add("NotPermitted")
+            key, whole = row["id"], row
+            row = {name: value for name, value in row.items() if name not in self.dropped}
+            old = rows[table].get(key)
+            if change == "delete":
+                if old:
+                    self.set_row(aud, table, key, None)
+                    self.removed.append((aud, table, old))
+                    deleted.append((table, key))
+                elif aud != "store" and kind != "move":
+                    self.miss_delete(aud, table, key, position)
+                continue
+            if any(name in self.dropped and value is not None for name, value in whole.items()):
+                self.keep(aud, position, "ColumnDropped", change, table, None)
+            if change == "update" and not old:
+                may.add("ParentMissing")
+                if "carer" in row:
+                    must.add("ChangedSinceRead")
+                self.keep(aud, position, "RowDeleted", change, table, whole)
+                continue
+            if change == "insert" and old and table == "basket" and kind == "write":
+                may.update(["merged"])
+                row = {**row, "balance": {"add": row["balance"]}}
+            elif change == "insert" and old:
+                must.add("DuplicateKey")
+                continue
+            new = {**(old or {}), **{name: old[name] + value["add"] if isinstance(value, dict) else value for name, value in row.items()}}
+            self.set_row(aud, table, key, filled(new))
+            written.append((table, key))
+        cascaded_before = len(self.cascaded)
+        for table, key in deleted:
+            self.delete_actions(aud, aud, table, key, position, must)
+        for table, key in written:
+            if not (row := rows[table].get(key)):
+                if any(it[:2] == (aud, table) and it[2]["id"] == key for it in self.cascaded[cascaded_before:]):
+                    must.add("ParentMissing")
+                continue
+            if table in ("account", "purse") and row["balance"] < 0:
+                must.add("CheckFailed")
+            if table in self.unique and "slot" in row and any(it.get("slot") == row["slot"] and it is not row for it in rows[table].values()):
+                must.add("UniqueTaken")
+            parent, action = reference(table)
+            if parent in row and row[parent] not in self.rows["store" if parent in STORE_PARENTS else aud][parent]:
+                if action == "null":
+                    self.set_row(aud, table, key, filled({**row, parent: None}))
+                elif spans and aud != "store" and (parent in STORE_PARENTS or self.is_set_aside(aud, parent, row[parent])):
+                    may.update(["ParentMissing", "orphan"])
+                    self.set_row(aud, table, key, None)
+                    self.keep(aud, position, "ParentDeleted", None, table, row, True)
+                    self.delete_actions(aud, aud, table, key, position, must, True)
+                else:
+                    must.add("ParentMissing")
+
+    def is_set_aside(self, aud, table, key):
+        return any(it["aside"] and (it["table"], it["content"]["id"]) == (table, key) for its in self.conflicts[aud].values() for it in its)
+
+    def migrate(self, position, migration):
+        self.position = position
+        self.touched, what, table = set(), migration["what"], plain(migration["table"] or "none")
+        self.version += what == "convert"
+        if what == "convert":
+            self.rows["store"]["meta"]["k0"] = {"id": "k0", "version": self.version}
+        self.dropped.update({"drop": [table], "narrow": [migration["column"]]}.get(what, []))
+        for aud in list(self.rows):
+            rows, taken = self.rows[aud][table], set()
+            for key, row in sorted(rows.items()):
+                if what == "drop":
+                    del rows[key]
+                elif what == "narrow":
+                    rows[key] = {name: value for name, value in row.items() if name != migration["column"]}
+                elif what == "unique" and "slot" in row:
+                    if row["slot"] in taken:
+                        self.set_row(aud, table, key, None)
+                        self.keep(aud, position, "UniqueTaken", None, table, row, True)
+                    taken.add(row["slot"])
+        if what == "delete" and self.rows["store"][table].get(migration["column"]):
+            self.cascaded = []
+            self.set_row("store", table, migration["column"], None)
+            self.delete_actions("store", "store", table, migration["column"], position, set(), True)
+        if what == "unique":
+            self.unique.add(table)
+        self.commit(position)
