@@ -33,6 +33,13 @@ A row that one lost write put under a parent, and a later one moved away before 
 A row that had left its parent before the delete is set aside all the same, and the update that moved it becomes a conflict. The expected failure
 `a_circles_row_that_had_left_its_parent_survives_a_delete_that_comes_back_first` shows it. The delete has reached the row before the circle's write arrives, so no rule for that write alone can help.
 
+[The promise check](../docs/internals/reliability.md#the-promise-check) ran four times with `--restore` after the fix, and in three a circle ended with other rows than it had had. These cases have not been reduced, and have no test:
+
+- A reference that a delete had nulled pointed at a later row with the same key (seed 7033).
+- Two updates of a `first` column and an update of a key had applied, and were missing with their other rows (7033).
+- Five live rows were set aside as `ParentDeleted` (7034).
+- A row that had left its circle was back in it (7035).
+
 By reading, the list is also incomplete in these cases, which have no test.
 
 - The admin restates the store. A delete and an insert of one key are then an update. And if she had not read the insert, her restated delete counts as later than a write that was made after both.

@@ -148,3 +148,20 @@ fn an_export_of_an_encrypted_folder_is_plain_and_exact_and_holds_no_key() {
         "0"
     );
 }
+
+// Known issue check-1.
+#[test]
+#[should_panic(expected = "the audit has another verdict than the outbox")]
+fn an_audit_lists_a_migration_that_lost_under_the_name_of_its_loss() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, crate::NOTES);
+    ada.write("INSERT INTO item (id, body) VALUES ('a', 1), ('b', 1)");
+    let index = site.file("index.sql", "CREATE UNIQUE INDEX one ON item (body)");
+    assert_eq!(ada.change(&["migrate", &index]), "lost UniqueTaken");
+    assert_eq!(
+        ada.ok(&["log"])["entries"][1]["verdict"],
+        "UniqueTaken",
+        "the audit has another verdict than the outbox"
+    );
+}

@@ -222,3 +222,21 @@ fn a_relays_folder_never_takes_a_failed_look_at_a_file_for_its_absence() {
         assert_eq!(ran.error(), "FolderUnusable", "{file}");
     }
 }
+
+// Known issue check-2.
+#[test]
+#[should_panic(expected = "a full disk is not named")]
+fn a_plain_folder_that_is_opened_on_a_full_disk_says_that_the_disk_is_full() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "write"), ("PATH", "-shm")];
+    let writing = disk.spawn(&ada, &["sql", &item("refused")], &settings);
+    assert_eq!(
+        writing.wait().error(),
+        "DiskFull",
+        "a full disk is not named"
+    );
+}
