@@ -330,3 +330,19 @@ Three classes are left.
 | 111434 | A device on a slow link has about 350 queued items, many of which wait for each other's verdicts. It then publishes checkpoints of two rows to a chunk, and is still uploading when the minute ends. |
 | 98032 | A copy cannot load a circle, so it cannot name the other copy's writes there. It gives up a write that no other copy had. The content is kept as a conflict. |
 | 153871 | The oracle is wrong. A restore names its rows by their places among the conflicts, and the oracle takes them from what the app was shown. A reset then gave up the only write that had made one of those rows, and the oracle still expected it. |
+
+### Later sweeps
+
+These ran in a debug build on a very busy machine, so they are small. **No sweep of 20,000 seeds has held.**
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| b1d83b81 | a few hundred from 400,000 on | 400152 was [a bug in capture](bug-seeds-1-children-of-a-row-inserted-again.md), as 300218 at dc3332ad had been. 400134 and 400300 are slow devices. |
+| b1d83b81 with that fixed | over 1,000 from 400,400 on | none |
+| bec8dd80 with that fixed | 0 to 999 | none |
+| 9f8b3f06 | 0 to 999 | 293 and 857 were [a removal out of turn](bug-seeds-4-removal-passes-other-changes.md), and 371 [a deadlock](bug-seeds-5-keeper-and-witness-wait-for-each-other.md). In 810 the checker was wrong: a row that returns with one parent still loses its reference to another that stays deleted. |
+
+The three classes above are still there. 98032 has [a test that is expected to fail](bug-seeds-3-copy-gives-up-a-new-write.md). The oracle of 153871 has not been corrected.
+
+400134 and 400300 belong with 111434. Both have a relay whose flow window starts at 128 bytes, and a link that delays each message by a random time. The device is still making progress when the minute ends.
+In the first a newcomer loads 17 or so padded checkpoints of 32 KiB each. In the second several devices catch up in turn on a log of nearly 800 entries. The limit has not been raised.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use circlestore::SyncStatus;
+use circlestore::{Audience, Error, SyncStatus};
 use circlestore_relay::Limits;
 
 use crate::{
@@ -168,8 +168,25 @@ impl World {
                 | SyncStatus::BadKey(..)
                 | SyncStatus::BadCheckpoint(_)
         );
+        let is_done = is_done || self.has_no_second_witness(phone);
         (is_done && self.connection_of(phone).is_some())
             || self.phones[phone].offline_until > self.now()
+    }
+
+    /// Whether a device's write waits for another user to witness a migration, and none of theirs can
+    /// read the store.
+    fn has_no_second_witness(&self, phone: usize) -> bool {
+        let user_of = |it: usize| self.phones[it].device().user().ok();
+        let lacks_the_store = |it: usize| {
+            matches!(
+                self.phones[it].standing(),
+                SyncStatus::BadKey(Audience::Store, _) | SyncStatus::BadCheckpoint(Audience::Store)
+            )
+        };
+        let obstacle = self.phones[phone].app.syncer.obstacle();
+        matches!(obstacle, Some(Error::SchemaUnconfirmed))
+            && (self.present().into_iter())
+                .all(|it| user_of(it) == user_of(phone) || lacks_the_store(it))
     }
 
     /// Trimmed entries count too.

@@ -107,6 +107,12 @@ impl Seen {
             .filter_map(|it| with_key(&it.reached, row))
             .map(cells)
             .collect();
+        // A row that returns still loses its reference to another parent that stays deleted.
+        let removed = || self.reaches.iter().flat_map(|it| &it.removed);
+        let is_gone = |key: &serde_json::Value| {
+            let id = key.as_str().map_or(key.to_string(), |it| format!("'{it}'"));
+            removed().any(|it| it.id == id && !is_back(it))
+        };
         let seen = with_key(&self.rows, row).map(cells).unwrap_or_default();
         cells(row)
             .iter()
@@ -114,7 +120,8 @@ impl Seen {
             .all(|(index, value)| match seen.get(index) {
                 Some(seen) if seen == value => true,
                 Some(seen) if !seen.is_null() => false,
-                _ => earlier.iter().any(|it| it.get(index) == Some(value)),
+                _ => (earlier.iter().filter_map(|it| it.get(index)))
+                    .any(|was| was == value || (value.is_null() && is_gone(was))),
             })
     }
 

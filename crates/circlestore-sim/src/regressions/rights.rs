@@ -132,3 +132,53 @@ fn someone_who_is_added_together_with_her_inviter_still_needs_her_pass() {
         Ok(())
     });
 }
+
+#[test]
+fn a_removal_passes_writes_and_no_change_while_a_migration_waits_for_a_second_witness() {
+    stage(4, |world, _| {
+        let circle = world.team(NURSE)?;
+        let (third, fourth) = (world.user(2), world.user(3));
+        let length = world.log_length();
+        (2..4).for_each(|phone| world.take_offline(phone));
+        world.change(FOUNDER, |device| {
+            device.migrate("ALTER TABLE patient ADD COLUMN extra0 INTEGER")
+        })?;
+        world.until(|world| world.log_length() > length)?;
+        world.take_offline(FOUNDER);
+        world.let_pass(500)?;
+        world.insert(NURSE, &[circle.into()])?;
+        world.let_pass(500)?;
+        world.change(NURSE, |it| it.remove_members(circle, &[fourth]))?;
+        world.change(NURSE, |it| it.add_members(circle, &[fourth], true))?;
+        world.change(NURSE, |it| it.remove_members(circle, &[third]))?;
+        world.let_pass(500)?;
+        let reads = |phone: usize| {
+            let device = world.phones[phone].device().id();
+            world.checker.members.reads(device, circle.into())
+        };
+        assert_eq!((reads(2), reads(3)), (true, false));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_keeper_publishes_while_a_migration_waits_for_a_second_witness() {
+    super::scene::stage_with_checkpoints(2, super::scene::NEVER, |world, _| {
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.trust_keeper(nurse, true))?;
+        world.settle()?;
+        world.set_rules(NURSE, |rules| rules.keeper = true);
+        let length = world.log_length();
+        world.change(FOUNDER, |device| {
+            device.migrate("ALTER TABLE patient ADD COLUMN extra0 INTEGER")
+        })?;
+        world.until(|world| world.log_length() > length)?;
+        world.take_offline(FOUNDER);
+        world.let_pass(500)?;
+        let published = world.checker.published.manifests.len();
+        (0..8).try_for_each(|_| world.insert(NURSE, &[circlestore::Audience::Store]))?;
+        world.let_pass(2_000)?;
+        assert!(world.checker.published.manifests.len() > published);
+        Ok(())
+    });
+}

@@ -117,17 +117,17 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
         ) {
             session.sender.pipeline.let_removals_pass();
         }
+        let planner = SendPlanner {
+            identity,
+            database,
+            sync_state,
+        };
         let mut plans = is_open
             .then(|| {
                 if session.owes_first_rows() {
                     return Ok(Vec::new());
                 }
-                SendPlanner {
-                    identity,
-                    database,
-                    sync_state,
-                }
-                .plan(&session.sender.pipeline)
+                planner.plan(&session.sender.pipeline)
             })
             .transpose()?;
         if let Some(plans) = &mut plans {
@@ -152,6 +152,9 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             session.sender.migrations.holds_a_write = needs_the_anchor
                 && plans.is_empty()
                 && !matches!(standing, SchemaStanding::Owes(_) | SchemaStanding::Anchored);
+            if session.sender.migrations.holds_a_write {
+                plans.extend(planner.removal_behind_writes(&session.sender.pipeline));
+            }
         }
         has_unsigned = plans.iter().flatten().any(|(seq, _, plan)| {
             let item = database.outbox().item_at(*seq);
@@ -169,8 +172,12 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
     if send_raise(syncer, basis, wanted_format) {
         return Ok(false);
     }
-    let keeps_the_store =
-        standing != SchemaStanding::Anchored && anchoring::keeps_the_store(syncer);
+    // A keeper does not wait for a second witness, who may need her checkpoint to read the migration at all.
+    let is_anchored = matches!(
+        standing,
+        SchemaStanding::Anchored | SchemaStanding::Unsettled
+    );
+    let keeps_the_store = !is_anchored && anchoring::keeps_the_store(syncer);
     if let SchemaStanding::Owes(anchor) = standing
         && plans.is_empty()
         && (needs_the_anchor

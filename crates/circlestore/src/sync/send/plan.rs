@@ -110,24 +110,22 @@ impl SendPlanner<'_> {
                     .map(|(id, remedy)| (pipeline.sent_seq(), id, remedy)),
             );
         }
-        if plans.is_empty() && pipeline.is_empty() && entries > 0 && !self.is_current() {
-            let passing = self.removal_behind_writes(pipeline);
-            plans.extend(
-                passing.map(|(id, it)| (pipeline.sent_seq(), id, SendPlan::Change(it.clone()))),
-            );
+        if plans.is_empty() && entries > 0 && !self.is_current() {
+            plans.extend(self.removal_behind_writes(pipeline));
         }
         Ok(plans)
     }
 
-    /// A write may have to wait until its device has caught up, which can take without bound. Whoever is
-    /// being shut out must not go on reading meanwhile. It passes only writes, since another change could
-    /// alter its outcome.
-    fn removal_behind_writes(&self, pipeline: &Pipeline) -> Option<(WriteId, &Intent)> {
+    /// A write may have to wait until its device has caught up, or until a second user has witnessed a migration.
+    /// Either can take without bound, and whoever is being shut out must not go on reading meanwhile. The removal
+    /// passes only writes, since another change could alter its outcome.
+    pub fn removal_behind_writes(&self, pipeline: &Pipeline) -> Option<(i64, WriteId, SendPlan)> {
         let items = self.database.outbox().items().iter();
         let mut unsaved = items.filter(|item| item.saved.is_none());
         let first_change = unsaved.find(|item| !matches!(item.task, Task::Write(_)))?;
-        let removal = self.waiting_removal(pipeline)?;
-        (removal.0 == first_change.id).then_some(removal)
+        let (id, removal) = self.waiting_removal(pipeline)?;
+        (pipeline.is_empty() && id == first_change.id)
+            .then(|| (pipeline.sent_seq(), id, SendPlan::Change(removal.clone())))
     }
 
     /// A revocation of this user's other devices, while a budget holds up the outbox. One of them may
