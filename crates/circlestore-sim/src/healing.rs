@@ -185,6 +185,7 @@ impl World {
         };
         let obstacle = self.phones[phone].app.syncer.obstacle();
         matches!(obstacle, Some(Error::SchemaUnconfirmed))
+            && (self.present().into_iter()).any(|it| user_of(it) != user_of(phone))
             && (self.present().into_iter())
                 .all(|it| user_of(it) == user_of(phone) || lacks_the_store(it))
     }

@@ -8,7 +8,6 @@ from collections import Counter, defaultdict
 
 # A device that goes back to the restored log refuses SQL while it loads.
 EXPECTED = {"RelayUnreachable", "RelayRolledBack", "StoreReloading", "CircleReloading"}
-NEWEST_FORMAT = 6
 of, broken, counts = defaultdict(list), [], Counter()
 for line in map(json.loads, open(sys.argv[1])):
     of[line["kind"]].append(line)
@@ -42,8 +41,7 @@ def judge_rows(truth):
         need(not wrong, rule, wrong)
     # A write that comes back twice loses the second time, by its key.
     need(not truth["conflicts"], "1 a write lost, or given back twice", truth["conflicts"])
-    # A store that began in the newest format had nothing to raise.
-    need(int(truth["format"][0][0]) == NEWEST_FORMAT, "the raise of the format was lost")
+    need(int(truth["format"][0][0]) > of["changed"][0]["format"], "the raise of the format was lost")
 
 
 def judge_devices():

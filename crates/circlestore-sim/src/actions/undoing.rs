@@ -15,8 +15,7 @@ use crate::{
 const KNOWN: &str = "SELECT write, position, audience, 'noted' FROM circlestore_deletions
     UNION SELECT write, position, audience, 'set aside' FROM circlestore_conflicts WHERE error = 'ParentDeleted'";
 
-const DELETED_AFTER: &str =
-    "SELECT audience, content FROM circlestore_deletions WHERE position > ? AND change = 'delete'";
+const DELETED_AFTER: &str = "SELECT audience, table_name, content FROM circlestore_deletions WHERE position > ? AND change = 'delete'";
 
 pub fn undo(world: &mut World) -> Checked {
     let Some(phone) = world.any_usable_phone() else {
@@ -96,8 +95,10 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
                     &[position.cast_signed().into()],
                 )?;
                 let is_deleted_since = |row: &ModelRow| {
-                    later.iter().any(|[audience, content]| {
-                        *audience == row.audience.to_string() && row.has_key_of(content)
+                    later.iter().any(|[audience, table, content]| {
+                        *audience == row.audience.to_string()
+                            && *table == row.table
+                            && row.has_key_of(content)
                     })
                 };
                 // Only its conflict keeps a row that was set aside. Once that has been restored or

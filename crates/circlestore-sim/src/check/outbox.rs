@@ -70,6 +70,8 @@ pub struct ObservedItem {
     is_revived: bool,
     /// Its device was told of a refusal for a budget after it was made.
     was_held_by_a_budget: bool,
+    /// The same, for a budget that can hold back a roster change.
+    was_held_by_a_roster_budget: bool,
     /// A backup that was restored is older.
     is_forgotten: bool,
     /// Its app has asked to have it taken out of the outbox.
@@ -178,6 +180,7 @@ impl Checker {
                 was_needless: false,
                 is_revived: false,
                 was_held_by_a_budget: false,
+                was_held_by_a_roster_budget: false,
                 is_forgotten: false,
                 is_dismissed: false,
                 is_brand_new: *must_change_id,
@@ -237,6 +240,7 @@ impl Checker {
             watched.is_over_budget = true;
             for item in watched.items.values_mut() {
                 item.was_held_by_a_budget = true;
+                item.was_held_by_a_roster_budget |= *budget != Budget::WriteBytes;
             }
         }
     }
@@ -857,7 +861,7 @@ impl Checker {
                 circle.is_none_or(|circle| write.part(circle.into()).is_none())
             };
             item.is_write
-                && first_open.is_some_and(|(_, it)| it.was_held_by_a_budget)
+                && first_open.is_some_and(|(_, it)| it.was_held_by_a_roster_budget)
                 && open().all(|(_, it)| it.gives.is_some_and(is_unrelated))
         });
         let may_pass = may_pass || passes_a_budget;

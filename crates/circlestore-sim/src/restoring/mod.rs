@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore::{
     Audience, CircleId, Device, DeviceId, Invitation, ItemState, NewStore, UserId, Value,
 };
-use circlestore_protocol::{Change, CircleChange, StoreChange, WriteKind};
+use circlestore_protocol::{Change, CircleChange, StoreChange, StoreFormat, WriteKind};
 use fastrand::Rng;
 
 use self::{
@@ -44,8 +44,15 @@ struct Story {
 }
 
 pub fn play(seed: u64, diary: &Diary) -> Checked {
+    play_in_format(seed, diary, StoreFormat::NEWEST)
+}
+
+fn play_in_format(seed: u64, diary: &Diary, format: StoreFormat) -> Checked {
     diary.note(|| "the story of a restored relay begins".into());
-    let mut story = Story::begin(Stage::new(Rng::with_seed(!seed).fork(), diary.clone()))?;
+    let mut story = Story::begin(
+        Stage::new(Rng::with_seed(!seed).fork(), diary.clone()),
+        format,
+    )?;
     story.lose_and_restart()?;
     if story.stage.rng.u8(..4) == 0 {
         diary.count("restart: a second restore");
@@ -55,7 +62,7 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
 }
 
 impl Story {
-    fn begin(mut stage: Stage) -> Checked<Self> {
+    fn begin(mut stage: Stage, format: StoreFormat) -> Checked<Self> {
         let store = NewStore {
             relays: Vec::new(),
             schema: ledger::SCHEMA.into(),
@@ -63,6 +70,9 @@ impl Story {
             token: None,
         };
         stage.add(|storage, entropy| Device::create_in(storage, entropy, &store))?;
+        if format != StoreFormat::NEWEST {
+            stage.device(ADMIN).found_in_format(format)?;
+        }
         stage.settle()?;
         let admin = stage.device(ADMIN);
         admin.execute(
@@ -584,14 +594,24 @@ mod tests {
 
     #[test]
     fn a_restored_store_recovers_whatever_the_seed() {
-        let seeds = std::env::var("RESTORE_SEEDS").map_or(0..12, |it| {
+        play_seeds(StoreFormat::NEWEST, 0..12);
+    }
+
+    /// The thousand seeds play only stores in the newest format.
+    #[test]
+    fn a_restored_store_in_the_first_format_recovers_too() {
+        play_seeds(StoreFormat::FIRST, 0..60);
+    }
+
+    fn play_seeds(format: StoreFormat, usual: std::ops::Range<u64>) {
+        let seeds = std::env::var("RESTORE_SEEDS").map_or(usual, |it| {
             let (first, end) = it.split_once("..").expect("RESTORE_SEEDS is FIRST..END");
             first.parse().unwrap()..end.parse().unwrap()
         });
         let is_one = seeds.end - seeds.start == 1;
         let failed = seeds.filter_map(|seed| {
             let diary = Diary::new(is_one);
-            let violation = play(seed, &diary).err()?;
+            let violation = play_in_format(seed, &diary, format).err()?;
             diary.trace().iter().for_each(|line| println!("{line}"));
             Some(format!(
                 "{seed}: {}",

@@ -15,7 +15,7 @@ fn stage(act: impl FnOnce(&mut Story, CircleId) -> Checked) {
     let play = || {
         let mut stage = Stage::new(Rng::with_seed(1), diary.clone());
         stage.publishes = false;
-        let mut story = Story::begin(stage)?;
+        let mut story = Story::begin(stage, circlestore_protocol::StoreFormat::NEWEST)?;
         story.bring_everyone_back()?;
         let manager = story.stage.device(MANAGER);
         for &earlier in story.circles.keys() {
