@@ -126,3 +126,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | --- | --- |
 | [Plain words](plain-words.md) | current |
 | [Giving state one owner](one-owner.md) | current |
+
+## Bugs
+
+Each file `bug-ID-….md` says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Its second line gives its status.
+A line that starts with "Attacked" says how someone else tried to break the fix. [The README](../README.md#known-issues) lists those that are open.
