@@ -1,7 +1,7 @@
 //! A write that was made before a migration does what it would have done then, or loses whole.
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
-use circlestore_rows::Loss;
+use circlestore_rows::{Loss, schema::Schema};
 
 use crate::{
     device::{A, Entry},
@@ -308,5 +308,67 @@ fn a_late_change_loses_if_a_migration_has_left_only_copies_where_the_app_looks()
             let lost = (Some(Loss::SchemaChanged), "5".to_owned());
             assert_eq!(after_missing(late, &[ddl]), lost, "{late} after {ddl}");
         }
+    }
+}
+
+#[test]
+fn a_late_value_loses_whatever_name_its_column_was_converted_under() {
+    let mut applied = Vec::new();
+    for ddl in [
+        "UPDATE price SET amount = x.cents FROM (SELECT id, amount * 100 AS cents FROM price) x WHERE x.id = price.id",
+        "WITH x AS (SELECT id AS i, amount * 100 AS p FROM price) UPDATE price SET amount = (SELECT p FROM x WHERE i = id)",
+        "WITH x (i, a, b, c) AS (SELECT * FROM price) UPDATE price SET amount = a * 100 FROM x WHERE i = id",
+        "UPDATE price SET amount = earlier * (SELECT rate FROM exchange) WHERE earlier + 1 = amount",
+        "UPDATE price SET amount = rate FROM exchange WHERE rate = amount * 20",
+        "CREATE TEMP TABLE t AS SELECT id, amount * rate AS cents FROM price, exchange;
+         UPDATE price SET amount = (SELECT cents FROM t WHERE t.id = price.id)",
+        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange;
+         UPDATE price SET amount = cents WHERE EXISTS (SELECT 1 FROM exchange)",
+        "ALTER TABLE price ADD cents INTEGER AS (amount * 100);
+         UPDATE price SET amount = cents WHERE EXISTS (SELECT 1 FROM exchange)",
+        "INSERT INTO price (id, earlier) SELECT id, amount * 100 FROM price WHERE true
+         ON CONFLICT DO UPDATE SET amount = excluded.earlier",
+    ] {
+        for late in [REPRICE, STOCK] {
+            if after_missing(late, &[ddl]).0 != Some(Loss::SchemaChanged) {
+                applied.push((late, ddl));
+            }
+        }
+    }
+    assert!(applied.is_empty(), "{applied:#?}");
+}
+
+#[test]
+fn an_upsert_of_one_column_makes_only_the_late_values_of_that_column_lose() {
+    let upsert = "INSERT INTO price (id, amount) SELECT id, amount * 100 FROM price WHERE true
+        ON CONFLICT (id) DO UPDATE SET amount = excluded.amount";
+    let lost = Some(Loss::SchemaChanged);
+    for (late, loss, amounts) in [
+        (SELL, None, "500"),
+        ("UPDATE price SET earlier = 1", None, "500"),
+        ("DELETE FROM price", None, ""),
+        (REPRICE, lost, "500"),
+        (STOCK, lost, "500"),
+    ] {
+        let expected = (loss, amounts.to_owned());
+        assert_eq!(after_missing(late, &[upsert]), expected, "{late}");
+    }
+}
+
+#[test]
+fn a_table_made_from_a_query_does_not_take_a_missing_column_for_a_string() {
+    for table in ["TABLE", "TEMP TABLE", "TABLE IF NOT EXISTS"] {
+        let through = |column: &str| {
+            let ddl = format!(
+                r#"CREATE {table} "t" AS SELECT "day", upper("{column}") AS "n" FROM "shift";
+                UPDATE shift SET nurse = (SELECT n FROM t WHERE t.day = shift.day); DROP TABLE t"#
+            );
+            Schema::prepare_migration(&ddl, 0)
+        };
+        let errors = shifts().device.try_migrate(&through("nures")).unwrap_err();
+        assert!(errors.to_string().contains("nures"), "{errors}");
+        let mut member = shifts();
+        member.migrate(&through("nurse"));
+        assert_eq!(member.device.read("SELECT nurse FROM shift"), ["ADA"]);
     }
 }

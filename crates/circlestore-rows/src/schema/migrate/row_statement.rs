@@ -1,5 +1,7 @@
 //! The clauses of an INSERT, an UPDATE or a DELETE that SQLite has accepted.
 
+use std::ops::Range;
+
 use sqlite3_parser::lexer::sql::{TokenType, TokenType::*};
 
 use crate::schema::{parse::statement::Statement, problem::Problem};
@@ -128,11 +130,8 @@ impl<'a> RowStatement<'a> {
     /// Each column that an UPDATE or an upsert of any form assigns to, with the text of its value.
     pub fn assigned(&self) -> Vec<(String, Statement<'a>)> {
         let mut assigned = Vec::new();
-        for at in self.rest.outermost(TK_SET) {
-            let set = self.rest.after(at);
-            let ends = [TK_WHERE, TK_ON].map(|kind| set.outermost(kind).next());
-            let end = ends.into_iter().chain([from_in(set)]).flatten().min();
-            for item in set.slice(0..end.unwrap_or(set.tokens.len())).items() {
+        for list in self.set_lists() {
+            for item in self.rest.slice(list).items() {
                 let value = item.after(item.outermost(TK_EQ).next().unwrap_or(0));
                 let names = match item.is(0, TK_LP) {
                     true => item.parenthesised().items(),
@@ -142,6 +141,32 @@ impl<'a> RowStatement<'a> {
             }
         }
         assigned
+    }
+
+    /// Where in `rest` the assignments of each SET are.
+    fn set_lists(&self) -> impl Iterator<Item = Range<usize>> {
+        let rest = self.rest;
+        rest.outermost(TK_SET).map(move |at| {
+            let set = rest.after(at);
+            let ends = [TK_WHERE, TK_ON].map(|kind| set.outermost(kind).next());
+            let end = ends.into_iter().chain([from_in(set)]).flatten().min();
+            at + 1..at + 1 + end.unwrap_or(set.tokens.len())
+        })
+    }
+
+    /// All of its text, except the names of the table and the columns that it writes.
+    pub fn texts_read(&self) -> Vec<Statement<'a>> {
+        let mut texts = vec![self.with];
+        let lists_columns = self.rest.is(0, TK_LP);
+        let list_end = self.rest.outermost(TK_RP).next().filter(|_| lists_columns);
+        let mut start = list_end.map_or(0, |at| at + 1);
+        for list in self.set_lists() {
+            texts.push(self.rest.slice(start..list.start));
+            start = list.end;
+        }
+        texts.push(self.rest.slice(start..self.rest.tokens.len()));
+        texts.extend(self.assigned().into_iter().map(|(_, value)| value));
+        texts
     }
 
     /// A test that every row which an UPDATE changes has passed: its WHERE, up to the first AND.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
-use sqlite3_parser::lexer::sql::TokenType::{TK_DOT, TK_FROM, TK_STAR};
+use sqlite3_parser::lexer::sql::TokenType::{TK_DOT, TK_FROM, TK_SELECT, TK_STAR, TK_STRING};
 
 use super::{
     lineage::{Lineage, filled_by, tested_for_null},
@@ -15,7 +15,7 @@ use super::{
     succession::output,
 };
 use crate::schema::{
-    ColumnId, Schema, TableId,
+    ColumnId, Rowid, Schema, TableId,
     parse::{reader::StatementReader, statement::Statement},
 };
 
@@ -106,7 +106,8 @@ impl StatementReader {
         let (table, assigned) = (&self.draft.tables[target].table, parts.assigned());
         let (mut converted, mut assigns_a_key) = (BTreeSet::new(), false);
         for (name, value) in &assigned {
-            let Some(id) = table.column_named(name) else {
+            let rowid = table.rowid_column().filter(|_| Rowid::is_name(name));
+            let Some(id) = table.column_named(name).or(rowid) else {
                 continue;
             };
             assigns_a_key |= table.is_key(id);
@@ -136,7 +137,8 @@ impl StatementReader {
         {
             migration.filled.insert(source);
         }
-        let replaces = parts.on_conflict == "REPLACE" || is_an_insert && !assigned.is_empty();
+        // An upsert that leaves the key alone keeps each row in its place, as an UPDATE does.
+        let replaces = parts.on_conflict == "REPLACE" || is_an_insert && assigns_a_key;
         if replaces || parts.verb == RowVerb::Delete {
             migration.emptied.insert(source);
         }
@@ -145,8 +147,11 @@ impl StatementReader {
         }
     }
 
-    /// Whether a value that is assigned in `target` may be made from a column of an older table: in the
-    /// statement's own row, in another, or in a copy that this migration has made.
+    /// Whether a value that is assigned in `target` may be made from a column of an older table.
+    ///
+    /// Aliases, joins and WITH can bring a value from any part of the statement, so no route is traced.
+    /// The answer is no only if the value is a constant, or if nothing that the statement reads can hold
+    /// the column's values.
     fn draws_on(
         &self,
         parts: &RowStatement,
@@ -154,24 +159,51 @@ impl StatementReader {
         target: usize,
         (source, column): (usize, ColumnId),
     ) -> bool {
-        let is_in = |index: usize, name: &str| {
-            let lineage = self.lineage_of(index, self.draft.position);
-            let id = self.draft.tables[index].table.column_named(name);
-            (lineage.filter(|it| it.source == source).zip(id))
-                .is_some_and(|(lineage, id)| lineage.flows[id].inputs.contains(&column))
+        let names_a_column = (0..value.tokens.len()).any(|at| value.is_column(at));
+        if !names_a_column && value.find(TK_SELECT).is_none() && !value.has_in_table() {
+            return false;
+        }
+        let may_hold_it = |index: usize, id: ColumnId| {
+            let table = &self.draft.tables[index].table;
+            // Nothing is known of where a new table's rows are from, unless it is a copy.
+            let Some(lineage) = self.lineage_of(index, self.draft.position) else {
+                return true;
+            };
+            let is_of_source = lineage.source == source;
+            let is_made_from_it =
+                table.columns[id].generated || lineage.flows[id].inputs.contains(&column);
+            let is_own_key = is_of_source && table.is_key(id);
+            is_of_source && is_made_from_it || lineage.is_incomplete && !is_own_key
         };
-        let queried = [parts.with, parts.rest].into_iter().flat_map(|text| {
-            let names = (0..text.tokens.len()).filter(move |at| !text.is(at + 1, TK_DOT));
-            names.filter_map(move |at| self.draft.position_of(&text.name(at)))
-        });
+
+        let texts = parts.texts_read();
+        let tokens = || (texts.iter()).flat_map(|&it| (0..it.tokens.len()).map(move |at| (it, at)));
+        let names: BTreeSet<_> = tokens()
+            .filter(|(text, at)| text.may_name_a_table(*at) || text.is(*at, TK_STRING))
+            .map(|(text, at)| text.name(at).to_ascii_lowercase())
+            .collect();
+        let queried = names.iter().filter_map(|it| self.draft.position_of(it));
         let queried = BTreeSet::from_iter(queried);
+        let reads_unnamed_columns = names.contains("natural")
+            || texts.iter().any(|it| it.selects_all() || it.has_in_table());
+        if reads_unnamed_columns {
+            for &index in &queried {
+                let mut columns = self.draft.tables[index].table.shown_columns();
+                if columns.any(|id| may_hold_it(index, id)) {
+                    return true;
+                }
+            }
+        }
         let own = parts.alias.as_ref().unwrap_or(&parts.table);
-        let mut words = (0..value.tokens.len()).filter(|&at| value.is_column(at));
-        words.any(|at| {
-            let is_qualified = at > 1 && value.is(at - 1, TK_DOT);
-            let may_be_own = !is_qualified || value.name(at - 2).eq_ignore_ascii_case(own);
+        let mut words = tokens().filter(|(text, at)| text.is_column(*at));
+        words.any(|(text, at)| {
+            let is_qualified = at > 1 && text.is(at - 1, TK_DOT);
+            let may_be_own = !is_qualified || text.name(at - 2).eq_ignore_ascii_case(own);
             let mut tables = queried.iter().copied().chain(may_be_own.then_some(target));
-            tables.any(|index| is_in(index, &value.name(at)))
+            tables.any(|index| {
+                let id = self.draft.tables[index].table.column_named(&text.name(at));
+                id.is_some_and(|id| may_hold_it(index, id))
+            })
         })
     }
 

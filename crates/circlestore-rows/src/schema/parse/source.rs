@@ -142,11 +142,12 @@ impl SchemaSource {
 }
 
 /// A script in whose writes double quotes always make a name, as in an app's statements. Definitions
-/// keep their text, which SQLite stores.
+/// keep their text, which SQLite stores. It does not store that of a CREATE TABLE … AS SELECT.
 pub(in crate::schema) fn with_quoted_names_respelled(sql: &str) -> String {
     let source = SchemaSource::new(sql);
     let (mut respelled, mut copied) = (String::new(), 0);
-    for write in source.statements().into_iter().filter(|it| it.is_seed()) {
+    let writes_rows = |it: &Statement| it.is_seed() || it.is_table_from_query();
+    for write in source.statements().into_iter().filter(writes_rows) {
         let span = write.span();
         respelled += &sql[copied..span.start];
         copied = span.end;
