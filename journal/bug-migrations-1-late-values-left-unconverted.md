@@ -1,6 +1,6 @@
 # migrations-1: a late value was applied unconverted
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A migration turned dollars into cents by a subquery or a join. A write that had missed it then added 3 to 1,000 cents, or set a price to 7, and was `applied`.
 So it was after `REPLACE`, an upsert, or a trip through a temporary table. A conversion that passed through a second column also left the late value as it was.
@@ -14,3 +14,6 @@ The store's part now counts every rewrite that it has seen, so a write that is m
 
 **The cost.** Rules of format 6. The test goes by a statement's text. So `SET name = name || '-2' WHERE id IN (SELECT …)` makes every late write of `name` lose, inserts too, whichever rows it changed.
 A column without a merge rule that is overwritten from other values still takes the late value. So does one that gets its own back by a subquery in a later migration than the one that copied them out.
+`a_late_value_loses_if_two_migrations_together_have_converted_its_column` shows that, and is expected to fail.
+
+**Attacked.** A conversion through an alias got round it: [breaker-1](bug-breaker-1-conversion-through-an-alias.md), now fixed.

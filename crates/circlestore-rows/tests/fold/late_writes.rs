@@ -372,3 +372,15 @@ fn a_table_made_from_a_query_does_not_take_a_missing_column_for_a_string() {
         assert_eq!(member.device.read("SELECT nurse FROM shift"), ["ADA"]);
     }
 }
+
+// Known issue migrations-1.
+#[test]
+#[should_panic(expected = "applied unconverted")]
+fn a_late_value_loses_if_two_migrations_together_have_converted_its_column() {
+    let migrations = [
+        "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price",
+        "UPDATE price SET amount = (SELECT cents FROM copy WHERE copy.id = price.id)",
+    ];
+    let (loss, _) = after_missing(REPRICE, &migrations);
+    assert_eq!(loss, Some(Loss::SchemaChanged), "applied unconverted");
+}
