@@ -47,7 +47,7 @@ By reading, the list is also incomplete in these cases, which have no test.
 - The relay is restored twice, or the key is taken again between the restore and the restart, or while the write is on its way.
 - The write is still in its author's outbox, or is so large that the list does not fit.
 
-The conflict is now filed under the write that came back, and not under the delete. So a lost dismissal or restore of it does not find it.
+The conflict is now filed under the write that came back, and not under the delete. So a lost dismissal of it does not find it. For a lost restore, see [breaker-3](bug-breaker-3-an-undo-that-comes-back.md).
 
 Having the manager restate her circle was considered, and not built. Her former rows do not follow the store's deletes, so she would bring back rows that a newer delete has taken, and restating drops the conflicts that hold set-aside rows.
 The next thing to try is in the fold: an update in a `ReturnedToCircle` whose row is in a `ParentDeleted` conflict from after the restart takes the row back from there, and then has its references checked as usual.

@@ -258,6 +258,30 @@ impl OpenedPart {
         }
     }
 
+    /// The conflicts that it restores, if it does nothing but name some.
+    pub fn only_names(&self) -> Option<&Restored> {
+        match &self.terms.purpose {
+            WritePurpose::Restore(Some(restored))
+                if self.changes.is_empty() && self.terms.reads.is_empty() =>
+            {
+                Some(restored)
+            }
+            _ => None,
+        }
+    }
+
+    /// Has a part that [only names](Self::only_names) conflicts name these instead. If they are none, and
+    /// have no position, it has nothing left to do.
+    pub fn renumber(&mut self, named: &[Range<u32>]) {
+        if let Some(restored) = self.only_names() {
+            let is_needed = restored.position != Position::START || !named.is_empty();
+            self.terms.purpose = WritePurpose::Restore(is_needed.then(|| Restored {
+                named: named.to_vec(),
+                ..restored.clone()
+            }));
+        }
+    }
+
     /// The part as it goes out in a withdrawn write. A move that does not happen shows its rows to
     /// nobody new.
     pub fn withdrawn(&self, withdrawn_for: Option<Loss>) -> Self {

@@ -198,6 +198,29 @@ impl<'a> ConflictResolver<'a> {
         Ok(draft)
     }
 
+    /// What `part` must name to restore the rows that `delete` has set aside this time, when both are logged
+    /// again after a restart. `None` if it needs no other names, or has not paid for so many.
+    pub fn renumbering(
+        &self,
+        delete: WriteId,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> Result<Option<Vec<std::ops::Range<u32>>>> {
+        let Some(first) = part.only_names() else {
+            return Ok(None);
+        };
+        let draft = match self.draft_restoration(delete, Some(audience)) {
+            Err(Error::NoSuchConflict(_)) => return Ok(Some(Vec::new())),
+            Err(Error::CannotRestore(_) | Error::Rule(_)) => return Ok(None),
+            draft => draft?,
+        };
+        let is_paid_for =
+            |it: &&OpenedPart| it.terms.purpose.named_rows() <= part.terms.purpose.named_rows();
+        let now = draft.parts.get(&audience).filter(is_paid_for);
+        let named = now.and_then(OpenedPart::only_names).map(|it| &it.named);
+        Ok(named.filter(|it| **it != first.named).cloned())
+    }
+
     /// Where the write at `first` lost again, because other copies of its device sent it too.
     ///
     /// Rows that were set aside never count. Their deleter may not be able to read them, and must

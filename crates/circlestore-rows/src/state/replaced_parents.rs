@@ -45,12 +45,16 @@ pub struct FormerDeletes {
 pub struct Replacements {
     /// By the referencing table and each referenced value, spelled loosely.
     by_value: BTreeMap<(TableId, Vec<u8>), Vec<Replacement>>,
+    /// The writes by which any value has died since then, whether or not it was born again.
+    deletes: BTreeSet<WriteId>,
 }
 
 struct Replacement {
     key: Key,
     /// It died after the writes up to this position of the former log.
     after: Position,
+    /// The write by which it died.
+    by: WriteId,
 }
 
 impl FormerDeletes {
@@ -82,21 +86,23 @@ impl FormerDeletes {
         let (mut dead, mut found) = (BTreeMap::<Key, Vec<_>>::new(), Replacements::default());
         history.scan(restart, LATEST, |_, page| match page {
             HistoryPage::Died { write, gone, .. } => {
+                found.deletes.insert(write);
                 let Some(&after) = self.positions.get(&write).or(unread.as_ref()) else {
                     return;
                 };
                 for it in gone {
                     let key = Key::referenced(tables.catalog().reference(it.reference), &it.values);
                     let values = it.values.iter();
-                    let places = values.map(|value| ((it.reference.child, loose(value)), after));
+                    let places =
+                        values.map(|value| ((it.reference.child, loose(value)), after, write));
                     dead.entry(key).or_default().extend(places);
                 }
             }
             HistoryPage::Born(keys) => {
                 for key in keys {
-                    for (place, after) in dead.remove(&key).unwrap_or_default() {
+                    for (place, after, by) in dead.remove(&key).unwrap_or_default() {
                         let (key, others) = (key.clone(), found.by_value.entry(place));
-                        others.or_default().push(Replacement { key, after });
+                        others.or_default().push(Replacement { key, after, by });
                     }
                 }
             }
@@ -112,8 +118,19 @@ impl Replacements {
         self.by_value.is_empty()
     }
 
+    /// Whether this write has deleted a possible parent since the restart.
+    pub fn has_delete(&self, write: WriteId) -> bool {
+        self.deletes.contains(&write)
+    }
+
     /// Those that came after the part that had `position` in the former log, and that it may reference.
-    pub fn after(&self, position: Position, part: &OpenedPart) -> ReplacedParents {
+    /// A delete does not count if the part's circle went on to restore the rows that it had set aside.
+    pub fn after(
+        &self,
+        position: Position,
+        part: &OpenedPart,
+        is_undone: impl Fn(WriteId) -> bool,
+    ) -> ReplacedParents {
         let mut keys = BTreeSet::new();
         for change in &part.changes {
             let values: Vec<_> = match change {
@@ -124,7 +141,9 @@ impl Replacements {
             let found = values
                 .into_iter()
                 .filter_map(|value| self.by_value.get(&(change.table(), loose(value))));
-            let later = found.flatten().filter(|it| it.after >= position);
+            let later = found
+                .flatten()
+                .filter(|it| it.after >= position && !is_undone(it.by));
             keys.extend(later.map(|it| it.key.clone()));
         }
         ReplacedParents(keys.into_iter().collect())

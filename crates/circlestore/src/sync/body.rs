@@ -16,6 +16,7 @@ const MIGRATION: u8 = 1;
 const CONTENTS: u8 = 2;
 const RETURNED: u8 = 3;
 const RETURNED_TO_CIRCLE: u8 = 4;
+const RETURNED_RESTORE: u8 = 5;
 
 /// The body of a part that gives another back.
 #[derive(Serialize, Deserialize)]
@@ -28,13 +29,18 @@ pub(super) struct ReturnedPart {
     /// A circle's part has this from format 6 on. It follows the rest, under a tag of its own.
     #[serde(skip)]
     pub replaced: Option<ReplacedParents>,
+    /// The ordinals that the conflicts which a circle's restore names have now, if they have others. They
+    /// follow `replaced`, under another tag.
+    #[serde(skip)]
+    pub renumbered: Option<Vec<std::ops::Range<u32>>>,
 }
 
 impl ReturnedPart {
     pub fn encode(&self) -> Vec<u8> {
-        match &self.replaced {
-            Some(replaced) => encode(&(RETURNED_TO_CIRCLE, self, replaced)),
-            None => encode(&(RETURNED, self)),
+        match (&self.replaced, &self.renumbered) {
+            (Some(replaced), Some(named)) => encode(&(RETURNED_RESTORE, self, replaced, named)),
+            (Some(replaced), None) => encode(&(RETURNED_TO_CIRCLE, self, replaced)),
+            (None, _) => encode(&(RETURNED, self)),
         }
     }
 
@@ -45,6 +51,14 @@ impl ReturnedPart {
                 let (part, replaced): (Self, _) = decode_canonical(rest).ok()?;
                 Some(Self {
                     replaced: Some(replaced),
+                    ..part
+                })
+            }
+            [RETURNED_RESTORE, rest @ ..] => {
+                let (part, replaced, named): (Self, _, _) = decode_canonical(rest).ok()?;
+                Some(Self {
+                    replaced: Some(replaced),
+                    renumbered: Some(named),
                     ..part
                 })
             }
@@ -78,6 +92,9 @@ impl ReturnedPart {
         let mut body = PartBody::open(&write.format.unpad(bytes)?, store, audience, write);
         if let PartBody::Changes(part) = &mut body {
             part.terms.purpose.move_conflicts(&self.resolves);
+            if let Some(named) = &self.renumbered {
+                part.renumber(named);
+            }
             part.terms.given_back.clone_from(&self.replaced);
             if header.withdrawn {
                 *part = part.withdrawn(self.loss.or(part.withdrawn_for));

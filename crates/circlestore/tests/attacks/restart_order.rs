@@ -166,3 +166,74 @@ fn an_add_by_a_manager_who_had_entered_by_a_pass_comes_back() {
         assert_eq!(column(device, NOTES), [Value::from("dose")]);
     }
 }
+
+/// After the backup Ben notes something on the gloves, Ada deletes them, and Ben undoes that.
+fn undo_and_restart(notes_in_the_backup: &[&str], has_ada_read_it: bool) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    for body in notes_in_the_backup {
+        run(&ben, &note_on_gloves(circle, body));
+    }
+    stage.sync(&[&ben]);
+    let backup = stage.engine.backup();
+    run(&ben, &note_on_gloves(circle, "after"));
+    stage.sync(&[&ben, &ada]);
+    let delete = ada.execute("DELETE FROM stock", &[]).unwrap();
+    stage.sync(&[&ada, &ben]);
+    ben.undo_delete(delete.write.unwrap(), None).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    if has_ada_read_it {
+        stage.sync(&[&ada]);
+    }
+    let notes = [&["after"], notes_in_the_backup].concat();
+    assert_has(&ben, &notes, &[]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo, &ben]);
+    for device in [&ben, &cleo] {
+        assert_has(device, &notes, &[]);
+    }
+    let lost = "SELECT error FROM circlestore_outbox WHERE state = 'lost'";
+    assert_eq!(column(&ben, lost), []);
+}
+
+#[test]
+fn an_undo_that_had_applied_still_holds_after_a_restart() {
+    undo_and_restart(&[], true);
+}
+
+#[test]
+fn an_undo_of_older_and_newer_rows_still_holds_after_a_restart() {
+    undo_and_restart(&["before"], true);
+}
+
+// Known issue breaker-3.
+#[test]
+#[should_panic(expected = "the circle is not as it was")]
+fn an_undo_that_the_admin_had_not_read_still_holds_after_a_restart() {
+    undo_and_restart(&["before"], false);
+}
+
+#[test]
+fn an_undo_that_comes_back_leaves_out_a_row_that_its_circle_had_deleted() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    run(
+        &ben,
+        &(note_on_gloves(circle, "cancelled") + &note_on_gloves(circle, "order")),
+    );
+    stage.sync(&[&ben]);
+    let backup = stage.engine.backup();
+    run(&ben, "DELETE FROM note WHERE body = 'cancelled'");
+    stage.sync(&[&ben, &ada]);
+    let delete = ada.execute("DELETE FROM stock", &[]).unwrap();
+    stage.sync(&[&ada, &ben]);
+    ben.undo_delete(delete.write.unwrap(), None).unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo, &ben]);
+    for device in [&ben, &cleo] {
+        assert_has(device, &["order"], &[]);
+    }
+}

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
-    StoreFormat, WriteKind, codec::encode, limits,
+    StoreFormat, WriteId, WriteKind, codec::encode, limits,
 };
-use circlestore_rows::{Loss, ReplacedParents, Replacements, schema::MigrationMeaning};
+use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, schema::MigrationMeaning};
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
@@ -37,6 +37,19 @@ pub(super) struct WriteGiver {
     after: OwedPlace,
     /// The circles whose rows are to be restated instead.
     restated: BTreeSet<Audience>,
+    /// Read when a circle's write first needs them.
+    undone: Option<Undone>,
+}
+
+/// The writes whose conflicts in a circle an owed write has restored.
+type Undone = BTreeSet<(Audience, WriteId)>;
+
+/// What the store has had since a circle's write was first logged.
+pub(super) struct Since<'a> {
+    /// The write's position in the lost log.
+    position: Position,
+    replacements: &'a Replacements,
+    undone: &'a Undone,
 }
 
 /// The sequence numbers that the planned writes bring their authors to.
@@ -47,6 +60,7 @@ impl WriteGiver {
         Self {
             after: OwedPlace::START,
             restated,
+            undone: None,
         }
     }
 
@@ -105,9 +119,20 @@ impl WriteGiver {
                 let parts: Vec<_> = lacking.iter().map(|it| (it.audience, &it.kept)).collect();
                 if replacements.is_none() && parts.iter().any(|it| it.0 != Audience::Store) {
                     replacements = Some(replacements_since_restart(batch)?);
+                    if self.undone.is_none() {
+                        self.undone = Some(undone_after(batch, self.after)?);
+                    }
                 }
                 let position = first.place.position_at(batch.sync_state.recovery.rewinds());
-                let write = returning(batch, proof, &parts, replacements.as_ref().zip(position))?;
+                let known = replacements.as_ref().zip(self.undone.as_ref());
+                let since = position
+                    .zip(known)
+                    .map(|(position, (replacements, undone))| Since {
+                        position,
+                        replacements,
+                        undone,
+                    });
+                let write = returning(batch, proof, &parts, since)?;
                 bytes += write.parts.iter().map(|it| it.body.len()).sum::<usize>();
                 writes.push(write);
             } else if writes.is_empty() {
@@ -212,6 +237,54 @@ fn replacements_since_restart(batch: &ReceiveBatch<'_>) -> Result<Replacements> 
     })
 }
 
+/// What the owed restores that had applied have undone.
+fn undone_after(batch: &ReceiveBatch<'_>, mut after: OwedPlace) -> Result<Undone> {
+    let (store, mut undone) = (batch.sync_state.rosters.id(), Undone::new());
+    loop {
+        let owed = batch.database.kept_entries().owed_writes(after, AT_ONCE)?;
+        let Some(last) = owed.last() else {
+            return Ok(undone);
+        };
+        after = last.place;
+        for Owed { audience, kept, .. } in &owed {
+            let entry = &kept.signed.entry;
+            if let (Some((_, Some(write))), None) = (kept.resolves.first(), kept.loss)
+                && let Some(proof) = entry.prove_sequence(store)
+            {
+                let header = ReturnedWrite {
+                    author: entry.author,
+                    proof,
+                    withdrawn: false,
+                };
+                let part = first_changes(batch, &header, *audience, kept);
+                if part.is_some_and(|it| it.only_names().is_some()) {
+                    undone.insert((*audience, *write));
+                }
+            }
+        }
+    }
+}
+
+/// The changes in a kept part, as its author made them.
+fn first_changes(
+    batch: &ReceiveBatch<'_>,
+    header: &ReturnedWrite,
+    audience: Audience,
+    kept: &KeptWrite,
+) -> Option<OpenedPart> {
+    let part = ReturnedPart {
+        signed: kept.signed.clone(),
+        loss: None,
+        resolves: Vec::new(),
+        replaced: None,
+        renumbered: None,
+    };
+    let store = batch.sync_state.rosters.id();
+    part.open(store, audience, header, StoreFormat::NEWEST)?
+        .changes()
+        .cloned()
+}
+
 /// Has the relay refuse the first write to each circle, and so all after it, if the circle has a write that
 /// this device has not read. That may be a manager's restated rows.
 fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
@@ -235,29 +308,23 @@ fn has_lost_its_meaning(
     let Some(schema) = (batch.database.rows().schema()).filter(|_| !former.is_empty()) else {
         return Ok(false);
     };
-    let (present, store) = (schema.migration_meanings(), batch.sync_state.rosters.id());
+    let present = schema.migration_meanings();
     let parted = MigrationMeaning::since_parting(&former, &present);
     let depends_on_them = |&(audience, kept): &(Audience, &KeptWrite)| {
-        let part = ReturnedPart {
-            signed: kept.signed.clone(),
-            loss: None,
-            resolves: Vec::new(),
-            replaced: None,
-        };
-        let body = part.open(store, audience, header, StoreFormat::NEWEST);
-        matches!(body, Some(PartBody::Changes(part)) if parted.iter().any(|it| it.matters_to(&part)))
+        first_changes(batch, header, audience, kept)
+            .is_some_and(|part| parted.iter().any(|it| it.matters_to(&part)))
     };
     Ok(!parted.is_empty() && parts.iter().any(depends_on_them))
 }
 
 /// The write that gives back these parts of one write. It is withdrawn if that had lost, if its store part
 /// has come back and lost, or if it [has lost its meaning](has_lost_its_meaning).
-/// `first_at` has its position in the lost log, if that is known.
+/// `since` is given if its position in the lost log is known.
 pub(super) fn returning(
     batch: &ReceiveBatch<'_>,
     proof: SequenceProof,
     parts: &[(Audience, &KeptWrite)],
-    first_at: Option<(&Replacements, Position)>,
+    since: Option<Since<'_>>,
 ) -> Result<UnsealedWrite> {
     let (rows, entry) = (batch.database.rows(), &parts[0].1.signed.entry);
     let folded = Position::START..=batch.database.progress().data.position;
@@ -297,15 +364,29 @@ pub(super) fn returning(
             resolves,
             replaced: (audience != Audience::Store && format >= StoreFormat::SIX)
                 .then(ReplacedParents::default),
+            renumbered: None,
         };
-        if let Some((replacements, position)) = first_at
+        if let Some(Since {
+            position,
+            replacements,
+            undone,
+        }) = since
             && body.replaced.is_some()
-            && !replacements.is_empty()
+            && !(replacements.is_empty() && kept.resolves.is_empty())
             && let Some(PartBody::Changes(part)) = body.open(store, audience, &header, format)
         {
-            let replaced = replacements.after(position, &part);
+            let replaced =
+                replacements.after(position, &part, |it| undone.contains(&(audience, it)));
             if let Some(left) = room.checked_sub(encode(&replaced).len()) {
                 (body.replaced, room) = (Some(replaced), left);
+            }
+            // The delete came back ahead of the circle's newer rows, so it has set aside only the older ones.
+            if let (Some(&(_, Some(delete))), None) = (kept.resolves.first(), kept.loss)
+                && replacements.has_delete(delete)
+                && let Some(named) = rows.resolver().renumbering(delete, audience, &part)?
+                && let Some(left) = room.checked_sub(encode(&named).len())
+            {
+                (body.renumbered, room) = (Some(named), left);
             }
         }
         unsealed.push(giving::part(batch, audience, body.encode()));
