@@ -342,7 +342,7 @@ These ran in a debug build on a very busy machine, so they are small. **No sweep
 | bec8dd80 with that fixed | 0 to 999 | none |
 | 9f8b3f06 | 0 to 999 | 293 and 857 were [a removal out of turn](bug-seeds-4-removal-passes-other-changes.md), and 371 [a deadlock](bug-seeds-5-keeper-and-witness-wait-for-each-other.md). In 810 the checker was wrong: a row that returns with one parent still loses its reference to another that stays deleted. |
 | c458e5e4 | 0 to 999 | none, and each required kind happened at least five times |
-| c458e5e4 | 410,000 to 410,499 | 410346: [a device is stranded after a second restore](bug-seeds-6-stranded-after-a-second-restore.md). It is open. |
+| c458e5e4 | 410,000 to 410,499 | 410346: [a device is stranded after a second restore](bug-seeds-6-stranded-after-a-second-restore.md). It is fixed. |
 
 The three classes above are still there. 98032 has [a test that is expected to fail](bug-seeds-3-copy-gives-up-a-new-write.md). The oracle of 153871 has not been corrected.
 

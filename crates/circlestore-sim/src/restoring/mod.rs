@@ -603,6 +603,12 @@ mod tests {
         play_seeds(StoreFormat::FIRST, 0..60);
     }
 
+    /// The manager reads the start of the first restating, and a checkpoint takes her past its end.
+    #[test]
+    fn a_device_does_not_wait_after_a_second_restore_for_a_restating_from_the_first() {
+        play_seeds(StoreFormat::NEWEST, 410_346..410_347);
+    }
+
     fn play_seeds(format: StoreFormat, usual: std::ops::Range<u64>) {
         let seeds = std::env::var("RESTORE_SEEDS").map_or(usual, |it| {
             let (first, end) = it.split_once("..").expect("RESTORE_SEEDS is FIRST..END");

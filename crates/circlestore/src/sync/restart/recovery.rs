@@ -157,6 +157,8 @@ impl Recovery {
     ) -> Result<u32> {
         self.was_no_admin = !is_admin;
         database.put(NO_ADMIN, &self.was_no_admin)?;
+        // Those restatings were in the log that it leaves. It may never read that they have ended.
+        waiting::forget(database, |_| true)?;
         self.rewinds += 1;
         self.latest = Some(rewind);
         self.list_former_rows(database)?;
