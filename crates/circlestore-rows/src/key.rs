@@ -67,3 +67,13 @@ pub(crate) fn as_integer(real: f64) -> Option<i64> {
     let in_range = (i64::MIN as f64..i64::MAX as f64).contains(&real);
     (in_range && real.fract() == 0.0).then_some(real as i64)
 }
+
+/// The store values that a part which is given back after a restart must take as missing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacedParents(pub(crate) Vec<Key>);
+
+impl ReplacedParents {
+    pub(crate) fn keys(&self) -> std::collections::BTreeSet<Key> {
+        self.0.iter().cloned().collect()
+    }
+}

@@ -50,6 +50,7 @@ pub use entropy::Entropy;
 pub use error::{Error, Result};
 pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
 pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
+pub use key::ReplacedParents;
 pub use part::{
     BadPart, LossesSeen, OpenedPart, PartConditions, Read, Restored, RowChange, WritePurpose,
 };
@@ -59,7 +60,7 @@ pub use state::conflicts::NewConflicts;
 pub use state::former_state::FormerState;
 pub use state::lost::Losses;
 pub use state::originals::Originals;
-pub use state::replaced_parents::{FormerDeletes, ReplacedParents, Replacements};
+pub use state::replaced_parents::{FormerDeletes, Replacements};
 pub use state::sequences::{MadeAt, Sequences};
 pub use value::Value;
 pub use verdict::{Loss, LossDetail, Verdicts};

@@ -36,6 +36,7 @@ mod sharing;
 mod shell;
 mod sizes;
 mod sql;
+mod undecided_restores;
 mod upgrades;
 mod write_rules;
 

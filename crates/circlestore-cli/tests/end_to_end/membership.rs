@@ -271,3 +271,57 @@ fn a_store_whose_init_was_cut_short_can_still_get_its_custodian() {
     let vault = site.device("vault");
     assert_eq!(vault.field(&["join", &code], "custodian"), "vault");
 }
+
+// Known issue admitted-19.
+#[test]
+#[should_panic(expected = "the second code needed no --destroy")]
+fn replacement_codes_for_all_of_a_circles_members_need_destroy() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (ann, bea) = (ada.invite("ann"), ada.invite("bea"));
+    ann.sync();
+    ann.circle("team", &["bea"]);
+    bea.sync();
+    ada.ok(&["invite", "--replace", "ann"]);
+    let second = ada.command(&["invite", "--replace", "bea"]).output();
+    assert!(
+        !second.unwrap().status.success(),
+        "the second code needed no --destroy"
+    );
+}
+
+// Known issue members-5.
+#[test]
+#[should_panic(expected = "a key that nobody has is logged")]
+fn a_paper_key_that_could_not_be_printed_is_not_logged() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let full = std::fs::File::options().write(true).open("/dev/full");
+    let printed = ada.command(&["paper-key"]).stdout(full.unwrap()).output();
+    assert!(!printed.unwrap().status.success());
+    ada.sync();
+    let keys = ada.count("circlestore_codes WHERE kind = 'paper'");
+    assert_eq!(keys, 0, "a key that nobody has is logged");
+}
+
+// Known issue members-2.
+#[test]
+#[should_panic(expected = "the name was taken for the first Sam")]
+fn a_name_that_has_come_to_fit_two_people_since_the_last_sync_adds_neither() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (sam, ann) = (ada.invite("sam"), ada.invite("ann"));
+    ann.circle("team", &[]);
+    ada.ok(&["invite", "sam"]);
+    ann.run(&["circle", "add", "team", "sam"]);
+    ann.run(&["sync"]);
+    sam.sync();
+    assert_eq!(
+        sam.count("circlestore_circles"),
+        0,
+        "the name was taken for the first Sam"
+    );
+}

@@ -14,20 +14,10 @@ use super::{
 };
 use crate::{
     OpenedPart, Result, RowChange, Value,
-    key::{Key, canonical},
+    key::{Key, ReplacedParents, canonical},
     schema::{Collation, LATEST, TableId},
     value::pack,
 };
-
-/// The store values that a part which is given back must take as missing.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplacedParents(Vec<Key>);
-
-impl ReplacedParents {
-    pub(crate) fn keys(&self) -> BTreeSet<Key> {
-        self.0.iter().cloned().collect()
-    }
-}
 
 /// Where the writes that deleted a circle's possible parents stood, in a log that a device has left.
 #[derive(Serialize, Deserialize)]
