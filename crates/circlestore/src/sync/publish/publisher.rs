@@ -24,6 +24,9 @@ use crate::{
 const TRIES: u32 = 3;
 /// How many spreads an audience is left alone for, after another device's pin or a failure.
 const SPREADS_OF_REST: u64 = 6;
+/// How often in a row others' pins and manifests may start that rest again. Relays trim only under two
+/// users' checkpoints, so a device that keeps publishing must not keep all the others resting for ever.
+const MOST_YIELDS: u32 = 8;
 /// Someone is waiting for an import, and compressing is half the work of publishing its rows.
 const THREADS_OF_AN_IMPORT: usize = 3;
 
@@ -53,6 +56,8 @@ pub(in crate::sync) struct Publisher {
     /// Those with a checkpoint due, and when this device will start it if no other has.
     start_at: BTreeMap<Audience, u64>,
     resting: BTreeSet<Audience>,
+    /// How often each start has been put off for another device.
+    yields: BTreeMap<Audience, u32>,
     publications: BTreeMap<Audience, Publication>,
     rounds: Rounds,
     /// The chunks on their way up, an abandoned publication's too.
@@ -111,7 +116,11 @@ impl Publisher {
 
     pub fn yield_to_another(&mut self, audience: Audience) {
         if self.start_at.contains_key(&audience) {
-            self.resting.insert(audience);
+            let yields = self.yields.entry(audience).or_default();
+            if *yields < MOST_YIELDS {
+                *yields += 1;
+                self.resting.insert(audience);
+            }
         }
     }
 
@@ -233,6 +242,7 @@ impl Publisher {
                 break;
             }
             self.start_at.remove(&audience);
+            self.yields.remove(&audience);
             if let Some((due, is_answer)) = self.due(context, audience)? {
                 if is_answer {
                     let requests = &mut self.full_checkpoint_requests;
