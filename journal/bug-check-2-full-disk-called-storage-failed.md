@@ -1,12 +1,17 @@
-# check-2: a plain folder that is opened on a full disk says `StorageFailed`
+# A plain folder that was opened on a full disk said `StorageFailed`
 
-Status: open.
+Status: fixed.
 
 **How it showed.** [The promise check](../deploy/promise-check/README.md) filled the disk of a device that no process had open. Every command then failed as `StorageFailed`, with "disk I/O error", and not as `DiskFull`.
-A query failed too. Nothing was lost, and the device went on once there was room. It breaks P98.
+A query failed too. Nothing was lost, and the device went on once there was room. It broke P98.
 
-**Cause.** SQLite must size its `-shm` file before the first read. It reports a lack of room there as an I/O error, which the library does not take for a full disk.
+**Cause.** SQLite must size its `-shm` file, the index of its log, before the first read. It reports a lack of room there as an I/O error, which the library did not take for a full disk.
 
-**Fix.** None has been tried.
+**Fix.** That error is now `DiskFull`. When opening meets it, SQLite is asked to keep the index in memory, so the folder can be read. Such a connection cannot write, so it is closed after each use, and the next use
+tries again for an ordinary one (`storage/full_disk.rs`).
 
-**Test.** `a_plain_folder_that_is_opened_on_a_full_disk_says_that_the_disk_is_full`, in `crates/circlestore-cli/tests/end_to_end/failing_calls.rs`, is expected to fail.
+The command line also took a failed look at a remembered `ca.pem` or `allow-plain` for its absence. It now fails as `StorageFailed`.
+
+**Tests.** The three with `on_a_full_disk` in their names, and `a_failed_look_at_a_remembered_setting_is_not_taken_for_its_absence`, in `crates/circlestore-cli/tests/end_to_end/failing_calls.rs`.
+
+**Cost.** While the disk stays full, a handle that was opened on it connects again for each call.

@@ -21,7 +21,7 @@ struct Finding {
 
 /// Opens the device, and reads its rows and its outbox. Returns the audiences whose rows are damaged.
 fn examine(folder: &FolderArguments) -> circlestore::Result<(Device, Vec<Audience>)> {
-    let device = Device::open(&folder.path, folder.options())?;
+    let device = Device::open(&folder.path, folder.options()?)?;
     device.status()?;
     let damaged = device.damaged_audiences()?;
     Ok((device, damaged))
@@ -30,7 +30,7 @@ fn examine(folder: &FolderArguments) -> circlestore::Result<(Device, Vec<Audienc
 pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
     // The rows are checked first, since a sync would build on damaged ones.
     let examined = examine(folder);
-    let is_salvaged = match (&examined, folder.options().key) {
+    let is_salvaged = match (&examined, folder.options()?.key) {
         (Err(error), Some(key)) if error.name() == "DatabaseDamaged" => {
             Device::salvage(&folder.path, &key)?
         }

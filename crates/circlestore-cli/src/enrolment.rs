@@ -95,7 +95,7 @@ pub fn init(
         user,
         token,
     };
-    let (path, options) = (&folder.path, folder.options());
+    let (path, options) = (&folder.path, folder.options()?);
     let device = match &from {
         Some(from) => {
             progress::copy(|report| Device::prepare_import(path, &new, from, options, report))?
@@ -169,7 +169,7 @@ pub fn join(
         &code,
         Options {
             expect,
-            ..folder.options()
+            ..folder.options()?
         },
     )?;
     folder.remember()?;

@@ -53,17 +53,25 @@ impl FolderArguments {
     }
 
     pub fn open(&self) -> Result<Device> {
-        Ok(Device::open(&self.path, self.options())?)
+        Ok(Device::open(&self.path, self.options()?)?)
     }
 
     /// This command's flags, or else those that were remembered.
-    pub fn options(&self) -> Options {
-        let remembered = |name| Some(self.path.join(name)).filter(|file| file.exists());
-        Options {
+    pub fn options(&self) -> circlestore::Result<Options> {
+        Ok(Options {
             key: self.key.clone(),
-            allow_plain: self.allow_plain || remembered(ALLOW_PLAIN).is_some(),
-            root_certificates: self.ca.clone().or_else(|| remembered(AUTHORITY)),
+            allow_plain: self.allow_plain || self.remembered(ALLOW_PLAIN)?.is_some(),
+            root_certificates: self.ca.clone().or(self.remembered(AUTHORITY)?),
             ..Options::default()
+        })
+    }
+
+    fn remembered(&self, name: &str) -> circlestore::Result<Option<PathBuf>> {
+        let path = self.path.join(name);
+        match path.try_exists() {
+            Ok(exists) => Ok(exists.then_some(path)),
+            Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(None),
+            Err(source) => Err(Error::Io { path, source }),
         }
     }
 

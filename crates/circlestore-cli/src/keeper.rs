@@ -51,7 +51,7 @@ fn keep(folder: &FolderArguments, output: Output) -> Result<()> {
              name another with `circlestore keeper trust`",
         );
     }
-    let mut options = folder.options();
+    let mut options = folder.options()?;
     options.checkpoints.keeper = true;
     follow::run(
         &Device::open(&folder.path, options)?,

@@ -28,7 +28,7 @@ pub fn run(folder: &FolderArguments, arguments: &RekeyArguments, output: Output)
         .as_deref()
         .map(read_key)
         .transpose()?;
-    Device::change_key(&folder.path, folder.options().key.as_ref(), new.as_ref())?;
+    Device::change_key(&folder.path, folder.options()?.key.as_ref(), new.as_ref())?;
     let text = if new.is_some() {
         "Only the new key opens this folder."
     } else {

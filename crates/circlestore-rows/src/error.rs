@@ -253,8 +253,12 @@ impl Error {
 }
 
 fn storage_name_and_advice(error: &rusqlite::Error) -> (&'static str, &'static str) {
-    // This is how a page file reports a page that fails its authentication.
     let code = match error.sqlite_extended_error_code() {
+        // The index of the write-ahead log could not grow. The second is how a reader then hears of it.
+        Some(rusqlite::ffi::SQLITE_IOERR_SHMSIZE | rusqlite::ffi::SQLITE_READONLY_RECOVERY) => {
+            Some(ErrorCode::DiskFull)
+        }
+        // This is how a page file reports a page that fails its authentication.
         Some(rusqlite::ffi::SQLITE_IOERR_DATA | rusqlite::ffi::SQLITE_IOERR_CORRUPTFS) => {
             Some(ErrorCode::DatabaseCorrupt)
         }

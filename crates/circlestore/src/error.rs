@@ -305,7 +305,12 @@ impl Error {
             Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",
             Self::Damaged(_) | Self::TwoDatabases(_) => "DatabaseDamaged",
             Self::StagingCopyDamaged => "StagingCopyDamaged",
-            Self::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
+            Self::Io { source, .. }
+                if matches!(
+                    source.kind(),
+                    std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded
+                ) =>
+            {
                 "DiskFull"
             }
             Self::Io { .. } => "StorageFailed",

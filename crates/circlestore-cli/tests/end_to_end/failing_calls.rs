@@ -223,9 +223,7 @@ fn a_relays_folder_never_takes_a_failed_look_at_a_file_for_its_absence() {
     }
 }
 
-// Known issue check-2.
 #[test]
-#[should_panic(expected = "a full disk is not named")]
 fn a_plain_folder_that_is_opened_on_a_full_disk_says_that_the_disk_is_full() {
     let site = Site::new();
     let relay = site.relay();
@@ -239,4 +237,56 @@ fn a_plain_folder_that_is_opened_on_a_full_disk_says_that_the_disk_is_full() {
         "DiskFull",
         "a full disk is not named"
     );
+}
+
+#[test]
+fn a_plain_folder_that_is_opened_on_a_full_disk_can_be_read() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    // A killed follower leaves the last commit only in the write-ahead log.
+    let mut following = ada.follow();
+    following.await_text("\"connected\"");
+    ada.write(&item("Marchetti"));
+    following.kill();
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "write"), ("PATH", "circlestore.db")];
+    for words in [&["sql", "SELECT id FROM item"][..], &["status"]] {
+        let ran = disk.spawn(&ada, words, &settings).wait();
+        assert!(disk.has_struck() && ran.status.success(), "{ran:#?}");
+        assert!(words == ["status"] || ran.stdout.contains("Marchetti"));
+    }
+}
+
+#[test]
+fn a_follower_that_starts_on_a_full_disk_goes_on_once_there_is_room() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let ben = ada.invite("ben");
+    ada.write(&item("Marchetti"));
+    ada.sync();
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "write"), ("PATH", "circlestore.db")];
+    let mut following = disk.spawn(&ben, &["sync", "--follow"], &settings);
+    following.await_text("DiskFull");
+    disk.set_failing(false);
+    eventually("the follower has the write", || ben.count("item") == 1);
+}
+
+#[test]
+fn a_failed_look_at_a_remembered_setting_is_not_taken_for_its_absence() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    for file in ["ca.pem", "allow-plain"] {
+        let ran = disk
+            .spawn(&ada, &["sync"], &[("CALL", "stat"), ("PATH", file)])
+            .wait();
+        assert_eq!(ran.error(), "StorageFailed", "{file}");
+    }
 }

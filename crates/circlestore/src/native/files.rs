@@ -31,6 +31,9 @@ const PIECE_BYTES: u64 = 16 << 20;
 /// How long syncing waits for the copy before it looks at its socket again.
 const PAUSE: Duration = Duration::from_millis(10);
 
+/// A reader on a full disk fails in the instant when another process tries to make the log's index.
+const FULL_DISK_TRIES: u32 = 5;
+
 /// The databases that this process has opened for copying.
 ///
 /// Closing any descriptor of a file takes away all the locks that SQLite holds on it in this
@@ -153,12 +156,7 @@ impl DatabaseFiles for FolderFiles {
 
     fn open(&self, number: u64) -> Result<Option<Connection>> {
         let file = self.path_of(number);
-        let connection = connect(&file).and_then(|connection| {
-            crate::prepare_new_database(&connection)?;
-            set_journal_mode(&connection, "WAL")?;
-            connection.execute_batch("PRAGMA journal_size_limit = 67108864")?;
-            Ok(connection)
-        });
+        let connection = connect_with_log(&file);
         // A database is deleted before its log. If it is still there, the log that SQLite has found
         // is therefore its own, and not a new and empty one that would hide its last commits.
         if !file.try_exists().map_err(|source| self.failed(source))? {
@@ -296,6 +294,38 @@ impl Pieces {
         File::open(&self.folder)?.sync_all()?;
         Ok(true)
     }
+}
+
+/// On a full disk the connection can only read: see `storage/full_disk.rs`.
+fn connect_with_log(file: &Path) -> Result<Connection> {
+    let attempt = |name: &Path| -> Result<Connection> {
+        let connection = connect(name)?;
+        crate::prepare_new_database(&connection)?;
+        set_journal_mode(&connection, "WAL")?;
+        connection.execute_batch("PRAGMA journal_size_limit = 67108864")?;
+        Ok(connection)
+    };
+    let is_full = |outcome: &Result<_>| outcome.as_ref().is_err_and(|it| it.name() == "DiskFull");
+    let mut outcome = attempt(file);
+    for tries in 0..FULL_DISK_TRIES {
+        if !is_full(&outcome) {
+            break;
+        }
+        thread::sleep(tries * PAUSE);
+        match attempt(&without_writing_the_index(file)) {
+            Ok(connection) => outcome = Ok(connection),
+            // There may be room by now.
+            Err(_) => outcome = attempt(file),
+        }
+    }
+    outcome
+}
+
+/// The URI by which SQLite opens a database, and leaves the index of its log as it is.
+fn without_writing_the_index(file: &Path) -> PathBuf {
+    let bytes = file.as_os_str().as_encoded_bytes().iter();
+    let escaped = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
+    format!("file:{escaped}?readonly_shm=1").into()
 }
 
 pub(super) fn connect(file: &Path) -> Result<Connection> {

@@ -12,6 +12,7 @@ mod enrolment;
 mod files;
 mod footprint_index;
 pub(crate) mod free_pages;
+mod full_disk;
 pub(crate) mod held_over;
 pub(crate) mod identity;
 pub(crate) mod in_use;
@@ -43,7 +44,7 @@ use circlestore_rows::{Entropy, ResultSet, Rows};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use self::{identity::IdentityHistory, overlay::Overlay};
+use self::{full_disk::Access, identity::IdentityHistory, overlay::Overlay};
 use crate::{Error, Result};
 
 #[cfg(feature = "encryption")]
@@ -175,6 +176,7 @@ pub(crate) struct Database {
     /// The files that it is one of, and which one.
     files: Option<Arc<dyn DatabaseFiles>>,
     number: u64,
+    access: Access,
     entropy: Arc<dyn Entropy>,
     stored_progress: ReadProgress,
     /// SQLite's `data_version` when the copies above were read. Another process's commit changes
@@ -202,7 +204,8 @@ impl Database {
         // A process that was killed in mid-commit can leave a write that shows as pending and was
         // never synced. A checkpoint syncs it, and costs nothing after a clean close. A disk too
         // full for it must still be readable.
-        let _ = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        let moved_log = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        let access = Access::of(&connection, moved_log)?;
         connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
         connection.pragma_update(None, "temp_store", "MEMORY")?;
         if format(&connection)? == 0 {
@@ -224,6 +227,7 @@ impl Database {
                     .is_some_and(|it| it.may_use_temporary_files()),
                 files,
                 number,
+                access,
                 entropy,
                 progress: ReadProgress::default(),
                 outbox: Outbox::default(),
@@ -257,6 +261,7 @@ impl Database {
     /// up.
     pub fn begin_write(&mut self, durability: Durability) -> Result<()> {
         self.begin(|database| {
+            database.require_room()?;
             database.set_durability(durability)?;
             Ok(database.rows.begin()?)
         })
@@ -265,6 +270,7 @@ impl Database {
     /// Starts a transaction in the file that is in use, and takes in what other processes have done.
     fn begin(&mut self, start: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
         self.abandon_unfinished();
+        self.reconnect_if_closed()?;
         loop {
             let state = match start(self) {
                 Ok(()) => self.refresh(),
@@ -550,7 +556,11 @@ impl Database {
 
     /// Goes on to the file that another process has switched in.
     fn follow_switch(&mut self) -> Result<()> {
-        let (number, connection) = in_use::open_from(&**self.files()?, self.number + 1)?;
+        let opened = in_use::open_from(&**self.files()?, self.number + 1)?;
+        self.take_connection(opened)
+    }
+
+    fn take_connection(&mut self, (number, connection): (u64, Connection)) -> Result<()> {
         let mut next = Self::open(connection.into(), self.entropy.clone())?;
         self.exchange_connections(&mut next);
         self.number = number;
@@ -559,6 +569,7 @@ impl Database {
 
     fn exchange_connections(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.rows, &mut other.rows);
+        std::mem::swap(&mut self.access, &mut other.access);
         std::mem::swap(&mut self.version, &mut other.version);
         std::mem::swap(&mut self.durability, &mut other.durability);
         std::mem::swap(&mut self.is_loading, &mut other.is_loading);

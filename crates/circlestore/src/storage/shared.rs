@@ -21,20 +21,27 @@ pub(crate) struct SharedDatabase(Arc<Mutex<Database>>);
 pub(crate) struct LockedDatabase(ArcMutexGuard<RawMutex, Database>);
 
 impl SharedDatabase {
-    pub fn new(database: Database) -> Self {
+    pub fn new(mut database: Database) -> Self {
+        let _ = database.close_if_read_only();
         Self(Arc::new(Mutex::new(database)))
     }
 
     pub fn lock(&self) -> LockedDatabase {
-        LockedDatabase(self.0.lock_arc())
+        LockedDatabase::new(self.0.lock_arc())
     }
 
     pub fn try_lock(&self) -> Option<LockedDatabase> {
-        self.0.try_lock_arc().map(LockedDatabase)
+        self.0.try_lock_arc().map(LockedDatabase::new)
     }
 }
 
 impl LockedDatabase {
+    fn new(mut database: ArcMutexGuard<RawMutex, Database>) -> Self {
+        // A transaction tries again, and reports the error.
+        let _ = database.reconnect_if_closed();
+        Self(database)
+    }
+
     /// As [`Database::write`].
     pub fn write<T>(
         &mut self,
@@ -85,6 +92,13 @@ impl LockedDatabase {
 
     fn write_mark(&self) -> Option<u64> {
         self.files.as_ref()?.write_mark(self.number)
+    }
+}
+
+impl Drop for LockedDatabase {
+    fn drop(&mut self) {
+        // If this fails, the next use tries again.
+        let _ = self.0.close_if_read_only();
     }
 }
 
