@@ -1,5 +1,5 @@
-//! What a relay counts. Only the metric of throttled users names a store or a user, and none names
-//! a circle or a device.
+//! What a relay counts. Only the metric of throttled users can name a store or a user, and
+//! none names a circle or a device.
 
 use circlestore_protocol::{StoreFormat, Versions};
 use prometheus_client::{
@@ -59,7 +59,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(names_users: bool) -> Self {
         let mut registry = Registry::with_prefix("circlestore");
         let r = &mut registry;
         let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
@@ -88,11 +88,14 @@ impl Metrics {
                 "throttled_messages",
                 "Messages delayed by their user's rates",
             ),
-            throttled_users: ThrottledUsers::new(new(
-                r,
-                "throttled_users",
-                "Waits and refusals of the latest users to meet a limit",
-            )),
+            throttled_users: ThrottledUsers::new(
+                new(
+                    r,
+                    "throttled_users",
+                    "Waits and refusals of the latest users to meet a limit",
+                ),
+                names_users,
+            ),
             failed_appends: new(
                 r,
                 "failed_appends",

@@ -43,6 +43,9 @@ const LEAST_PAGE_CACHE_BYTES: usize = 4 << 20;
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[cfg_attr(feature = "clap", derive(clap::Args), command(next_help_heading = "Limits", about = None, long_about = None))]
 pub struct Limits {
+    /// Show anyone who asks for the metrics the ids of throttled users, and of their stores
+    #[cfg_attr(feature = "clap", arg(long))]
+    pub metrics_name_users: bool,
     /// The most open connections
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().max_connections))]
     pub max_connections: usize,
@@ -142,6 +145,7 @@ impl Default for Limits {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
         Self {
+            metrics_name_users: false,
             max_connections: 100_000,
             device_sessions: 8,
             open_stores: 1024,

@@ -51,6 +51,8 @@ pub(crate) type ByUser = Family<Labels, Counter>;
 
 pub(crate) struct ThrottledUsers {
     metric: ByUser,
+    /// Whether the metric says who it was. The log always does.
+    names_users: bool,
     recent: Mutex<Recent>,
 }
 
@@ -62,9 +64,10 @@ struct Recent {
 }
 
 impl ThrottledUsers {
-    pub fn new(metric: ByUser) -> Self {
+    pub fn new(metric: ByUser, names_users: bool) -> Self {
         Self {
             metric,
+            names_users,
             recent: Mutex::default(),
         }
     }
@@ -84,7 +87,11 @@ impl ThrottledUsers {
             log_at = now + LOG_AGAIN_AFTER;
             recent.next_line = now + LOG_ANY_AFTER;
         }
-        self.metric.get_or_create(&labels).inc();
+        let mut shown = labels.clone();
+        if !self.names_users {
+            (shown[0].1, shown[1].1) = ("hidden".to_owned(), "hidden".to_owned());
+        }
+        self.metric.get_or_create(&shown).inc();
         recent.series.insert(labels, log_at);
         if recent.series.len() > MOST_SERIES
             && let Some((oldest, _)) = recent.series.pop_front()
@@ -100,8 +107,18 @@ mod tests {
     use crate::metrics::Metrics;
 
     #[test]
+    fn by_default_the_metrics_count_throttled_users_and_name_none() {
+        let metrics = Metrics::new(crate::Limits::default().metrics_name_users);
+        let (store, user) = (StoreId::default(), UserId([7; 8]));
+        (metrics.throttled_users).report(store, Some(user), Limit::Reads, Duration::ZERO);
+        let text = metrics.render();
+        assert!(text.contains("limit=\"reads\"} 1"));
+        assert!(!text.contains(&user.to_string()) && !text.contains(&store.to_string()));
+    }
+
+    #[test]
     fn only_the_latest_throttled_users_have_a_series() {
-        let metrics = Metrics::new();
+        let metrics = Metrics::new(true);
         let user = |number: u64| UserId(number.to_be_bytes());
         for number in 0..1000 {
             for user in [user(number), user(0)] {

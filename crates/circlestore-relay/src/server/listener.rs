@@ -15,16 +15,19 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, Interest},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use super::{http, intake::LargeMessages, names::OwnNames, socket::Socket, tokio_host::TokioHost};
+use super::{
+    http, intake::LargeMessages, names::OwnNames, places::Places, socket::Socket,
+    tokio_host::TokioHost,
+};
 use crate::{
     Host, Hub,
     limits::{ConcurrencyLimit, QueueOrder},
+    session::Caller,
 };
 
 /// Connections that the kernel holds until they are accepted, if its own limit allows: a fleet can
@@ -93,34 +96,41 @@ impl Listener {
     }
 
     pub async fn accept(self: Arc<Self>, port: TcpListener) {
-        let places = Arc::new(Semaphore::new(
-            self.hub
-                .context()
-                .limits()
-                .max_connections
-                .min(Semaphore::MAX_PERMITS),
-        ));
+        let places = Places::new(self.hub.context().limits().max_connections);
         while let Some(accepted) = self.closing.run_until_cancelled(port.accept()).await {
-            match (accepted, places.clone().try_acquire_owned()) {
-                (Ok((stream, peer)), Ok(place)) => {
-                    let listener = self.clone();
-                    self.host.run_among_sessions(async move {
-                        if let Err(error) = listener.secure(stream, peer.ip()).await {
-                            tracing::debug!(%peer, %error, "a connection failed before its session");
-                        }
-                        drop(place);
-                    });
+            let (stream, peer) = match accepted {
+                Ok(accepted) => accepted,
+                Err(error) if is_out_of_files(&error) && places.evict_a_stranger() => {
+                    sleep(Duration::from_millis(1)).await;
+                    continue;
                 }
-                (Ok((_, peer)), Err(_)) => tracing::debug!(%peer, "a connection is over the limit"),
-                (Err(error), _) => {
+                Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(Duration::from_millis(100)).await;
+                    continue;
                 }
-            }
+            };
+            let Some(place) = places.take() else {
+                tracing::debug!(%peer, "a connection is over the limit");
+                continue;
+            };
+            let listener = self.clone();
+            self.host.run_among_sessions(async move {
+                let serving = listener.secure(stream, peer.ip(), &place.caller);
+                if let Some(Err(error)) = place.eviction.run_until_cancelled(serving).await {
+                    tracing::debug!(%peer, %error, "a connection failed before its session");
+                }
+                drop(place);
+            });
         }
     }
 
-    async fn secure(&self, stream: TcpStream, peer: IpAddr) -> io::Result<()> {
+    async fn secure(
+        &self,
+        stream: TcpStream,
+        peer: IpAddr,
+        caller: &Arc<Caller>,
+    ) -> io::Result<()> {
         tune(SockRef::from(&stream))?;
         Box::pin(timeout(
             self.hub.context().limits().handshake(),
@@ -128,14 +138,14 @@ impl Listener {
         ))
         .await??;
         let Some(tls) = &self.tls else {
-            return Box::pin(self.serve(stream, peer)).await;
+            return Box::pin(self.serve(stream, peer, caller)).await;
         };
         let stream = Box::pin(timeout(
             self.hub.context().limits().handshake(),
             tls.accept(stream),
         ))
         .await??;
-        Box::pin(self.serve(Box::new(stream), peer)).await
+        Box::pin(self.serve(Box::new(stream), peer, caller)).await
     }
 
     /// No handshake is spent on a device that gave up while it waited.
@@ -156,24 +166,30 @@ impl Listener {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         peer: IpAddr,
+        caller: &Arc<Caller>,
     ) -> io::Result<()> {
         if let Some((stream, request)) = Box::pin(http::answer(stream, &self.hub)).await? {
             let is_own_url = |url: &str| self.names.include(url, &request, peer);
             let _serving = self.serving.token();
-            let caller = Arc::default();
             let socket = Arc::new(Mutex::new(Socket::new(
                 stream,
                 self.large.clone(),
-                Arc::clone(&caller),
+                Arc::clone(caller),
             )));
             let incoming = stream::poll_fn(|cx| socket.lock().poll_next_unpin(cx));
             self.hub
-                .serve_noting(&caller, is_own_url, incoming, socket.clone())
+                .serve_noting(caller, is_own_url, incoming, socket.clone())
                 .await;
             let _ = timeout(LINGER, poll_fn(|cx| socket.lock().poll_close_unpin(cx))).await;
         }
         Ok(())
     }
+}
+
+/// The process's limit may be lower than the number of places. The standard library has no name for
+/// this error, `EMFILE`.
+fn is_out_of_files(error: &io::Error) -> bool {
+    cfg!(unix) && error.raw_os_error() == Some(24)
 }
 
 fn tune(socket: SockRef) -> io::Result<()> {

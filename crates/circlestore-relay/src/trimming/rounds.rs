@@ -23,6 +23,10 @@ use crate::{
     state::{CopyMark, TrimPoints},
 };
 
+/// The first round only looks, and a store ages only between rounds. So the pauses start short and
+/// double, or a relay that is often restarted would never trim.
+const FIRST_PAUSE: Duration = Duration::from_secs(64);
+
 /// What a relay remembers of a store between rounds.
 #[derive(Debug, Clone, Copy)]
 struct Seen {
@@ -38,10 +42,12 @@ struct Seen {
 /// Runs until the hub is dropped.
 pub(crate) async fn trim_stores(stores: Weak<OpenStores>, host: Arc<dyn Host>, round: Duration) {
     let mut seen = BTreeMap::new();
+    let mut pause = round.min(FIRST_PAUSE);
     while let Some(stores) = stores.upgrade() {
         visit_all(&stores, &mut seen).await;
         drop(stores);
-        host.sleep(round).await;
+        host.sleep(pause).await;
+        pause = round.min(2 * pause);
     }
 }
 

@@ -293,20 +293,47 @@ async fn a_user_who_stalls_in_large_messages_does_not_hold_up_another() {
     assert!(matches!(answer, Ok(Some(ToDevice::Saved(_)))));
 }
 
+async fn with_places(folder: &Path, max_connections: usize) -> Relay {
+    let limits = Limits {
+        max_connections,
+        ..Limits::default()
+    };
+    let config = Config {
+        limits,
+        ..config(folder)
+    };
+    Relay::start(config).await.unwrap()
+}
+
+#[tokio::test]
+async fn strangers_who_take_every_place_keep_no_device_out_and_end_no_session() {
+    let folder = tempdir().unwrap();
+    let relay = with_places(folder.path(), 8).await;
+    let (mut ada, mut first) = found(&relay).await;
+    let mut strangers = Vec::new();
+    for _ in 0..20 {
+        let silent = TcpStream::connect(relay.local_addr()).await.unwrap();
+        strangers.push((silent, Wire::connect(relay.local_addr()).await));
+    }
+    let write = ada.try_write(&[STORE], None, 10).unwrap();
+    let answer = first.submit(&mut ada, write).await;
+    assert!(matches!(answer, Some(ToDevice::Saved(_))));
+    let second = Wire::connect(relay.local_addr()).await;
+    second.greet(&mut ada).await;
+    let health = http(&relay, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    assert!(health.starts_with("HTTP/1.1 200"));
+}
+
 #[tokio::test]
 async fn a_connection_over_the_limit_or_too_slow_to_ask_is_dropped() {
     let folder = tempdir().unwrap();
-    let limits = Limits {
-        max_connections: 1,
-        ..Limits::default()
-    };
-    let relay = Relay::start(Config {
-        limits,
-        ..config(folder.path())
-    })
-    .await
-    .unwrap();
+    let relay = Relay::start(config(folder.path())).await.unwrap();
+    let (mut ada, _) = found(&relay).await;
+    relay.shutdown().await;
+
+    let relay = with_places(folder.path(), 1).await;
     let only = Wire::connect(relay.local_addr()).await;
+    let only = only.greet(&mut ada).await;
     assert_eq!(http(&relay, "GET /healthz HTTP/1.1\r\n\r\n").await, "");
     drop(only);
     relay.shutdown().await;

@@ -75,6 +75,27 @@ fn a_store_keeps_its_age_through_restarts_and_ages_no_faster_with_more_relays() 
 }
 
 #[test]
+fn a_relay_that_is_restarted_every_twenty_minutes_still_trims() {
+    const MINUTE: u64 = 60_000;
+    let mut world = World::with(Limits {
+        retention: Duration::from_millis(480 * MINUTE),
+        ..eager()
+    });
+    let covered = world.write(ADA, &[STORE]);
+    world.full_checkpoint(ADA, STORE);
+    let mut minutes = 0;
+    while world.has(covered) {
+        if minutes % 20 == 0 {
+            world.restart();
+        }
+        world.pass(MINUTE);
+        minutes += 1;
+        assert!(minutes < 2 * 480);
+    }
+    assert!(minutes >= 480, "{minutes}");
+}
+
+#[test]
 fn a_write_stays_until_all_its_audiences_and_the_store_are_covered() {
     let (mut world, bob, cy, circle) = World::with_circle(eager());
     let (ward, home) = (

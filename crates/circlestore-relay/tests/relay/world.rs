@@ -38,7 +38,8 @@ impl World {
         Self::with(Limits::default())
     }
 
-    pub fn with(limits: Limits) -> Self {
+    pub fn with(mut limits: Limits) -> Self {
+        limits.metrics_name_users = true;
         let engine = Memory::default();
         let relay = Stepped::new(engine.clone(), limits.clone(), 1);
         let mut world = Self {

@@ -204,6 +204,7 @@ fn a_member_who_deletes_and_restores_many_rows_by_tiny_writes_is_held_back_by_na
         &mut stage,
         Limits {
             user_write_bytes_per_day: 60_000,
+            metrics_name_users: true,
             ..Limits::default()
         },
     );
