@@ -7,7 +7,7 @@ that `tar` made during a commit was refused in the same way. A hard link to the 
 
 **Cause.** The end of the file has no parity yet. The file is rightly refused, since going on would drop commits silently, and nothing else read it.
 
-**Fix.** `Device::salvage` cuts the file back to its last whole commit. `doctor` calls it if the device cannot be read, and reports that. A damaged
+**Fix.** `Device::salvage` cuts the file back to its last whole commit. `doctor` calls it if the device cannot be read, and reports that. The other SDKs have it as the option `salvage`, which Node's and Kotlin's tests use. A damaged
 saved map costs no commit. What is cut off is first kept in `circlestore.db.pages-lost-OFFSET`, which a later merge makes unreadable. The device goes
 on as a restored backup does.
 
@@ -20,6 +20,6 @@ in `crates/circlestore-cli/tests/end_to_end/disks.rs`.
 **Cost.** No format changes. A purge does not reach a hard link, as it reaches no other copy.
 
 **What is left.** Commits after a damaged one are differences from it, and are lost with it. A block that the disk cannot read at all must first be
-copied around. Only Rust and the command line have the call, as with a change of key, so an app in another language cannot yet salvage its own folder.
+copied around.
 
 **Attacked.** `doctor` was killed at 20 points and run again, and a commit that had already been sent was destroyed. No earlier commit was lost, and none applied twice. The error's advice was to join again, and now names `doctor` first.

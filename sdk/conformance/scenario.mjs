@@ -203,6 +203,23 @@ for (const program of programs) {
       }
     });
 
+    test("a delete that quotes a column's former name fails, and deletes nothing", () =>
+      each(everyone, async (agent) => {
+        const claims = await agent.query("SELECT count(*) FROM claim");
+        await assert.rejects(agent.execute(`DELETE FROM claim WHERE "nurse" <> ''`), { name: "InvalidSql" });
+        assert.deepEqual(await agent.query("SELECT count(*) FROM claim"), claims);
+      }));
+
+    test("a transaction that fails at its last statement, with no relay, leaves nothing behind", () =>
+      each(nurses, async (nurse) => {
+        await nurse.call("setOnline", { online: false });
+        const add = { sql: "INSERT INTO supply VALUES ('gowns', 1)", parameters: [] };
+        await assert.rejects(nurse.call("transaction", { statements: [add, add] }), { name: "DuplicateKey" });
+        await nurse.call("setOnline", { online: true });
+        await nurse.call("sync");
+        assert.deepEqual(await nurse.query("SELECT * FROM supply WHERE name = 'gowns'"), []);
+      }));
+
     test("the log says who changed a row and a roster, to those who may read them", async () => {
       await nurses[0].execute("UPDATE supply SET qty = 5 WHERE name = 'gloves'");
       await syncAll();

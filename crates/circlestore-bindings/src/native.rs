@@ -28,6 +28,9 @@ impl Native {
     /// Opens or prepares the device in a folder. It starts offline.
     pub fn open(folder: &Path, opening: &OpenRequest, tell: Tell) -> Result<Self, Failure> {
         let _diagnostics = opening.start_diagnostics(&tell);
+        if let Some(key) = opening.key.filter(|_| opening.salvage) {
+            Device::salvage(folder, &key.into())?;
+        }
         let options = Options {
             key: opening.key.map(Into::into),
             allow_plain: opening.allow_plain,

@@ -48,6 +48,10 @@ pub struct Options {
     /// Hears events from the start, such as the progress of a join.
     #[uniffi(default = None)]
     pub events: Option<Arc<Events>>,
+    /// For an encrypted folder that has failed as `DatabaseDamaged`: cuts it back to its last whole
+    /// commit first. Later writes are lost, unless a relay has them.
+    #[uniffi(default = false)]
+    pub salvage: bool,
 }
 
 impl Options {
@@ -56,6 +60,7 @@ impl Options {
         Ok(OpenRequest {
             enrolment,
             key: key.map_err(|_| Failure::bad_argument("a key must have 32 bytes"))?,
+            salvage: self.salvage,
             allow_plain: self.allow_plain,
             root_certificates: self.root_certificates.clone().map(Into::into),
             log_level: self.log_level,

@@ -127,4 +127,3 @@ function Start() {
 
 createRoot(document.getElementById("app")!).render(<Start />);
 void navigator.serviceWorker?.register("offline.js");
-void navigator.storage?.persist?.();

@@ -46,6 +46,8 @@ class Options(TypedDict, total=False):
     """False leaves it offline. Creating and joining connect until they are done."""
     key: bytes
     """32 bytes that encrypt the database."""
+    salvage: bool
+    """For an encrypted folder that has failed as `DatabaseDamaged`: cuts it back to its last whole commit first."""
     allow_plain: bool
     """Allows `ws://` to another machine."""
     root_certificates: str

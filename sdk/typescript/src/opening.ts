@@ -28,13 +28,13 @@ function founding(store: NewStore | ImportedStore): Enrolment {
 
 export function waysOn(openHost: OpenHost): Ways {
   async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
-    const { key, allowPlain, rootCertificates, logLevel, onEvent, online, ...others } = options;
+    const { key, salvage, allowPlain, rootCertificates, logLevel, onEvent, online, ...others } = options;
     // A misspelt `key` would leave the device unencrypted.
     const [unknown] = Object.keys(others).filter((name) => !["expect", "relays"].includes(name));
     if (unknown) throw new CirclestoreError("BadArgument", `a device has no option called ${unknown}`);
     const listeners = new Listeners();
     if (onEvent) listeners.subscribe(onEvent);
-    const opening = { enrolment, key: key && toBase64(key), allowPlain, rootCertificates, logLevel };
+    const opening = { enrolment, key: key && toBase64(key), salvage, allowPlain, rootCertificates, logLevel };
     const host = await openHost(name, opening, (notice) => listeners.hear(notice));
     try {
       if (enrolment.how !== "open") {

@@ -234,6 +234,8 @@ export interface Options {
   online?: boolean;
   /** 32 bytes that encrypt the database. Without them a browser keeps a key of its own, and Node uses none. */
   key?: Uint8Array;
+  /** Node only, for an encrypted folder that has failed as `DatabaseDamaged`: cuts it back to its last whole commit first. */
+  salvage?: boolean;
   /** Allows `ws://` to another machine. */
   allowPlain?: boolean;
   /** Node only: a PEM file of root certificates to trust beside the system's. */

@@ -364,3 +364,14 @@ test("a device that has a key is handed over under load, and each acknowledged w
   const acknowledged = (await writer.run(stopWriting)).sort();
   assert.deepEqual(await writer.run(everythingWritten), acknowledged);
 });
+
+test("opening a device asks the browser not to evict it, and does not wait for the answer", async () => {
+  const tab = await browser.openTab();
+  const asked = await tab.run(async ({ sdk }) => {
+    let asked = 0;
+    navigator.storage.persist = () => new Promise(() => asked++);
+    await (await sdk.open("ada")).close();
+    return asked;
+  });
+  assert.equal(asked, 1);
+});

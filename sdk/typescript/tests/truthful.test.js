@@ -1,7 +1,7 @@
 /** No call says saved, committed or revoked when it is not so, and every wait ends. */
 
 import assert from "node:assert/strict";
-import { readdirSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 
@@ -158,3 +158,24 @@ for (const [kind, key] of Object.entries({ plain: undefined, encrypted: new Uint
     assert.deepEqual(readdirSync(folder).sort(), others);
   });
 }
+
+test("an app can salvage the whole commits of its damaged encrypted folder", async (context) => {
+  const [relay, folder] = [await new Relay().start(), scratch()];
+  context.after(() => relay.kill());
+  const [options, file] = [{ key: new Uint8Array(32), online: false }, join(folder, "circlestore.db.pages")];
+  await (await inThisProcess.create(folder, newStore(relay), options)).close();
+  let lastCommit;
+  for (const nurse of ["whole", "damaged"]) {
+    const device = await inThisProcess.open(folder, options);
+    lastCommit = readFileSync(file).length;
+    await device.execute("INSERT INTO claim (shift, nurse) VALUES (uuid7(), ?)", [nurse]);
+    await device.close();
+  }
+  const bytes = readFileSync(file);
+  bytes[lastCommit] ^= 1;
+  writeFileSync(file, bytes);
+  await assert.rejects(inThisProcess.open(folder, options), { name: "DatabaseDamaged" });
+  const salvaged = await inThisProcess.open(folder, { ...options, salvage: true });
+  context.after(() => salvaged.close());
+  assert.deepEqual(await salvaged.query("SELECT nurse FROM claim"), [{ nurse: "whole" }]);
+});

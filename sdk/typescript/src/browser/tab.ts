@@ -30,6 +30,8 @@ export const openHost: OpenHost = async (name, opening, hear) => {
   }
   const tab = new Tab(name, opening, hear);
   await tab.attach();
+  // Without this a browser may evict the device with its pending writes. One that asks its user is not waited for.
+  void navigator.storage.persist?.().catch(() => {});
   return tab;
 };
 
