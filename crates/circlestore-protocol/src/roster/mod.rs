@@ -409,7 +409,7 @@ impl Rosters {
             (None, Change::Circle(_)) | (Some(_), Change::Store(_)) => Err(Denial::Invalid),
         }?;
         require(
-            roster.first_keys == self.first_keys(author, *audience, change, position),
+            self.states_first_keys(author, roster, position),
             Denial::Stale,
         )?;
         require(

@@ -83,7 +83,19 @@ impl Log {
 
     /// Bob manages a circle with Cy in it. Ada, the admin, and Dee are outside.
     pub fn with_circle() -> (Self, [usize; 3], CircleId) {
+        Self::new().adding_a_circle()
+    }
+
+    /// The same in a store of format 6.
+    pub fn with_circle_in_format_6() -> (Self, [usize; 3], CircleId) {
         let mut log = Self::new();
+        log.change(ADA, Intent::Set(Setting::Format(StoreFormat::SIX)))
+            .unwrap();
+        log.adding_a_circle()
+    }
+
+    fn adding_a_circle(self) -> (Self, [usize; 3], CircleId) {
+        let mut log = self;
         let [bob, cy, dee] = [(); 3].map(|()| log.enrol(false));
         log.change(
             bob,

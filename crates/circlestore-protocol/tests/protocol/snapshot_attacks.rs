@@ -421,7 +421,7 @@ fn another_admin_and_a_relay_cannot_take_an_invited_persons_place_by_a_replaceme
 #[test]
 #[should_panic(expected = "the new device takes it")]
 fn a_removed_manager_and_a_relay_cannot_sign_for_a_new_device() {
-    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
     log.change(bob, log.add(circle, dee, true)).unwrap();
     let mut fork = log.clone();
     log.change(bob, log.remove(circle, dee)).unwrap();
@@ -429,13 +429,37 @@ fn a_removed_manager_and_a_relay_cannot_sign_for_a_new_device() {
     assert!(fork.newcomer(cy).is_err(), "the new device takes it");
 }
 
-// Known issue review-10.
+/// The relay puts every true entry of the circle in the line: her add, and a snapshot that lists her.
 #[test]
-#[should_panic(expected = "the new device takes it")]
 fn a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot() {
-    let (mut fork, [bob, cy, _], circle) = Log::with_circle();
+    let (mut log, [bob, cy, _], circle) = Log::with_circle_in_format_6();
+    let since = log.head();
+    log.snapshot(bob, circle).unwrap();
+    let mut fork = log.clone();
     let promotion = fork.add(circle, cy, true);
     in_the_name_of(&mut fork, bob, promotion);
     fork.snapshot(cy, circle).unwrap();
     assert!(fork.newcomer(bob).is_err(), "the new device takes it");
+
+    let mut copy = fork.archive.copy(circle.into()).unwrap();
+    let forged = copy.line.pop().unwrap();
+    let entries = (1..).map(Position).zip(&log.entries);
+    let true_links = entries
+        .filter(|(_, it)| it.entry.roster().unwrap().audience == circle.into())
+        .map(|(position, it)| SignerLink {
+            position,
+            since: log.rosters.created_at(circle.into()).unwrap(),
+            pass: None,
+            entry: it.entry.clone(),
+        });
+    copy.line = true_links.chain([SignerLink { since, ..forged }]).collect();
+
+    let known = log.rosters.clone();
+    log.snapshot(ADA, STORE).unwrap();
+    let (mut newcomer, store) = (Rosters::new(log.rosters.id()), log.archive.copy(STORE));
+    (newcomer.adopt(&store.unwrap(), log.id(bob), Position::START)).unwrap();
+    for mut rosters in [newcomer, known] {
+        let adopted = rosters.adopt(&copy, log.id(bob), Position::START);
+        assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
+    }
 }

@@ -347,3 +347,60 @@ fn a_revoked_copy_is_remembered_while_another_copy_may_hold_the_same_writes() {
     log.snapshot(ADA, STORE).unwrap();
     assert_eq!(others(&log), before);
 }
+
+fn has_line(log: &Log, who: usize, circle: CircleId) -> bool {
+    (log.archive).has_line_to(&log.rosters, log.user(who), circle.into())
+}
+
+/// Cy is promoted long before she signs, and Eve enters with a pass.
+#[test]
+fn a_line_of_appointments_leads_from_every_earlier_state_to_each_appointed_manager() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
+    let mut earlier = vec![Rosters::new(log.rosters.id()), log.rosters.clone()];
+    let mut sign = |log: &mut Log, who| {
+        assert!(has_line(log, who, circle));
+        log.snapshot(who, circle).unwrap();
+        for mut rosters in earlier.clone() {
+            log.catch_up(who, &mut rosters).unwrap();
+            assert_eq!(rosters, log.rosters);
+        }
+        earlier.push(log.rosters.clone());
+    };
+    log.change(bob, log.add(circle, cy, true)).unwrap();
+    sign(&mut log, bob);
+    log.change(bob, log.add(circle, dee, false)).unwrap();
+    sign(&mut log, bob);
+    log.change(cy, log.remove(circle, bob)).unwrap();
+    log.change(cy, open(circle)).unwrap();
+    let code = log.invite(ADA, false).unwrap();
+    log.change(cy, log.add(circle, code, true)).unwrap();
+    sign(&mut log, cy);
+    let eve = log.join(code).unwrap();
+    log.change(eve, enter(&log, circle, cy, eve)).unwrap();
+    log.change(eve, log.remove(circle, cy)).unwrap();
+    sign(&mut log, eve);
+    assert!(!has_line(&log, dee, circle));
+
+    let mut lengths = Vec::new();
+    for _ in 0..3 {
+        churn(&mut log, circle, eve, dee);
+        sign(&mut log, eve);
+        lengths.push(log.archive.copy(circle.into()).unwrap().line.len());
+    }
+    assert_eq!(lengths, [5; 3]);
+}
+
+#[test]
+fn no_line_leads_to_an_heir_so_a_newcomer_follows_the_changes_since_the_last_appointed_manager() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
+    // She was a manager once, which a device that saw her removed would not count.
+    log.change(bob, log.add(circle, cy, true)).unwrap();
+    churn(&mut log, circle, bob, cy);
+    log.snapshot(bob, circle).unwrap();
+    log.change(bob, log.remove(circle, bob)).unwrap();
+    log.change(cy, open(circle)).unwrap();
+    log.change(cy, log.add(circle, dee, true)).unwrap();
+    assert!(!has_line(&log, cy, circle) && !has_line(&log, dee, circle));
+    log.snapshot(ADA, STORE).unwrap();
+    assert_eq!(log.newcomer(dee).unwrap(), log.rosters);
+}

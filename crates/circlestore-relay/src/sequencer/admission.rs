@@ -308,9 +308,7 @@ impl Admission {
                 .rosters()
                 .store()
                 .acting_user(entry.author, self.next())?;
-            let may_sign = self
-                .rosters()
-                .may_sign_snapshot(user, audience, self.next());
+            let may_sign = (state.archive()).has_line_to(self.rosters(), user, audience);
             require(may_sign, Rejection::NotPermitted.into())?;
             let is_due = roster_snapshots::is_due(state, audience, &self.limits, unix_ms / 1000);
             require(is_due, Denial::Redundant)?;

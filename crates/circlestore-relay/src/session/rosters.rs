@@ -91,7 +91,7 @@ pub(super) fn snapshots_due(log: &StoreLog, reader: Reader) -> Option<ToDevice> 
         .chain(circles)
         .filter(|audience| {
             roster_snapshots::is_due(state, *audience, limits, now)
-            && rosters.may_sign_snapshot(user, *audience, Rosters::NOW)
+            && state.archive().has_line_to(rosters, user, *audience)
             // A refusal for her budget would hold up her outbox.
             && state.usage().has_room(user, rosters, limits, now)
         });

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use super::{CircleRoster, Membership};
 use crate::{
-    Audience, MemberTag, Period, Position, Rosters, StoreRoster, UserId, roster::snapshot::NO_KEYS,
+    Audience, Fingerprint, MemberTag, Period, Position, Rosters, StoreRoster, UserId,
+    roster::snapshot::NO_KEYS,
 };
 
 impl CircleRoster {
@@ -32,10 +33,16 @@ impl CircleRoster {
         &self,
         audience: Audience,
     ) -> impl Iterator<Item = MemberTag> {
-        let members = self.members.iter();
-        members.filter_map(move |(user, it)| {
-            Some(MemberTag::of_pass(audience, *user, &it.pass.as_ref()?.keys))
-        })
+        (self.members.keys()).filter_map(move |user| self.pass_tag(audience, *user))
+    }
+
+    pub(in crate::roster) fn pass_tag(
+        &self,
+        audience: Audience,
+        user: UserId,
+    ) -> Option<MemberTag> {
+        let pass = self.members.get(&user)?.pass.as_ref()?;
+        Some(MemberTag::of_pass(audience, user, &pass.keys))
     }
 
     pub(in crate::roster) fn tag_of(
@@ -45,17 +52,38 @@ impl CircleRoster {
         user: UserId,
         position: Position,
     ) -> Option<MemberTag> {
+        let since = self.period_at(user, position)?.from;
+        let first_keys = self.first_keys_of(store, user, position);
+        Some(MemberTag::new(audience, user, first_keys, since))
+    }
+
+    /// Since when a user has been recorded as a manager without a break, with the same place and keys.
+    pub(in crate::roster) fn managing_since(
+        &self,
+        user: UserId,
+        position: Position,
+    ) -> Option<Position> {
+        let mut spans = self.members.get(&user)?.managing.iter();
+        let span = spans.find(|it| it.holds(position))?;
+        Some(span.from.max(self.period_at(user, position)?.from))
+    }
+
+    /// The keys with which a user has her place.
+    pub(in crate::roster) fn first_keys_of(
+        &self,
+        store: &StoreRoster,
+        user: UserId,
+        position: Position,
+    ) -> Option<Fingerprint> {
         let period = self.period_at(user, position)?;
         // The store's roster may be further on, and know of her joining since.
         let first_keys = store.user(user).and_then(|user| {
             let start = period.from.max(user.first_joined());
             user.first_keys_at(start).filter(|_| start <= position)
         });
-        let first_keys = self
-            .is_barred(user, position)
+        self.is_barred(user, position)
             .then_some(NO_KEYS)
-            .or(first_keys);
-        Some(MemberTag::new(audience, user, first_keys, period.from))
+            .or(first_keys)
     }
 
     /// Forgets what had ended by `horizon`, for a snapshot at `position`.

@@ -80,7 +80,7 @@ impl Rosters {
         if !self.store.principals.is_empty() {
             store.check_continues(&self.store, known)?;
         }
-        let entry = Signers::new(self, &store, audience, known).follow(&copy.line)?;
+        let entry = Signers::follow(self, &store, audience, known, &copy.line)?;
         let snapshot = check_stated(&entry, bytes, &store.record, position)?;
         let length = store.record.chain.head().length;
         require(
@@ -94,13 +94,13 @@ impl Rosters {
         {
             store.remember_revoked(own.clone(), snapshot.terms.horizon);
         }
-        store
-            .record
-            .note(&entry, self.numbered_as(&entry, position), position);
         // Checking has decoded every user and device.
         store.users.release_decoded();
         store.principals.release_decoded();
         self.store = store;
+        // How an entry is counted depends on the store's format, which only the new roster may know.
+        let number = self.numbered_as(&entry, position);
+        self.store.record.note(&entry, number, position);
         Ok(())
     }
 
@@ -169,7 +169,7 @@ impl Rosters {
             let entry = self.verify(last.entry.clone())?;
             return require(entry.digest() == mark.entry, Denial::Forked).map(|()| entry);
         }
-        let entry = Signers::new(self, &self.store, audience, followed).follow(&copy.line)?;
+        let entry = Signers::follow(self, &self.store, audience, followed, &copy.line)?;
         let had = self.chain(audience).map_or(0, |chain| chain.head().length);
         require(snapshot_in(&entry)?.0.length >= had, Denial::OutOfOrder)?;
         Ok(entry)

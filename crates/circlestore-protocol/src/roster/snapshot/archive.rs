@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{passes_in, users_named};
+use super::{NO_KEYS, adds_managers, lets_any_member_sign, passes_in, users_named};
 use crate::{
     Audience, Change, CircleChange, CircleId, CodeKind, Denial, DeviceId, Entry, FirstSigned,
     Invitee, MemberTag, Period, Position, Principal, PrincipalKind, PublicKeys, RosterChange,
@@ -30,7 +30,7 @@ pub struct SnapshotArchive {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Archived {
-    /// The line up to the latest snapshot, and then the entries since that have let someone in.
+    /// The line up to the latest snapshot, and then the entries since that have named a signer.
     links: Vec<KeptLink>,
     roster: Option<Bytes>,
 }
@@ -59,6 +59,10 @@ impl SnapshotArchive {
         let audience = roster.audience;
         let link = KeptLink::of(rosters, entry, roster, position);
         let Change::Snapshot(snapshot) = &roster.change else {
+            let link = link.filter(|link| {
+                let archived = self.of_appointments(audience);
+                archived.is_none_or(|it| it.takes_appointment(rosters, roster, link))
+            });
             rosters.apply(entry, position)?;
             if let Some(link) = link {
                 let links = &mut self.archived_mut(audience).links;
@@ -76,10 +80,14 @@ impl SnapshotArchive {
         rosters.apply(entry, position)?;
 
         self.forgotten.extend(devices);
+        let has_appointments = self.of_appointments(audience).is_some();
         let archived = self.archived_mut(audience);
         archived.roster = Some(stated.into_boxed_slice().into());
         if audience == Audience::Store {
             archived.links.retain(|link| !link.is_snapshot);
+            archived.links.extend(link);
+        } else if has_appointments {
+            archived.keep_only_lines_to_managers(rosters, audience);
             archived.links.extend(link);
         } else {
             archived.links.extend(link);
@@ -87,6 +95,25 @@ impl SnapshotArchive {
         }
         archived.links.shrink_to_fit();
         Ok(())
+    }
+
+    /// Whether a user may sign an audience's snapshot now, and a line would show that to a new device.
+    ///
+    /// No entry appoints an heir. So she signs none, and nor do the managers whom she appoints.
+    pub fn has_line_to(&self, rosters: &Rosters, user: UserId, audience: Audience) -> bool {
+        rosters.may_sign_snapshot(user, audience, Rosters::NOW)
+            && (self.of_appointments(audience))
+                .is_none_or(|it| it.present_appointment(rosters, audience, user).is_some())
+    }
+
+    /// What it has of a circle whose snapshots only appointed managers sign.
+    fn of_appointments(&self, audience: Audience) -> Option<&Archived> {
+        let archived = self.audiences.get(&audience)?;
+        let first = archived
+            .links
+            .first()
+            .filter(|_| audience != Audience::Store)?;
+        (!lets_any_member_sign(&first.change()?)).then_some(archived)
     }
 
     /// Lets go of its own copy of an audience's roster and snapshot, and shares that of another
@@ -188,6 +215,61 @@ impl SnapshotArchive {
 }
 
 impl Archived {
+    /// Whether a link makes a manager, by a right that the earlier links show. The rosters are from before it.
+    fn takes_appointment(&self, rosters: &Rosters, roster: &RosterChange, link: &KeptLink) -> bool {
+        let audience = roster.audience;
+        match (&link.pass, rosters.store.principal(link.author)) {
+            (Some(pass), _) => {
+                let tag = MemberTag::of_pass(audience, pass.0, &pass.1);
+                self.links.iter().any(|it| it.names(tag))
+            }
+            (None, author) => {
+                let appointment =
+                    author.and_then(|it| self.present_appointment(rosters, audience, it.user));
+                adds_managers(&roster.change) && appointment.is_some()
+            }
+        }
+    }
+
+    /// The index of the link by which a user is a manager now. An earlier one would not do, since a device
+    /// that has seen her stood down counts no entry from before that.
+    fn present_appointment(
+        &self,
+        rosters: &Rosters,
+        audience: Audience,
+        user: UserId,
+    ) -> Option<usize> {
+        let circle = rosters.circle(audience.circle()?)?;
+        let since = circle.managing_since(user, Rosters::NOW)?;
+        (self.links.iter()).rposition(|it| it.position >= since && it.appoints(rosters, user))
+    }
+
+    /// Keeps the circle's first entry, its managers' appointments, those of their authors, and so on.
+    fn keep_only_lines_to_managers(&mut self, rosters: &Rosters, audience: Audience) {
+        let making_of = |pass: MemberTag| self.links.iter().position(|it| it.names(pass));
+        let mut needed = vec![0];
+        if let Some(circle) = audience.circle().and_then(|it| rosters.circle(it)) {
+            for user in circle.listed(Rosters::NOW) {
+                needed.extend(self.present_appointment(rosters, audience, user));
+                needed.extend(circle.pass_tag(audience, user).and_then(making_of));
+            }
+        }
+        let mut kept = BTreeSet::new();
+        while let Some(index) = needed.pop() {
+            let link = &self.links[index];
+            if !kept.insert(link.position) {
+                continue;
+            }
+            needed.extend(match &link.pass {
+                Some(pass) => making_of(MemberTag::of_pass(audience, pass.0, &pass.1)),
+                None => rosters.store.principal(link.author).and_then(|author| {
+                    (self.links[..index].iter()).rposition(|it| it.appoints(rosters, author.user))
+                }),
+            });
+        }
+        self.links.retain(|link| kept.contains(&link.position));
+    }
+
     /// Keeps only the shortest line that leads to the last link.
     ///
     /// Each signer in it is named by an entry of the same membership period as the one in which she
@@ -265,15 +347,28 @@ impl KeptLink {
         })
     }
 
+    fn change(&self) -> Option<RosterChange> {
+        decode::<Entry>(&self.entry).ok()?.roster().cloned()
+    }
+
     /// Whether it lists a pass.
     fn names(&self, pass: MemberTag) -> bool {
-        let entry = decode::<Entry>(&self.entry).ok();
-        entry
-            .as_ref()
-            .and_then(Entry::roster)
-            .is_some_and(|roster| {
-                matches!(&roster.change, Change::Snapshot(it) if it.members.contains(&pass))
-                    || passes_in(roster).any(|tag| tag == pass)
-            })
+        self.change().is_some_and(|roster| {
+            matches!(&roster.change, Change::Snapshot(it) if it.members.contains(&pass))
+                || passes_in(&roster).any(|tag| tag == pass)
+        })
+    }
+
+    /// In a line of appointments: whether it makes a user a manager. A circle's first entry does that for its
+    /// author, and so does the showing of a pass.
+    fn appoints(&self, rosters: &Rosters, user: UserId) -> bool {
+        let Some(roster) = self.change().filter(|_| !self.is_snapshot) else {
+            return false;
+        };
+        if !adds_managers(&roster.change) {
+            return (rosters.store.principal(self.author)).is_some_and(|it| it.user == user);
+        }
+        let mut named = users_named(&roster.change).iter().zip(&roster.first_keys);
+        named.any(|(named, keys)| *named == user && *keys != Some(NO_KEYS))
     }
 }

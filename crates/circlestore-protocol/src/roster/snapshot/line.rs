@@ -1,21 +1,23 @@
 //! Checking a snapshot's line of signers.
 //!
 //! A device that has not followed a roster cannot check what its snapshot says. It checks instead
-//! that the signer was let in by someone who was let in, and so on back to someone whom it knows.
-//! A newcomer knows only the founder or the circle's creator. A device that has had the roster
-//! starts from those who were in it when it last looked, and counts no entry that it has already
+//! that the signer was made an admin or a manager by someone who had been made one, and so on back to
+//! someone whom it knows. A newcomer knows only the founder or the circle's creator. A device that has had
+//! the roster starts from those who had that right when it last looked, and counts no entry that it has already
 //! passed. So someone whose removal it has seen can never sign for it again.
+//!
+//! A circle that [lets any member sign](lets_any_member_sign) has lines that show only who was let in.
 //!
 //! People are named by [tags](MemberTag), which cover the keys of their first devices. An admin
 //! therefore gains nothing by what she says of them in the store's snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{passes_in, users_named};
+use super::{adds_managers, lets_any_member_sign, passes_in, users_named};
 use crate::{
-    Audience, Change, CircleChange, CircleId, Denial, DeviceId, Invitee, MemberTag, Pass, Position,
-    PrincipalKind, PublicKeys, Rejection, RosterChange, Rosters, SignerLink, StoreChange, StoreId,
-    StoreRoster, UserId, VerifiedEntry, denial::require, roster::RosterCore,
+    Audience, Change, CircleChange, CircleId, Denial, DeviceId, Fingerprint, Invitee, MemberTag,
+    Pass, Position, PrincipalKind, PublicKeys, Rejection, RosterChange, Rosters, SignerLink,
+    StoreChange, StoreId, StoreRoster, UserId, VerifiedEntry, denial::require, roster::RosterCore,
 };
 
 /// Whose entries count, at some point in a line.
@@ -26,6 +28,8 @@ pub(super) struct Signers<'a> {
     store: &'a StoreRoster,
     /// The roster as this device has had it, and the position up to which it knows that to be whole.
     known: Option<(&'a RosterCore, Position)>,
+    /// Whether it is enough for a signer to have been a member.
+    is_for_any_member: bool,
     tags: BTreeSet<MemberTag>,
     admins: BTreeSet<UserId>,
     /// The codes whose holders become admins, with the users that they enrol.
@@ -34,11 +38,12 @@ pub(super) struct Signers<'a> {
 
 impl<'a> Signers<'a> {
     /// Starts from what `rosters` know of an audience, which they have followed up to `followed`.
-    pub fn new(
+    fn new(
         rosters: &'a Rosters,
         store: &'a StoreRoster,
         audience: Audience,
         followed: Position,
+        is_for_any_member: bool,
     ) -> Self {
         let record = rosters.record(audience);
         let known = record.filter(|record| record.chain.head().length > 0);
@@ -47,6 +52,7 @@ impl<'a> Signers<'a> {
             audience,
             store,
             known: known.map(|record| (record, record.chain.last().max(followed))),
+            is_for_any_member,
             tags: BTreeSet::new(),
             admins: BTreeSet::new(),
             codes: BTreeMap::new(),
@@ -60,11 +66,14 @@ impl<'a> Signers<'a> {
                     roster.has_member(store, *user, at)
                         || store.user(*user).is_some_and(|it| it.first_joined() > at)
                 };
-                let members = roster.listed(at).filter(is_in);
-                signers.tags = members
-                    .filter_map(|user| roster.tag_of(store, audience, user, at))
-                    .chain(roster.pass_tags(audience))
-                    .collect();
+                let may_sign =
+                    |user: &UserId| is_for_any_member || roster.managing_since(*user, at).is_some();
+                for user in roster.listed(at).filter(may_sign) {
+                    signers.tags.extend(roster.pass_tag(audience, user));
+                    if let Some(period) = roster.period_at(user, at).filter(|_| is_in(&user)) {
+                        signers.name(user, roster.first_keys_of(store, user, at), period.from);
+                    }
+                }
             }
         }
         signers
@@ -84,19 +93,32 @@ impl<'a> Signers<'a> {
         }
     }
 
-    /// Returns the line's last entry, if its author had her right from the others.
-    pub fn follow(mut self, line: &[SignerLink]) -> Result<VerifiedEntry, Denial> {
+    /// Returns the line's last entry, if its author had her right from the others, or from someone whom
+    /// `rosters` know to have had it at `followed`.
+    pub fn follow(
+        rosters: &'a Rosters,
+        store: &'a StoreRoster,
+        audience: Audience,
+        followed: Position,
+        line: &[SignerLink],
+    ) -> Result<VerifiedEntry, Denial> {
+        let is_for_any_member = line.first().is_some_and(|first| {
+            let mut newcomer = Self::new(rosters, store, audience, followed, true);
+            newcomer.known = None;
+            first.entry.roster().is_some_and(lets_any_member_sign) && newcomer.take(first).is_ok()
+        });
+        let mut signers = Self::new(rosters, store, audience, followed, is_for_any_member);
         require(
             line.is_sorted_by(|a, b| a.position < b.position),
             Denial::OutOfOrder,
         )?;
         let (last, earlier) = line.split_last().ok_or(Denial::Invalid)?;
         for link in earlier {
-            // The store's line has every appointment, and not only those that lead to this signer.
+            // A line has many appointments, and not only those that lead to this signer.
             // One that cannot be followed names nobody.
-            let _ = self.take(link);
+            let _ = signers.take(link);
         }
-        self.take(last)
+        signers.take(last)
     }
 
     fn take(&mut self, link: &SignerLink) -> Result<VerifiedEntry, Denial> {
@@ -129,7 +151,10 @@ impl<'a> Signers<'a> {
                 Denial::Invalid,
             )?;
             let creator = self.store.acting_user(author, link.position)?;
-            let users = self.store.first_members(creator, link.position);
+            let users = match self.is_for_any_member {
+                true => self.store.first_members(creator, link.position),
+                false => vec![creator],
+            };
             self.name_all(&users, roster, link.position);
         } else if let Change::Circle(CircleChange::Enter { proof, .. }) = &roster.change {
             let user = self.store.acting_user(author, link.position)?;
@@ -145,6 +170,10 @@ impl<'a> Signers<'a> {
             self.name_all(&[user], roster, link.position);
         } else {
             self.check_author(link)?;
+            let is_in_a_circle = self.audience != Audience::Store;
+            if is_in_a_circle && !self.is_for_any_member && !adds_managers(&roster.change) {
+                return Ok(entry);
+            }
             self.tags.extend(passes_in(roster));
             self.name_all(users_named(&roster.change), roster, link.position);
             if let Change::Store(StoreChange::Invite { keys, invitee, .. }) = &roster.change {
@@ -170,10 +199,7 @@ impl<'a> Signers<'a> {
     fn check_author(&self, link: &SignerLink) -> Result<(), Denial> {
         let id = self.store.acting_user(link.entry.author, link.position)?;
         let user = self.store.user(id).ok_or(Rejection::UnknownUser)?;
-        let is_named = |first_keys| {
-            let tag = MemberTag::new(self.audience, id, first_keys, link.since);
-            self.tags.contains(&tag)
-        };
+        let is_named = |first_keys| self.tags.contains(&self.tag(id, first_keys, link.since));
         // Whoever lets in an invited person without a pass cannot name her keys. That holds only for
         // the keys with which she then joins, and not for those of a replacement code.
         let has_joined_once = user
@@ -189,15 +215,19 @@ impl<'a> Signers<'a> {
     }
 
     fn name_all(&mut self, users: &[UserId], roster: &RosterChange, position: Position) {
-        let since = self.audience.circle().map_or(Position::START, |_| position);
         for (user, first_keys) in users.iter().zip(&roster.first_keys) {
-            self.name(*user, *first_keys, since);
+            self.name(*user, *first_keys, position);
         }
     }
 
-    fn name(&mut self, user: UserId, first_keys: Option<crate::Fingerprint>, since: Position) {
-        let tag = MemberTag::new(self.audience, user, first_keys, since);
-        self.tags.insert(tag);
+    /// Only where snapshots name signers must a tag say which membership period it stands for.
+    fn tag(&self, user: UserId, first_keys: Option<Fingerprint>, since: Position) -> MemberTag {
+        let since = Some(since).filter(|_| self.is_for_any_member);
+        MemberTag::new(self.audience, user, first_keys, since.unwrap_or_default())
+    }
+
+    fn name(&mut self, user: UserId, first_keys: Option<Fingerprint>, since: Position) {
+        self.tags.insert(self.tag(user, first_keys, since));
         if self.audience == Audience::Store {
             self.admins.insert(user);
         }

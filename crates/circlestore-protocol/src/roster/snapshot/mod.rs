@@ -21,7 +21,7 @@ use super::{CircleRoster, Epochs, RosterCore, Rosters, StoreRoster};
 use crate::{
     Audience, Change, CircleChange, Denial, DeviceId, Fingerprint, Hash, KeyLink, MemberTag,
     Position, Rejection, Right, Role, RosterChange, SignerLink, Snapshot, SnapshotTerms,
-    StoreChange, UserId, codec::encode, denial::require, limits,
+    StoreChange, StoreFormat, UserId, codec::encode, denial::require, limits,
 };
 
 /// Every follower hashes the whole roster at a snapshot, so a large one waits for more changes: one
@@ -34,6 +34,11 @@ const HASH_CONTEXT: &str = "circlestore 1 roster snapshot";
 /// What stands for the first keys of someone who needs a pass. No keys of hers count until she has
 /// shown it.
 pub(super) const NO_KEYS: Fingerprint = Fingerprint([0; 16]);
+
+/// Ends the first keys of a circle's first entry, from format 6 on. By it the creator says that only an appointed
+/// manager signs this circle's snapshots. A circle that lacks it may have snapshots whose lines show no more than
+/// that the signer was a member.
+const ONLY_APPOINTED_SIGN: Option<Fingerprint> = Some(Fingerprint([0xff; 16]));
 
 /// A roster's latest snapshot.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,7 +127,7 @@ impl Rosters {
     }
 
     /// Whether a user may sign an audience's snapshot: whether she could add a member anyway.
-    pub fn may_sign_snapshot(&self, user: UserId, audience: Audience, position: Position) -> bool {
+    fn may_sign_snapshot(&self, user: UserId, audience: Audience, position: Position) -> bool {
         let role = self.role(user, audience, position);
         matches!(role, Some(Role::Admin | Role::Manager))
     }
@@ -153,7 +158,9 @@ impl Rosters {
         let actor = self.store.acting_user(author, position).ok();
         if let Change::Circle(CircleChange::Create { .. }) = change {
             let members = actor.map(|it| self.store.first_members(it, position));
-            members.iter().flatten().map(keys_of).collect()
+            let rule = self.store.format_at(position) >= StoreFormat::SIX;
+            let keys = members.iter().flatten().map(keys_of);
+            keys.chain(rule.then_some(ONLY_APPOINTED_SIGN)).collect()
         } else if let Change::Circle(CircleChange::Enter { .. }) = change {
             actor.iter().map(keys_of).collect()
         } else if let Change::Circle(CircleChange::Add { users, passes, .. }) = change {
@@ -170,6 +177,18 @@ impl Rosters {
         } else {
             users_named(change).iter().map(keys_of).collect()
         }
+    }
+
+    /// Whether a change states the first keys that it must.
+    pub(super) fn states_first_keys(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        position: Position,
+    ) -> bool {
+        let keys = self.first_keys(author, roster.audience, &roster.change, position);
+        let without_rule = keys.strip_suffix(&[ONLY_APPOINTED_SIGN]);
+        roster.first_keys == keys || Some(&roster.first_keys[..]) == without_rule
     }
 
     /// The snapshot that these terms lead to. `mend` is given the epochs that are left, and returns
@@ -306,6 +325,16 @@ fn users_named(change: &Change) -> &[UserId] {
     } else {
         &[]
     }
+}
+
+/// Whether it is the first entry of a circle in which any member can pass for a snapshot's signer.
+fn lets_any_member_sign(roster: &RosterChange) -> bool {
+    matches!(roster.change, Change::Circle(CircleChange::Create { .. }))
+        && !roster.first_keys.ends_with(&[ONLY_APPOINTED_SIGN])
+}
+
+fn adds_managers(change: &Change) -> bool {
+    matches!(change, Change::Circle(CircleChange::Add { role, .. }) if *role == Role::Manager)
 }
 
 /// The tags of the passes that a change makes.
