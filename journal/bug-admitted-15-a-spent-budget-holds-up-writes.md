@@ -12,3 +12,5 @@ A write that needs a new epoch still waits, since an opening is charged to the s
 **Tests.** `a_spent_budget_for_changes_of_members_holds_up_no_write` and `a_write_passes_no_held_back_change_of_its_own_circle_and_no_earlier_write`, in `attacks/budgets.rs`.
 
 **Cost.** Such writes go out one at a time. Promise 5 orders writes among themselves, and that holds.
+
+**Attacked.** The attack ran writes past 50 held-back circles, then renewed the budget and went on with the device and with backups from before and after. Everything applied once, and the write to a held-back circle waited.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_revocation_passes_a_write_that_waits_for_its_device_to_catch_up`, in `attacks/shutting_out.rs`.
 
 **Cost.** Whoever is removed may not see a write that was made just before her removal.
+
+**Attacked.** One revocation of a device, or of two users, passed. A second change does not (probe-6).

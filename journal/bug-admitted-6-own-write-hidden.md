@@ -12,3 +12,5 @@ Status: fixed.
 **Test.** `a_queued_spanning_write_stays_in_the_stores_tables_while_its_circle_reloads`, in the simulation's `regressions/withheld_keys.rs`. It fails with the fix undone.
 
 **Cost.** None.
+
+**Attacked.** The attack ran 60 increments, with a queued spanning write, during a slow reload of a trimmed store and circle, plain and encrypted, with and without kills. The count was right at every step.

@@ -14,3 +14,5 @@ So it was after a join on the old value, a generated column, or a temporary tabl
 
 **The cost.** A rule of format 6. More late writes lose as `SchemaChanged`, with their content kept: the column may be named only in the `WHERE`, or the statement may read a table that the migration has written before.
 The rule sees one migration at a time. A column that gets its values back by a subquery in a later migration than the one that copied them out still takes the late value.
+
+**Attacked.** The attack ran 85 migrations against four late writes, compared with SQLite: aliases, joins, rebuilds, detours, quoted names and keywords as names. Held, except what passes for filling NULLs (probe-3).

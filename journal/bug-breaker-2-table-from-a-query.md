@@ -11,3 +11,5 @@ Status: fixed.
 **The test.** `a_table_made_from_a_query_does_not_take_a_missing_column_for_a_string`, in `rows/tests/fold/late_writes.rs`, failed without the fix.
 
 **The cost.** Its strings must be in single quotes. An expression without an alias names its column by its text, which now has backticks for double quotes.
+
+**Attacked.** The attack ran a missing quoted column in CREATE TABLE AS with TEMP, IF NOT EXISTS, WITH, and in the WHERE. Each was refused.

@@ -11,3 +11,5 @@ Status: fixed.
 **The test.** `an_upsert_of_one_column_makes_only_the_late_values_of_that_column_lose`, in `rows/tests/fold/late_writes.rs`, failed without the fix.
 
 **The cost.** A rule of format 6.
+
+**Attacked.** The attack ran upserts by `excluded`, a row value and the column itself. Late values lost, and late deletes applied. `coalesce(excluded.price, price)` gets round it (probe-3).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_wait_for_an_item_to_be_saved_fails_if_it_is_given_up_as_unknown`, in `crates/circlestore/tests/attacks/outbox.rs`. It failed before the fix. No SDK has a test of its own.
 
 **Cost.** The wait also fails for a write that went out withdrawn and has already ended as `unknown`, although its content is on the relays.
+
+**Attacked.** The attack only read `Milestone::is_reached_by`. No fault seen.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_follower_whose_disk_is_full_when_it_is_revoked_purges_once_there_is_room`, in `crates/circlestore-cli/tests/end_to_end/failing_calls.rs`.
 
 **Cost.** A revoked follower ends later if a reader or the disk holds up its purge.
+
+**Attacked.** The same runs took in a revocation or a removal. The next sync purged the rows, and no text stayed in the plain files. A follower was not run on the failing disk.

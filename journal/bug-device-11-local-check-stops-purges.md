@@ -13,3 +13,5 @@ log, and the app gets `Event::Trouble`.
 **Test.** `a_local_row_whose_check_no_longer_holds_does_not_stop_a_purge`, in `crates/circlestore-cli/tests/end_to_end/local.rs`.
 
 **Cost.** None.
+
+**Attacked.** The attack ran purges with a lapsed CHECK, AUTOINCREMENT, STRICT WITHOUT ROWID, an index, and an added generated column that fails on old rows. No text stayed, and other rows kept their rowids.

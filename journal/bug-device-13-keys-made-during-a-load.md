@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_key_that_was_made_during_a_load_is_not_made_again_after_it`, in `crates/circlestore/tests/catch_up/large_loads.rs`.
 
 **Cost.** None.
+
+**Attacked.** The attack ran 48,000 keys made and deleted around a slow load, plain and encrypted, with and without kills. None was given out twice.

@@ -16,3 +16,5 @@ for a process that is suspended in an append, and then fails as `StorageFailed`.
 
 **Cost.** A writer polls for the append lock, every 0.1 ms at first. That was not measured. If the disk refuses to write the mark, a reader can miss
 the last commit for as long as another process holds that lock.
+
+**Attacked.** Encrypted folders held: ran 160 commits with failing syncs, writes, truncations and stats, with and without a follower, and kills after a failed sync. Plain folders are broken (probe-1).

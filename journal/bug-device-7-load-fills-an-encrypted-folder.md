@@ -13,3 +13,5 @@ file's size, so it shows the merge. Stopping early needs a small disk, and was r
 
 **Cost.** A staged load in an encrypted folder needs free space of 9/8 of the plain database and 2 MB. With less it fails twice, and then runs in
 place. The failing sync lasts as long as the merge.
+
+**Attacked.** The attack ran disks of 9, 14 and 20 MB, with a follower, and with kills during staged loads. On 14 and 20 MB the room came back, except after a kill late in the third try (probe-5). Runs that began with four timed kills also ended with little room.

@@ -13,3 +13,5 @@ one either: see [folder-1](bug-folder-1-empty-file-hides-the-device.md).
 `stat` of a `sync` in turn.
 
 **Cost.** None.
+
+**Attacked.** The attack ran 136 syncs with a failing stat, listing, unlink, rename, sync or write, plain and encrypted. The next sync worked and no local row was lost.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_rejected_write_to_a_lost_circle_leaves_no_trace_once_it_is_dismissed`, in the simulation's `regressions/purges.rs`. It fails with the fix undone.
 
 **Cost.** One scrub of the library's own tables follows a run of such dismissals, and each of the syncer's transactions reads one more small row.
+
+**Attacked.** The attack ran plain, spanning and dependent writes, a search index and a revoked device. No text stayed. With an idle follower it stays (probe-9).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_spanning_write_that_the_bound_could_stop_in_its_circle_is_guarded_against_every_write` in `crates/circlestore-rows/tests/fold/large_rows.rs`.
 
 **Cost.** A rule of format 6. A row can reach about 10 MiB, and a spanning write with a long value may be sent again.
+
+**Attacked.** The attack ran spanning updates of 100 to 162,000 bytes against a nearly full row, also across migrations that add columns or double the value. Each applied or lost whole.

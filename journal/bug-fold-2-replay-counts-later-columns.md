@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_column_that_is_added_later_does_not_count_towards_the_bound_when_a_circle_is_replayed` in `crates/circlestore-rows/tests/fold/large_rows.rs`.
 
 **Cost.** A rule of format 6.
+
+**Attacked.** The attack ran a write that loses at the bound, then an added, dropped, filled, emptied or rebuilt column, then two newcomers. All digests agreed.

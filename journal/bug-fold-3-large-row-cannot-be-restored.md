@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_row_beyond_the_bound_that_was_set_aside_can_be_restored` in `crates/circlestore-rows/tests/fold/large_rows.rs`.
 
 **Cost.** A rule of format 6.
+
+**Attacked.** A circle's row of 9.9 MB that was set aside came back by a restore and by an undo. A deleted one does not (probe-4).

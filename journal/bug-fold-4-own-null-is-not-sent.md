@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_reference_that_a_member_nulls_herself_stays_null_when_its_parent_is_put_back` in `crates/circlestore-rows/tests/fold/insiders.rs`.
 
 **Cost.** The rest of such a transaction compiles each statement anew. If two of a statement's triggers update one table, each counts as setting the other's columns.
+
+**Attacked.** The attack ran the member's NULL by a row value, an upsert, REPLACE, UPDATE FROM and after another value, and rolled back or matching no row. A newcomer had the right reference in all nine.

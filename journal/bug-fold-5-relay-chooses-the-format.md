@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_relay_that_says_it_is_old_cannot_choose_a_new_stores_format_and_its_founder_can` in `crates/circlestore/tests/attacks/versions.rs`. It replaces a test that required the fallback.
 
 **Cost.** A new app cannot create a store until every relay is new. The SDKs have no such option. Existing stores are not affected.
+
+**Attacked.** The attack ran only `init` with and without `--old-format`, which gave 5 and 6. No old or lying relay was tried.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `an_error_while_a_circle_follows_a_migration_takes_only_that_circle_out_of_view` in `crates/circlestore/tests/attacks/failed_circles.rs`.
 
 **Cost.** The migration runs a second time on that device.
+
+**Attacked.** The attack ran only a damaged text, which stops the store (probe-10).

@@ -13,3 +13,5 @@ Until then `paper-key` says which circles it does not open. A phone that is lost
 The scenes that first showed it no longer arise as they were, since the newcomer now needs a pass. The first test is that scene with a pass of an earlier epoch.
 
 **Cost.** One more opening after such an answer.
+
+**Attacked.** The attack ran a paper key and a link made while waiting for the key, also as a read-only member and in a closed circle. Each opened the circle with no other device online.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_join_that_races_a_new_key_reads_only_the_changes_since_its_last_try`, in `attacks/shutting_out.rs`.
 
 **Cost.** None.
+
+**Attacked.** The attack ran a paper key's join over a slow link with 60 circles, while its user and another were removed from one each second. It finished, and agreed with her other device.

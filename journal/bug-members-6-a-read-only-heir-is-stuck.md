@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_read_only_member_whom_the_custodian_adds_can_write_as_the_heir`, in `attacks/shutting_out.rs`.
 
 **Cost.** One opening.
+
+**Attacked.** The attack ran two devices of the read-only heir writing at once: inserts, a spanning write, a delete, and a backup. Nothing stayed pending. The backup's write ended as DeviceCopied.

@@ -12,3 +12,5 @@ A fixed number of repeats was not chosen, because a stream of small writes would
 **Test.** `a_large_write_that_beats_many_queued_ones_is_not_folded_again_for_each`, in `storage/rebase/tests.rs`. It counts accesses, and failed before the fix.
 
 **Cost.** None in an ordinary fold.
+
+**Attacked.** The attack ran a write of 20,000 rows that beats 400 queued ones by a unique value, a delete and a CHECK. Each took 0.3 to 0.4 s of processor time, against 0.2 s, and the devices agreed.

@@ -12,3 +12,5 @@ converted again, and everyone read 500,000.
 **Test.** `a_write_is_not_converted_by_a_migration_that_another_process_had_applied`, in `crates/circlestore-cli/tests/end_to_end/sharing.rs`.
 
 **Cost.** Two more statements in such a commit.
+
+**Attacked.** The attack ran an open shell while another process applied the conversion, from the log and with a checkpoint on offer, plain and encrypted. The later write was not converted, on a newcomer either.

@@ -13,3 +13,5 @@ promises-2 is the same bug.
 **Tests.** `a_restored_backups_new_write_applies_although_the_original_has_queued_several_at_once`, in `crates/circlestore/tests/attacks/backups.rs`, and `an_id_is_refused_unless_it_is_later_than_all_before_it`, in `storage/outbox.rs`. Both fail with the fix undone.
 
 **Cost.** Two ids are decrypted for each commit. The random ids that version 5 has already put in a queue or a log stay as they are.
+
+**Attacked.** The attack ran backups from before and after an undo, a restore, a move and several adds, with increments around them. Each applied once, and none ended as DeviceCopied. Backups older than the retention were run only in the random histories.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_copy_whose_old_id_is_revoked_learns_of_a_removal_from_before_its_new_one`, in the simulation's `regressions/copies.rs`. It fails with the fix undone.
 
 **Cost.** A copy may be sent a few more rosters.
+
+**Attacked.** The attack ran backups taken after a copy's sync was killed at 10 to 190 ms, then a removal and a revocation of the old id. The circle went, and nothing stayed pending. Whether a kill fell within the change of id was not checked.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_copy_whose_new_id_is_revoked_before_it_takes_it_does_not_go_on_under_the_old_one`, in the simulation's `regressions/copies.rs`. It fails with the fix undone.
 
 **Cost.** None.
+
+**Attacked.** The attack ran the same with the user revoked. Each copy ended revoked, with no circle text in its files. The exact one-transaction order was not forced.

@@ -12,3 +12,5 @@ arrived.
 **Test.** `a_follower_finishes_a_purge_that_a_reader_has_put_off`, in `crates/circlestore-cli/tests/end_to_end/local.rs`.
 
 **Cost.** None.
+
+**Attacked.** Held for a follower that is online and on screen, and not otherwise (probe-8).

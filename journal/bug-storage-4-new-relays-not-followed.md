@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_running_follower_moves_to_the_relays_that_another_process_has_set`, in `crates/circlestore-cli/tests/end_to_end/sharing.rs`.
 
 **Cost.** One more small read in each step of syncing.
+
+**Attacked.** The attack ran a follower whose relay was dead or never answered, also encrypted and in the background. With a `sync` handed to it, it had moved within 3 s.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_local_table_can_be_both_strict_and_without_rowid`, in `crates/circlestore-cli/tests/end_to_end/local.rs`.
 
 **Cost.** None.
+
+**Attacked.** The attack ran both orders of the options and seven other unusual definitions. Each was stored with its meaning.

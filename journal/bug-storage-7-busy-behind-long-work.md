@@ -14,3 +14,5 @@ whether that file has changed, and if so waits another (`storage/shared.rs`).
 
 **Cost.** Behind a writer that stops for good in mid-transaction, `Busy` can take two minutes. One that computes for a whole minute without writing a page is
 taken for idle.
+
+**Attacked.** The attack ran a real wait of 80 s behind a transaction that went on writing, plain and encrypted. The commit succeeded.
