@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `TestEtcdCanBeFoundedAgainBesidePostgresAfterAllItsDisksAreLost`, which uses the new flag.
 
 **Cost.** None.
+
+**Attacked.** The page's steps were run as written, with relays, devices and a saved write that only etcd had. The write came back with the restart. That is now `tests/cluster/disasters.rs`, which also follows the page after the loss of one machine and of two disks.

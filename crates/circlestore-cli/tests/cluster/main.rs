@@ -12,6 +12,7 @@ mod cable;
 mod chunk_cache;
 mod cluster;
 mod copies;
+mod disasters;
 mod faults;
 mod load;
 
