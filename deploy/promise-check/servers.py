@@ -196,7 +196,7 @@ class Embedded(Servers):
                 self.relay.kill()
                 if self.back_up():
                     shutil.rmtree(self.relay.data)
-                    self.transfer("restore", self.run.root / "data" / "backup", "--data", self.relay.data)
+                    self.transfer("restore", self.run.root / "data" / "backup", "--data", self.relay.data, "--nothing-lost")
             if how.endswith("snapshots"):
                 self.relay.kill()
                 shutil.rmtree(self.relay.data / "snapshots", ignore_errors=True)

@@ -9,6 +9,7 @@ use circlestore_protocol::StoreId;
 use circlestore_relay::{
     TransferError,
     engine::{Embedded, Engine},
+    mark_as_restored,
     record::Tip,
     transfer,
 };
@@ -48,6 +49,10 @@ pub struct Restore {
     /// first
     #[arg(long, conflicts_with_all = ["from", "data", "store"])]
     from_archive: bool,
+    /// Nothing was saved after the backup, so take writes at once; otherwise they wait for the admins'
+    /// and the managers' devices, or for a restart
+    #[arg(long)]
+    nothing_lost: bool,
     #[command(flatten)]
     logs: LogLocation,
 }
@@ -72,27 +77,33 @@ pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
             Some(data) => Box::new(Embedded::open_copy(data, scratch.path())?),
             None => Box::new(Clustered::connect_checked(&logs.storage).await?),
         };
-        copy_to_folder(&*source, logs.store, &to).await
+        copy_to_folder(&*source, logs.store, &to, false).await
     })
 }
 
-pub fn restore(Restore { from, logs, .. }: Restore, output: Output) -> Result<()> {
+pub fn restore(arguments: Restore, output: Output) -> Result<()> {
+    let (from, logs, is_gated) = (arguments.from, arguments.logs, !arguments.nothing_lost);
     report(output, "Restored", async {
         let Some(from) = from else {
-            let resumed = Clustered::connect_checked(&logs.storage)
-                .await?
-                .resume_from_archive()
-                .await;
-            return Ok(resumed.map_err(TransferError::Destination)?);
+            let cluster = Clustered::connect_checked(&logs.storage).await?;
+            let resumed = cluster.resume_from_archive().await;
+            let resumed = resumed.map_err(TransferError::Destination)?;
+            let mut outcome = Ok(());
+            for (store, _) in resumed.iter().filter(|_| is_gated) {
+                // What is wrong with one store must not leave the others open.
+                outcome = outcome.and(mark_as_restored(*store, &cluster).await);
+            }
+            return Ok(outcome.map(|()| resumed)?);
         };
         let source = Embedded::open_existing(&from)?;
         match &logs.data {
-            Some(data) => copy_to_folder(&source, logs.store, data).await,
+            Some(data) => copy_to_folder(&source, logs.store, data, is_gated).await,
             None => {
                 copy(
                     &source,
                     logs.store,
                     &Clustered::connect_checked(&logs.storage).await?,
+                    is_gated,
                 )
                 .await
             }
@@ -106,7 +117,13 @@ pub fn move_to_cluster(
 ) -> Result<()> {
     report(output, "Moved", async {
         let source = Embedded::open_existing(&from)?;
-        let moved = copy(&source, None, &Clustered::connect_checked(&storage).await?).await?;
+        let moved = copy(
+            &source,
+            None,
+            &Clustered::connect_checked(&storage).await?,
+            false,
+        )
+        .await?;
         source.retire().await?;
         Ok(moved)
     })
@@ -125,11 +142,16 @@ async fn copy(
     source: &dyn Engine,
     only: Option<StoreId>,
     destination: &dyn Engine,
+    is_gated: bool,
 ) -> Result<Vec<(StoreId, Tip)>> {
     let mut outcomes = Vec::new();
     for store in stores(source, only).await? {
+        let copied = match is_gated {
+            true => circlestore_relay::restore(store, source, destination).await,
+            false => transfer(store, source, destination).await,
+        };
         // What is wrong with one store must not leave the others without a copy.
-        match transfer(store, source, destination).await {
+        match copied {
             Err(error @ (TransferError::Source(_) | TransferError::Destination(_))) => {
                 return Err(error.into());
             }
@@ -145,9 +167,10 @@ async fn copy_to_folder(
     source: &dyn Engine,
     only: Option<StoreId>,
     folder: &Path,
+    is_gated: bool,
 ) -> Result<Vec<(StoreId, Tip)>> {
     let destination = Embedded::open(folder)?;
-    let copied = copy(source, only, &destination).await;
+    let copied = copy(source, only, &destination, is_gated).await;
     destination.close().await;
     copied
 }

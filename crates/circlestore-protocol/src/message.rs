@@ -293,6 +293,9 @@ pub enum Refusal {
     OverBudget(Budget),
     /// From version 6. It would raise the store to a format that some relay does not read yet.
     RelaysOutdated,
+    /// From version 6. The log may have lost its end, so what is new waits until the admins' and the
+    /// managers' devices have shown that it has not, or until a restart.
+    Restored,
 }
 
 /// What a relay counts for each user, day by day.

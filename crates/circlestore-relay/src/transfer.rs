@@ -11,7 +11,7 @@ use crate::{
     engine::{Batch, Engine, EngineError, LogRange, RECEIPTS, Upload},
     log::{replay, usable_state},
     record::{Record, RecordStream, Tip},
-    state::{CopyMark, LogState, TrimPoints},
+    state::{CopyMark, LogState, RestoreGate, TrimPoints},
 };
 use TransferError::{Damaged, Destination, Diverged, Incomplete, LostChunk, Source};
 
@@ -62,6 +62,51 @@ pub async fn transfer(
     source: &dyn Engine,
     destination: &dyn Engine,
 ) -> Result<Tip, TransferError> {
+    copy(store, source, destination, false).await
+}
+
+/// As [`transfer`], from a backup that may lack the end of the log.
+///
+/// The destination's relays then take no write until the admins' and the managers' devices have shown that
+/// nothing is missing, or an admin has restarted the store.
+pub async fn restore(
+    store: StoreId,
+    backup: &dyn Engine,
+    destination: &dyn Engine,
+) -> Result<Tip, TransferError> {
+    copy(store, backup, destination, true).await
+}
+
+/// Makes a store wait as [`restore`] does, because its engine may have lost the end of its log. No relay
+/// may be running.
+pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(), TransferError> {
+    let transfer = Transfer {
+        store,
+        source: engine,
+        destination: engine,
+    };
+    let mut trim_points = transfer.source_trim_points().await?;
+    let anchor = engine.anchor(store).await.map_err(Source)?;
+    let snapshot = engine.snapshot(store).await.map_err(Source)?;
+    let state = transfer
+        .open_copy(&trim_points, [&snapshot, &anchor])
+        .await?;
+    trim_points.gate = Some(RestoreGate::after_restore(
+        &state,
+        trim_points.gate.as_ref(),
+    ));
+    engine
+        .raise_trim_points(store, trim_points.version, trim_points.encode(), None)
+        .await
+        .map_err(Destination)
+}
+
+async fn copy(
+    store: StoreId,
+    source: &dyn Engine,
+    destination: &dyn Engine,
+    may_lack_its_end: bool,
+) -> Result<Tip, TransferError> {
     let transfer = Transfer {
         store,
         source,
@@ -92,10 +137,13 @@ pub async fn transfer(
             Some(manifest) => Err(LostChunk(store, manifest)),
             None => Ok(end),
         };
-        let finished = trim_points.unswept().with_copy_mark(CopyMark {
+        let mut finished = trim_points.unswept().with_copy_mark(CopyMark {
             is_complete: true,
             through: end.position,
         });
+        if may_lack_its_end {
+            finished.gate = Some(RestoreGate::after_restore(&state, finished.gate.as_ref()));
+        }
         destination
             .raise_trim_points(store, version, finished.encode(), anchor)
             .await

@@ -58,6 +58,7 @@ errors! {
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed
+    RelayRestored
     // Trouble with the device itself, or with an argument.
     UnsupportedSqlite KeyChangeUnfinished
     NoDevice DeviceExists NotJoined NewerFormat OlderFormat WrongKey DatabaseDamaged DiskFull StorageFailed

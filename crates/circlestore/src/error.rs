@@ -177,6 +177,11 @@ pub enum Error {
         "writes wait until another user's device confirms the latest migration, or an admin revokes the device that has named a false one"
     )]
     SchemaUnconfirmed,
+    /// A write stays pending, because the relay's log may have lost a removal or a migration.
+    #[error(
+        "the relay has been restored; writes stay pending until the admins' and the managers' devices have connected, or an admin restarts the store"
+    )]
+    RelayRestored,
     #[error("the relay does not know this store or this device; check the relay's address")]
     UnknownStore,
     #[error("the relay's operator does not allow this store to be created; ask them for a token")]
@@ -319,6 +324,7 @@ impl Error {
             Self::BadCertificate(_) => "BadCertificate",
             Self::RelayUnreachable(_) => "RelayUnreachable",
             Self::SchemaUnconfirmed => "SchemaUnconfirmed",
+            Self::RelayRestored => "RelayRestored",
             Self::SyncTimeout => "SyncTimeout",
             Self::OverBudget => crate::OutboxItem::OVER_BUDGET,
             Self::UnknownStore => "UnknownStore",

@@ -76,6 +76,7 @@ export type SyncErrorName =
   | "UpdateNeeded"
   | "Diverged"
   | "SchemaUnconfirmed"
+  | "RelayRestored"
   | "StagingCopyDamaged"
   | "SyncTimeout"
   | "WaitTimeout"

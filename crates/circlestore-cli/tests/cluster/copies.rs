@@ -42,6 +42,8 @@ impl Agency {
         for device in [&self.ada, &self.bo] {
             device.ok(&["relays", urls]);
         }
+        // A restored relay takes no write until it has heard from the admin and the manager.
+        self.ada.sync();
         assert_agree(&[&self.ada, &self.bo, &cy]);
         assert_eq!(
             (cy.count("item"), self.bo.count("note"), cy.count("note")),

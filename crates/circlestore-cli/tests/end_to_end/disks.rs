@@ -327,7 +327,11 @@ fn a_relay_restored_from_an_old_backup_is_caught_even_once_its_log_has_grown_aga
     for id in ["x", "y", "z"] {
         ben.write(&item(id));
     }
-    // He has seen nothing that the relay lacks, and so takes its log past her position.
+    assert_eq!(ben.error(&["sync"]), "RelayRestored");
+    // A relay that has not heard from her lets him take its log past her position.
+    relay.stop();
+    copy_folder(&site.path("old"), &relay.data);
+    relay.start();
     ben.sync();
     assert_eq!(ada.error(&["sync"]), "RelayRolledBack");
     assert_eq!(ada.rows(ITEM_IDS), ["pending", "saved"]);

@@ -88,7 +88,7 @@ fn old_devices_carry_on_with_an_old_relays_folder() {
 #[test]
 fn old_devices_carry_on_with_an_old_backup() {
     let (site, facts) = unpack();
-    let mut restore = circlestore(&["restore", "--json"]);
+    let mut restore = circlestore(&["restore", "--json", "--nothing-lost"]);
     restore
         .arg(site.path("backup"))
         .arg("--data")

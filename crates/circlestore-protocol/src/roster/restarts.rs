@@ -224,7 +224,7 @@ impl Rosters {
     }
 
     /// Whether a device is an admin's in the store, or a manager's in a circle.
-    fn runs(&self, device: DeviceId, audience: Audience, position: Position) -> bool {
+    pub fn runs(&self, device: DeviceId, audience: Audience, position: Position) -> bool {
         let user = self.store.acting_user(device, position).ok();
         let role = user.and_then(|user| self.role(user, audience, position));
         matches!(role, Some(Role::Admin | Role::Manager))

@@ -340,6 +340,7 @@ fn vectors_of_version_6() -> String {
     };
     [
         line(Refusal::RelaysOutdated),
+        line(Refusal::Restored),
         line(CloseReason::Stopping),
         line(log.write(bob, &[circle.into()])),
         line(name),

@@ -3,6 +3,7 @@
 
 mod circle_activity;
 mod follower;
+mod gating;
 mod reading;
 mod rebuilding;
 mod removals;
@@ -73,6 +74,8 @@ pub(crate) struct StoreLog {
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
     trim_point_reads: SharedRead<()>,
+    /// After a restore many devices greet at once, and their changes to the gate would conflict.
+    gate_changes: tokio::sync::Mutex<()>,
     progress: watch::Sender<Progress>,
     /// The same as in the progress, for the sessions, which must not be woken as the log grows.
     is_serving: watch::Sender<bool>,
@@ -96,6 +99,7 @@ impl StoreLog {
             subscribers: Gauge::default(),
             head_reads: SharedRead::default(),
             trim_point_reads: SharedRead::default(),
+            gate_changes: Default::default(),
             progress: watch::Sender::new(progress),
             is_serving: watch::Sender::new(true),
             alarm: Default::default(),

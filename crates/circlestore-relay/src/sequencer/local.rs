@@ -210,6 +210,10 @@ impl Committer {
                 Some(admission) => admission,
                 None => self.take_over().await?,
             };
+        // Another relay may have heard from the last device that the gate was waiting for.
+        if self.log.is_gated() {
+            let _ = self.log.refresh_trim_points().await;
+        }
         let mut group = AppendGroup::default();
         admission.prune(&self.log.trim_points());
         self.judge(&mut admission, &mut group, first);

@@ -74,15 +74,15 @@ pub(super) async fn greet(
     // An old backup may not know the device at all, and that it is old is what the device must
     // hear.
     if hello.roster.position.max(hello.data.position) > log.head().position {
-        return Err(rolled_back(log).into());
+        return Err(rolled_back(log, &hello).await.into());
     }
     let identified = identify(log, &hello);
     let _of_a_stranger = identified.is_err().then_some(encoded);
     // What a revoked device is sent depends on its marks having been checked.
     if !is_to_send || identified.as_ref().is_ok_and(|it| it.is_revoked) {
-        check_mark(log, hello.roster, outlet).await?;
+        check_mark(log, &hello, hello.roster, outlet).await?;
         if hello.data != hello.roster {
-            check_mark(log, hello.data, outlet).await?;
+            check_mark(log, &hello, hello.data, outlet).await?;
         }
     }
     let Identified {
@@ -91,6 +91,10 @@ pub(super) async fn greet(
         is_revoked,
         head,
     } = identified?;
+    // A device that reads only the rosters of a restored log states no marks.
+    if !is_to_send && !hello.rosters_only {
+        log.note_agreement(reader.id).await;
+    }
     require_readable(log, reader, head)?;
     let lane = outlet.lane(ReadLane::Greeting);
     let head = outlet.await_read(mark_or_position(log, head, lane)).await?;
@@ -175,7 +179,7 @@ pub(super) async fn greet(
         .await?;
     outlet.flush().await?;
     tracing::debug!(store = %log.id(), device = %reader.id, behind = head.position.0.saturating_sub(hello.data.position.0), "welcomed");
-    let (requests, replies) = Requests::new(store, hello.keys, outlet.downlink().clone());
+    let (requests, replies) = Requests::new(store, &hello, outlet.downlink().clone());
     Ok(is_device.then_some((feed, requests, replies)))
 }
 
@@ -232,8 +236,11 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
     })
 }
 
-/// What to tell a device that has followed another log.
-fn rolled_back(log: &StoreLog) -> CloseReason {
+/// Takes note of a device that has followed another log, and returns what to tell it.
+async fn rolled_back(log: &StoreLog, hello: &Hello) -> CloseReason {
+    if identify(log, hello).is_ok_and(|it| it.is_device && !it.is_revoked) {
+        log.note_disagreement(hello.keys.id()).await;
+    }
     let restart = log.view().state.rosters().restarts().latest().copied();
     restart.map_or(CloseReason::RolledBack, |it| CloseReason::Restarted(it.id))
 }
@@ -254,7 +261,12 @@ async fn mark_or_position(
 }
 
 /// A mark whose record has been trimmed passes unchecked.
-async fn check_mark(log: &StoreLog, mark: Mark, outlet: &mut Outlet<'_>) -> Result<(), End> {
+async fn check_mark(
+    log: &StoreLog,
+    hello: &Hello,
+    mark: Mark,
+    outlet: &mut Outlet<'_>,
+) -> Result<(), End> {
     let compare = async {
         match log.mark_at(mark.position, ReadLane::Greeting).await {
             Err(Unserved::Trimmed) => Ok(true),
@@ -265,7 +277,7 @@ async fn check_mark(log: &StoreLog, mark: Mark, outlet: &mut Outlet<'_>) -> Resu
     if is_on_this_log {
         Ok(())
     } else {
-        Err(rolled_back(log).into())
+        Err(rolled_back(log, hello).await.into())
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) struct Requests {
     store: Arc<Store>,
     device: DeviceId,
     keys: PublicKeys,
+    /// The connection's version.
+    wire: u32,
     rate: Arc<UserRate>,
     desk: ChunkDesk,
     downlink: Arc<Downlink>,
@@ -61,7 +63,8 @@ pub(super) enum Sequel {
 }
 
 impl Requests {
-    pub fn new(store: Arc<Store>, keys: PublicKeys, downlink: Arc<Downlink>) -> (Self, Replies) {
+    pub fn new(store: Arc<Store>, hello: &Hello, downlink: Arc<Downlink>) -> (Self, Replies) {
+        let keys = hello.keys;
         let ((answers, answers_lane), (chunks, chunks_lane)) = (Lane::new(), Lane::new());
         let (questions, questions_lane) = mpsc::channel(limits::IN_FLIGHT_ENTRIES);
         let user = store
@@ -78,6 +81,7 @@ impl Requests {
             store,
             device: keys.id(),
             keys,
+            wire: hello.versions.wire,
             rate,
             desk,
             downlink,
@@ -371,6 +375,8 @@ impl Requests {
                     attempt,
                     id,
                 )
+                .map_ok(in_version(self.wire))
+                .boxed()
             }
             Err(denial) => {
                 log.context().metrics().count_refusal(denial.into());
@@ -381,6 +387,19 @@ impl Requests {
                 async move { Ok(reply_to(answer, attempt, id).into()) }.boxed()
             }
         }
+    }
+}
+
+/// Turns a refusal that a device of this wire version could not read into one that makes it wait.
+fn in_version(wire: u32) -> impl FnOnce(Box<ToDevice>) -> Box<ToDevice> {
+    move |mut reply| {
+        if let ToDevice::Refused { refusal, .. } = &mut *reply
+            && *refusal == Refusal::Restored
+            && wire < 6
+        {
+            *refusal = Refusal::Busy { retry_ms: 10_000 };
+        }
+        reply
     }
 }
 

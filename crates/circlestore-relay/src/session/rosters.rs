@@ -92,7 +92,8 @@ pub(super) fn snapshots_due(log: &StoreLog, reader: Reader) -> Option<ToDevice> 
         .filter(|audience| {
             roster_snapshots::is_due(state, *audience, limits, now)
             && state.archive().has_line_to(rosters, user, *audience)
-            // A refusal for her budget would hold up her outbox.
+            // A refusal by the gate, or for her budget, would hold up her outbox.
+            && !(view.trim_points.gate.as_ref()).is_some_and(|it| it.shuts(rosters, *audience))
             && state.usage().has_room(user, rosters, limits, now)
         });
     let with_terms = |audience| {

@@ -2,6 +2,7 @@
 
 mod catalogue;
 mod load_plan;
+mod restore_gate;
 pub(crate) mod roster_snapshots;
 mod trim_points;
 
@@ -23,6 +24,7 @@ use crate::{
 pub(crate) use self::{
     catalogue::{AudienceCheckpoints, Catalogue, Extent, Listing},
     load_plan::covers,
+    restore_gate::RestoreGate,
     trim_points::{CopyMark, Hold, TrimPoint, TrimPoints, reference_history_limit, spoils_nothing},
 };
 

@@ -10,7 +10,7 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Listing, LogState};
+use super::{Listing, LogState, RestoreGate};
 use crate::{
     checked,
     engine::{Engine, EngineError},
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const CONTEXT: &str = "circlestore 1 relay floors";
+/// For trim points that are followed by a [`RestoreGate`]. A relay that knows no gates stops the store.
+const GATED_CONTEXT: &str = "circlestore 1 relay floors and gate";
 
 /// How far one audience's log may be trimmed: the latest chain of checkpoints that a new device could
 /// load, and that is older than the retention period.
@@ -99,6 +101,9 @@ pub(crate) struct TrimPoints {
     pub(crate) audiences: BTreeMap<Audience, TrimPoint>,
     pub(crate) holds: BTreeMap<Audience, Hold>,
     pub(crate) rosters: BTreeMap<Audience, RosterTrimPoint>,
+    /// It is kept here because every engine has these, and changes them on condition.
+    #[serde(skip)]
+    pub(crate) gate: Option<RestoreGate>,
 }
 
 impl TrimPoints {
@@ -111,10 +116,12 @@ impl TrimPoints {
         let Some((version, bytes)) = engine.trim_points(store, known).await? else {
             return Ok(None);
         };
-        let trim_points = checked::decode(CONTEXT, &bytes)
+        let (trim_points, gate) = (checked::decode(CONTEXT, &bytes).map(|it| (it, None)))
+            .or_else(|| checked::decode(GATED_CONTEXT, &bytes))
             .ok_or(EngineError::corrupt("its trim points fail their hash"))?;
         Ok(Some(Self {
             version,
+            gate,
             ..trim_points
         }))
     }
@@ -141,7 +148,10 @@ impl TrimPoints {
     }
 
     pub fn encode(&self) -> bytes::Bytes {
-        checked::encode(CONTEXT, self)
+        match &self.gate {
+            None => checked::encode(CONTEXT, self),
+            gate => checked::encode(GATED_CONTEXT, &(self, gate)),
+        }
     }
 
     pub fn through(&self, audience: Audience) -> Position {

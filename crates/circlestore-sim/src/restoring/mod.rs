@@ -121,7 +121,13 @@ impl Story {
             self.stage.settle()?;
         }
         let latest = self.note_survivors(is_old)?;
-        self.stage.put_back(&backup);
+        // Half of the time the relay's folder is only copied back.
+        let is_told = restored_at % 2 == 0;
+        let has_read_further = self.stage.device(ADMIN).status()?.position.0 > restored_at as u64;
+        match is_told {
+            true => self.stage.restore(&backup)?,
+            false => self.stage.put_back(&backup),
+        }
 
         self.stage.accident_odds = 60;
         away.iter().for_each(|it| self.stage.set_online(*it, true));
@@ -132,6 +138,11 @@ impl Story {
             .iter()
             .any(|it| it.record.entry.write().is_some_and(|it| it.has_changes()))
         {
+            ensure!(
+                !(is_told && has_read_further),
+                Secrecy,
+                "a restored relay takes a write before the admin has given back what it lacks"
+            );
             self.stage
                 .diary
                 .count("restart: a write accepted meanwhile");

@@ -10,6 +10,7 @@ use circlestore_relay::{
     testing::{ConnectionId, Memory, Stepped},
 };
 use fastrand::Rng;
+use futures_util::FutureExt;
 
 use crate::{
     diary::Diary,
@@ -130,8 +131,25 @@ impl Stage {
 
     /// Replaces all that the relay has.
     pub fn put_back(&mut self, backup: &Memory) {
+        self.serve(backup.backup());
+    }
+
+    /// The same by the `restore` command, so that the relay knows.
+    pub fn restore(&mut self, backup: &Memory) -> Checked {
+        let engine = Memory::default();
+        let restored = circlestore_relay::restore(self.store(), backup, &engine).now_or_never();
+        ensure!(
+            matches!(restored, Some(Ok(_))),
+            Saved,
+            "a backup is not restored: {restored:?}"
+        );
+        self.serve(engine);
+        Ok(())
+    }
+
+    fn serve(&mut self, engine: Memory) {
         (0..self.players.len()).for_each(|player| self.hang_up(player));
-        self.engine = backup.backup();
+        self.engine = engine;
         self.relay = relay_on(&self.engine, &mut self.rng, self.now);
         self.is_restored = true;
     }

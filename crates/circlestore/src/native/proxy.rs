@@ -24,7 +24,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The names that a report can carry.
-const FAILURES: [&str; 13] = [
+const FAILURES: [&str; 14] = [
     "RelayUnreachable",
     "RelayTampered",
     "RelayRolledBack",
@@ -38,6 +38,7 @@ const FAILURES: [&str; 13] = [
     "UnsupportedVersion",
     "DiskFull",
     "DatabaseDamaged",
+    "RelayRestored",
 ];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

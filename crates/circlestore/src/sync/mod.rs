@@ -326,6 +326,7 @@ impl Syncer {
         self.session.confirm();
         self.wipe_again_at = 0;
         self.session.sender.key_upkeep.note_sync_wanted();
+        self.session.sender.pipeline.try_gate_again();
     }
 
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.
@@ -353,7 +354,9 @@ impl Syncer {
         let has_read_all = self.session.has_reached_head() && !self.sync_state.is_loading();
         let waits_for_budget = has_read_all && sender.pipeline.over_budget().is_some();
         let waits_for_witness = has_read_all && sender.migrations.holds_a_write;
+        let waits_at_gate = has_read_all && sender.pipeline.is_gated();
         match self.standing() {
+            SyncStatus::Working if waits_at_gate => Some(crate::Error::RelayRestored),
             SyncStatus::Working if waits_for_budget => Some(crate::Error::OverBudget),
             SyncStatus::Working if waits_for_witness => Some(crate::Error::SchemaUnconfirmed),
             standing => standing.obstacle(),

@@ -900,6 +900,24 @@ fn a_write_that_is_given_back_applies_if_the_lost_migration_has_been_made_again(
     assert_eq!(column(&ben, row), ["600EUR".into()]);
 }
 
+#[test]
+fn a_restored_relay_takes_no_migration_in_the_place_of_a_lost_one() {
+    let (mut stage, [ada, laptop]) = two_admins();
+    let backup = stage.engine.backup();
+    ada.migrate(LOST).unwrap();
+    stage.sync(&[&ada]);
+    run(&ada, "UPDATE price SET currency = 'EUR'");
+
+    crate::restore_gate::restore_by_command(&mut stage, &backup);
+    laptop.migrate("ALTER TABLE price ADD shelf TEXT").unwrap();
+    let waits = stage.sync_with(&laptop, |_, _| {}).unwrap_err();
+    assert_eq!(waits.name(), "RelayRestored");
+    ada.restart_store().unwrap();
+    stage.sync(&[&ada, &laptop]);
+    let row = "SELECT amount || currency FROM price";
+    assert_eq!(column(&laptop, row), ["500EUR".into()]);
+}
+
 // Known issue migrations-6.
 #[test]
 #[should_panic(expected = "the lost migration is not back")]

@@ -357,9 +357,7 @@ fn a_revoked_device_keeps_none_of_the_rows_that_were_listed() {
     assert_eq!(column(&ben, VOIDED), []);
 }
 
-// Known issue review-6.
 #[test]
-#[should_panic(expected = "the removed member reads it")]
 fn a_restored_relay_takes_no_write_for_a_removed_member_before_the_restart() {
     let (mut stage, [_, ben, cleo], circle) = with_team();
     let sleeper = stage.link(&ben);

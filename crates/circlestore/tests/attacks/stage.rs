@@ -183,7 +183,7 @@ impl Stage {
             }
         }
         match syncer.obstacle() {
-            Some(error @ Error::SchemaUnconfirmed) => Err(error),
+            Some(error @ (Error::SchemaUnconfirmed | Error::RelayRestored)) => Err(error),
             _ => Err(Error::SyncTimeout),
         }
     }

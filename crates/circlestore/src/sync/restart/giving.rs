@@ -102,7 +102,7 @@ pub(super) struct UnsealedWrite {
     pub parts: Vec<UnsealedPart>,
 }
 
-/// Takes the next step, if the store has ever been restarted.
+/// Takes the next step, if the store has ever been restarted, or waits for that.
 pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<NextToSend> {
     let (sync_state, me) = (&syncer.sync_state, syncer.identity.id());
     let (restart, rewind) = (
@@ -113,7 +113,8 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         .rosters
         .access(me, Audience::Store, Rosters::NOW)
         .is_some();
-    if (restart.is_none() && rewind.is_none()) || !is_in {
+    let is_gated = syncer.session.sender.pipeline.is_gated();
+    if (restart.is_none() && rewind.is_none() && !is_gated) || !is_in {
         syncer.session.giving.is_busy = false;
         return Ok(NextToSend::Outbox);
     }
@@ -162,8 +163,8 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         return Ok(waits);
     }
     // That device may be lost, and then only a new restart ends the wait.
-    if let Some(id) = asked.filter(|_| is_owing || is_held_back) {
-        return send_restart(syncer, basis, id).map(|()| waits);
+    if let Some(id) = asked.filter(|_| is_owing || is_held_back || is_gated) {
+        return send_restart(syncer, basis, id).map(|()| NextToSend::Giving);
     }
     if is_held_back {
         return Ok(waits);

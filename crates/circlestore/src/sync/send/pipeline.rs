@@ -25,6 +25,8 @@ const REVOCATION_RETRY_MS: u64 = 60_000;
 const RAISE_RETRY_MS: u64 = 500;
 const OUTDATED_RELAYS_RETRY_MS: u64 = 10_000;
 const OVER_BUDGET_PAUSE_MS: u64 = 20;
+/// While a restored relay takes nothing new, the pause doubles from this to about ten seconds.
+const RESTORED_RETRY_MS: u64 = 40;
 /// So many openings, stale entries and refused turns, with no item saved between them, are
 /// somebody's doing.
 const DELAYS_OF_A_STALL: u32 = 16;
@@ -93,6 +95,8 @@ pub(in crate::sync) struct Pipeline {
     /// So have the revocations of a user who is no admin.
     no_revocations_until: Option<u64>,
     no_raise_until: u64,
+    /// A restored relay has refused an entry, and has saved none since.
+    is_gated: bool,
     /// Own entries known to be in the log, by number, while an earlier one is not yet known.
     ahead: BTreeMap<u64, Stamp>,
     /// The ids of the own entries heard of before `Welcome`.
@@ -222,6 +226,18 @@ impl Pipeline {
         self.over_budget.map(|(id, _)| id)
     }
 
+    /// Whether a restored relay takes nothing new from this device for now.
+    pub fn is_gated(&self) -> bool {
+        self.is_gated
+    }
+
+    /// Ends the pause after such a refusal, since someone wants to know whether it still holds.
+    pub fn try_gate_again(&mut self) {
+        if std::mem::take(&mut self.is_gated) {
+            (self.hold.1, self.fruitless) = (0, 0);
+        }
+    }
+
     /// When asks for keys may go out again, if they may not now.
     pub fn no_asks_until(&self) -> Option<u64> {
         self.no_asks_until
@@ -311,6 +327,7 @@ impl Pipeline {
             self.bytes -= flight.bytes;
             self.withheld_flights = self.withheld_flights.saturating_sub(1);
             (self.waiting_since, self.fruitless, self.has_saved) = (None, 0, true);
+            self.is_gated = false;
             if flight.kind == FlightKind::RosterChange {
                 self.hold.0 = self.hold.0.max(position);
             }
@@ -382,7 +399,14 @@ impl Pipeline {
             self.guard_failed_at = at;
             self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
         }
+        self.is_gated = refusal == Refusal::Restored;
         let pause = match refusal {
+            Refusal::Restored => {
+                // The wait may be long, and each try would send the whole pipeline again.
+                self.withheld_flights = limits::IN_FLIGHT_ENTRIES - 1;
+                self.fruitless = (self.fruitless + 1).min(MOST_DOUBLINGS);
+                RESTORED_RETRY_MS << self.fruitless
+            }
             Refusal::Busy { retry_ms } => u64::from(retry_ms).clamp(1, LONGEST_PAUSE_MS),
             Refusal::OverBudget(budget) => {
                 let until = now_ms + OVER_BUDGET_RETRY_MS;

@@ -1,0 +1,72 @@
+//! Keeping a store's [`RestoreGate`] up to date with what devices say of the log that they followed.
+
+use circlestore_protocol::{DeviceId, StoreFormat};
+
+use super::StoreLog;
+use crate::{
+    Unserved,
+    engine::EngineError,
+    state::{LogState, RestoreGate, TrimPoints},
+};
+
+type GateStep = fn(Option<&RestoreGate>, &LogState, DeviceId) -> Option<RestoreGate>;
+
+impl StoreLog {
+    pub fn is_gated(&self) -> bool {
+        let view = self.view();
+        (view.trim_points.gate.as_ref()).is_some_and(|it| it.is_closed(view.state.rosters()))
+    }
+
+    /// Follows a greeting whose marks are on this log.
+    pub async fn note_agreement(&self, device: DeviceId) {
+        self.change_gate(RestoreGate::after_agreement, device).await
+    }
+
+    /// Follows an enrolled device's greeting whose marks are not.
+    pub async fn note_disagreement(&self, device: DeviceId) {
+        // A relay of version 5 could not read the trim points any more.
+        if self.context.router().versions().store >= StoreFormat::SIX {
+            self.change_gate(RestoreGate::after_disagreement, device)
+                .await
+        }
+    }
+
+    /// A failure is made up for by the device's next greeting.
+    async fn change_gate(&self, step: GateStep, device: DeviceId) {
+        if self.next_trim_points(step, device).is_none() {
+            return;
+        }
+        let _turn = self.gate_changes.lock().await;
+        loop {
+            match self.try_to_change_gate(step, device).await {
+                Ok(()) => return,
+                Err(Unserved::Engine(EngineError::Conflict)) => {}
+                Err(error) => {
+                    return tracing::warn!(store = %self.id, %device, %error, "a greeting was not noted");
+                }
+            }
+        }
+    }
+
+    async fn try_to_change_gate(&self, step: GateStep, device: DeviceId) -> Result<(), Unserved> {
+        self.refresh_trim_points().await?;
+        let Some(mut next) = self.next_trim_points(step, device) else {
+            return Ok(());
+        };
+        (self.context.engine())
+            .raise_trim_points(self.id, next.version, next.encode(), None)
+            .await?;
+        tracing::info!(store = %self.id, %device, is_closed = next.gate.is_some(), "a greeting has changed the restore gate");
+        next.version += 1;
+        self.adopt_trim_points(next.into());
+        Ok(())
+    }
+
+    fn next_trim_points(&self, step: GateStep, device: DeviceId) -> Option<TrimPoints> {
+        let view = self.view();
+        let gate = step(view.trim_points.gate.as_ref(), &view.state, device)?;
+        let mut next = TrimPoints::clone(&view.trim_points);
+        next.gate = Some(gate).filter(|it| it.is_closed(view.state.rosters()));
+        Some(next)
+    }
+}

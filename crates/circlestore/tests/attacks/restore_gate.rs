@@ -1,0 +1,195 @@
+//! What a restored relay takes before it knows what it has lost.
+
+use circlestore::{CircleId, Device, Invitation, Value};
+use circlestore_protocol::{
+    Position,
+    message::{ToDevice, ToRelay},
+};
+use circlestore_relay::testing::Memory;
+use futures_util::FutureExt;
+
+use crate::{
+    restarts::{LEFT, NOTES, TAKE, failure, note, restart, restore, with_team},
+    stage::{Stage, column, run},
+};
+
+/// As the command does it. [`restore`] only copies the relay's folder back.
+pub fn restore_by_command(stage: &mut Stage, backup: &Memory) {
+    stage.engine = Memory::default();
+    let restored = circlestore_relay::restore(stage.ada.store(), backup, &stage.engine);
+    restored.now_or_never().unwrap().unwrap();
+    stage.restart_relay();
+}
+
+/// The team, and Dan in its circle. After the backup Ben removes Cleo, which Dan does not hear of. He has
+/// queued a note about her.
+fn with_a_lost_removal() -> (Stage, [Device; 4], CircleId, Memory) {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let dan = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben, &dan, &ada, &cleo]);
+    let backup = stage.engine.backup();
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+    run(&dan, &note(circle, "about Cleo"));
+    (stage, [ada, ben, cleo, dan], circle, backup)
+}
+
+#[test]
+fn a_write_waits_by_name_until_the_restart_has_brought_a_removal_back() {
+    let (mut stage, [ada, ben, cleo, dan], _, backup) = with_a_lost_removal();
+    stage.sync(&[&ada]);
+    restore_by_command(&mut stage, &backup);
+    run(&cleo, TAKE);
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+
+    // Dan connects between the restart's first entry and the removal.
+    ada.restart_store().unwrap();
+    let mut submitted = 0;
+    let write_meanwhile = |stage: &mut Stage, sent: &mut Vec<ToRelay>| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+            submitted += 1;
+            if submitted == 2 {
+                assert_eq!(failure(stage, &dan), "RelayRestored");
+            }
+        }
+    };
+    stage.sync_with(&ada, write_meanwhile).unwrap();
+    assert!(submitted > 2);
+    stage.sync(&[&dan, &cleo, &ben]);
+    assert_eq!(column(&cleo, NOTES), []);
+    assert_eq!(column(&ben, NOTES), [Value::from("about Cleo")]);
+}
+
+#[test]
+fn an_admin_who_had_not_read_a_removal_does_not_open_its_circle_by_connecting() {
+    let (mut stage, [ada, ben, cleo, dan], _, backup) = with_a_lost_removal();
+    restore_by_command(&mut stage, &backup);
+    run(&cleo, TAKE);
+    stage.sync(&[&ada, &cleo]);
+    assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    stage.restart_relay();
+    assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+}
+
+#[test]
+fn a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    ben.add_members(circle, &[cleo.user().unwrap()], true)
+        .unwrap();
+    stage.sync(&[&ben, &cleo, &ada]);
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    cleo.remove_members(circle, &[ben.user().unwrap()]).unwrap();
+    stage.sync(&[&ada, &cleo]);
+    run(&cleo, &note(circle, "dose"));
+    assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+}
+
+#[test]
+fn after_a_restore_that_lost_nothing_writes_go_on_once_the_admins_and_managers_have_connected() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    run(&cleo, &(note(circle, "dose") + TAKE));
+    for awaited in [&ben, &ada] {
+        assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+        stage.sync(&[awaited]);
+    }
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn a_restart_passes_the_admins_own_waiting_items_and_ends_the_wait_for_a_lost_device() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let lost = stage.link(&ada);
+    stage.sync(&[&lost]);
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    ada.invite("Dan", false, Invitation::WEEK).unwrap();
+    assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+    run(&ada, TAKE);
+    restart(&mut stage);
+    run(&cleo, &note(circle, "dose"));
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, LEFT), [Value::from(9)]);
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn once_any_member_has_shown_that_entries_are_lost_only_a_restart_lets_writes_in() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let stolen = stage.link(&cleo);
+    stage.sync(&[&stolen, &cleo]);
+    let backup = stage.engine.backup();
+    cleo.revoke(&[], &[stolen.id()]).unwrap();
+    stage.sync(&[&cleo]);
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &cleo), "RelayRolledBack");
+    run(&ben, TAKE);
+    stage.sync(&[&ada]);
+    assert_eq!(failure(&mut stage, &ben), "RelayRestored");
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
+}
+
+#[test]
+fn a_folder_that_is_copied_back_takes_no_write_once_an_admin_has_shown_that_it_is_old() {
+    let (mut stage, [ada, _, cleo], _) = with_team();
+    for _restore in 0..2 {
+        let backup = stage.engine.backup();
+        run(&ada, TAKE);
+        stage.sync(&[&ada]);
+        restore(&mut stage, &backup);
+        assert_eq!(failure(&mut stage, &ada), "RelayRolledBack");
+        run(&cleo, TAKE);
+        assert_eq!(failure(&mut stage, &cleo), "RelayRestored");
+        restart(&mut stage);
+        stage.sync(&[&cleo, &ada]);
+    }
+    assert_eq!(column(&cleo, LEFT), [Value::from(6)]);
+}
+
+#[test]
+fn a_false_claim_to_have_read_further_holds_up_only_what_its_user_manages() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let claim = |stage: &mut Stage, liar: &Device| {
+        let lied = stage.sync_with(liar, |_, sent| {
+            for message in sent {
+                if let ToRelay::Hello(hello) = message {
+                    hello.roster.position = Position(1000);
+                }
+            }
+        });
+        assert_eq!(lied.unwrap_err().name(), "RelayRolledBack");
+    };
+    claim(&mut stage, &cleo);
+    run(&ben, &(note(circle, "dose") + TAKE));
+    stage.sync(&[&ben]);
+    claim(&mut stage, &ben);
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+}
+
+#[test]
+fn a_device_of_version_5_is_only_told_to_wait() {
+    let mut stage = Stage::in_format(
+        circlestore_protocol::StoreFormat::FIRST,
+        crate::stage::SCHEMA,
+    );
+    let ben = stage.hire("Ben");
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Challenge { version, .. } = message {
+            *version = 5;
+        }
+    });
+    run(&ben, "INSERT INTO notice VALUES ('a', 'b')");
+    assert_eq!(failure(&mut stage, &ben), "SyncTimeout");
+}
