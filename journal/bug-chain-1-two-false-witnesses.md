@@ -2,21 +2,22 @@
 
 Status: partly fixed.
 
-**How it shows.** An admin with a modified library anchors a migration that is not the log's, and a second user witnesses it too. She can enrol that user herself. Every device then goes on reading, and its writes stay `pending`. Revoking both does not help.
-Only a restore from a backup before the anchor does.
+**How it showed.** An admin with a modified library anchors a migration that is not the log's, and a second user witnesses it too. She can enrol that user herself. Every device then went on reading, and its writes stayed `pending`, even after both were revoked.
 
-**The cause.** It came with [the chain of migrations](bug-trust-3-chain-of-migrations.md). A link with two witnesses can never be replaced, and no device writes under a schema that the roster contradicts.
+**The cause.** It came with [the chain of migrations](bug-trust-3-chain-of-migrations.md). A link with two witnesses can never be replaced, and no device wrote under a schema that the roster contradicts.
 
-**Why it stays.** If revoking both witnesses freed the link, an admin could revoke two honest devices, put her own migration in its place, and read a circle through a device that had been away. That device cannot tell which of the two stories is true.
-A leak was judged worse than a stop. Two other ways were worked through on paper.
+**What is fixed.** Once both witnesses are revoked, a device that merely lacks their migration writes again. That is safe: to a device that has the migration, these are late writes to older tables, which no later trigger can read.
 
-| option | why not |
-| --- | --- |
-| Devices that have followed the log go on writing, and mark the link as contested so that nobody loads a checkpoint under it. | A device that had already loaded a false checkpoint would read those writes under its triggers. And the mark would let two members end all checkpoints, and so all joins after a trim. |
-| Each circle's write and checkpoint names its author's schema, so that links can be replaced safely. | It changes the formats of parts and of checkpoints. It also leaves the attack in which a circle table's name passes to a table of the store's. |
+**What is left.** Migrations and the store's checkpoints still wait, and so do writes if the log has another migration in that place. A sync then fails with `SchemaUnconfirmed`, and only a restore from before the anchor helps.
 
-**What is fixed.** The wait has a name. A sync fails with `SchemaUnconfirmed`, where it used to time out.
+**Why the link cannot be replaced.** A device that was away would see two users witness one migration, an admin revoke them, and two others witness a second. Either the first pair lied, and it must take the second migration.
+Or the second pair lie, and the second migration has a trigger that publishes what the app writes. Both rosters look the same, so the device takes neither.
 
-**The test.** `writes_go_on_once_both_witnesses_of_a_false_migration_are_revoked`, in `circlestore/tests/attacks/migration_chain.rs`, is expected to fail.
+**Why a device does not go by its own log.** It could, if every circle's write [named its schema](bug-migrations-5-revoking-a-migrations-author.md). But a relay and an admin can show a new device a log with a twin,
+and the roster is all that protects it then. Old links' witnesses are revoked in the ordinary course of things. A leak was judged worse than a stop.
 
-**Attacked.** Two witnesses who agree on too early a position for a true migration now cause the same stop, in place of [a reset that takes it back](bug-migrations-3-resets-past-a-settled-migration.md).
+**The tests.** `writes_go_on_once_both_witnesses_of_a_false_migration_are_revoked`, in `circlestore/tests/attacks/migration_chain.rs`, failed without the fix. `they_go_on_too_if_the_log_has_another_migration_in_its_place` is expected to fail.
+
+**The cost.** None.
+
+**Attacked.** Two witnesses who agree on too early a position for a true migration cause the same stop, in place of [a reset that takes it back](bug-migrations-3-resets-past-a-settled-migration.md).

@@ -4,6 +4,8 @@ use circlestore_protocol::{Audience, UnsealedPart};
 use circlestore_rows::{OpenedPart, schema::Schema};
 
 const CHANGES: u8 = 0;
+/// A circle's part can start with this tag and 16 bytes that name its schema.
+const MARKED: u8 = 16;
 
 /// Parts to seal, with their summaries and without guards.
 pub fn unsealed<'a>(
@@ -18,5 +20,8 @@ pub fn unsealed<'a>(
 }
 
 pub fn changes(body: &[u8]) -> Option<OpenedPart> {
+    let body = body
+        .strip_prefix(&[MARKED])
+        .map_or(Some(body), |it| it.get(16..))?;
     OpenedPart::decode(body.strip_prefix(&[CHANGES])?).ok()
 }

@@ -35,7 +35,7 @@ const FORMATS: [Format; 7] = [
         places: &["-protocol/", "-rows/src/part", "-rows/src/verdict", "-rows/src/value", "-rows/src/key", "-rows/src/order",
             "-rows/src/checkpoint/block", "-rows/src/checkpoint/section", "-rows/src/state/reference_history", "-rows/src/state/lost",
             "-rows/src/state/versions.rs:Version", "-rows/src/schema/model.rs:TableId", "-rows/src/schema/model.rs:ReferenceId",
-            "-rows/src/schema/model.rs:KeyColumn", "-rows/src/schema/model.rs:Collation", "/src/storage/checkpoint_state.rs:Reach",
+            "-rows/src/schema/mark", "-rows/src/schema/model.rs:KeyColumn", "-rows/src/schema/model.rs:Collation", "/src/storage/checkpoint_state.rs:Reach",
             "/src/storage/checkpoint_state.rs:Schedule", "/src/storage/checkpoint_state.rs:SealedManifest"],
     },
     Format { name: "code", version: ("circlestore-protocol/src/code.rs", "const VERSION: u32 = "), places: &["-protocol/src/code"] },

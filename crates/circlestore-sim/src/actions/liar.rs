@@ -13,7 +13,7 @@ use crate::{
     catalog::ModelCatalog,
     check::{
         Checker,
-        log::{CHANGES, MIGRATION},
+        log::{CHANGES, MIGRATION, mark_length},
     },
     mix::pick,
     violation::Checked,
@@ -159,6 +159,10 @@ impl World {
     }
 }
 
+fn changes_in(body: &[u8]) -> Option<OpenedPart> {
+    OpenedPart::decode(body.get(mark_length(body) + 1..)?).ok()
+}
+
 fn add_trespass(
     rng: &mut Rng,
     write: &mut Write,
@@ -169,13 +173,7 @@ fn add_trespass(
         return None;
     };
     let key = checker.keys.get(&(part.audience, part.epoch))?;
-    let mut opened = OpenedPart::decode(
-        write
-            .format
-            .unpad(key.open_part(name, &part.sealed)?)?
-            .get(1..)?,
-    )
-    .ok()?;
+    let mut opened = changes_in(&write.format.unpad(key.open_part(name, &part.sealed)?)?)?;
     let user = checker.members.devices.get(&name.0)?.to_string();
     let lie = trespass(rng, checker, &user, part.audience, &mut opened)?;
     part.sealed = key.seal_part(
@@ -217,13 +215,7 @@ fn spoil_write<'a>(
             "migration without the right",
         ),
         _ => {
-            let mut changes = OpenedPart::decode(
-                write
-                    .format
-                    .unpad(key.open_part(name, &part.sealed)?)?
-                    .get(1..)?,
-            )
-            .ok()?;
+            let mut changes = changes_in(&write.format.unpad(key.open_part(name, &part.sealed)?)?)?;
             let lie = spoil_changes(rng, &mut changes.changes, part.audience, catalog)?;
             ([&[CHANGES], &changes.encode()[..]].concat(), lie)
         }

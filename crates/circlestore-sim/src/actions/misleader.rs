@@ -149,7 +149,9 @@ impl World {
             return None;
         };
         let key = self.checker.keys.get(&(part.audience, part.epoch))?.clone();
-        let mut contents = key.open_part(name, &part.sealed)?;
+        let mut body = key.open_part(name, &part.sealed)?;
+        let start = crate::check::log::mark_length(&body);
+        let contents = &mut body[start..];
         let lie = match pick(&mut self.rng, self.misleader.as_ref()?.falsehoods) {
             Flipped(byte, lie) => {
                 contents[byte] ^= 0x80;
@@ -173,6 +175,7 @@ impl World {
                     (entry.author, entry.stamp.id),
                     &entry.write()?.part(part.audience)?.sealed,
                 )?;
+                let old = &old[crate::check::log::mark_length(&old)..];
                 manifest.runs = first.manifest.runs.clone();
                 if true_numbers {
                     let closing = self.run_of_numbers(part.audience)?;
@@ -185,7 +188,7 @@ impl World {
                 "stale checkpoint"
             }
         };
-        part.sealed = key.seal_part(name, &contents);
+        part.sealed = key.seal_part(name, &body);
         Some(lie)
     }
 

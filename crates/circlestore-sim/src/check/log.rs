@@ -23,10 +23,20 @@ use crate::{
 
 /// The first byte of a part's body.
 pub const CHANGES: u8 = 0;
+/// Starts a circle's part that names its schema, in the 16 bytes that follow.
+const MARKED: u8 = 16;
 pub const MIGRATION: u8 = 1;
 /// Where these are in the body of a manifest's part.
 pub const CHUNK_KEY: Range<usize> = 1..33;
 pub const DIGEST: Range<usize> = 33..65;
+
+/// How many of a body's first bytes only name its schema.
+pub fn mark_length(body: &[u8]) -> usize {
+    match body {
+        [MARKED, rest @ ..] if rest.len() > 16 => 17,
+        _ => 0,
+    }
+}
 
 impl Checker {
     /// Reads what is new in the log. Returns the devices that lost an audience in it.
@@ -590,7 +600,15 @@ impl Checker {
                 plain => plain,
             };
             let mut changes = None;
-            match body.as_deref() {
+            let body = body.as_deref().map(|body| match mark_length(body) {
+                // Every device here has the log's migrations, so every mark is a true one.
+                length @ 1.. if part.audience != Audience::Store && write.format.0 >= 6 => {
+                    self.diary.count("write that names its schema");
+                    &body[length..]
+                }
+                _ => body,
+            });
+            match body {
                 Some([CHANGES, bytes @ ..]) => changes = OpenedPart::decode(bytes).ok(),
                 Some([MIGRATION, bytes @ ..]) if by_admin => {
                     migration = decode::<Migration>(bytes).ok()

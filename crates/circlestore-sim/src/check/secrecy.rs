@@ -127,7 +127,9 @@ impl Checker {
             });
         let bodies = manifests.filter_map(|secret| keys.iter().find_map(|key| secret.open(key)));
         let found: Vec<_> = bodies
-            .filter_map(|body| AudienceKey::from_slice(body.get(CHUNK_KEY)?))
+            .filter_map(|body| {
+                AudienceKey::from_slice(body[super::log::mark_length(&body)..].get(CHUNK_KEY)?)
+            })
             .collect();
         keys.extend(found);
         keys

@@ -1,12 +1,16 @@
 //! What is inside a sealed part: a tag, then row changes, a migration, the sealed half of a
-//! manifest, or a part that is given back after a restart.
+//! manifest, or a part that is given back after a restart. A circle's can start with the [mark](SchemaMark) of
+//! the schema that it is for.
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Migration, Position, ReturnedWrite, StoreFormat, StoreId, Write,
-    WriteKind,
+    Audience, AudienceKey, Migration, Position, ReturnedWrite, Rosters, StoreFormat, StoreId,
+    Write, WriteKind,
     codec::{decode_canonical, encode},
 };
-use circlestore_rows::{Loss, OpenedPart, ReplacedParents};
+use circlestore_rows::{
+    Loss, OpenedPart, ReplacedParents,
+    schema::{Schema, SchemaMark},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{SealedManifest, kept_entries::SignedPart};
@@ -17,6 +21,8 @@ const CONTENTS: u8 = 2;
 const RETURNED: u8 = 3;
 const RETURNED_TO_CIRCLE: u8 = 4;
 const RETURNED_RESTORE: u8 = 5;
+/// It leaves room for further kinds of body.
+const MARKED: u8 = 16;
 
 /// The body of a part that gives another back.
 #[derive(Serialize, Deserialize)]
@@ -89,7 +95,9 @@ impl ReturnedPart {
         let sealed = &write.part(audience).filter(|_| is_that_write)?.sealed;
         let bytes =
             AudienceKey::from_slice(key)?.open_part((entry.author, entry.stamp.id), sealed)?;
-        let mut body = PartBody::open(&write.format.unpad(bytes)?, store, audience, write);
+        // Migrations come back at other positions. The device that gives a part back has compared the schemas.
+        let mut body =
+            PartBody::open(&write.format.unpad(bytes)?, store, audience, write).unmarked();
         if let PartBody::Changes(part) = &mut body {
             part.terms.purpose.move_conflicts(&self.resolves);
             if let Some(named) = &self.renumbered {
@@ -108,6 +116,8 @@ pub(super) enum PartBody {
     Changes(OpenedPart),
     Migration(Migration),
     Contents(Box<SealedManifest>),
+    /// Changes or contents that [only some schemas](Self::under) may read.
+    Marked(SchemaMark, Box<Self>),
     /// It did not open or did not parse, or a reset gave up its epoch.
     Malformed,
 }
@@ -115,6 +125,21 @@ pub(super) enum PartBody {
 impl PartBody {
     pub fn of_changes(part: &OpenedPart) -> Vec<u8> {
         [&[CHANGES], &part.encode()[..]].concat()
+    }
+
+    /// The same for a part that goes into the log. A circle's is marked for as long as an admin could replace a
+    /// migration that it rests on.
+    pub fn of_logged_changes(
+        (audience, part): (Audience, &OpenedPart),
+        schema: Option<&Schema>,
+        rosters: &Rosters,
+    ) -> Vec<u8> {
+        let mark = schema.filter(|_| takes_marks(audience, rosters.store().format()));
+        let mark = mark.and_then(|schema| {
+            let migrations = Some(schema.migrations_behind(part));
+            schema.mark(migrations.filter(|it| !rosters.store().has_settled(*it))?)
+        });
+        marked(mark, Self::of_changes(part))
     }
 
     pub fn of_migration(migration: &Migration) -> Vec<u8> {
@@ -125,9 +150,46 @@ impl PartBody {
         encode(&(CONTENTS, contents))
     }
 
+    /// Marks a circle's manifest. It always is, since its publisher's migrations may have been replaced already.
+    pub fn mark_contents(
+        (audience, pin): (Audience, Position),
+        contents: Vec<u8>,
+        schema: Option<&Schema>,
+        rosters: &Rosters,
+    ) -> Vec<u8> {
+        let schema = schema.filter(|_| takes_marks(audience, rosters.store().format()));
+        let mark = schema.and_then(|it| it.mark(it.migrations_behind_circles(pin)));
+        marked(mark, contents)
+    }
+
+    /// What it is to a device that has this schema, at a position.
+    pub fn under(self, schema: Option<&Schema>, position: Position) -> Self {
+        match self {
+            Self::Marked(mark, _) if !schema.is_some_and(|it| it.has_mark(mark, position)) => {
+                Self::Malformed
+            }
+            body => body.unmarked(),
+        }
+    }
+
+    fn unmarked(self) -> Self {
+        match self {
+            Self::Marked(_, body) => *body,
+            body => body,
+        }
+    }
+
     /// Reads an audience's part of a write.
     pub fn open(bytes: &[u8], store: StoreId, audience: Audience, write: &Write) -> Self {
         let kind = &write.kind;
+        if let [MARKED, rest @ ..] = bytes
+            && let Some((mark, body @ [CHANGES | CONTENTS, ..])) =
+                rest.split_at_checked(size_of::<SchemaMark>())
+            && let Ok(mark) = decode_canonical(mark)
+            && takes_marks(audience, write.format)
+        {
+            return Self::Marked(mark, Self::open(body, store, audience, write).into());
+        }
         if let WriteKind::Returned(header) = kind {
             let body = ReturnedPart::decode(bytes)
                 .and_then(|it| it.open(store, audience, header, write.format));
@@ -170,5 +232,16 @@ impl PartBody {
             Self::Changes(part) => Some(part),
             _ => None,
         }
+    }
+}
+
+fn takes_marks(audience: Audience, format: StoreFormat) -> bool {
+    audience != Audience::Store && format >= StoreFormat::SIX
+}
+
+fn marked(mark: Option<SchemaMark>, body: Vec<u8>) -> Vec<u8> {
+    match mark {
+        Some(mark) => [encode(&(MARKED, mark)), body].concat(),
+        None => body,
     }
 }

@@ -250,6 +250,7 @@ impl SyncState {
         chain
             .check_part(part)
             .map_err(|denial| Tampering::Entry(position, denial))?;
+        let body = body.under(schema, position);
         Ok(if self.has_false_summary(position, part, &body, schema) {
             PartBody::Malformed
         } else {

@@ -531,7 +531,7 @@ fn a_member_who_places_a_migration_wrongly_stops_no_write_and_once_revoked_no_re
 
 /// Ben's phone is the only witness of the diary's migration, and has a secret for it. The admin revokes the
 /// phone, puts a twin in the migration's place, and has Ben's tablet load that.
-fn replace_a_sole_witness(is_bens_own_migration: bool) {
+fn replace_a_sole_witness(is_bens_own_migration: bool, is_in_a_checkpoint: bool) {
     let mut stage = Stage::new();
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     if is_bens_own_migration {
@@ -551,6 +551,28 @@ fn replace_a_sole_witness(is_bens_own_migration: bool) {
     let secret = format!("INSERT INTO diary VALUES ('{circle}', 'monday', 'Secret')");
     run(&phone, &secret);
     let _ = stage.sync_with(&phone, |_, _| {});
+    if is_in_a_checkpoint {
+        for day in 0..20 {
+            run(
+                &phone,
+                &format!("INSERT INTO diary VALUES ('{circle}', '{day}', 'Secret')"),
+            );
+        }
+        let eager = CheckpointRules {
+            keeper: false,
+            ..eager()
+        };
+        let quiet = std::mem::replace(&mut stage.rules, eager);
+        let mut has_published = false;
+        let outcome = stage.sync_with(&phone, |_, messages| {
+            has_published |= messages.iter().any(|it| {
+                matches!(it, ToRelay::Submit { submission, .. }
+                    if submission.entry.write().is_some_and(|it| it.manifest().is_some()))
+            });
+        });
+        assert!(has_published, "{outcome:?}");
+        stage.rules = quiet;
+    }
 
     let (users, devices) = (Vec::new(), vec![phone.id()]);
     admin.make(&mut stage, &Intent::Revoke { users, devices });
@@ -559,20 +581,29 @@ fn replace_a_sole_witness(is_bens_own_migration: bool) {
     tries_to_anchor(&mut stage, &mut admin, anchor);
     forger.pretend(&[twin]);
     forger.publish(&mut stage);
-    posts_a_notice(&mut stage, &tablet);
+    // A device that is new to the circle starts from its checkpoint.
+    let victim = if is_in_a_checkpoint {
+        stage.link(&ben)
+    } else {
+        tablet
+    };
+    posts_a_notice(&mut stage, &victim);
     assert_the_store_has_no_secret(&mut stage, &ada);
 }
 
 #[test]
 fn an_admin_gains_nothing_by_revoking_the_only_witness_of_her_migration() {
-    replace_a_sole_witness(false);
+    replace_a_sole_witness(false, false);
 }
 
-// Known issue migrations-5.
 #[test]
-#[should_panic(expected = "an outsider reads the circle's row")]
 fn an_admin_gains_nothing_by_revoking_another_who_is_the_only_witness_of_his_own_migration() {
-    replace_a_sole_witness(true);
+    replace_a_sole_witness(true, false);
+}
+
+#[test]
+fn nor_does_she_if_his_rows_are_in_a_checkpoint_of_the_circle() {
+    replace_a_sole_witness(true, true);
 }
 
 #[test]
@@ -687,15 +718,16 @@ fn no_write_goes_out_while_the_roster_has_another_migration_than_the_log() {
     assert_eq!(column(&ben, "SELECT id FROM notice"), ["lunch".into()]);
 }
 
-// Known issue chain-1.
-#[test]
-#[should_panic(expected = "the write still waits")]
-fn writes_go_on_once_both_witnesses_of_a_false_migration_are_revoked() {
+/// An admin and a user of hers settle a link that is not the log's, and are revoked. Ben then writes.
+fn write_after_a_false_link(has_the_log_another: bool) {
     let mut stage = Stage::new();
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
     let (mut thief, mut puppet) = (admins_own(&mut stage), Mallory::hired(&mut stage));
+    if has_the_log_another {
+        with_an_unanchored_diary(&mut stage, &mut thief);
+    }
     let anchor = thief
-        .sign_migration(DIARY)
+        .sign_migration(&[DIARY, SPY].concat())
         .anchor(Hash::default(), Position(1));
     for witness in [&mut thief, &mut puppet] {
         assert!(tries_to_anchor(&mut stage, witness, anchor));
@@ -707,6 +739,18 @@ fn writes_go_on_once_both_witnesses_of_a_false_migration_are_revoked() {
     let _ = stage.sync_with(&ben, |_, _| {});
     let state = column(&ben, "SELECT state FROM circlestore_outbox");
     assert_eq!(state, ["applied".into()], "the write still waits");
+}
+
+#[test]
+fn writes_go_on_once_both_witnesses_of_a_false_migration_are_revoked() {
+    write_after_a_false_link(false);
+}
+
+// Known issue chain-1.
+#[test]
+#[should_panic(expected = "the write still waits")]
+fn they_go_on_too_if_the_log_has_another_migration_in_its_place() {
+    write_after_a_false_link(true);
 }
 
 #[test]

@@ -8,7 +8,7 @@
 //! A member could witness a migration that an admin has signed and that has lost. So a link is **settled**
 //! for ever only once two users have witnessed it, and name the same position. Until then it is **firm** for as
 //! long as a witness is enrolled, and revoking those devices lets the link be replaced. So circles' rows wait
-//! until it is settled, unless they are those of the admin who made the migration.
+//! until it is settled. Those of a user who need not wait name their schema instead, and are read under no other.
 
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,7 @@ pub enum SchemaStanding {
     /// Only the word of this device's user stands for its latest migration. An admin could revoke the device and
     /// put another in its place, so nothing may be written to circles until a second user has witnessed it.
     Unsettled,
-    /// One member says that a further migration has applied, and here it has not. The device's writes are safe, but
+    /// One member, or only revoked devices, say that a further migration has applied, and here it has not. The device's writes are safe, but
     /// a migration of its own could not be anchored, and its checkpoints would be refused.
     Disputed,
     /// The roster has other migrations, or lacks some that only an admin can anchor. A write that the device
@@ -80,6 +80,12 @@ impl StoreRoster {
         let is_firm = |it: &MigrationLink| it.is_settled() || self.witnesses_of(it).count() > 0;
         let last = self.migrations.iter().rposition(is_firm);
         &self.migrations[..last.map_or(0, |it| it + 1)]
+    }
+
+    /// Whether the first so many migrations are there for ever.
+    pub fn has_settled(&self, migrations: usize) -> bool {
+        let last = migrations.checked_sub(1);
+        last.is_none_or(|last| (self.migrations.iter().skip(last)).any(MigrationLink::is_settled))
     }
 
     /// No reset may give up an epoch that began before this position. A migration that it did not seal
@@ -133,8 +139,10 @@ impl StoreRoster {
                 None => SchemaStanding::Contradicted,
             };
         }
+        // To a device that has the further migrations, this one's writes are only late ones. So it need not
+        // wait for ever on the word of witnesses who have been revoked.
         let is_believed = |it: &MigrationLink| {
-            it.is_settled() || self.witnesses_of(it).any(|(user, _)| self.is_admin(user))
+            (self.witnesses_of(it)).any(|(user, _)| it.is_settled() || self.is_admin(user))
         };
         let missed = || further.iter().filter(|it| it.had_applied_by(position));
         if missed().any(is_believed) {

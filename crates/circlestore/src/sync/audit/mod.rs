@@ -300,7 +300,7 @@ impl Audit {
         let body = self.sync_state.unseal(entry, part);
         let database = self.device.lock();
         let rows = database.rows();
-        let audit_action = match body {
+        let audit_action = match body.under(rows.schema(), position) {
             PartBody::Changes(part) => {
                 let changes = rows
                     .log_describer()

@@ -249,7 +249,8 @@ fn check_load_plan(
         {
             return Ok(Err(Unusable::Voided(*position)));
         }
-        let Some(mut contents) = sync_state.unseal(entry, part).contents().cloned() else {
+        let body = (sync_state.unseal(entry, part)).under(database.rows().schema(), *position);
+        let Some(mut contents) = body.contents().cloned() else {
             let has_key = sync_state.can_decide(audience, part.epoch);
             return Ok(Err(if has_key {
                 Unusable::Garbage(*position)

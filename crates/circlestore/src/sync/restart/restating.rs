@@ -133,10 +133,11 @@ impl Restating {
             return Ok(vec![write]);
         }
         let mut room = circlestore_protocol::limits::IN_FLIGHT_BYTES;
+        let (schema, rosters) = (batch.database.rows().schema(), &batch.sync_state.rosters);
         let bodies = self
             .parts
             .iter()
-            .map(PartBody::of_changes)
+            .map(|part| PartBody::of_logged_changes((audience, part), schema, rosters))
             .take_while(|body| {
                 let has_room = room > 0;
                 room = room.saturating_sub(body.len());

@@ -17,6 +17,7 @@ use crate::{
     storage::{Database, Durability, Task, outbox},
     sync::{
         Syncer,
+        body::PartBody,
         publish::export,
         receive::batch::ReceiveBatch,
         restart::giving::{self, NextToSend},
@@ -294,6 +295,13 @@ fn send_notice(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
     };
     let (identity, sync_state) = (&*syncer.identity, &syncer.sync_state);
     let part = syncer.device.lock().read(|database| {
+        let body = match &kind {
+            WriteKind::Manifest(it) => {
+                let schema = database.rows().schema();
+                PartBody::mark_contents((audience, it.through), body, schema, &sync_state.rosters)
+            }
+            _ => body,
+        };
         Ok(SendPlanner {
             identity,
             database,

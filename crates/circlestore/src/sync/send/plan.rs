@@ -771,9 +771,10 @@ impl SendPlanner<'_> {
 
     fn summarised(&self, audience: Audience, part: &OpenedPart) -> UnsealedPart {
         let schema = self.database.rows().schema();
+        let body = PartBody::of_logged_changes((audience, part), schema, &self.sync_state.rosters);
         UnsealedPart {
             summary: schema.and_then(|schema| schema.summarise(audience, part)),
-            ..self.plain(audience, PartBody::of_changes(part))
+            ..self.plain(audience, body)
         }
     }
 

@@ -1,0 +1,59 @@
+//! A short name for a schema's history up to one migration.
+//!
+//! A circle's writes and checkpoints name tables and columns by number. On a device that has been given other
+//! migrations, those numbers could stand for a table whose trigger copies it to the store. So they can carry
+//! the mark of the migrations that gave the numbers, and a device that lacks those takes no row from them.
+
+use circlestore_protocol::{Hash, Position, codec::digest};
+use serde::{Deserialize, Serialize};
+
+use super::{Schema, Table};
+use crate::{OpenedPart, RowChange};
+
+/// Stands for a first schema and the migrations up to one of them, with their positions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaMark([u8; 16]);
+
+impl Schema {
+    /// How many migrations it took to give a part's tables all their columns.
+    pub fn migrations_behind(&self, part: &OpenedPart) -> usize {
+        let tables = part.changes.iter().map(RowChange::table);
+        let tables = tables.filter_map(|id| self.tables.get(usize::from(id.0)));
+        self.migrations_shaping(tables, super::LATEST)
+    }
+
+    /// The same for every table that can hold circles' rows, as they were at a position.
+    pub fn migrations_behind_circles(&self, position: Position) -> usize {
+        let tables = self.tables.iter().filter(|it| it.audience.is_some());
+        self.migrations_shaping(tables, position)
+    }
+
+    /// The mark of its first so many migrations, unless that is none.
+    pub fn mark(&self, migrations: usize) -> Option<SchemaMark> {
+        Some(self.marks().nth(migrations.checked_sub(1)?)?.1)
+    }
+
+    /// Whether its migrations before a position begin with those that a mark stands for.
+    pub fn has_mark(&self, mark: SchemaMark, position: Position) -> bool {
+        let mut earlier = self.marks().take_while(|(at, _)| *at < position);
+        earlier.any(|(_, it)| it == mark)
+    }
+
+    fn migrations_shaping<'a>(
+        &self,
+        tables: impl Iterator<Item = &'a Table>,
+        position: Position,
+    ) -> usize {
+        let added = tables.flat_map(|table| table.columns.iter().map(|it| it.since));
+        let latest = added.filter(|it| *it <= position).max().unwrap_or_default();
+        self.migrations().take_while(|it| it.0 <= latest).count()
+    }
+
+    fn marks(&self) -> impl Iterator<Item = (Position, SchemaMark)> {
+        let step = |hash: &mut Hash, (position, text): &(Position, String)| {
+            *hash = digest("schema mark", &(*hash, position, text));
+            Some((*position, SchemaMark(std::array::from_fn(|it| hash.0[it]))))
+        };
+        self.history.iter().scan(Hash::default(), step).skip(1)
+    }
+}
