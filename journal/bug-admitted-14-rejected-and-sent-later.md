@@ -1,24 +1,25 @@
-# A write that was shown as `rejected` applied later
+# An item that was shown as `rejected` applied later
 
-Status: partly fixed.
+Status: fixed.
 
-**How it showed.** A write was rejected because its circle was closed. The circle was reopened, a backup that held the write was restored, and the write applied.
+**How it showed.** A write was rejected because its circle was closed. The circle was reopened, a backup that held the write was restored, and the write applied. So did a rejected invite, once its author was an admin again.
 
-**Cause.** A rejection leaves no trace in the log, and each copy judged by the rights of the moment.
+**Cause.** A rejection left no trace in the log, and each copy judged by the rights of the moment.
 
-**Fix.** Every copy now reaches the same answer from the rosters. A write is rejected if its circle was closed, or its author made read-only, at any time since it was made, as it already was after a removal. The same goes for
-a migration whose author was stood down, and for the creation of a circle (`cause_to_reject` in `sync/send/plan.rs`). Each item records how far its device had read the rosters, so a write that follows a reopening is not touched.
+**Fix.** It has three parts.
 
-Logging an empty write for each rejection was weighed and not built. Under the item's id it would put a rejected item in the log, and a device that loads past it could take it for applied. Under another id it makes a rejection wait for a relay, a key and a budget.
+- Where the rosters keep the cause, every copy reaches the same answer from them. A write is rejected if its circle was closed, or its author removed or made read-only, at any time since it was made (`cause_to_reject` in `sync/send/plan.rs`).
+- The rosters do not show why a change of members failed, and a snapshot forgets who was read-only. For those, and for a migration, the device first logs a `RejectionNotice` in the store (`sync/send/rejections.rs`). The notice's id is derived from
+  the item's and from the reason, so a receipt is enough to find both. Every copy under that id hears of the notice before it can add an entry, and rejects the item. One notice covers a run of writes that have the same cause.
+- A copy under another id need not hear of it. So if another id was enrolled since the item was made, and is still good, the item ends `unknown`. So it does if the notice may be among [forgotten receipts](bug-gap-1-change-sent-again.md).
 
-**Tests.** The four `a_backup_does_not_send_a_write…` and `…a_migration…` in `crates/circlestore/tests/attacks/outbox.rs`. Each fails without the fix.
+**Tests.** Those whose names start with `a_backup_does_not_send`, in `crates/circlestore/tests/attacks/outbox.rs` and the simulation's `regressions/returns.rs`. The two for a change of members and for a forgotten cause were expected failures before the notice.
+The simulation requires a cause for each notice, and that the item never follows it.
 
-**Cost.** A write that is made offline is now rejected, with its content, if its circle is closed and reopened before it is sent. So is one whose author ceases to be a manager, since that goes by way of read-only. An item takes a few more bytes in the folder.
+**Cost.** A new kind of write in format 6. Such a rejection takes a round trip, a small entry that every device reads, and an open epoch of the store. Members can see that a device had something rejected.
+A write that is made offline is rejected, with its content, if its circle is closed and reopened before it is sent. So is one whose author ceases to be a manager, since that goes by way of read-only.
 
-**What is left.**
+**Limits.** There is no notice in a store of format 5. There is none either if the relay refuses it for a budget, or again and again, since the removals behind the item must not wait for that. Nor is there one for an item that is rejected while entries are given back after a restart.
+A dishonest relay can call a notice saved and drop it. In each of these cases a backup can still send the item.
 
-- A backup may still send any other change of members that was rejected. `a_backup_does_not_send_a_change_of_members_that_was_rejected` shows that, and is expected to fail.
-- A snapshot of a circle's roster forgets a time as a read-only member that ended before its horizon. A backup that is restored after that sends the write, unless a later write has passed it. Keeping that time would change the snapshots that followers of version 5 compute.
-  `a_backup_does_not_send_a_rejected_write_once_a_snapshot_has_forgotten_why`, in the simulation's `regressions/returns.rs`, shows that, and is expected to fail.
-
-**Attacked.** The second remainder was staged, and is real. The rule was also weighed against its cost. A device cannot tell that it has no copy, so the rule cannot be narrowed without a trace in the log. It is kept, since the guide has always said that such a write is rejected.
+**Attacked.** The first part was attacked before the notice was built. That found the forgotten time as a read-only member.

@@ -1,17 +1,17 @@
 # A write that one copy had shown as `lost` was applied by another
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** It takes three copies of a device, and a relay that shows the third's write to only one of the other two. The copy that never noticed withdrew a spanning write, because a key was taken.
 The key was freed. The other copy had taken the write along to a new id, and applied it. Its conflict could still be restored.
 
-**Cause.** A copy takes another's loss as its own only if it reads that entry, and has not signed the write itself. Otherwise it asked only the authors' numbers, which leave withdrawn writes out.
+**Cause.** The authors' numbers, by which a copy tells whether another has logged its write, left withdrawn writes out.
 
-**Fix.** It now also looks the write up in the audience's record of losses, under each of the device's other ids (`may_be_in_the_rows` in `sync/send/shared_writes.rs`). If it has lost there, this copy withdraws it too.
+**Fix.** From format 6 a withdrawn write that is [shown as lost](bug-copies-3-withdrawn-after-it-applied.md) counts in its author's hash and latest time, like one that could apply. Those are never pruned. So the other copy finds it, and withdraws the write as in doubt.
+If it had signed its entry already, that names a stale hash, and every reader refuses it.
 
-**Test.** `a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new`, in `crates/circlestore/tests/attacks/three_copies.rs`. It failed before the fix, with and without a load.
+For entries that do not count so, the copy also looks in the audience's record of losses (`may_be_in_the_rows` in `sync/send/shared_writes.rs`). That goes back only as far as the loss window.
 
-**Cost.** The second copy shows `unknown`, and the write's conflicts can then no longer be restored.
+**Tests.** `a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new` and `readers_refuse_under_the_new_id_a_write_that_has_lost_under_the_old`, in `crates/circlestore/tests/attacks/three_copies.rs`.
 
-**What is left.** The record goes back only as far as the loss window. A copy that stays away for longer than that, after its enrolment and before it sends, and whose record has been pruned, would still apply the write.
-That is known by reading. With a window of 30 writes, a later loss and a load, the write still did not apply, so no test shows it.
+**Cost.** The second copy shows `unknown`, and the write's conflicts can then no longer be restored. An earlier build of version 6 computes another hash for such a write's author, so its devices and relays must all be updated together.

@@ -124,6 +124,7 @@ fn kind_name(kind: &WriteKind) -> &'static str {
         WriteKind::Manifest(_) => "manifest",
         WriteKind::Vouch(_) => "vouch",
         WriteKind::AskFullCheckpoint => "request for a full checkpoint",
+        WriteKind::RejectionNotice => "notice of a rejection",
     }
 }
 

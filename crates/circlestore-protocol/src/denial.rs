@@ -57,11 +57,14 @@ pub enum Rejection {
 }
 
 impl Rejection {
+    /// Each of them.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..).map_while(|variant| crate::codec::decode(&[variant]).ok())
+    }
+
     /// The rejection with this [name](Self::name).
     pub fn named(name: &str) -> Option<Self> {
-        (0..)
-            .map_while(|variant| crate::codec::decode::<Self>(&[variant]).ok())
-            .find(|it| it.name() == name)
+        Self::all().find(|it| it.name() == name)
     }
 
     /// The error's public name.

@@ -103,6 +103,15 @@ impl PartSlot {
     }
 }
 
+impl WriteId {
+    /// The id of the [notice](WriteKind::RejectionNotice) that the item with this id has been rejected. The
+    /// same step leads back from the notice to the item, so a receipt is enough to find it.
+    pub fn of_rejection(self, rejection: crate::Rejection) -> Self {
+        let mask = digest("rejection notice", &rejection).0;
+        Self(std::array::from_fn(|at| self.0[at] ^ mask[at]))
+    }
+}
+
 /// What a write is for. One that is about a checkpoint has one part, and changes no row.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
@@ -125,13 +134,19 @@ pub enum WriteKind {
     /// Changes that bring one audience's rows to what its author's device had before a restart. The
     /// last such write lists what they cover, which can then not come back in any other way.
     Restated(Vec<CoveredWrites>),
+    /// Its author has rejected an item of its outbox, which no copy of the device may then send. Its id
+    /// says [which, and why](WriteId::of_rejection). It has one part, in the store, and changes no row.
+    RejectionNotice,
 }
 
 impl WriteKind {
     /// Whether a read-only member may log it. A checkpoint counts as writing, since its loaders
     /// take its rows.
     pub fn is_open_to_read_only(&self) -> bool {
-        matches!(self, Self::Vouch(_) | Self::AskFullCheckpoint)
+        matches!(
+            self,
+            Self::Vouch(_) | Self::AskFullCheckpoint | Self::RejectionNotice
+        )
     }
 }
 
@@ -187,6 +202,18 @@ impl Write {
         self.kind == WriteKind::Withdrawn || self.returned().is_some_and(|it| it.withdrawn)
     }
 
+    /// Whether it is bound by the rule of [`OtherCopies`](crate::OtherCopies), and counts in the hash of
+    /// its author's writes. A withdrawn write is if it says so, and its author then shows it as lost.
+    pub fn excludes_other_copies(&self) -> bool {
+        match self.kind {
+            WriteKind::Changes => true,
+            WriteKind::Withdrawn => {
+                self.format >= StoreFormat::SIX && self.parts().any(|it| it.other_copies.is_some())
+            }
+            _ => false,
+        }
+    }
+
     /// The manifest, if it is one.
     pub fn manifest(&self) -> Option<&Manifest> {
         if let WriteKind::Manifest(manifest) = &self.kind {
@@ -231,6 +258,15 @@ impl Write {
             holds && (self.has_sequence() || self.returned().is_some() || !self.is_spanning()),
             Denial::Invalid,
         )?;
+        let fits_its_kind = match self.kind {
+            // Readers who see different parts must agree about it.
+            WriteKind::Withdrawn if self.excludes_other_copies() => {
+                self.parts().all(|it| it.other_copies.is_some())
+            }
+            WriteKind::RejectionNotice => self.in_store && self.format >= StoreFormat::SIX,
+            _ => true,
+        };
+        require(fits_its_kind, Denial::Invalid)?;
         self.manifest().map_or(Ok(()), Manifest::check_shape)
     }
 }

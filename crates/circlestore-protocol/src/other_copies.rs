@@ -7,11 +7,13 @@
 //! sequencer and every reader compare it with their own.
 //!
 //! Of two entries for one write, the second therefore passes only if its author knew of the first.
-//! An honest device that knows of it, or cannot rule it out, withdraws the write.
+//! An honest device that knows of it, or cannot rule it out, withdraws the write as in doubt.
+//!
+//! A write that is withdrawn for any other reason is shown as lost, and can be restored. So it is bound
+//! in the same way. It marks that by naming something in every part, if only the hash of no writes.
 
 use crate::{
-    Denial, DeviceId, Entry, MovedWrites, Part, Position, Rosters, WriteKind, WritesHash,
-    denial::require,
+    Denial, DeviceId, Entry, MovedWrites, Part, Position, Rosters, WritesHash, denial::require,
 };
 
 /// The other ids of a write's device, any of which may have logged the same write.
@@ -55,9 +57,9 @@ impl OtherCopies {
         })
     }
 
-    /// The same for an entry at `position`. `None` too if it is no write that could apply.
+    /// The same for an entry at `position`. `None` too if the rule does not bind it.
     pub fn of_entry(rosters: &Rosters, entry: &Entry, position: Position) -> Option<Self> {
-        let write = entry.write().filter(|it| it.kind == WriteKind::Changes)?;
+        let write = entry.write().filter(|it| it.excludes_other_copies())?;
         Self::of(rosters, entry.author, write.write_sequence, position)
     }
 
@@ -87,7 +89,7 @@ impl OtherCopies {
     /// guard.
     pub fn check(part: &Part, hashes: impl IntoIterator<Item = WritesHash>) -> Result<(), Denial> {
         require(
-            part.other_copies == Self::to_name(hashes),
+            part.other_copies.unwrap_or_default() == Self::to_name(hashes).unwrap_or_default(),
             Denial::GuardFailed,
         )
     }

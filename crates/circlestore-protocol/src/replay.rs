@@ -45,7 +45,7 @@ pub struct SequenceNumbers {
     pub write: u64,
     /// How many writes with changes there have been.
     pub write_count: u64,
-    /// Which of them could have applied: all but the withdrawn.
+    /// Which of them [no other copy may log](crate::Write::excludes_other_copies).
     pub writes_hash: WritesHash,
 }
 
@@ -71,11 +71,9 @@ impl SequenceNumbers {
             .write()
             .filter(|write| write.has_sequence())
             .map(|write| write.write_sequence);
-        let may_apply = entry
-            .write()
-            .is_some_and(|it| it.kind == WriteKind::Changes);
+        let is_hashed = entry.write().is_some_and(|it| it.excludes_other_copies());
         Self {
-            writes_hash: WritesHash(if may_apply { entry.stamp.id.0 } else { [0; 8] }),
+            writes_hash: WritesHash(if is_hashed { entry.stamp.id.0 } else { [0; 8] }),
             entry: entry.stamp.number,
             write: write.unwrap_or(0),
             write_count: write.is_some().into(),

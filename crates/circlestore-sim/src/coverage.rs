@@ -143,6 +143,7 @@ pub const REQUIRED: &[&str] = &[
     "lost: ChangedSinceRead",
     "lost: DependsOnLostWrite",
     "unknown: DeviceCopied",
+    "notice of a rejection",
     "item dismissed",
     "device: outstays its receipts",
     "verdict of another copy's entry",

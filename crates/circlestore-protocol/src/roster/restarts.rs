@@ -281,7 +281,8 @@ impl Rosters {
             | WriteKind::Pin
             | WriteKind::Manifest(_)
             | WriteKind::Vouch(_)
-            | WriteKind::AskFullCheckpoint => Ok(()),
+            | WriteKind::AskFullCheckpoint
+            | WriteKind::RejectionNotice => Ok(()),
         }
     }
 }

@@ -345,6 +345,7 @@ fn vectors_of_version_6() -> String {
         line(log.write(bob, &[circle.into()])),
         line(name),
         format!("Code PaperKey {code}\n"),
+        line(WriteKind::RejectionNotice),
     ]
     .concat()
 }

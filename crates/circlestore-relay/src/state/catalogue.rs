@@ -205,7 +205,7 @@ impl Catalogue {
             {
                 Err(Denial::Redundant)
             }
-            WriteKind::AskFullCheckpoint => Ok(()),
+            WriteKind::AskFullCheckpoint | WriteKind::RejectionNotice => Ok(()),
         }
     }
 
@@ -241,7 +241,7 @@ impl Catalogue {
                 SequenceNumbers::of(&record.entry),
             );
             match &write.kind {
-                WriteKind::Changes | WriteKind::Withdrawn => {}
+                WriteKind::Changes | WriteKind::Withdrawn | WriteKind::RejectionNotice => {}
                 WriteKind::Returned(_) | WriteKind::Restated(_) => {
                     for (author, given) in SequenceNumbers::authors_given_back(&write.kind) {
                         audience_checkpoints

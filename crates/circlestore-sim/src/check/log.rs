@@ -418,7 +418,7 @@ impl Checker {
             let may_write = !self.members.is_read_only(entry.author, audience)
                 || matches!(
                     write.kind,
-                    WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint
+                    WriteKind::Vouch(_) | WriteKind::AskFullCheckpoint | WriteKind::RejectionNotice
                 );
             ensure!(
                 may_write,
@@ -514,7 +514,8 @@ impl Checker {
             (write.is_spanning(), "spanning write"),
             (guards().next().is_some(), "guarded write"),
             (
-                write.parts().any(|part| part.other_copies.is_some()),
+                (write.parts())
+                    .any(|part| part.other_copies.unwrap_or_default() != Default::default()),
                 "write that names other copies' writes",
             ),
             (guards_the_store, "guarded write from behind"),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use circlestore::{Audience, CircleId, Device, Event, OutboxItem, UserId, WriteId};
 use circlestore_protocol::{
-    Change, CircleChange, Entry, KeyChange, StoreChange,
+    Change, CircleChange, DeviceId, Entry, KeyChange, Rejection, StoreChange,
     message::{Budget, Refusal, ToDevice, ToRelay},
 };
 
@@ -52,6 +52,8 @@ pub struct ObservedItem {
     was_rejected: bool,
     /// The errors that it has been rejected with, each for a cause that the log showed then.
     rejected_as: BTreeSet<String>,
+    /// The id of its device that has logged a notice of its rejection.
+    noticed_by: Option<DeviceId>,
     is_migration: bool,
     /// Whether it is a migration that may erase circles' data.
     destroys: bool,
@@ -170,6 +172,7 @@ impl Checker {
                 keys_seen,
                 was_rejected: false,
                 rejected_as: BTreeSet::new(),
+                noticed_by: None,
                 is_migration,
                 destroys: content["destroy"] == true,
                 gives,
@@ -638,6 +641,23 @@ impl Checker {
             let is_listed = self.positions.contains_key(&(watched.id, id)) && !watched.is_unlisted;
             return has_later_copy && !is_listed;
         }
+        // Another id may yet send what this one rejects, or may have sent it behind a snapshot.
+        let has_cause = |error: &str| {
+            item.rejected_as.contains(error) || self.has_cause_to_reject(phone, item, error)
+        };
+        let may_be_sent_elsewhere = match item.is_write && !item.is_migration {
+            true => has_cause("NotPermitted"),
+            false => {
+                Rejection::all().any(|it| has_cause(it.name()))
+                    || self.entries().any(|(at, entry)| {
+                        let change = entry.roster().map(|it| &it.change);
+                        at > item.made_at && matches!(change, Some(Change::Snapshot(_)))
+                    })
+            }
+        };
+        if has_later_copy && may_be_sent_elsewhere {
+            return true;
+        }
         // A migration cannot be withdrawn, so it ends like this where a write would go out so.
         let is_migration = item.is_migration && !item.is_brand_new;
         let was_stood_down = |user| self.members.stood_down_since(user, item.made_at);
@@ -697,13 +717,42 @@ impl Checker {
         Ok(())
     }
 
+    /// A notice names an item that is in the log under no id that its author knows of, and has a cause.
+    pub(super) fn follow_rejection_notice(&mut self, entry: &Entry) -> Checked {
+        self.diary.count("notice of a rejection");
+        let mut is_known = false;
+        for rejection in Rejection::all() {
+            let (id, error) = (entry.stamp.id.of_rejection(rejection), rejection.name());
+            let holders = Vec::from_iter(self.holders_of(entry.author, id));
+            let has_cause = |phone: &usize| {
+                let item = &self.watched[*phone].items[&id];
+                item.rejected_as.contains(error) || self.has_cause_to_reject(*phone, item, error)
+            };
+            is_known |=
+                holders.iter().any(has_cause) && !self.positions.contains_key(&(entry.author, id));
+            for phone in holders {
+                if let Some(item) = self.watched[phone].items.get_mut(&id) {
+                    item.noticed_by = Some(entry.author);
+                    item.rejected_as.insert(error.to_owned());
+                }
+            }
+        }
+        ensure!(
+            is_known,
+            Outcome,
+            "the notice {} is for no item that has cause to be rejected",
+            entry.stamp.id
+        );
+        Ok(())
+    }
+
     fn was_revived_after_rejection(&self, phone: usize, id: WriteId) -> bool {
         let item = self.watched[phone].items.get(&id);
         item.is_some_and(|item| item.was_rejected && item.is_revived)
     }
 
     /// An item stays rejected although its cause ends. But a backup that rejects it anew needs a cause
-    /// anew, unless it is a write that a later one has passed.
+    /// anew, unless the log has a notice of it, or it is a write that a later one has passed.
     fn forget_causes_unless_passed(&mut self, phone: usize, id: WriteId) {
         let items = &self.watched[phone].items;
         let is_passed = items.get(&id).is_some_and(|item| {
@@ -714,7 +763,7 @@ impl Checker {
         if let Some(item) = self.watched[phone]
             .items
             .get_mut(&id)
-            .filter(|_| !is_passed)
+            .filter(|item| !is_passed && item.noticed_by.is_none())
         {
             item.rejected_as.clear();
         }
@@ -813,6 +862,11 @@ impl Checker {
             !item.was_rejected || item.is_revived,
             Outcome,
             "{id} was shown as rejected, and then enters the log"
+        );
+        ensure!(
+            item.noticed_by != Some(entry.author),
+            Outcome,
+            "{id} enters the log after the notice of its rejection"
         );
         // No copy sends a write that was rejected for a cause which the rosters still show.
         let mut parts = entry.write().into_iter().flat_map(|write| write.parts());

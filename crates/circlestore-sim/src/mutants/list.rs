@@ -59,7 +59,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/sync_state.rs", "true_summary.tagged(key) != *summary", "true_summary.tagged(key) != *summary && false"),
     ]},
     Mutant { name: "a-moved-write-names-no-other-copy", breaks: Liveness, edits: &[
-        edit("circlestore/src/sync/send/shared_writes.rs", "OtherCopies::to_name(hashes);", "OtherCopies::to_name(hashes).filter(|_| false);"),
+        edit("circlestore/src/sync/send/shared_writes.rs", "OtherCopies::to_name(hashes).or(", "OtherCopies::to_name(hashes).filter(|_| false).or("),
     ]},
     Mutant { name: "any-reference-may-go-early", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/guard.rs", "!present.contains(&parent)", "!present.contains(&parent) && false"),

@@ -156,9 +156,7 @@ fn a_backup_does_not_repeat_a_change_whose_entry_and_receipt_are_both_forgotten(
     forget_a_change_and_restore(|world, _| world.insert(NURSE, &[Store]));
 }
 
-// Known issue gap-1.
 #[test]
-#[should_panic(expected = "is in the log twice")]
 fn a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no_write_since() {
     forget_a_change_and_restore(|world, number| {
         world.change(NURSE, |it| it.limit_circle_creators(number % 2 == 0))
@@ -200,9 +198,7 @@ fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked
     });
 }
 
-// Known issue admitted-14.
 #[test]
-#[should_panic(expected = "left: [Text(\"applied\")]")]
 fn a_backup_does_not_send_a_rejected_write_once_a_snapshot_has_forgotten_why() {
     stage_with_checkpoints(4, SOON, |world, circle| {
         let nurse = world.user(NURSE);

@@ -611,6 +611,11 @@ impl Database {
         ids.map_or(0, |ids| ids.cipher.time(item.id))
     }
 
+    /// The same as a time of day.
+    pub fn unix_ms_of(&self, item: &Item) -> u64 {
+        self.time_of(item) / write_ids::TICKS_A_MS
+    }
+
     /// When a write was made, by this device or by a copy of it.
     pub fn time_of_write(&self, id: WriteId) -> u64 {
         self.progress.ids.map_or(0, |ids| ids.cipher.time(id))

@@ -25,13 +25,21 @@ pub(crate) fn has(database: &Database, item: &Item) -> Result<bool> {
 /// If that change was queued here, as `id`, those behind it were made in the knowledge of it.
 pub(crate) fn note(
     database: &Database,
-    (position, id): (Position, Option<WriteId>),
+    place: (Position, Option<WriteId>),
     overtakes: impl Fn(&Task) -> bool,
+) -> Result<()> {
+    note_items(database, place, |item| overtakes(&item.task))
+}
+
+pub(crate) fn note_items(
+    database: &Database,
+    (position, id): (Position, Option<WriteId>),
+    overtakes: impl Fn(&Item) -> bool,
 ) -> Result<()> {
     let items = database.outbox().items().iter();
     let earlier = items.take_while(|it| Some(it.id) != id);
     let unaware = earlier.filter(|it| it.saved.is_none() && it.rights_needed_after() < position);
-    let mut noted = BTreeSet::from_iter(unaware.filter(|it| overtakes(&it.task)).map(|it| it.seq));
+    let mut noted = BTreeSet::from_iter(unaware.filter(|it| overtakes(it)).map(|it| it.seq));
     if noted.is_empty() {
         return Ok(());
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const RANDOM_BITS: u32 = 20;
 /// A device whose clock stands still, or which makes more items than this in a millisecond, counts
 /// on ahead of it.
-const TICKS_A_MS: u64 = 4;
+pub(super) const TICKS_A_MS: u64 = 4;
 /// A clock beyond the year 2100 is not followed, so that there are always ticks left to count on.
 const LATEST_UNIX_MS: u64 = 4_102_444_800_000;
 const ROUNDS: u8 = 4;

@@ -26,14 +26,14 @@ use super::{
     connection::{handshake, phase::EndReason},
     load::{loader, transfer},
     receive::{batch::ReceiveBatch, circles, verdicts},
-    send::shared_writes,
+    send::{rejections, shared_writes},
     sync_state::SyncState,
 };
 use crate::{
     Error, Event, ItemState, OutboxItem, Result, Tampering,
     storage::{
         Database, Durability, IdCipher, Item, Seed, Settings, Sql, Successor, Task, identity,
-        outbox, traces,
+        outbox, overtaken, traces,
     },
 };
 
@@ -203,10 +203,14 @@ pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
 /// not, the device keeps its id. Its queued writes up to the last that was logged can then
 /// never be sent, whether they were logged or not.
 ///
-/// A roster change has no sequence number to keep it from applying twice. The device reads one that
-/// was logged, unless a snapshot has taken its place. Such a change is given up too, if the other copy
-/// may have had it.
-pub(in crate::sync) fn reject_passed_writes(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+/// A roster change has no sequence number to keep it from applying twice. A snapshot may have taken its
+/// entry's place, or the forgotten entries may hold the notice of its rejection. So it is given up too,
+/// if the other copy may have had it.
+pub(in crate::sync) fn reject_passed_writes(
+    batch: &mut ReceiveBatch<'_>,
+    after_gap: &BTreeSet<WriteId>,
+    retention_s: u64,
+) -> Result<()> {
     let is_genuine =
         |it: &SequenceProof| it.is_signed_by(batch.sync_state.rosters.id(), &batch.identity.keys());
     if batch.database.progress().identity.successor().is_none() {
@@ -218,22 +222,50 @@ pub(in crate::sync) fn reject_passed_writes(batch: &mut ReceiveBatch<'_>) -> Res
     let last_logged = items.iter().rfind(|item| {
         item.write_sequence.is_some() && (item.saved.is_some() || outbox::is_passed(database, item))
     });
+    // A relay forgets no receipt within the retention. Both clocks must agree that the item is well within it.
+    let is_recent = |item: &Item| {
+        let mut clocks = [database.unix_ms(), batch.session.relay_unix_ms].into_iter();
+        clocks.all(|now| now.abs_diff(database.unix_ms_of(item)) < retention_s.saturating_mul(500))
+    };
+    // Items go out in order, so those behind one that was logged after the gap are not in it.
+    let first_after_gap = items.iter().find(|item| after_gap.contains(&item.id));
+    let may_be_in_the_gap =
+        |item: &Item| !is_recent(item) && first_after_gap.is_none_or(|it| item.seq < it.seq);
     let may_be_shared = |item: &Item| {
         last_logged.is_some_and(|later| item.seq < later.seq)
-            || foreign.is_some_and(|it| database.time_of(item) < database.time_of_write(it.id))
+            || match foreign {
+                Some(it) => database.time_of(item) < database.time_of_write(it.id),
+                None => may_be_in_the_gap(item),
+            }
     };
-    let passed = items.iter().filter(|item| match item.task {
-        // To create a circle again changes nothing.
-        Task::Change(Intent::Create { .. }) => false,
-        Task::Change(_) | Task::Code(_) => {
-            item.saved.is_none()
-                && may_be_shared(item)
-                && may_be_behind_a_snapshot(database, batch.sync_state, &batch.identity, item)
+    let may_have_been_read_only = |item: &Item| {
+        let mut circles = item
+            .task
+            .written()
+            .into_iter()
+            .filter(|it| it.circle().is_some());
+        circles.any(|it| batch.sync_state.rosters.latest_snapshot(it) > Some(item.made_at))
+    };
+    let (mut changes, mut writes) = (Vec::new(), Vec::new());
+    for item in items.iter().filter(|item| item.saved.is_none()) {
+        match item.task {
+            // To create a circle again changes nothing.
+            Task::Change(Intent::Create { .. }) => {}
+            Task::Change(_) | Task::Code(_) => {
+                changes.extend(may_be_shared(item).then_some(item.id))
+            }
+            Task::Write(_) | Task::Migrate(_) => {
+                let may_be_rejected =
+                    foreign.is_none() && may_be_in_the_gap(item) && may_have_been_read_only(item);
+                writes.extend(
+                    (outbox::is_passed(database, item) || may_be_rejected).then_some(item.id),
+                );
+            }
         }
-        Task::Write(_) | Task::Migrate(_) => outbox::is_passed(database, item),
-    });
-    let mut passed = Vec::from_iter(passed.map(|item| item.id)).into_iter();
-    batch.reject_each(|_| passed.next().map(|id| (id, Rejection::Superseded)))
+    }
+    (changes.into_iter()).try_for_each(|id| batch.finish_in_doubt(id))?;
+    let mut writes = writes.into_iter();
+    batch.reject_each(|_| writes.next().map(|id| (id, Rejection::Superseded)))
 }
 
 /// Follows the first listing of a new id's entries. The device may have been copied again in
@@ -459,11 +491,69 @@ pub(in crate::sync) fn is_own_in_block(
     is_successors || is_own(batch.database, &batch.identity, author, id)
 }
 
+/// Whether an item that this copy rejects may be in the log all the same, now or later.
+pub(in crate::sync) fn is_in_doubt(
+    database: &Database,
+    sync_state: &SyncState,
+    identity: &Identity,
+    item: &Item,
+    rejection: Rejection,
+) -> bool {
+    // A copy under another id need not hear of the rejection's notice.
+    let may_be_sent_later = rejections::may_be_forgotten(item, rejection)
+        && is_shared_with_another_id(sync_state, identity, item);
+    may_be_sent_later || may_be_logged_by_a_copy(database, sync_state, identity, item)
+}
+
+/// Whether a copy under an id that is still good, and is not this one's, may have the item queued. That
+/// takes an enrolment since the item was made.
+fn is_shared_with_another_id(sync_state: &SyncState, identity: &Identity, item: &Item) -> bool {
+    let (roster, me) = (sync_state.rosters.store(), identity.id());
+    let mut ids = roster.siblings(me);
+    ids.retain(|id| roster.first_id(*id) == roster.first_id(me));
+    let is_new = |id: &DeviceId| {
+        *id != roster.first_id(me) && sync_state.rosters.enrolment(*id) > item.made_at
+    };
+    let is_good = |id: &DeviceId| roster.acting_user(*id, Rosters::NOW).is_ok();
+    ids.iter()
+        .any(|id| *id != me && is_good(id) && (is_new(id) || is_new(&me)))
+}
+
+/// Gives up the queued changes to a roster whose entries this device is passing over, up to `snapshot`, if
+/// another of its ids may have logged them there. It would get no receipt for that.
+pub(in crate::sync) fn give_up_changes_behind(
+    batch: &ReceiveBatch<'_>,
+    audience: Audience,
+    snapshot: Position,
+) -> Result<()> {
+    let (rosters, history) = (
+        &batch.sync_state.rosters,
+        &batch.database.progress().identity,
+    );
+    let me = batch.identity.id();
+    let creator = history.first_id(me);
+    let is_anothers = |id: &DeviceId| {
+        is_by_a_relative(batch.sync_state, &batch.identity, *id)
+            && *id != creator
+            && !history.former().contains(id)
+            && history.successor().is_none_or(|it| it.id() != *id)
+    };
+    let others = rosters.store().siblings(me).into_iter().filter(is_anothers);
+    let enrolments = Vec::from_iter(others.map(|id| rosters.enrolment(id)));
+    overtaken::note_items(batch.database, (snapshot, None), |item| {
+        let changed = (item.task).roster_changed(CircleId::created_by(creator, item.id));
+        changed == Some(audience)
+            && enrolments
+                .iter()
+                .any(|at| (item.made_at..snapshot).contains(at))
+    })
+}
+
 /// Whether another copy may have put a queued item in the log without this one knowing.
 ///
 /// Receipts tell a device of the entries under its own id. Another id can have the item only if
 /// it was enrolled after the item was made, and the store's roster shows every enrolment.
-pub(in crate::sync) fn may_be_logged_by_a_copy(
+fn may_be_logged_by_a_copy(
     database: &Database,
     sync_state: &SyncState,
     identity: &Identity,

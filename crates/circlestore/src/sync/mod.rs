@@ -222,6 +222,7 @@ impl Syncer {
             let Some(message) = self.flow.receive(now_ms, message)? else {
                 continue;
             };
+            self.session.relay_unix_ms = self.greeting.relay_unix_ms(now_ms);
             match handshake::greet(self, now_ms, message)? {
                 Some(ToDevice::Behind) if self.session.is_welcome() => is_behind = true,
                 Some(ToDevice::Bye(reason)) => close_reason = Some(reason),

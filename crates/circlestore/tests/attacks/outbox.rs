@@ -211,13 +211,30 @@ fn a_backup_does_not_send_a_write_to_a_circle_whose_creation_was_rejected() {
     reject_and_restore(insert_in_own, let_create, "rejected AccessLost");
 }
 
-// Known issue admitted-14.
 #[test]
-#[should_panic(expected = "left: \"applied\"")]
 fn a_backup_does_not_send_a_change_of_members_that_was_rejected() {
     let invite = |ben: &Device, _: &str| ben.invite("Cleo", false, Invitation::WEEK).unwrap().id;
     let set_admin = |ada: &Device, _, ben, is_admin| _ = ada.set_admin(ben, is_admin).unwrap();
     reject_and_restore(invite, set_admin, "rejected NotPermitted");
+}
+
+#[test]
+fn a_backup_does_not_send_a_change_whose_author_got_the_right_only_after_its_rejection() {
+    for loads_past_the_notice in [false, true] {
+        let (mut ward, ben) = Ward::new(false);
+        let ada = ward.stage.ada.clone();
+        let grant = ben.set_admin(ben.user().unwrap(), true).unwrap();
+        let backup = ward.copy("ben", "backup");
+        ward.stage.sync(&[&ben]);
+        assert_eq!(outcome(&ben, grant), "rejected NotPermitted");
+        ada.set_admin(ben.user().unwrap(), true).unwrap();
+        ward.stage.sync(&[&ada]);
+        if loads_past_the_notice {
+            ward.forget_receipts();
+        }
+        ward.stage.sync(&[&backup]);
+        assert_eq!(outcome(&backup, grant), "rejected NotPermitted");
+    }
 }
 
 #[test]

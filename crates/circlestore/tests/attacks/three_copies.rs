@@ -206,23 +206,29 @@ fn a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new() {
 fn a_copy_that_has_withdrawn_a_write_shows_it_as_applied_if_another_got_there_first() {
     let mut copies = withdrawn_under_the_old_id();
     assert_eq!(copies.ward.taken(&[&copies.mover]), 101);
-    copies.log_in_secret();
     copies.ward.stage.lie = Box::new(|_| {});
     let ben = copies.ward.open("ben", |_| {});
     assert_eq!(copies.ward.taken(&[&ben]), 101);
     assert_eq!(outcome(&ben, copies.shared), "applied");
 }
 
-// Known issue copies-3.
 #[test]
-#[should_panic(expected = "it was restored")]
 fn a_write_that_has_applied_under_the_new_id_cannot_be_restored_after_the_old_has_withdrawn_it() {
     let mut copies = withdrawn_under_the_old_id();
     assert_eq!(copies.ward.taken(&[&copies.mover]), 101);
-    copies.log_in_secret();
-    let ada = copies.ward.stage.ada.clone();
-    copies.ward.stage.sync(&[&ada]);
+    let (ada, shared) = (copies.ward.stage.ada.clone(), copies.shared);
+    let second = copies.under_the_old_id.clone();
+    copies.every_reader_refuses(second, 101);
     run(&ada, "DELETE FROM stock WHERE id = 'dose'");
-    let restored = ada.restore_conflicts(copies.shared, None);
+    let restored = ada.restore_conflicts(shared, None);
     assert!(restored.is_err(), "it was restored");
+}
+
+#[test]
+fn readers_refuse_under_the_new_id_a_write_that_has_lost_under_the_old() {
+    let mut copies = withdrawn_under_the_old_id();
+    let signed = keep_back_entries(&mut copies.ward.stage, &copies.mover);
+    let second = signed.into_iter().find(|it| it.stamp.id == copies.shared);
+    copies.log_in_secret();
+    copies.every_reader_refuses(second.unwrap(), 1);
 }

@@ -40,6 +40,8 @@ pub(in crate::sync) struct Session {
     pub due: DueCircles,
     /// The circles for which a request is on its way.
     pub fetching: BTreeSet<CircleId>,
+    /// The time of day by the relay's clock, when its latest messages came.
+    pub relay_unix_ms: u64,
 
     phase: SessionPhase,
     blocks: BlockHandling,

@@ -105,6 +105,7 @@ pub(in crate::sync) fn notice_sent(
         | WriteKind::Changes
         | WriteKind::Withdrawn
         | WriteKind::Returned(_)
+        | WriteKind::RejectionNotice
         | WriteKind::Restated(_) => session.publisher.note_sent(audience, attempt, sent),
     }
 }

@@ -57,6 +57,7 @@ pub(in crate::sync) fn witness(
     match &write.kind {
         WriteKind::Changes
         | WriteKind::Withdrawn
+        | WriteKind::RejectionNotice
         | WriteKind::Returned(_)
         | WriteKind::Restated(_) => Ok(()),
         WriteKind::Pin => read_pin(batch, position, entry.author, audience),

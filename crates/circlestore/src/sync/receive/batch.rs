@@ -25,6 +25,7 @@ use crate::{
         copies,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
         revocation,
+        send::rejections,
         sync_state::SyncState,
     },
 };
@@ -109,7 +110,7 @@ impl<'a> ReceiveBatch<'a> {
             }
             InboundAction::Welcome(head, retention_s) => {
                 self.database.rows().set_retention(retention_s)?;
-                self.welcome(head)
+                self.welcome(head, retention_s.into())
             }
             InboundAction::Block { after, through } => {
                 writes::read_block(self, after, through, &entries)
@@ -215,12 +216,14 @@ impl<'a> ReceiveBatch<'a> {
 
     /// Notes that one of this device's entries is in the log.
     pub fn note_own(&mut self, receipt: EntryReceipt) -> Result<()> {
-        if receipt.stamp.number > self.database.progress().last.number
-            && let Some(saved) =
+        if receipt.stamp.number > self.database.progress().last.number {
+            rejections::heed_notice(self, receipt.stamp.id)?;
+            if let Some(saved) =
                 outbox::mark_saved(self.database, receipt.stamp.id, receipt.position)?
-        {
-            self.events.push(saved);
-            self.session.sender.pipeline.note_item_saved();
+            {
+                self.events.push(saved);
+                self.session.sender.pipeline.note_item_saved();
+            }
         }
         self.session
             .sender
@@ -243,14 +246,25 @@ impl<'a> ReceiveBatch<'a> {
     }
 
     /// Ends an item that this device has not had saved, and never will. It is `rejected` only if no
-    /// other copy of the device can have put it in the log.
+    /// other copy of the device can have put it in the log, or can yet do so.
     pub fn finish_unsent(&mut self, id: WriteId, rejection: Rejection) -> Result<()> {
         let item = self.database.outbox().item(id);
         if !item.is_some_and(|item| {
-            copies::may_be_logged_by_a_copy(self.database, self.sync_state, &self.identity, item)
+            copies::is_in_doubt(
+                self.database,
+                self.sync_state,
+                &self.identity,
+                item,
+                rejection,
+            )
         }) {
             return self.finish_item(id, ItemState::Rejected, Some(rejection.name()));
         }
+        self.finish_in_doubt(id)
+    }
+
+    /// Ends an item that this device will not send, and whose fate at another copy it cannot know.
+    pub fn finish_in_doubt(&mut self, id: WriteId) -> Result<()> {
         self.prepare_to_finish(id, ItemState::Rejected);
         self.events
             .extend(outbox::finish_in_doubt(self.database, id)?);
@@ -342,7 +356,7 @@ impl<'a> ReceiveBatch<'a> {
         });
     }
 
-    fn welcome(&mut self, head: Mark) -> Result<()> {
+    fn welcome(&mut self, head: Mark, retention_s: u64) -> Result<()> {
         let mut saved = self
             .database
             .outbox()
@@ -358,20 +372,20 @@ impl<'a> ReceiveBatch<'a> {
         }
         own_writes::finish_unseen_changes(self, head.position)?;
         let is_unlisted = own_writes::is_any_unlisted(self);
-        let has_gap = self
+        let after_gap = self
             .session
             .sender
             .pipeline
             .close_gap_in_receipts(&mut self.database.progress_mut().last);
-        if is_unlisted && !has_gap {
+        if is_unlisted && after_gap.is_none() {
             return Err(Error::RelayRolledBack);
         }
         self.session.sender.pipeline.end_listing();
         copies::settle_new_identity(self)?;
         copies::notice_other_copy(self);
-        if has_gap {
+        if let Some(after_gap) = after_gap {
             identity::note_gap_in_receipts(self.database);
-            copies::reject_passed_writes(self)?;
+            copies::reject_passed_writes(self, &after_gap, retention_s)?;
         }
 
         self.database.set_user(self.own_user()?);

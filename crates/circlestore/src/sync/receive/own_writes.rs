@@ -10,6 +10,7 @@ use super::batch::ReceiveBatch;
 use crate::{
     ItemState, OutboxItem, Result, Tampering,
     storage::{Item, OwnWrites, Sql, outbox},
+    sync::send::rejections,
 };
 
 /// Shows the app why its outbox waits, after the entry with this id was refused.
@@ -18,6 +19,8 @@ pub(in crate::sync) fn note_over_budget(
     refused: WriteId,
     budget: Budget,
 ) -> Result<()> {
+    // No budget may hold up the removals behind a rejected item, so that goes without its notice.
+    rejections::heed_notice(batch, refused)?;
     let outbox = batch.database.outbox();
     let waiting = match budget {
         Budget::AskBytes => None,

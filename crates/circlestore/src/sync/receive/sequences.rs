@@ -6,7 +6,6 @@
 
 use circlestore_protocol::{
     Audience, Denial, Epoch, OtherCopies, Part, Position, SequenceNumbers, VerifiedEntry, Write,
-    WriteKind,
 };
 use circlestore_rows::MadeAt;
 
@@ -62,9 +61,9 @@ pub(in crate::sync) fn count_write(
 }
 
 fn made_at(database: &Database, sync_state: &SyncState, entry: &VerifiedEntry) -> MadeAt {
-    let may_apply =
-        |it: &Write| it.kind == WriteKind::Changes || it.returned().is_some_and(|it| !it.withdrawn);
-    if !entry.write().is_some_and(may_apply) {
+    let counts =
+        |it: &Write| it.excludes_other_copies() || it.returned().is_some_and(|it| !it.withdrawn);
+    if !entry.write().is_some_and(counts) {
         return MadeAt::default();
     }
     let first_id = sync_state.rosters.store().first_id(entry.actor());

@@ -11,7 +11,7 @@ use super::{batch::ReceiveBatch, circles, rosters};
 use crate::{
     Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
     storage::{FirstSchema, Item, Task},
-    sync::{connection::phase::EndReason, load::tails},
+    sync::{connection::phase::EndReason, copies, load::tails},
 };
 
 /// Takes snapshots in place of the changes that this device has not had.
@@ -73,6 +73,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     rosters::require_readable(&batch.sync_state.rosters)?;
     rosters::follow_formats(batch)?;
     rosters::note_end_of_consent(batch, was_bound, (position, None))?;
+    copies::give_up_changes_behind(batch, audience, position)?;
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
     batch.unsaved.rosters.extend(rows);

@@ -8,5 +8,6 @@ pub(super) mod key_upkeep;
 pub(super) mod outbound;
 pub(super) mod pipeline;
 pub(super) mod plan;
+pub(super) mod rejections;
 pub(super) mod sender;
 pub(super) mod shared_writes;

@@ -10,6 +10,7 @@ use super::{
     anchoring,
     key_upkeep::UpkeepMoment,
     plan::{SendPlan, SendPlanner},
+    rejections,
     sender::{Basis, SendContext, Sender},
 };
 use crate::{
@@ -246,6 +247,9 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             {
                 break;
             }
+            Err(Unready::Denied(denial)) if rejections::send_notice(syncer, basis, id, denial)? => {
+                break;
+            }
             Err(Unready::Denied(denial)) => return reject(syncer, id, denial).map(|()| true),
         }
     }
@@ -338,16 +342,11 @@ fn send_notice(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
 
 pub(in crate::sync) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result<()> {
     syncer.session.sender.note_rejected(id);
-    if denial == Denial::Unchanged {
+    let Some(rejection) = rejections::rejection_for(denial) else {
         // What the user asked for is so, and no relay would log the change.
         return syncer.transact_with(Durability::Durable, |batch| {
             batch.finish_item(id, ItemState::Applied, None)
         });
-    }
-    let rejection = if let Denial::Rejected(rejection) = denial {
-        rejection
-    } else {
-        Rejection::NotPermitted
     };
     // No log can give a rejection again: undone by a power cut, the item would be tried anew,
     // and might apply.

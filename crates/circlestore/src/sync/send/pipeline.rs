@@ -343,13 +343,12 @@ impl Pipeline {
         }
     }
 
-    /// Whether the relay no longer has the receipts of some own entries. If so, `last` moves past
-    /// them.
-    pub fn close_gap_in_receipts(&mut self, last: &mut Stamp) -> bool {
-        std::mem::take(&mut self.ahead)
-            .pop_last()
-            .map(|(_, latest)| *last = latest)
-            .is_some()
+    /// If the relay no longer has the receipts of some own entries, `last` moves past them, and this
+    /// returns the ids of the entries that follow.
+    pub fn close_gap_in_receipts(&mut self, last: &mut Stamp) -> Option<BTreeSet<WriteId>> {
+        let ahead = std::mem::take(&mut self.ahead);
+        *last = *ahead.values().next_back()?;
+        Some(ahead.values().map(|stamp| stamp.id).collect())
     }
 
     pub fn was_listed(&self, id: WriteId) -> bool {

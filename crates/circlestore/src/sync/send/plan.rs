@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use circlestore_protocol::{
     Audience, Chain, CircleId, DeviceId, Epoch, Guard, Head, Identity, Intent, OtherCopies,
-    Position, Rejection, Right, Role, Rosters, Subject, UnsealedPart, UserId, Waiting, WriteId,
+    Position, Rejection, Right, Role, Rosters, StoreFormat, Subject, UnsealedPart, UserId, Waiting,
+    WriteId,
 };
 use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
 
-use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, shared_writes};
+use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, rejections, shared_writes};
 use crate::{
     Result,
     storage::{Database, Item, NewCode, QueuedWrite, Task, outbox, overtaken},
@@ -376,7 +377,7 @@ impl SendPlanner<'_> {
         };
         let audiences: Vec<_> = parts.iter().map(|part| part.audience).collect();
         let in_doubt = Vec::from_iter(audiences.iter().map(|it| (*it, Loss::DeviceCopied)));
-        if *withdrawn {
+        if *withdrawn && parts.iter().all(|it| it.other_copies.is_none()) {
             // It may fail here only because it has applied already.
             return match shared_writes::may_be_in_the_rows(
                 self.database,
@@ -400,7 +401,9 @@ impl SendPlanner<'_> {
         if matches!(item.task, Task::Migrate(_)) {
             return Ok(self.reject(Rejection::Superseded));
         }
-        first.then(|| self.withdrawn(item, &in_doubt)).transpose()
+        (first || *withdrawn)
+            .then(|| self.withdrawn(item, &in_doubt))
+            .transpose()
     }
 
     fn plan_task(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Result<Option<SendPlan>> {
@@ -419,6 +422,9 @@ impl SendPlanner<'_> {
                 self.reject(Rejection::WouldDestroy)
             }
             Task::Change(intent) => self.plan_change(item, intent)?,
+            Task::Code(_) if overtaken::has(self.database, item)? => {
+                self.reject(Rejection::Superseded)
+            }
             Task::Code(code) => Some(SendPlan::Code(code.clone())),
             Task::Migrate(migration)
                 if migration.terms.destroys()
@@ -480,7 +486,7 @@ impl SendPlanner<'_> {
         self.plan_spanning(item, audiences, first, pipeline)
     }
 
-    /// The first item that is not saved, if it is a write that can be rejected now.
+    /// The first item that is not saved, if it is a write that can be rejected now, with no notice.
     pub fn next_rejected_write(&self, pipeline: &Pipeline) -> Option<(WriteId, Rejection)> {
         let mut items = self.database.outbox().items().iter();
         let item = items.find(|item| item.saved.is_none())?;
@@ -490,7 +496,8 @@ impl SendPlanner<'_> {
         let is_settled =
             pipeline.is_empty() && self.is_current() && !self.sync_state.is_changing_identity;
         let rejection = self.cause_to_reject(item, write.audiences());
-        rejection.filter(|_| is_settled).map(|it| (item.id, it))
+        let is_plain = |it: &Rejection| !rejections::needs_notice(self.sync_state, item, *it);
+        (rejection.filter(|it| is_settled && is_plain(it))).map(|it| (item.id, it))
     }
 
     /// Why a write can never be sent, if so.
@@ -752,12 +759,20 @@ impl SendPlanner<'_> {
                 .find(|(lost, _)| lost == audience)
                 .map(|(_, loss)| *loss)
                 .or(part.withdrawn_for);
-            self.summarised(*audience, &part.withdrawn(withdrawn_for))
+            (*audience, part.withdrawn(withdrawn_for))
+        };
+        let parts = Vec::from_iter(draft.parts.iter().map(part));
+        // A write that is shown as lost must not apply under another id, before or after.
+        let is_final = self.sync_state.rosters.store().format() >= StoreFormat::SIX
+            && (parts.iter()).all(|(_, it)| it.withdrawn_for != Some(Loss::DeviceCopied));
+        let unsealed = |(audience, part): &(Audience, OpenedPart)| UnsealedPart {
+            other_copies: is_final.then(Default::default),
+            ..self.summarised(*audience, part)
         };
         Ok(SendPlan::Write {
             write_sequence: item.write_sequence.unwrap_or(0),
             withdrawn: true,
-            parts: draft.parts.iter().map(part).collect(),
+            parts: parts.iter().map(unsealed).collect(),
         })
     }
 

@@ -110,7 +110,7 @@ impl Sender {
     }
 
     /// Replaces the key that an add was sent with, if this item is that add and has failed.
-    pub(super) fn note_rejected(&mut self, id: WriteId) {
+    pub(in crate::sync) fn note_rejected(&mut self, id: WriteId) {
         if let Some(Exposure {
             key: (audience, _), ..
         }) = self.exposure.take_if(|exposure| exposure.item == id)
@@ -227,7 +227,8 @@ impl Sender {
             .map(|part| part.sealed.len());
         let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
         let kind = match entry.write().map(|write| &write.kind) {
-            None => FlightKind::RosterChange,
+            // What follows a rejection may depend on the rejected item.
+            None | Some(WriteKind::RejectionNotice) => FlightKind::RosterChange,
             Some(
                 WriteKind::Changes
                 | WriteKind::Withdrawn

@@ -45,7 +45,7 @@ pub(super) fn may_be_in_the_rows(
                 return Ok(true);
             }
         }
-        // The numbers do not show a write that went out withdrawn. If its copy had a reason other than
+        // The numbers do not show a write that went out withdrawn in format 5. If its copy had a reason other than
         // doubt, it has told its user `lost`, and the write must not apply after all.
         for author in others.ids() {
             let read = Position::START..=database.progress().data.position;
@@ -86,7 +86,7 @@ pub(super) fn name_their_writes(
 ) -> Result<()> {
     for part in parts {
         let hashes = identity::hashes_of(database, others, part.audience)?;
-        part.other_copies = OtherCopies::to_name(hashes);
+        part.other_copies = OtherCopies::to_name(hashes).or(part.other_copies);
     }
     Ok(())
 }
