@@ -8,7 +8,7 @@ A query failed too. Nothing was lost, and the device went on once there was room
 **Cause.** SQLite must size its `-shm` file, the index of its log, before the first read. It reports a lack of room there as an I/O error, which the library did not take for a full disk.
 
 **Fix.** That error is now `DiskFull`. When opening meets it, SQLite is asked to keep the index in memory, so the folder can be read. Such a connection cannot write, so it is closed after each use, and the next use
-tries again for an ordinary one (`storage/full_disk.rs`).
+tries again for an ordinary one (`storage/full_disk.rs`). A try upsets other processes that are reading so: of 120 queries by six processes on a full tmpfs, 35 failed as `DiskFull`. So there is no try while the last one has failed and the disk still has no room.
 
 The command line also took a failed look at a remembered `ca.pem` or `allow-plain` for its absence. It now fails as `StorageFailed`.
 

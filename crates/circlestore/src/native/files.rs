@@ -33,6 +33,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 /// A reader on a full disk fails in the instant when another process tries to make the log's index.
 const FULL_DISK_TRIES: u32 = 5;
+/// The least size of that index.
+const INDEX_BYTES: u64 = 32 << 10;
 
 /// The databases that this process has opened for copying.
 ///
@@ -306,6 +308,12 @@ fn connect_with_log(file: &Path) -> Result<Connection> {
         Ok(connection)
     };
     let is_full = |outcome: &Result<_>| outcome.as_ref().is_err_and(|it| it.name() == "DiskFull");
+    // An attempt to make the index would upset the other processes that are reading without one.
+    if is_known_to_lack_room(file)
+        && let Ok(connection) = attempt(&without_writing_the_index(file))
+    {
+        return Ok(connection);
+    }
     let mut outcome = attempt(file);
     for tries in 0..FULL_DISK_TRIES {
         if !is_full(&outcome) {
@@ -319,6 +327,20 @@ fn connect_with_log(file: &Path) -> Result<Connection> {
         }
     }
     outcome
+}
+
+/// Whether a connection has failed to make the log's index, and the disk is as full as it was. Some file
+/// systems never report free space, so that alone does not count.
+fn is_known_to_lack_room(file: &Path) -> bool {
+    let mut index = file.as_os_str().to_owned();
+    index.push("-shm");
+    let free_bytes = |disk: rustix::fs::StatVfs| disk.f_bfree.saturating_mul(disk.f_frsize);
+    fs::metadata(index).is_ok_and(|index| {
+        // The index is emptied before it is made, which gives back the room that it has.
+        index.len() < INDEX_BYTES
+            && rustix::fs::statvfs(file)
+                .is_ok_and(|disk| free_bytes(disk).saturating_add(index.len()) < INDEX_BYTES)
+    })
 }
 
 /// The URI by which SQLite opens a database, and leaves the index of its log as it is.
