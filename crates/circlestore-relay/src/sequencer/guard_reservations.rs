@@ -14,12 +14,15 @@ use circlestore_protocol::{CircleId, DeviceId};
 
 /// A first turn. It doubles with each that lapses, for devices on slow links.
 const SHORTEST: Duration = Duration::from_millis(250);
-const LONGEST: Duration = Duration::from_secs(2);
+/// It goes beyond this only for a device whose tries come further apart, and only as far as that needs.
+const LONG: Duration = Duration::from_secs(2);
+/// A device gives a connection up if an answer takes 10 s, so this covers any link that works at all.
+const LONGEST: Duration = Duration::from_secs(16);
 /// A reservation is usually over by the time that a refusal arrives. So those who wait ask again
 /// after half of its age, within these.
 const SOONEST_RETRY: Duration = Duration::from_millis(1);
 const LATEST_RETRY: Duration = Duration::from_millis(25);
-/// A device that has not tried for this long loses its place.
+/// A device that has not tried for this long, or for twice its usual pause, keeps nobody behind it waiting.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Beyond this many, a device has to wait for a place in the queue.
 const MOST_WAITING: usize = 1024;
@@ -30,6 +33,19 @@ struct Contender {
     circles: Vec<CircleId>,
     next_length: Duration,
     tried: Duration,
+    /// The time between its last two tries.
+    pause: Duration,
+}
+
+impl Contender {
+    fn note_try(&mut self, now: Duration) {
+        self.pause = now.saturating_sub(self.tried);
+        self.tried = now;
+    }
+
+    fn is_expected(&self, now: Duration) -> bool {
+        now < self.tried + PATIENCE.max(self.pause * 2)
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -68,7 +84,7 @@ impl GuardReservations {
         let GuardReservation { from, until, .. } =
             *reservations.max_by_key(|reservation| reservation.until)?;
         if let Some(place) = self.place_of(device) {
-            self.queue[place].tried = now;
+            self.queue[place].note_try(now);
         }
         Some(
             (now.saturating_sub(from) / 2)
@@ -101,11 +117,12 @@ impl GuardReservations {
     /// A device's guard on these circles, which are in order, failed.
     pub fn failed(&mut self, device: DeviceId, circles: Vec<CircleId>, now: Duration) {
         self.forget(now);
-        let Some(place) = self.place_of(device).or_else(|| self.enqueue(device)) else {
+        let Some(place) = self.place_of(device).or_else(|| self.enqueue(device, now)) else {
             return;
         };
         let contender = &mut self.queue[place];
-        (contender.circles, contender.tried) = (circles, now);
+        contender.circles = circles;
+        contender.note_try(now);
 
         let (ahead, contender) = (&self.queue[..place], &self.queue[place]);
         let overlaps = |other: &Contender| {
@@ -122,7 +139,7 @@ impl GuardReservations {
             && self.is_due(contender)
             && !ahead
                 .iter()
-                .any(|other| self.is_due(other) && overlaps(other))
+                .any(|other| other.is_expected(now) && self.is_due(other) && overlaps(other))
         {
             self.grant(place, now);
         }
@@ -134,10 +151,11 @@ impl GuardReservations {
 
     fn grant(&mut self, place: usize, now: Duration) {
         let mut contender = self.queue.remove(place);
+        let length = (contender.next_length).min((contender.pause * 2).clamp(LONG, LONGEST));
         let reservation = GuardReservation {
             principal: contender.device,
             from: now,
-            until: now + contender.next_length,
+            until: now + length,
         };
         self.circles.extend(
             contender
@@ -146,18 +164,21 @@ impl GuardReservations {
                 .map(|circle| (*circle, reservation)),
         );
         self.devices.insert(reservation.principal, reservation);
-        contender.next_length = LONGEST.min(contender.next_length * 2);
+        contender.next_length = length * 2;
         self.queue.push(contender);
     }
 
-    fn enqueue(&mut self, device: DeviceId) -> Option<usize> {
+    fn enqueue(&mut self, device: DeviceId, now: Duration) -> Option<usize> {
+        if self.queue.len() == MOST_WAITING {
+            self.queue.retain(|contender| contender.is_expected(now));
+        }
         let place = Some(self.queue.len()).filter(|length| *length < MOST_WAITING)?;
-        let (circles, tried) = Default::default();
         self.queue.push(Contender {
             device,
-            circles,
+            circles: Vec::new(),
             next_length: SHORTEST,
-            tried,
+            tried: now,
+            pause: Duration::ZERO,
         });
         Some(place)
     }
@@ -170,7 +191,7 @@ impl GuardReservations {
 
     fn forget(&mut self, now: Duration) {
         self.queue
-            .retain(|contender| now < contender.tried + PATIENCE);
+            .retain(|contender| now < contender.tried + LONGEST);
         self.circles
             .retain(|_, reservation| now < reservation.rested(1));
         self.devices

@@ -79,6 +79,25 @@ fn a_device_that_fails_on_purpose_holds_a_circle_for_about_a_quarter_of_the_time
 }
 
 #[test]
+fn a_guarded_write_gets_into_a_busy_circle_over_a_link_whose_round_trip_takes_seconds() {
+    for seconds in [3, 5, 9] {
+        let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+        let gets_through = |_| {
+            world.read_all();
+            let guarded = world[cy].guarded(circle);
+            for _ in 0..seconds * 4 {
+                world.pass(250);
+                let write = world[bob].write(&[circle.into()]);
+                let _ = world.submit(bob, &write);
+                world.read_all();
+            }
+            world.submit(cy, &guarded).is_ok()
+        };
+        assert!((0..20).any(gets_through), "{seconds} s");
+    }
+}
+
+#[test]
 fn every_slow_contender_for_a_busy_circle_gets_through() {
     let (mut world, bob, _, circle) = World::with_circle(Limits::default());
     let mut waiting: Vec<_> = (0..5).map(|_| world.user()).collect();
