@@ -9,6 +9,6 @@ In the one that was examined, one user had published 110 checkpoints in a row, a
 
 **Fix.** A start is put off at most eight times in a row (`MOST_YIELDS` in `sync/publish/publisher.rs`).
 
-**Test.** That test, unchanged. No test fails every time without the fix.
+**Test.** That test, unchanged, and `a_device_that_keeps_publishing_does_not_put_off_anothers_start_for_ever`, in `publisher.rs`. The second fails every time without the fix.
 
 **Cost.** In a very busy audience, two devices now sometimes publish at once.

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGXFSZ},
     flag,
@@ -59,6 +60,18 @@ impl StopSignal {
 /// Catches the first SIGINT or SIGTERM, so that the caller can stop cleanly. A second one ends the
 /// process.
 pub fn catch_stop() -> Result<Signals> {
+    // A handler is installed before it is told what to do, so a signal must wait until both are done.
+    let failed = |errno| CommandFailure::system("catch signals")(std::io::Error::from(errno));
+    let stops = SigSet::from_iter([Signal::SIGINT, Signal::SIGTERM]);
+    let before = stops
+        .thread_swap_mask(SigmaskHow::SIG_BLOCK)
+        .map_err(failed)?;
+    let signals = install_handlers();
+    before.thread_set_mask().map_err(failed)?;
+    signals
+}
+
+fn install_handlers() -> Result<Signals> {
     // This comes first. A signal that only set the flag would be caught, and nobody would hear of it.
     let signals =
         Signals::new([SIGINT, SIGTERM]).map_err(CommandFailure::system("catch signals"))?;

@@ -290,3 +290,15 @@ fn a_failed_look_at_a_remembered_setting_is_not_taken_for_its_absence() {
         assert_eq!(ran.error(), "StorageFailed", "{file}");
     }
 }
+
+#[test]
+fn a_follower_stops_at_a_signal_that_comes_while_it_is_setting_up_its_handlers() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "sigaction"), ("PATH", ""), ("ONLY", "1")];
+    let ran = disk.spawn(&ada, &["sync", "--follow"], &settings).wait();
+    assert!(disk.has_struck() && ran.status.success(), "{ran:#?}");
+}

@@ -2,11 +2,14 @@
  *
  * $FAULT_CALL is `sync`, `write` or `stat`, and only paths that contain $FAULT_PATH are affected. With $FAULT_ONLY
  * just that one call fails, and with $FAULT_FROM that one and all later ones, counted from 1. A call that is about
- * to fail creates the file $FAULT_STRUCK. With $FAULT_HANGS it then waits until the flag is gone. */
+ * to fail creates the file $FAULT_STRUCK. With $FAULT_HANGS it then waits until the flag is gone.
+ *
+ * With $FAULT_CALL `sigaction` nothing fails. The process is sent SIGTERM as soon as it has a handler for that. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -43,4 +46,10 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
 
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
   return fails("stat", path) ? -1 : REAL(statx)(folder, path, flags, mask, found);
+}
+
+int sigaction(int signal, const struct sigaction *action, struct sigaction *former) {
+  int result = REAL(sigaction)(signal, action, former);
+  if (signal == SIGTERM && action && fails("sigaction", "")) raise(SIGTERM);
+  return result;
 }

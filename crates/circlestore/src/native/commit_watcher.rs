@@ -172,3 +172,38 @@ pub(super) fn hear_of_other_processes(device: &Device) {
         device.watch_other_processes();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::{NewStore, Options};
+
+    #[test]
+    fn a_transaction_that_holds_the_last_handle_can_be_dropped_while_the_watcher_waits_for_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let new = NewStore {
+            relays: vec!["ws://127.0.0.1:1".into()],
+            schema: "CREATE TABLE note (id INTEGER PRIMARY KEY)".into(),
+            user: "Ada".into(),
+            token: None,
+        };
+        let other = Device::prepare_create(folder.path(), &new, Options::default()).unwrap();
+        let (path, (dropped, is_dropped)) = (folder.path().to_owned(), mpsc::channel());
+        thread::spawn(move || {
+            let device = Device::open(&path, Options::default()).unwrap();
+            let _watch = device.watch("SELECT * FROM note", &[], |_| {}).unwrap();
+            let (transaction, shared) = (device.begin().unwrap(), Arc::downgrade(&device.0));
+            drop(device);
+            // The watcher has a handle of its own from just before it asks for the lock.
+            while shared.strong_count() < 2 {
+                other.folder_if_any().unwrap().wake_any_driver();
+                thread::sleep(Duration::from_millis(1));
+            }
+            drop(transaction);
+            dropped.send(()).unwrap();
+        });
+        is_dropped.recv_timeout(Duration::from_secs(120)).unwrap();
+    }
+}

@@ -608,6 +608,17 @@ mod tests {
     }
 
     #[test]
+    fn a_device_that_keeps_publishing_does_not_put_off_anothers_start_for_ever() {
+        let mut publisher = Publisher::default();
+        publisher.start_at.insert(Audience::Store, 0);
+        let is_put_off = |_: &u32| {
+            publisher.yield_to_another(Audience::Store);
+            publisher.resting.remove(&Audience::Store)
+        };
+        assert!((1..=10).contains(&(0..100).filter(is_put_off).count()));
+    }
+
+    #[test]
     fn a_long_patch_goes_up_only_as_fast_as_the_relay_answers() {
         let mut publisher = Publisher::default();
         begin(&mut publisher, IN_FLIGHT_UPLOADS + 2);
