@@ -4,11 +4,23 @@ Status: partly fixed.
 
 **How it shows.** An app publishes a value that it reads, and a migration makes the same query return a circle's secret instead.
 
-**What is fixed.** Such a statement fails with `SqlNotAllowed` if the name is unqualified, also inside a common table expression, or if it meant an alias. A string in double quotes cannot be captured either. [The guide](../docs/guide/migrations.md#a-migration-cannot-reach-into-circles) has the rules.
+**What is fixed.** Such a statement fails with `SqlNotAllowed`. [The guide](../docs/guide/migrations.md#a-migration-cannot-reach-into-circles) has the rules. They cover:
 
-**What is not.**
+- a name that is unqualified, also inside a common table expression, or that meant an alias, or a string in double quotes;
+- a qualified name, where two tables have the same alias and the inner one has gained or lost the column;
+- a `*` of a rearranged circle table, whose columns SQL itself pairs with others by their places.
 
-- A rebuild can reorder a circle table's columns, and an app that reads `SELECT *` by position then gets other values. Tools reorder columns in ordinary rebuilds, and the library cannot tell an app that reads by position from one that reads by name. So refusing either would stop ordinary apps.
-- In a query that gives two tables the same alias, a qualified name passes to the outer one when the inner one loses that column. No fix has been tried. Give each table an alias of its own.
+**What is left.** A rebuild can reorder a circle table's columns, and an app that reads the result of a plain `SELECT *` by position then gets other values. The library is given the same statement and the same migration by three apps that need different answers.
 
-**The tests.** `a_rebuild_does_not_change_what_a_star_shows_in_each_place` and `a_qualified_name_does_not_pass_to_an_outer_table_with_the_same_alias`, in `rows/tests/fold/sandbox.rs`, are expected to fail.
+| the app reads | the new order | the old order | a refusal |
+| --- | --- | --- | --- |
+| by name | right | right | stops it |
+| by position, and was written for the old schema | wrong | right | right |
+| by position, and was written for the new schema | right | wrong | stops it |
+
+Keeping the old order would thus give honest apps wrong values, which SQLite does not. Refusing the migration would stop the rebuilds that ordinary tools make, and any column of a circle table can be the secret one.
+
+**The tests.** In `rows/tests/fold/sandbox.rs`, `a_qualified_name_does_not_pass_to_an_outer_table_with_the_same_alias` and `a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_rebuild` failed without their fixes.
+`a_rebuild_does_not_change_what_a_star_shows_in_each_place` is expected to fail.
+
+**The cost.** After such a rebuild, a compound query that has a `*` and names that table must list its columns, even if its arms would still agree.

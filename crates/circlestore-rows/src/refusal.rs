@@ -32,14 +32,14 @@ pub enum StatementRefusal {
          name the columns with USING or ON"
     )]
     ChangedJoin(String),
-    /// It is an INSERT that goes by the order of this table's columns, which a migration has changed.
+    /// It goes by the order of this table's columns, which a migration has changed.
     #[error(
         "a migration has rearranged the columns of {0}, which holds circles' rows; \
-         list the columns that an INSERT reads and fills"
+         list the columns that the statement reads and fills"
     )]
     RearrangedTable(String),
-    /// It reads circles' rows, and names a column without its table. Before a migration, that name
-    /// meant another table's column, or an alias.
+    /// It reads circles' rows, and names a column without its table, or by an alias that two tables have. Before a
+    /// migration, that name meant another table's column, or an alias.
     #[error(
         "a migration has changed which table {0} belongs to in this statement, which reads circles' rows; \
          put the table's name before it, as in TABLE.{0}, or rename the alias"

@@ -1,7 +1,8 @@
 //! Finds a name in an app's statement that a migration has moved between a column and an alias.
 //!
 //! SQLite prefers a table's column to an alias, so a new column `label` captures the name in
-//! `SELECT (SELECT label FROM note) FROM (SELECT 'public' AS label)`. What an alias or a common table
+//! `SELECT (SELECT label FROM note) FROM (SELECT 'public' AS label)`. A qualified name can move too, where
+//! two tables have the same alias. What an alias or a common table
 //! expression can mean takes all of SQLite's rules to tell. So SQLite compiles the statement twice, on
 //! empty tables that differ only in whether they have that name. If both compile, and to different
 //! programs, the migration has changed what the statement does.
@@ -64,8 +65,8 @@ pub(super) fn captured_in(
     Ok(None)
 }
 
-/// The changed names that it uses unqualified and that could have another source than a table beside
-/// them, each with whether the statement defines it.
+/// The changed names that could have another source than the table which they seem to have, each with
+/// whether the statement itself gives them one.
 fn suspects_in(
     statement: Statement,
     words: &[String],
@@ -83,6 +84,10 @@ fn suspects_in(
     {
         let before = statement.kind(at.wrapping_sub(1));
         match before {
+            TK_DOT if at > 1 && names_two_tables(statement, words, &words[at - 2]) => {
+                used.insert(word);
+                defined.insert(word);
+            }
             TK_DOT => {}
             TK_AS => defined.extend([word]),
             TK_SELECT | TK_COMMA | TK_LP | TK_WHERE | TK_AND | TK_OR | TK_SET | TK_BY | TK_EQ => {
@@ -108,6 +113,28 @@ fn suspects_in(
     suspects
         .map(|it| (it.clone(), defined.contains(it)))
         .collect()
+}
+
+/// Whether a qualifier may stand for different tables in different parts of the statement. SQLite passes over
+/// a table that has the right alias and lacks the column.
+fn names_two_tables(statement: Statement, words: &[String], qualifier: &str) -> bool {
+    let table_at = |at: usize| {
+        let before = at.checked_sub(1)?;
+        match statement.kind(before) {
+            TK_FROM | TK_JOIN | TK_COMMA | TK_LP | TK_UPDATE | TK_INTO => Some(at),
+            TK_REPLACE | TK_IGNORE | TK_ABORT | TK_FAIL | TK_ROLLBACK => Some(at),
+            TK_DOT => (words[before.checked_sub(1)?] == "main").then_some(at),
+            TK_AS => before.checked_sub(1),
+            TK_SELECT | TK_WHERE | TK_AND | TK_OR | TK_ON | TK_BY | TK_SET | TK_EQ => None,
+            _ => Some(before),
+        }
+    };
+    let mentions =
+        (0..words.len()).filter(|&at| words[at] == qualifier && !statement.is(at + 1, TK_DOT));
+    // Each subquery counts as a table of its own. An upsert has one by this name without saying so.
+    let tables = (mentions.filter_map(table_at))
+        .map(|at| (&words[at], statement.is(at, TK_RP).then_some(at)));
+    BTreeSet::from_iter(tables).len() + usize::from(qualifier == "excluded") > 1
 }
 
 /// The text without what needs a table's indexes in order to compile.

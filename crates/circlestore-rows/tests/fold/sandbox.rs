@@ -477,23 +477,68 @@ fn assert_keeps_its_meaning(query: &str, ddl: &str) {
     }
 }
 
-// Known issue migrations-7.
-#[test]
-#[should_panic(expected = "the app reads the secret")]
-fn a_rebuild_does_not_change_what_a_star_shows_in_each_place() {
-    assert_keeps_its_meaning(
-        "SELECT * FROM note",
-        "CREATE TABLE next (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, topic TEXT, label TEXT);
-         INSERT INTO next SELECT circle, topic, label FROM note; DROP TABLE note; ALTER TABLE next RENAME TO note",
-    );
-}
+const SWAP: &str = "CREATE TABLE next (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, topic TEXT, label TEXT);
+    INSERT INTO next SELECT circle, topic, label FROM note; DROP TABLE note; ALTER TABLE next RENAME TO note";
 
 // Known issue migrations-7.
 #[test]
 #[should_panic(expected = "the app reads the secret")]
+fn a_rebuild_does_not_change_what_a_star_shows_in_each_place() {
+    assert_keeps_its_meaning("SELECT * FROM note", SWAP);
+}
+
+#[test]
 fn a_qualified_name_does_not_pass_to_an_outer_table_with_the_same_alias() {
-    assert_keeps_its_meaning(
+    for query in [
         "SELECT (SELECT t.label FROM van t) FROM note t",
-        "ALTER TABLE van DROP label",
+        "SELECT (SELECT T.label FROM van AS t) FROM main.note AS \"t\"",
+        "SELECT (SELECT van.label FROM van) FROM note van",
+        "SELECT (SELECT note.label FROM van note) FROM main.note",
+        "SELECT (SELECT t.label FROM (SELECT * FROM van) t) FROM (SELECT * FROM note) t",
+        "WITH t AS (SELECT * FROM note) SELECT (SELECT t.label FROM van t) FROM t",
+    ] {
+        assert_keeps_its_meaning(query, "ALTER TABLE van DROP label");
+    }
+    assert_keeps_its_meaning(
+        "SELECT (SELECT t.id FROM note t) FROM van t",
+        "ALTER TABLE note ADD id; UPDATE note SET id = label",
     );
+}
+
+#[test]
+fn two_tables_may_have_the_same_alias_where_no_name_has_moved() {
+    let schema = "CREATE TABLE van (id TEXT PRIMARY KEY);
+        CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles)";
+    let mut device = Device::new(schema, &[A]);
+    device.migrate("ALTER TABLE note ADD label; ALTER TABLE van ADD plate");
+    for query in [
+        "SELECT (SELECT t.label FROM note t) FROM van t",
+        "SELECT t.label FROM note t UNION SELECT t.plate FROM van t",
+    ] {
+        assert!(device.draft(query).is_ok(), "{query}");
+    }
+}
+
+#[test]
+fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_rebuild() {
+    for query in [
+        "WITH n (a, b, c) AS (SELECT * FROM note) SELECT c FROM n",
+        "SELECT c FROM (SELECT 1, 2, 3 AS c WHERE 0 UNION SELECT * FROM note)",
+        "SELECT ($A, 'secret', 'open') IN (SELECT * FROM note)",
+        "SELECT ($A, 'secret', 'open') IN note",
+        "SELECT ($A, 'secret', 'open') = (SELECT n.* FROM note n)",
+    ] {
+        assert_keeps_its_meaning(query, SWAP);
+    }
+    let schema = "CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, label TEXT, topic TEXT)";
+    let mut device = Device::new(schema, &[A]);
+    device.migrate(SWAP);
+    for query in [
+        "SELECT * FROM note",
+        "SELECT count(*), 2 * 3 FROM note UNION SELECT 1, 2",
+        "SELECT label FROM (SELECT * FROM note) WHERE EXISTS (SELECT * FROM note)",
+        "WITH n AS (SELECT * FROM note) SELECT * FROM n JOIN (SELECT * FROM note) USING (circle)",
+    ] {
+        assert!(device.draft(query).is_ok(), "{query}");
+    }
 }

@@ -11,11 +11,15 @@ use crate::schema::{
 };
 
 impl Schema {
-    /// A rearranged table that one of the INSERTs fills without listing its columns, or may read by `*`.
+    /// A rearranged table that one of the statements fills without listing its columns, or may read by
+    /// their places.
     pub(crate) fn rearranged_table_in(&self, sql: &str) -> Option<String> {
-        let is_the_word = |word: &[u8]| word.eq_ignore_ascii_case(b"into");
+        let is_into_or_in = |text: &[u8]| {
+            text.eq_ignore_ascii_case(b"into")
+                || text[..2].eq_ignore_ascii_case(b"in") && !text[2].is_ascii_alphanumeric()
+        };
         let is_any = self.tables.iter().any(|table| table.is_rearranged);
-        if !is_any || !sql.as_bytes().windows(4).any(is_the_word) {
+        if !is_any || !(sql.contains('*') || sql.as_bytes().windows(4).any(is_into_or_in)) {
             return None;
         }
         let source = SchemaSource::new(sql);
@@ -30,6 +34,11 @@ impl Schema {
                 .filter(|it| it.is_rearranged)
                 .map(|it| it.name.clone())
         };
+        if pairs_columns_by_place(statement)
+            && let Some(table) = (0..statement.tokens.len()).find_map(rearranged)
+        {
+            return Some(table);
+        }
         let target = statement.skip_schema(statement.outermost(TK_INTO).next()? + 1);
         let next = target
             + if statement.is(target + 1, TK_AS) {
@@ -42,4 +51,30 @@ impl Schema {
         let mut read = (0..statement.tokens.len()).filter(|&index| selects_all && index != target);
         (rearranged(target).filter(|_| !lists_columns)).or_else(|| read.find_map(rearranged))
     }
+}
+
+/// Whether SQL itself may pair the columns of a `*` with others: in a compound query, under a common table
+/// expression's list of names, or in a comparison of rows. A `*` whose columns keep their names is left to the app.
+fn pairs_columns_by_place(statement: Statement) -> bool {
+    let kind_before = |index: usize| statement.kind(index.wrapping_sub(1));
+    let pairs = |index: usize| match statement.kind(index) {
+        TK_UNION | TK_EXCEPT | TK_INTERSECT => true,
+        TK_AS => {
+            kind_before(index) == TK_RP
+                && matches!(statement.kind(index + 1), TK_LP | TK_MATERIALIZED | TK_NOT)
+        }
+        TK_LP if statement.is(index + 1, TK_SELECT) => {
+            let is_a_table = matches!(
+                kind_before(index),
+                TK_FROM | TK_JOIN | TK_COMMA | TK_EXISTS | TK_AS | TK_MATERIALIZED
+            );
+            let query = statement
+                .slice(index..statement.tokens.len())
+                .parenthesised();
+            let from = query.outermost(TK_FROM).next().unwrap_or(0);
+            !is_a_table && query.slice(0..from).selects_all()
+        }
+        _ => false,
+    };
+    statement.has_in_table() || statement.selects_all() && (0..statement.tokens.len()).any(pairs)
 }
