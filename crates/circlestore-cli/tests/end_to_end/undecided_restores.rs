@@ -2,9 +2,7 @@
 
 use crate::rig::Site;
 
-// Known issue promises-4.
 #[test]
-#[should_panic(expected = "the restore applied without its row")]
 fn a_restore_does_not_apply_by_way_of_an_update_that_loses() {
     let site = Site::new();
     let relay = site.relay();

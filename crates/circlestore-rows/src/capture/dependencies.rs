@@ -2,15 +2,18 @@
 //!
 //! If the write that inserted a row loses, a later edit of that row must lose too, and not land on
 //! the winner's row of the same key.
+//!
+//! A restore or an undo also builds on any write that has changed what it passes over. It is worked out
+//! from the rows in view, and would be incomplete if that write lost.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use circlestore_protocol::{Audience, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
 use crate::{
-    LossesSeen, Result,
+    Access, LossesSeen, Result,
     key::Key,
     schema::Table,
     state::{lost::Losses, tables::Tables},
@@ -31,6 +34,23 @@ impl Fingerprint {
 /// The rows that one write inserts, each as a short hash.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InsertedRows(pub(super) Vec<Fingerprint>);
+
+/// What a restore or an undo has taken from the rows in view, and its own changes do not check. Each item
+/// is what a write that changed this has in its footprint, with the audience whose part relies on it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Assumptions(BTreeSet<(Audience, Access)>);
+
+impl Assumptions {
+    /// The row with this key is as it is shown, or is absent if none is.
+    pub(super) fn add_row(&mut self, audience: Audience, key: &Key) {
+        self.0.insert((audience, Access::changing_row(key)));
+    }
+
+    /// No row has this referenced value.
+    pub(super) fn add_missing_parent(&mut self, audience: Audience, value: &Key) {
+        self.0.insert((audience, Access::changing_parent(value)));
+    }
+}
 
 /// The shown rows that this device's undecided writes inserted.
 #[derive(Debug, Clone, Default)]
@@ -61,6 +81,25 @@ impl Draft {
     /// Whether it edits or references any row from before it. If not, it depends on no write.
     pub fn uses_rows(&self) -> bool {
         !self.used.is_empty()
+    }
+
+    /// Whether it is a restore or an undo that may depend on writes beyond those that [`Dependencies`] finds.
+    pub fn has_assumptions(&self) -> bool {
+        !self.assumptions.0.is_empty()
+    }
+
+    /// Names the undecided write `id` in each part that relies on something in its footprint. A part never
+    /// names a write to other circles alone, which cannot have changed its rows.
+    pub fn name_if_relied_on(&mut self, id: WriteId, written: &[Audience], footprint: &[Access]) {
+        for (audience, part) in &mut self.parts {
+            let is_assumed = |&access| self.assumptions.0.contains(&(*audience, access));
+            if (written.contains(audience) || written.contains(&Audience::Store))
+                && footprint.iter().any(is_assumed)
+                && let Err(place) = part.after.binary_search(&id)
+            {
+                part.after.insert(place, id);
+            }
+        }
     }
 }
 

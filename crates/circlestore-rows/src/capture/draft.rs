@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::{
     cascades,
-    dependencies::{Fingerprint, InsertedRows},
+    dependencies::{Assumptions, Fingerprint, InsertedRows},
 };
 use crate::{
     Error, Loss, OpenedPart, Read, Result, RowChange, Value,
@@ -30,6 +30,9 @@ pub struct Draft {
     pub inserted: InsertedRows,
     /// The existing rows that each part edits or references.
     pub(super) used: BTreeSet<(Audience, Fingerprint)>,
+    /// Needed only until it is queued.
+    #[serde(skip)]
+    pub(super) assumptions: Assumptions,
 }
 
 impl Draft {

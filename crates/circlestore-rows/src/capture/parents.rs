@@ -5,13 +5,17 @@
 //! which the restore then depends. A parent that is there again is left as it is, so it does no
 //! harm if those writes apply and the restore has to be repeated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use circlestore_protocol::{Audience, WriteId};
 
 use super::{
     Draft,
     deferring::{Deferred, make_fit},
+    dependencies::Assumptions,
     restore::{self, Restoration},
     splitting::{fits_in_one_write, in_writes, split},
 };
@@ -24,12 +28,21 @@ use crate::{
 
 /// One of the writes that go ahead of a restore, or that undo a delete.
 #[derive(Debug)]
-pub struct RestoreStep(Step);
+pub struct RestoreStep(Step, Arc<Assumptions>);
 
-impl RestoreStep {
-    pub(super) fn of_edits(edits: Vec<RowEdit>) -> Self {
-        Self(Step::Edits(edits))
-    }
+/// One step for each list of edits.
+pub(super) fn steps_to_edit(
+    writes: Vec<Vec<RowEdit>>,
+    assumptions: Assumptions,
+) -> Vec<RestoreStep> {
+    sharing(writes.into_iter().map(Step::Edits), assumptions)
+}
+
+fn sharing(steps: impl Iterator<Item = Step>, assumptions: Assumptions) -> Vec<RestoreStep> {
+    let assumptions = Arc::new(assumptions);
+    steps
+        .map(|it| RestoreStep(it, assumptions.clone()))
+        .collect()
 }
 
 /// The writes that make these inserts, and then fill in what was left out of them.
@@ -37,13 +50,14 @@ pub(super) fn steps_to_insert(
     catalog: &Catalog,
     inserts: Vec<RowEdit>,
     deferred: Vec<Deferred>,
+    assumptions: Assumptions,
 ) -> Vec<RestoreStep> {
     let sized = |it: Deferred| (pack(Vec::new(), &(&it.inserted, &it.value)).len(), vec![it]);
     let fills = in_writes(deferred.into_iter().map(sized))
         .into_iter()
         .map(Step::Fill);
     let inserts = split(catalog, inserts).into_iter().map(Step::Edits);
-    inserts.chain(fills).map(RestoreStep).collect()
+    sharing(inserts.chain(fills), assumptions)
 }
 
 #[derive(Debug)]
@@ -78,7 +92,8 @@ impl<'a> RestorePlanner<'a> {
         // on every try. An earlier one may have inserted a row and got no further.
         let mut restoration = Restoration::of_kept_parents(tables);
         restoration.bring_back_parents(position, &audiences)?;
-        let (kept, deferred) = make_fit(self.tables.catalog(), restoration.finish()?);
+        let (kept, assumptions) = restoration.finish()?;
+        let (kept, deferred) = make_fit(self.tables.catalog(), kept);
 
         let present = |table, row: &Row| tables.row(&self.tables.catalog().schema()[table], row);
         let (mut inserts, mut fills) = (Vec::new(), Vec::new());
@@ -98,18 +113,24 @@ impl<'a> RestorePlanner<'a> {
         if fills.is_empty() && fits_in_one_write(&inserts) {
             return Ok(Vec::new());
         }
-        Ok(steps_to_insert(self.tables.catalog(), inserts, fills))
+        Ok(steps_to_insert(
+            self.tables.catalog(),
+            inserts,
+            fills,
+            assumptions,
+        ))
     }
 
     /// The write for a step. Those before them must be shown already.
-    pub fn draft_step(&self, RestoreStep(step): RestoreStep) -> Result<Draft> {
+    pub fn draft_step(&self, RestoreStep(step, assumptions): RestoreStep) -> Result<Draft> {
         let (edits, purpose) = match step {
             Step::Edits(edits) => (edits, WritePurpose::Restore(None)),
-            // The restore does not depend on these, so one that loses must keep its content.
+            // An undo that is repeated passes over the row, so one of these that loses must keep its content.
             Step::Fill(deferred) => (self.filling(deferred)?, WritePurpose::Edit),
         };
         let tables = self.tables;
         let mut draft = Draft::new(tables, edits, &BTreeSet::new(), false)?;
+        draft.assumptions = Arc::unwrap_or_clone(assumptions);
         for part in draft.parts.values_mut() {
             part.terms.purpose = purpose.clone();
         }

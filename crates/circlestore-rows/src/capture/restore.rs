@@ -18,7 +18,7 @@ use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::{Map, Value as Json};
 
-use super::{Draft, dependencies::Fingerprint};
+use super::{Draft, dependencies::Assumptions};
 use crate::{
     Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     key::Key,
@@ -76,8 +76,8 @@ pub(super) struct Restoration<'a> {
     /// By row. The fold takes one change for each, so a row that several conflicts concern is not
     /// here.
     nameable: BTreeMap<Key, Nameable>,
-    /// The rows that were set aside and are there again, perhaps only by an undecided write.
-    present: Vec<(Audience, Fingerprint)>,
+    /// What it has passed over or taken from the rows in view, where an undecided write may have put it.
+    assumptions: Assumptions,
     /// Whether every row is taken to be absent.
     ignores_present_rows: bool,
 }
@@ -147,9 +147,9 @@ impl<'a> ConflictResolver<'a> {
         restoration.bring_back_parents(position, &audiences)?;
 
         let nameable = std::mem::take(&mut restoration.nameable);
-        let present = std::mem::take(&mut restoration.present);
-        let mut draft = Draft::new(tables, restoration.finish()?, &BTreeSet::new(), false)?;
-        draft.used.extend(present);
+        let (edits, assumptions) = restoration.finish()?;
+        let mut draft = Draft::new(tables, edits, &BTreeSet::new(), false)?;
+        draft.assumptions = assumptions;
         for audience in audiences {
             let restored = Restored {
                 position,
@@ -360,7 +360,7 @@ impl<'a> Restoration<'a> {
             tables,
             edits: BTreeMap::new(),
             nameable: BTreeMap::new(),
-            present: Vec::new(),
+            assumptions: Assumptions::default(),
             ignores_present_rows: false,
         }
     }
@@ -387,12 +387,15 @@ impl<'a> Restoration<'a> {
         let key = Key::primary(table, &row);
         let mut is_nameable = is_read_alike && !self.edits.contains_key(&key);
         let (edit, mut read) = (self.edit_of(table, &row)?, Read::new());
+        let mut relies_on_row = false;
         match (change, &mut edit.new) {
-            (RowChange::Delete { .. }, new) => *new = None,
+            (RowChange::Delete { .. }, new) => relies_on_row = new.take().is_none(),
             (RowChange::Update { .. }, None) => {
                 return Err(Error::CannotRestore("a row that it updates is gone"));
             }
             (RowChange::Update { values, .. }, Some(current)) => {
+                // A conversion takes its other inputs from the row.
+                relies_on_row = !is_read_alike;
                 for (id, value) in values {
                     let column = &table.columns[id];
                     if amounts.contains(&id) {
@@ -410,6 +413,8 @@ impl<'a> Restoration<'a> {
                         Ok(version.of_column(id))
                     };
                     read.push((id, column.merge.read(&current[id], version)?));
+                    // A value that is there already is not sent.
+                    relies_on_row |= current[id] == value;
                     current[id] = value;
                 }
                 read.retain(|(_, it)| !it.is_null());
@@ -430,9 +435,11 @@ impl<'a> Restoration<'a> {
                     return Err(Loss::DuplicateKey.because(taken));
                 }
                 is_nameable = false;
-                self.present
-                    .push((conflict.audience, Fingerprint::of(table, &row)));
+                relies_on_row = true;
             }
+        }
+        if relies_on_row {
+            self.assumptions.add_row(conflict.audience, &key);
         }
         if is_nameable {
             let Kept {
@@ -467,7 +474,7 @@ impl<'a> Restoration<'a> {
                 row.get::<_, String>(0)
             })? {
                 for parent in serde_json::from_str::<Vec<Parent>>(&list?).map_err(|_| UNREADABLE)? {
-                    self.bring_back(&parent, position)?;
+                    self.bring_back(&parent, *audience, position)?;
                 }
             }
         }
@@ -475,7 +482,7 @@ impl<'a> Restoration<'a> {
     }
 
     /// Another circle may have brought the parent back already, and it may have been edited since.
-    fn bring_back(&mut self, parent: &Parent, position: Position) -> Result<()> {
+    fn bring_back(&mut self, parent: &Parent, kept_in: Audience, position: Position) -> Result<()> {
         let content = Content {
             audience: Audience::Store,
             position,
@@ -487,7 +494,8 @@ impl<'a> Restoration<'a> {
             content.redo("insert", self.tables, Redoing::Drafting)??
         {
             let (table, row) = row_of(self.tables, Audience::Store, &change);
-            self.nameable.remove(&Key::primary(table, &row));
+            let key = Key::primary(table, &row);
+            self.nameable.remove(&key);
             // A migration keeps some of the rows that it deletes as they were before its conversion.
             let mut rewrites = self.tables.catalog().schema().rewrites_at(position);
             let is_in_doubt = rewrites.any(|it| it.table == table.id && it.conversion.is_some());
@@ -496,6 +504,9 @@ impl<'a> Restoration<'a> {
                 return Err(UNREADABLE);
             }
             edit.new.get_or_insert(row);
+            if edit.old.is_some() {
+                self.assumptions.add_row(kept_in, &key);
+            }
         }
         Ok(())
     }
@@ -513,16 +524,20 @@ impl<'a> Restoration<'a> {
             }))
     }
 
-    pub(super) fn finish(self) -> Result<Vec<RowEdit>> {
+    pub(super) fn finish(mut self) -> Result<(Vec<RowEdit>, Assumptions)> {
         let mut edits: Vec<RowEdit> = self.edits.into_values().collect();
-        null_missing_parents(self.tables, &mut edits)?;
+        null_missing_parents(self.tables, &mut edits, &mut self.assumptions)?;
         edits.retain(|edit| edit.old != edit.new);
-        Ok(edits)
+        Ok((edits, self.assumptions))
     }
 }
 
 /// Nulls the SET NULL references whose parents have gone since, as the fold would have.
-pub(super) fn null_missing_parents(tables: Tables<'_>, edits: &mut [RowEdit]) -> Result<()> {
+pub(super) fn null_missing_parents(
+    tables: Tables<'_>,
+    edits: &mut [RowEdit],
+    assumptions: &mut Assumptions,
+) -> Result<()> {
     let rows = edits
         .iter()
         .filter_map(|edit| Some((edit.table, edit.new.as_ref()?)));
@@ -530,7 +545,8 @@ pub(super) fn null_missing_parents(tables: Tables<'_>, edits: &mut [RowEdit]) ->
         .flat_map(|(table, row)| tables.catalog().referenced_values(table, row))
         .collect();
     for RowEdit { table, new, .. } in edits {
-        for (id, reference) in tables.catalog().schema()[*table].references_with_ids() {
+        let table = &tables.catalog().schema()[*table];
+        for (id, reference) in table.references_with_ids() {
             if let Some(row) = new
                 .as_mut()
                 .filter(|_| reference.on_delete == OnDelete::SetNull && reference.dropped.is_none())
@@ -538,6 +554,9 @@ pub(super) fn null_missing_parents(tables: Tables<'_>, edits: &mut [RowEdit]) ->
                 && !present.contains(&Key::referenced(reference, &values))
                 && !tables.has_parent(id, &values)?
             {
+                if let Some(audience) = table.audience_of(row) {
+                    assumptions.add_missing_parent(audience, &Key::referenced(reference, &values));
+                }
                 reference
                     .columns
                     .iter()

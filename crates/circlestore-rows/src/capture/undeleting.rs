@@ -12,7 +12,8 @@ use circlestore_protocol::{Audience, Position, UserId, WriteId};
 use super::{
     Draft,
     deferring::make_fit,
-    parents::{RestoreStep, steps_to_insert},
+    dependencies::Assumptions,
+    parents::{RestoreStep, steps_to_edit, steps_to_insert},
     restore::{ConflictResolver, null_missing_parents, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
@@ -65,6 +66,8 @@ struct Missing {
     references: Vec<RowEdit>,
     /// How many records no longer fit the schema.
     unconvertible: usize,
+    /// That the other rows are back, and that the references are as they are shown.
+    assumptions: Assumptions,
 }
 
 /// Plans the writes that bring back what a write deleted.
@@ -109,7 +112,12 @@ impl<'a> UndoPlanner<'a> {
         undo: &Undeleting,
         audience: Audience,
     ) -> Result<Vec<RestoreStep>> {
-        let (catalog, mut rows) = (self.tables.catalog(), self.missing(undo, audience)?.rows);
+        let catalog = self.tables.catalog();
+        let Missing {
+            mut rows,
+            mut assumptions,
+            ..
+        } = self.missing(undo, audience)?;
         rows.retain(|edit| undo.may_make(&catalog.schema()[edit.table], edit));
         let (mut inserts, mut coming) = (Vec::new(), BTreeSet::new());
         for group in in_order(catalog, rows) {
@@ -129,9 +137,9 @@ impl<'a> UndoPlanner<'a> {
                 inserts.extend(group);
             }
         }
-        null_missing_parents(self.tables, &mut inserts)?;
+        null_missing_parents(self.tables, &mut inserts, &mut assumptions)?;
         let (inserts, deferred) = make_fit(catalog, inserts);
-        Ok(steps_to_insert(catalog, inserts, deferred))
+        Ok(steps_to_insert(catalog, inserts, deferred, assumptions))
     }
 
     /// The write that puts back the rows which the delete set aside in a circle. There is none if they
@@ -159,16 +167,18 @@ impl<'a> UndoPlanner<'a> {
         undo: &Undeleting,
         audience: Audience,
     ) -> Result<Vec<RestoreStep>> {
-        let mut updates = Vec::new();
-        for edit in self.missing(undo, audience)?.references {
+        let (missing, mut updates) = (self.missing(undo, audience)?, Vec::new());
+        for edit in missing.references {
             if undo.may_make(&self.tables.catalog().schema()[edit.table], &edit)
                 && self.has_parents(&edit, |_| false)?
             {
                 updates.push((bytes_of(&edit) + READ_BYTES, vec![edit]));
             }
         }
-        let writes = in_writes(updates.into_iter()).into_iter();
-        Ok(writes.map(RestoreStep::of_edits).collect())
+        Ok(steps_to_edit(
+            in_writes(updates.into_iter()),
+            missing.assumptions,
+        ))
     }
 
     /// How many of the audience's rows are still gone, or still have a nulled reference.
@@ -202,7 +212,13 @@ impl<'a> UndoPlanner<'a> {
                 old,
                 new: Some(new),
             };
-            match (change, tables.row(table, &row)?) {
+            let shown = tables.row(table, &row)?;
+            if shown.is_some() || matches!(change, RowChange::Update { .. }) {
+                missing
+                    .assumptions
+                    .add_row(audience, &Key::primary(table, &row));
+            }
+            match (change, shown) {
                 (RowChange::Insert { .. }, None) => missing.rows.push(edit(None, row)),
                 (RowChange::Update { values, .. }, Some(old)) => {
                     // Somebody may have chosen another parent meanwhile.

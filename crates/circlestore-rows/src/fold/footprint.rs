@@ -79,6 +79,16 @@ impl Access {
         Self::new(&Subject::Outcome(id), Mode::Change)
     }
 
+    /// What a write has if it may have changed the row with this primary key.
+    pub(crate) fn changing_row(primary_key: &Key) -> Self {
+        Self::new(&Subject::Row(primary_key), Mode::Change)
+    }
+
+    /// What a write has if it may have inserted or deleted the row with this referenced value.
+    pub(crate) fn changing_parent(value: &Key) -> Self {
+        Self::new(&Subject::Parent(value), Mode::Change)
+    }
+
     /// A number that stands for it, for an index.
     pub fn number(self) -> u64 {
         self.0

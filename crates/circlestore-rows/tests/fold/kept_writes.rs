@@ -1,7 +1,7 @@
 //! What an applied write wrote is there, and is what its transaction saw.
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
-use circlestore_rows::{Dependencies, Loss};
+use circlestore_rows::Loss;
 
 use crate::device::{A, B, Device, Entry, larkspur};
 
@@ -220,15 +220,18 @@ fn a_restore_depends_on_the_undecided_write_that_shows_its_row() {
     let delete = device.write("DELETE FROM basket");
     device.write("INSERT INTO basket VALUES ('b', 5)");
     let typed = device.draft(note).unwrap();
-    let (entry, mut dependencies) = (Entry::new(typed.parts), Dependencies::default());
-    dependencies.note(entry.id, &typed.inserted);
-    assert!(device.show(&entry).0.applied());
+    let entry = Entry::new(typed.parts);
+    let shown = (device
+        .rows
+        .apply_tentative(&entry.seen_by(&[A]), &|_| false, None))
+    .unwrap();
+    assert!(shown.verdicts.applied());
 
     let mut restore = device
         .rows
         .resolver()
         .draft_restoration(delete.id, None)
         .unwrap();
-    dependencies.fill(&mut restore);
+    restore.name_if_relied_on(entry.id, &[A.into()], &shown.footprint);
     assert_eq!(restore.parts[&Audience::Circle(A)].after, [entry.id]);
 }

@@ -7,7 +7,7 @@ use circlestore_protocol::{
     Audience, CircleId, Position, WriteId,
     codec::{decode, encode},
 };
-use circlestore_rows::{Dependencies, Draft, Loss, OpenedPart, Tentative, Undo};
+use circlestore_rows::{Access, Dependencies, Draft, Loss, OpenedPart, Tentative, Undo};
 use rusqlite::Connection;
 
 use super::{
@@ -267,7 +267,7 @@ pub(crate) fn draft_of(database: &Database, item: &Item) -> Result<Draft> {
 }
 
 /// Names, in each part of a new write, the undecided writes whose inserted rows it edits or
-/// references.
+/// references, and those that have changed what it assumes.
 pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> Result<()> {
     if database.outbox.dependencies.is_none() && draft.uses_rows() {
         let mut dependencies = Dependencies::default();
@@ -284,6 +284,12 @@ pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> R
     }
     if let Some(dependencies) = &database.outbox.dependencies {
         dependencies.fill(draft);
+    }
+    if draft.has_assumptions() {
+        for item in (database.outbox.items.iter()).filter(|it| it.showing.is_shown()) {
+            let footprint: Vec<Access> = stored(database.rows.connection(), "footprint", item.seq)?;
+            draft.name_if_relied_on(item.id, &item.task.written(), &footprint);
+        }
     }
     for part in draft.parts.values_mut() {
         part.after
