@@ -14,13 +14,12 @@ The tests are in `plain_answers.rs` and `kept_writes.rs`, in `crates/circlestore
 | `REPLACE` removed both its new row and the row that this referenced. | The cascade took a row that was inserted after the delete. | It leaves that row, and the commit fails with `ParentMissing`. |
 | A trigger that a delete action fired fired itself for ever. | Each action is a new statement. | The transaction fails with `CheckFailed` after 1,000 such rounds. |
 | The same two, in a view, a trigger or a statement that writes. | Only queries had the subquery. | These have it too. |
+| The audit called a migration that lost `Malformed`. | See [check-1](bug-check-1-lost-migration-called-malformed.md). | It has its true name. |
 | An export lost hidden keys. | They were not copied. | They already are copied as rowids. |
 
 **Still open.**
 
 - An app that fills an FTS table itself with a device's own rowids finds other rows on other devices. Such a rowid is an ordinary integer once it is in a statement, so it cannot be refused. A test marked as a known issue shows it.
-- The audit calls a migration that loses `Malformed`, whatever its admin's outbox says, and it leaves an empty conflict of that name. That name is in the digest. The real one cannot take its place until it is
-  shown that every reader finds the same rule broken first, whatever order it has its rows in. A test in `crates/circlestore/tests/attacks/admin.rs` shows it.
 - The subquery is not used in a statement that names a rowid, an index or a schema, since a subquery has none. `ORDER BY` a number and `DISTINCT *` still count hidden columns there. A test shows it.
 
 **Cost.** In a store that has a dropped column or a hidden key, the text of a query with `*` is read once more.

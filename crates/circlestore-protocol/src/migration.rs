@@ -25,12 +25,33 @@ pub enum MigrationTerms {
         destroy: bool,
         /// That schema's head. The first schema's is all zeros.
         follows: Hash,
-        /// Relays see heads. This keeps them from testing guesses at the statements.
+        /// Relays see heads. This keeps them from testing guesses at the statements. Its first bytes say
+        /// whether it [is revised](Self::is_revised).
         salt: [u8; 16],
     },
 }
 
+/// How the salt of every new migration starts. The mark is there, and not in a variant of its own, so that a
+/// reader which does not know it still runs the migration.
+const REVISED: &[u8] = b"rev1";
+
 impl MigrationTerms {
+    /// The terms of a new migration. `salt` must be random.
+    pub fn chained(destroy: bool, follows: Hash, mut salt: [u8; 16]) -> Self {
+        salt[..REVISED.len()].copy_from_slice(REVISED);
+        Self::Chained {
+            destroy,
+            follows,
+            salt,
+        }
+    }
+
+    /// Whether it is under the rules that the first migrations of format 6 did not have. If it loses, readers
+    /// record why, and not `Malformed`.
+    pub fn is_revised(self) -> bool {
+        matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED))
+    }
+
     /// The terms that format 5 has.
     pub fn unchained(destroy: bool) -> Self {
         match destroy {

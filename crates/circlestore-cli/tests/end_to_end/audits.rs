@@ -149,9 +149,7 @@ fn an_export_of_an_encrypted_folder_is_plain_and_exact_and_holds_no_key() {
     );
 }
 
-// Known issue check-1.
 #[test]
-#[should_panic(expected = "the audit has another verdict than the outbox")]
 fn an_audit_lists_a_migration_that_lost_under_the_name_of_its_loss() {
     let site = Site::new();
     let relay = site.relay();

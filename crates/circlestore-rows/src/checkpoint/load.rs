@@ -23,7 +23,7 @@ use crate::{
         catalog::Catalog,
         conflicts,
         edit::RowEdit,
-        lost::{Ends, LossLink, LossPoint, Lost},
+        lost::{Ends, LossLink, LossPoint, Lost, name_of_loss},
         reference_history::{HistoryPage, PageChain, ReferenceHistory},
         tables::Tables,
     },
@@ -181,7 +181,7 @@ impl SectionLoader {
                     Text(_) | Null,
                     Text(_),
                     Text(_) | Null,
-                    Integer(1..),
+                    Integer(0..),
                 ],
             ) => {
                 values.insert(0, self.audience.to_string().into());
@@ -220,7 +220,7 @@ impl SectionLoader {
                     .map(drop)
             }
             (Section::Lost, [Integer(length @ 0..), Blob(_), Blob(_), Text(loss)])
-                if ordinal == 0 && Loss::named(loss).is_some() =>
+                if ordinal == 0 && name_of_loss(loss).is_some() =>
             {
                 let point = LossPoint {
                     position,

@@ -55,7 +55,7 @@ use merge::{Merged, RowMerge};
 use permission::{Source, Writer};
 use reach::Reach;
 
-pub(crate) use folding::{FoldState, Folding};
+pub(crate) use folding::{FoldSavepoint, FoldState, Folding};
 pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
 pub use permission::{NoRosters, RosterView};

@@ -10,10 +10,10 @@ use rusqlite::Connection;
 use super::budget::{Budget, too_costly};
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
-    fold::check_value,
+    fold::{FoldSavepoint, check_value},
     schema::{
-        Column, MigrationStep, Rewrite, Schema, SchemaChecker, SchemaErrors, Table, edition,
-        new_keys, quote,
+        Column, MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, edition,
+        new_keys, quote, sorting,
     },
     state::{
         earlier_rows::EarlierRows,
@@ -141,8 +141,57 @@ impl Rows {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
         self.changes.flush(&self.connection)?;
-        let before = self.fold.savepoint();
         self.run("SAVEPOINT circlestore_migration")?;
+        let mut failure = self.try_migration(schema, steps)?;
+        if failure.is_none() {
+            self.folding().migrate_circles(schema.latest_position())?;
+        } else if failure
+            .as_ref()
+            .is_some_and(|it| it.loss != Loss::TooCostly)
+        {
+            failure = self.failure_in_key_order(schema, steps)?.or(failure);
+        }
+        self.run("RELEASE circlestore_migration")?;
+        Ok(failure.map_or(Ok(()), Err))
+    }
+
+    /// Runs a migration that has failed again, for the name of its loss alone. SQLite reports the first broken rule
+    /// that it meets, and each device has chosen its own rowids. So the tables that it names are sorted first.
+    fn failure_in_key_order(
+        &mut self,
+        schema: &Schema,
+        steps: &[MigrationStep],
+    ) -> Result<Option<LossDetail>> {
+        if !steps.iter().any(MigrationStep::changes_rows) {
+            return Ok(None);
+        }
+        let words: BTreeSet<_> = steps.iter().flat_map(MigrationStep::words).collect();
+        let before = self.fold.savepoint();
+        for table in &self.catalog.schema().tables {
+            let is_in_the_store = table.audience.is_none() && table.past.dropped.is_none();
+            if is_in_the_store
+                && table.rowid == Rowid::Local
+                && words.contains(&table.name.to_ascii_lowercase())
+            {
+                let (columns, key) = table.sorting_terms();
+                let statements = sorting(&quote(&table.name), &columns, &key);
+                self.connection.execute_batch(&statements.join(";"))?;
+            }
+        }
+        let failure = self.try_migration(schema, steps)?;
+        if failure.is_none() {
+            self.take_migration_back(before)?;
+        }
+        Ok(failure)
+    }
+
+    /// Runs it on the store's rows. If it breaks a rule, all since the savepoint is taken back.
+    fn try_migration(
+        &mut self,
+        schema: &Schema,
+        steps: &[MigrationStep],
+    ) -> Result<Option<LossDetail>> {
+        let before = self.fold.savepoint();
         let failure = match self.run_migration(schema, steps) {
             Ok(()) => None,
             Err(Error::Rule(failure))
@@ -158,15 +207,16 @@ impl Rows {
             Err(error) => return Err(error),
         };
         if failure.is_some() {
-            self.run("ROLLBACK TO circlestore_migration")?;
-            (self.digests, self.changes) = Default::default();
-            self.fold.roll_back_to(before);
-            self.load_catalog()?;
-        } else {
-            self.folding().migrate_circles(schema.latest_position())?;
+            self.take_migration_back(before)?;
         }
-        self.run("RELEASE circlestore_migration")?;
-        Ok(failure.map_or(Ok(()), Err))
+        Ok(failure)
+    }
+
+    fn take_migration_back(&mut self, before: FoldSavepoint) -> Result<()> {
+        self.run("ROLLBACK TO circlestore_migration")?;
+        (self.digests, self.changes) = Default::default();
+        self.fold.roll_back_to(before);
+        self.load_catalog()
     }
 
     fn run_migration(&mut self, schema: &Schema, steps: &[MigrationStep]) -> Result<()> {

@@ -72,25 +72,48 @@ pub struct SchemaError {
     pub fix: String,
 }
 
+impl SchemaRule {
+    pub(crate) const ALL: [Self; 14] = [
+        Self::KeySpansAudiences,
+        Self::StoreReferencesCircle,
+        Self::ReferenceAcrossCircles,
+        Self::HiddenVeto,
+        Self::NonDeterministicRule,
+        Self::MissingPrimaryKey,
+        Self::UnsupportedSchema,
+        Self::UniqueTaken,
+        Self::DuplicateKey,
+        Self::CheckFailed,
+        Self::ParentMissing,
+        Self::RowStillReferenced,
+        Self::WouldDestroy,
+        Self::TooCostly,
+    ];
+
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::KeySpansAudiences => "KeySpansAudiences",
+            Self::StoreReferencesCircle => "StoreReferencesCircle",
+            Self::ReferenceAcrossCircles => "ReferenceAcrossCircles",
+            Self::HiddenVeto => "HiddenVeto",
+            Self::NonDeterministicRule => "NonDeterministicRule",
+            Self::MissingPrimaryKey => "MissingPrimaryKey",
+            Self::UnsupportedSchema => "UnsupportedSchema",
+            Self::UniqueTaken => "UniqueTaken",
+            Self::DuplicateKey => "DuplicateKey",
+            Self::CheckFailed => "CheckFailed",
+            Self::ParentMissing => "ParentMissing",
+            Self::RowStillReferenced => "RowStillReferenced",
+            Self::WouldDestroy => "WouldDestroy",
+            Self::TooCostly => "TooCostly",
+        }
+    }
+}
+
 impl SchemaError {
     /// The error's name, the same in Rust, JSON and the SDKs.
     pub fn name(&self) -> &'static str {
-        match self.rule {
-            SchemaRule::KeySpansAudiences => "KeySpansAudiences",
-            SchemaRule::StoreReferencesCircle => "StoreReferencesCircle",
-            SchemaRule::ReferenceAcrossCircles => "ReferenceAcrossCircles",
-            SchemaRule::HiddenVeto => "HiddenVeto",
-            SchemaRule::NonDeterministicRule => "NonDeterministicRule",
-            SchemaRule::MissingPrimaryKey => "MissingPrimaryKey",
-            SchemaRule::UnsupportedSchema => "UnsupportedSchema",
-            SchemaRule::UniqueTaken => "UniqueTaken",
-            SchemaRule::DuplicateKey => "DuplicateKey",
-            SchemaRule::CheckFailed => "CheckFailed",
-            SchemaRule::ParentMissing => "ParentMissing",
-            SchemaRule::RowStillReferenced => "RowStillReferenced",
-            SchemaRule::WouldDestroy => "WouldDestroy",
-            SchemaRule::TooCostly => "TooCostly",
-        }
+        self.rule.name()
     }
 }
 

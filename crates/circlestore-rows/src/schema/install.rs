@@ -200,20 +200,7 @@ impl<'a> NamedTable<'a> {
             ],
             Alteration::Drop => vec![format!("DROP TABLE {}", self.name)],
             Alteration::Rows { sql, .. } => vec![sql.clone()],
-            Alteration::Sort { columns, key } => {
-                // The plus takes away the column's affinity, so that the copy converts no value.
-                let (name, values, columns) = (&self.name, columns.join(", +"), columns.join(", "));
-                vec![
-                    format!(
-                        "CREATE TABLE circlestore__sorted AS SELECT +{values} FROM {name} ORDER BY {key}"
-                    ),
-                    format!("DELETE FROM {name}"),
-                    format!(
-                        "INSERT OR ABORT INTO {name} ({columns}) SELECT * FROM circlestore__sorted"
-                    ),
-                    "DROP TABLE circlestore__sorted".into(),
-                ]
-            }
+            Alteration::Sort { columns, key } => sorting(&self.name, columns, key),
             Alteration::AddColumn(definition) => altered(format!("ADD COLUMN {definition}")),
             Alteration::RenameColumn { from, to } => {
                 altered(format!("RENAME COLUMN {} TO {}", quote(from), quote(to)))
@@ -358,4 +345,25 @@ fn lookup_name(serial: usize, lookup: &[KeyColumn]) -> String {
         }
     }
     name
+}
+
+/// The statements that number a table's rows in the order of its key, which is the same on every device.
+pub(crate) fn sorting(name: &str, columns: &[String], key: &str) -> Vec<String> {
+    // The plus takes away the column's affinity, so that the copy converts no value.
+    let (values, columns) = (columns.join(", +"), columns.join(", "));
+    vec![
+        format!("CREATE TABLE circlestore__sorted AS SELECT +{values} FROM {name} ORDER BY {key}"),
+        format!("DELETE FROM {name}"),
+        format!("INSERT OR ABORT INTO {name} ({columns}) SELECT * FROM circlestore__sorted"),
+        "DROP TABLE circlestore__sorted".into(),
+    ]
+}
+
+impl Table {
+    /// Its stored columns and its key, as [`sorting`] takes them.
+    pub(crate) fn sorting_terms(&self) -> (Vec<String>, String) {
+        let stored = self.columns.iter().filter(|it| it.is_stored());
+        let key = Vec::from_iter(self.primary_key.iter().map(|&key| self.key_term(key)));
+        (stored.map(|it| quote(&it.name)).collect(), key.join(", "))
+    }
 }

@@ -70,6 +70,7 @@ pub use crate::merge_rule::MergeRule;
 use circlestore_protocol::{Position, StoreFormat};
 pub use error::*;
 use install::StepKind;
+pub(crate) use install::sorting;
 pub use key_history::TrueSummary;
 pub use mark::SchemaMark;
 pub use migrate::meanings::MigrationMeaning;

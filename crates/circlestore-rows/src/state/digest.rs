@@ -16,6 +16,7 @@ use super::{
     conflicts,
     edit::RowEdit,
     lost::{LossLink, Lost},
+    lost_migrations::hashed_conflict,
     reference_history::ReferenceHistory,
     tables::Tables,
     versions::{Revision, Versions},
@@ -76,11 +77,11 @@ impl Sum {
 
     /// Takes a row of `circlestore_conflicts`.
     pub(crate) fn add_conflict(&mut self, row: &Row) {
-        self.count(Sign::Plus, &pack(vec![b'c'], row));
+        self.count(Sign::Plus, &pack(vec![b'c'], &hashed_conflict(row)));
     }
 
     pub(crate) fn remove_conflict(&mut self, row: &Row) {
-        self.count(Sign::Minus, &pack(vec![b'c'], row));
+        self.count(Sign::Minus, &pack(vec![b'c'], &hashed_conflict(row)));
     }
 
     pub(crate) fn add_row(&mut self, catalog: &Catalog, table: TableId, row: &Row) {

@@ -21,7 +21,7 @@ use serde::Serialize;
 
 use super::{
     conflicts::Origin,
-    position_at, sql,
+    lost_migrations, position_at, sql,
     tables::{Tables, read_row},
 };
 use crate::{
@@ -104,6 +104,18 @@ impl Lost<'_> {
         write: WriteId,
         within: RangeInclusive<Position>,
     ) -> Result<Option<Loss>> {
+        // A migration can also lose by a rule for schemas, which no write can break.
+        let loss = |name| Loss::named(name).unwrap_or(Loss::SchemaChanged);
+        Ok(self.find_name(audience, device, write, within)?.map(loss))
+    }
+
+    fn find_name(
+        &self,
+        audience: Audience,
+        device: DeviceId,
+        write: WriteId,
+        within: RangeInclusive<Position>,
+    ) -> Result<Option<&'static str>> {
         let mut select = self.0.prepare_cached(
             "SELECT loss FROM circlestore__lost INDEXED BY circlestore__lost_by_write \
              WHERE audience = ? AND device = ? AND write = ? AND position BETWEEN ? AND ?",
@@ -116,7 +128,7 @@ impl Lost<'_> {
             sql(*within.end()),
         );
         let name: Option<String> = select.query_row(params, |row| row.get(0)).optional()?;
-        name.map(|name| Loss::named(&name).ok_or(Error::Damaged("record of lost writes")))
+        name.map(|name| name_of_loss(&name).ok_or(Error::Damaged("record of lost writes")))
             .transpose()
     }
 
@@ -214,10 +226,19 @@ impl Lost<'_> {
     }
 }
 
+/// The name for which the column `loss` stands, if it is valid.
+pub(crate) fn name_of_loss(loss: &str) -> Option<&'static str> {
+    lost_migrations::name_in(loss).or_else(|| Loss::named(loss).map(Loss::name))
+}
+
 fn chained(link: LossLink, last: LossPoint, row: &Row) -> LossLink {
     LossLink {
         last,
-        hash: blake3::hash(&pack(Vec::with_capacity(128), &(link, row))).into(),
+        hash: blake3::hash(&pack(
+            Vec::with_capacity(128),
+            &(link, lost_migrations::hashed_record(row)),
+        ))
+        .into(),
     }
 }
 
@@ -259,7 +280,27 @@ impl<'a> Losses<'a> {
         self.loss_of(audience, device, write, position..=position)
     }
 
-    /// The same, for a write that is at any of these positions. It knows nothing of those that have
+    /// The same by name, which for a migration may be that of a rule for schemas.
+    pub fn name_of_verdict(
+        &self,
+        audience: Audience,
+        device: DeviceId,
+        write: WriteId,
+        position: Position,
+    ) -> Result<Option<&'static str>> {
+        if position <= self.verdicts_start(audience)? {
+            return Err(Error::ReferenceHistoryPruned);
+        }
+        Lost(self.tables.connection()).find_name(audience, device, write, position..=position)
+    }
+
+    /// Gives the migration at `position`, which has just been folded as a malformed write, the name of its
+    /// loss. No digest changes.
+    pub fn name_lost_migration(&self, position: Position, name: &str) -> Result<()> {
+        lost_migrations::rename(self.tables.connection(), position, name)
+    }
+
+    /// As [`verdict_of`](Self::verdict_of), for a write that is at any of these positions. It knows nothing of those that have
     /// been pruned.
     pub fn loss_of(
         &self,

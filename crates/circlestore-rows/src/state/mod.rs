@@ -16,6 +16,7 @@ pub(crate) mod imposters;
 pub(crate) mod index_edits;
 pub(crate) mod kept;
 pub(crate) mod lost;
+mod lost_migrations;
 pub(crate) mod originals;
 pub(crate) mod reference_history;
 pub(crate) mod replaced_parents;

@@ -265,3 +265,41 @@ fn a_delta_carries_only_the_numbers_that_changed_at_a_few_bytes_each() {
         keeper.rows.sequences().author_sequences(STORE).unwrap()
     );
 }
+
+#[test]
+fn the_name_of_a_migrations_loss_is_in_checkpoints_and_in_no_digest() {
+    let (mut keeper, _) = larkspur(&[]);
+    let mut migration = crate::device::Entry::new([]);
+    migration.parts.push((STORE, None));
+    keeper.fold(&migration);
+    let (digest, position) = (keeper.rows.digest(STORE).unwrap(), keeper.position);
+    (keeper
+        .rows
+        .losses()
+        .name_lost_migration(position, "UnsupportedSchema"))
+    .unwrap();
+
+    let mut loader = Device::blank(&[]);
+    (loader.load(&keeper.publish(STORE, None), ImportMode::Install)).unwrap();
+    loader.assert_agrees(&keeper, STORE);
+    assert_eq!(loader.rows.digest(STORE).unwrap(), digest);
+    assert_eq!(loader.conflicts(), ["UnsupportedSchema|null|{}"]);
+    let write = migration.seen_by(&[]);
+    let name = (loader.rows.losses()).name_of_verdict(STORE, write.device, write.id, position);
+    assert_eq!(name.unwrap(), Some("UnsupportedSchema"));
+}
+
+#[test]
+fn a_migration_that_breaks_two_rules_loses_by_the_same_whatever_order_a_device_has_its_rows_in() {
+    let rows = ["('a', 1)", "('b', 1)", "('c', -1)"];
+    let names = [[0, 1, 2], [2, 1, 0]].map(|order| {
+        let mut device = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)", &[]);
+        for index in order {
+            device.write(&format!("INSERT INTO t VALUES {}", rows[index]));
+        }
+        let rebuild = "CREATE TABLE u (id TEXT PRIMARY KEY, n INTEGER UNIQUE CHECK (n > 0));
+            INSERT INTO u SELECT * FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t";
+        device.try_migrate(rebuild).unwrap_err().name()
+    });
+    assert_eq!(names, ["UniqueTaken"; 2]);
+}

@@ -154,11 +154,7 @@ impl Device {
                 id,
                 Task::Migrate(QueuedMigration {
                     ddl: ddl.to_owned(),
-                    terms: MigrationTerms::Chained {
-                        destroy,
-                        follows,
-                        salt,
-                    },
+                    terms: MigrationTerms::chained(destroy, follows, salt),
                 }),
                 &serde_json::json!({ "ddl": ddl, "destroy": destroy }).to_string(),
             )?;

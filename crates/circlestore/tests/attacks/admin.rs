@@ -146,9 +146,7 @@ fn a_migration_may_add_triggers_that_keep_to_the_store_or_that_come_with_their_t
     );
 }
 
-// Known issue rows-15.
 #[test]
-#[should_panic(expected = "is called malformed")]
 fn a_migration_that_loses_to_a_row_is_not_called_malformed() {
     let mut stage = Stage::with_schema("CREATE TABLE notice (id TEXT PRIMARY KEY, body TEXT)");
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
@@ -160,8 +158,5 @@ fn a_migration_that_loses_to_a_row_is_not_called_malformed() {
         .unwrap();
     stage.sync(&[&ben, &ada, &ben]);
     let errors = column(&ben, "SELECT error FROM circlestore_conflicts");
-    assert!(
-        !errors.contains(&"Malformed".into()),
-        "it is called malformed"
-    );
+    assert_eq!(errors, ["UniqueTaken".into()]);
 }

@@ -209,16 +209,8 @@ impl StatementReader {
                 && (!draft.is_in_circles() || table.since == self.draft.position)
                 && self.migration.sorted.insert(index)
             {
-                let stored = table.columns.iter().filter(|it| it.is_stored());
-                let key: Vec<_> = table
-                    .primary_key
-                    .iter()
-                    .map(|&key| table.key_term(key))
-                    .collect();
-                let sort = Alteration::Sort {
-                    columns: stored.map(|it| quote(&it.name)).collect(),
-                    key: key.join(", "),
-                };
+                let (columns, key) = table.sorting_terms();
+                let sort = Alteration::Sort { columns, key };
                 self.draft.alter(statement.at(), index, sort);
             }
         }

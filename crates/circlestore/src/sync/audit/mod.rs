@@ -320,8 +320,7 @@ impl Audit {
         Ok((
             Some(audit_action),
             rows.losses()
-                .verdict_of(audience, entry.actor(), entry.first_id(), position)?
-                .map(|loss| loss.name()),
+                .name_of_verdict(audience, entry.actor(), entry.first_id(), position)?,
         ))
     }
 }

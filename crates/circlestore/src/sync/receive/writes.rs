@@ -309,7 +309,7 @@ fn migrate(
     } else {
         Some(Loss::SchemaChanged.name())
     };
-    if error.is_some() {
+    if let Some(error) = error {
         let malformed = vec![(Audience::Store, PartBody::Malformed)];
         let write = batch.sync_state.for_fold(
             &batch.database.progress().chain,
@@ -319,6 +319,13 @@ fn migrate(
             &malformed,
         );
         batch.database.rows_mut().fold(position, &write)?;
+        if terms.is_revised() {
+            batch
+                .database
+                .rows()
+                .losses()
+                .name_lost_migration(position, error)?;
+        }
     } else {
         batch.database.rows().originals().keep_original(migration)?;
     }
