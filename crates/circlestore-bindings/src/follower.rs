@@ -167,6 +167,8 @@ impl Follower {
         self.link = ConnectionPhase::Paused {
             until: now + pause.as_millis() as u64,
         };
+        // A folder that cannot be read is reported by the next connection.
+        let _ = self.syncer.finish_purges(now);
         self.offline_until = now + self.syncer.pause_off_screen().as_millis() as u64;
     }
 

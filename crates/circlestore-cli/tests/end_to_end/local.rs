@@ -204,6 +204,50 @@ fn a_follower_finishes_a_purge_that_a_reader_has_put_off() {
 }
 
 #[test]
+fn a_follower_finishes_such_a_purge_although_it_is_off_screen_or_has_no_relay() {
+    for has_relay in [true, false] {
+        let site = Site::new();
+        let mut relay = site.relay();
+        let ada = site.store(&relay.url, crate::NOTES);
+        let ben = ada.invite("ben");
+        let circle = ada.circle("team", &["ben"]);
+        ada.write(&crate::note(&circle, "warfarin"));
+        ada.sync();
+        ben.sync();
+        let reader = rusqlite::Connection::open(ben.folder.join("circlestore.db")).unwrap();
+        reader.execute_batch("BEGIN; SELECT * FROM note").unwrap();
+        let mut following = ben.spawn(&["sync", "--follow", "--background"]);
+        following.await_text("\"connected\"");
+        ada.change(&["circle", "remove", "team", "ben"]);
+        ben.sync();
+        if !has_relay {
+            relay.kill();
+        }
+        reader.execute_batch("ROLLBACK").unwrap();
+        let since = std::time::Instant::now();
+        crate::rig::eventually("the purge ends", || !ben.has_on_disk("warfarin"));
+        // A heartbeat comes only after two minutes.
+        assert!(since.elapsed().as_secs() < 100);
+    }
+}
+
+#[test]
+fn an_idle_follower_wipes_a_rejected_write_out_once_it_is_dismissed() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, crate::NOTES);
+    let ben = ada.invite("ben");
+    let circle = ada.circle("team", &["ben"]);
+    ben.sync();
+    ben.write(&crate::note(&circle, "warfarin"));
+    ada.change(&["circle", "remove", "team", "ben"]);
+    let _following = ben.follow();
+    ben.sync();
+    ben.ok(&["dismiss", "--all"]);
+    crate::rig::eventually("it is gone", || !ben.has_on_disk("warfarin"));
+}
+
+#[test]
 fn a_local_table_can_be_both_strict_and_without_rowid() {
     let site = Site::new();
     let relay = site.relay();

@@ -163,6 +163,10 @@ impl Goal {
         match self {
             Self::Added { users, .. } => users,
             Self::Confirmed { user, .. }
+            | Self::Keeper {
+                user,
+                trusted: true,
+            }
             | Self::Granted {
                 user,
                 granted: true,

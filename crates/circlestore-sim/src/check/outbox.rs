@@ -61,6 +61,8 @@ pub struct ObservedItem {
     gives: Option<Option<CircleId>>,
     is_write: bool,
     goal: Option<Goal>,
+    /// Whom it takes out of which audience, if it names only users.
+    shuts_out: Option<(Audience, Vec<UserId>)>,
     /// Whom it takes out of which circle, if it is a removal that may not destroy it.
     removes: Option<(CircleId, Vec<UserId>)>,
     /// At some time since it was made, and since the changes ahead of it were logged, the roster has
@@ -146,6 +148,16 @@ impl Checker {
             _ => None,
         };
         let removes = careful_removal(&content).filter(|_| kind.as_deref() == Some("remove"));
+        let users = content["users"].as_array().into_iter().flatten();
+        let users = Vec::from_iter(users.filter_map(|it| it.as_str()?.parse().ok()));
+        let shuts_out = match &goal {
+            Some(Goal::Revoked { devices, .. }) if devices.is_empty() => Some(Audience::Store),
+            _ if kind.as_deref() == Some("remove") => {
+                content["circle"].as_str().and_then(|it| it.parse().ok())
+            }
+            _ => None,
+        };
+        let shuts_out = shuts_out.map(|audience| (audience, users));
         let is_migration = kind.as_deref() == Some("migrate");
         let is_write = match made {
             Made::Write { .. } | Made::Repair { .. } => true,
@@ -178,6 +190,7 @@ impl Checker {
                 gives,
                 is_write,
                 goal,
+                shuts_out,
                 removes,
                 was_goal_met,
                 was_needless: false,
@@ -897,6 +910,15 @@ impl Checker {
         };
         let open = || self.watched[phone].items.iter().filter(is_open);
         let first_open = open().min_by_key(|(_, it)| it.order);
+        let finds_all_out = |it: &ObservedItem| {
+            it.shuts_out.as_ref().is_some_and(|(audience, users)| {
+                !self.members.devices.iter().any(|(&device, user)| {
+                    users.contains(user)
+                        && self.members.reads_at(device, *audience, it.made_at)
+                        && !self.members.lost_since(device, *audience, it.made_at)
+                })
+            })
+        };
         // These are no writes, and may have to pass those that wait for what they bring about.
         let may_pass = entry.roster().is_some_and(|roster| match roster.change {
             Change::Key(KeyChange::Open(_)) | Change::Store(StoreChange::Keeper { .. }) => true,
@@ -905,7 +927,7 @@ impl Checker {
                 self.watched[phone].retry_states >= REFUSALS_OF_A_STALL
                     || self.watched[phone].is_over_budget
                     || first_open.is_some_and(|(_, it)| it.was_held_by_a_budget)
-                    || open().all(|(_, it)| it.is_write)
+                    || open().all(|(_, it)| it.is_write || finds_all_out(it))
             }
             _ => false,
         });

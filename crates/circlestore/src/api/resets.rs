@@ -75,10 +75,12 @@ impl Device {
     /// Erases an audience's rows in `circlestore_voided_rows` from this device. Returns whether there
     /// were any.
     pub fn dismiss_voided_rows(&self, audience: Audience) -> Result<bool> {
-        self.write(|database| {
+        let had_any = self.write(|database| {
             let had_any = held_over::dismiss(database, audience)?;
             self.note_in_receipt(|| had_any.to_string());
             traces::owe_scrubbing(database, Vec::new()).map(|()| had_any)
-        })
+        })?;
+        self.0.host.get().inspect(|host| host.wake_syncer());
+        Ok(had_any)
     }
 }

@@ -126,11 +126,14 @@ impl Device {
 
     /// Takes a finished item out of the outbox. Returns whether there was one.
     pub fn dismiss(&self, id: WriteId) -> Result<bool> {
-        self.write(|database| {
+        let was_there = self.write(|database| {
             let was_there = outbox::dismiss(database, id)?;
             self.note_in_receipt(|| was_there.to_string());
             Ok(was_there)
-        })
+        })?;
+        // It may have left something to wipe out.
+        self.0.host.get().inspect(|host| host.wake_syncer());
+        Ok(was_there)
     }
 
     /// Whether a new device can be used although its first sync has failed with the error of this

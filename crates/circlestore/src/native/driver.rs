@@ -250,16 +250,20 @@ impl<'a> Driver<'a> {
     }
 
     async fn pause_while_off_screen(&mut self) {
-        self.heed_screen();
         let until = Instant::now() + self.syncer.pause_off_screen();
-        while self.syncer.may_stay_offline() && !self.requests.is_wanted() {
-            if timeout_at(until.into(), self.doorbell.rung())
-                .await
-                .is_err()
-            {
+        loop {
+            self.heed_screen();
+            // A folder that cannot be read is reported by the next connection.
+            let may_pause = self.syncer.finish_purges(self.now_ms()).is_ok()
+                && self.syncer.may_stay_offline()
+                && !self.requests.is_wanted();
+            if !may_pause || until <= Instant::now() {
                 return;
             }
-            self.heed_screen();
+            let purge = self.syncer.purges_due_at();
+            let purge = purge.map(|at| self.started + Duration::from_millis(at));
+            let wake_at = purge.map_or(until, |at| at.min(until));
+            let _ = timeout_at(wake_at.into(), self.doorbell.rung()).await;
         }
     }
 

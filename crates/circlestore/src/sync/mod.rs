@@ -52,7 +52,7 @@ use self::{
     merger::Merger,
     publish::export,
     receive::{
-        batch::ReceiveBatch,
+        batch::{ReceiveBatch, expects_leftovers},
         inbound::{InboundAction, InboundMessage, Verified, verify},
     },
     send::outbound,
@@ -61,7 +61,7 @@ use self::{
 };
 use crate::{
     Device, Event, Result,
-    storage::{Durability, LockedDatabase, Sql},
+    storage::{Durability, LockedDatabase, Sql, traces},
 };
 
 pub use self::audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject};
@@ -255,20 +255,31 @@ impl Syncer {
         // A device that is passing over blocks is not where the relay takes it to be.
         let is_following =
             !self.session.is_over() && !self.session.is_passing_over(&self.sync_state);
-        if is_behind && is_following && !self.sync_state.revoked {
+        if is_following && !self.sync_state.revoked && (is_behind || self.delays_a_removal()?) {
             self.greet_again()?;
         }
         Ok(())
     }
 
+    /// Whether a removal or a revocation waits for a roster change that would come only behind a backlog
+    /// of writes. A greeting brings the rosters first.
+    fn delays_a_removal(&self) -> Result<bool> {
+        let pipeline = &self.session.sender.pipeline;
+        if !pipeline.is_empty() || pipeline.held_until() == Position::START {
+            return Ok(false);
+        }
+        self.device.lock().read(|database| {
+            let (read, mut items) = (database.progress(), database.outbox().items().iter());
+            Ok(read.data.position < read.roster.position
+                && read.roster.position < pipeline.held_until()
+                && items.any(|it| it.saved.is_none() && it.task.shuts_out_of().is_some()))
+        })
+    }
+
     /// What to send. Call it after [`Self::handle`], after a local commit, and at
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
-        // A reader or a full disk can put a purge off, and no later commit need come.
-        if self.has_traces && !self.ahead_of_disk && now_ms >= self.wipe_again_at {
-            self.wipe_again_at = now_ms + WIPE_AGAIN_AFTER_MS;
-            self.wipe_traces();
-        }
+        self.finish_purges(now_ms)?;
         self.end_rest_if_due(now_ms)?;
         continuation::complete_announced_load(self, now_ms)?;
         if self.session.is_open() {
@@ -311,12 +322,36 @@ impl Syncer {
         Ok(self.session.outgoing.take())
     }
 
+    /// Wipes out what a purge has had to leave, because of a reader or a full disk, or what the app has
+    /// dismissed. [`Self::poll`] does this too, but it needs no connection.
+    pub fn finish_purges(&mut self, now_ms: u64) -> Result<()> {
+        if self.ahead_of_disk {
+            return Ok(());
+        }
+        self.has_traces = self.has_traces
+            || self.device.lock().read(|database| {
+                Ok(traces::owes_tables(database)?
+                    && !expects_leftovers(database, &self.sync_state, self.identity.id()))
+            })?;
+        if self.purges_due_at().is_some_and(|at| at <= now_ms) {
+            self.wipe_again_at = now_ms + WIPE_AGAIN_AFTER_MS;
+            self.wipe_traces();
+        }
+        Ok(())
+    }
+
+    /// When [`Self::finish_purges`] has work to try again.
+    pub fn purges_due_at(&self) -> Option<u64> {
+        (self.has_traces && !self.ahead_of_disk).then_some(self.wipe_again_at)
+    }
+
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self) -> Option<u64> {
         let times = [
             self.session.outgoing.wake_at(),
             self.pocket.wake_at(),
             self.merger.wake_at(),
+            self.purges_due_at(),
         ];
         times.into_iter().flatten().min()
     }

@@ -379,6 +379,56 @@ fn a_revocation_passes_a_write_that_waits_for_its_device_to_catch_up() {
 }
 
 #[test]
+fn every_revocation_passes_such_a_write_even_if_it_names_someone_who_is_already_out() {
+    for batches in [&[&[0][..], &[1], &[2]][..], &[&[0, 1, 2]]] {
+        let mut stage = Stage::new();
+        let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+        let leavers = ["Bea", "Cy", "Di"].map(|name| stage.hire(name));
+        let circle = stage.circle(&ada, &[&ann]);
+        ada.set_admin(ann.user().unwrap(), true).unwrap();
+        stage.sync(&[&ada, &ann]);
+        let insert = format!("INSERT INTO note VALUES ('{circle}', 'taken', NULL)");
+        run(&ann, &insert);
+        ann.revoke(&[leavers[0].user().unwrap()], &[]).unwrap();
+        stage.sync(&[&ann]);
+        run(
+            &ada,
+            &format!("INSERT INTO notice VALUES ('n', NULL); {insert}"),
+        );
+        for batch in batches {
+            let users = Vec::from_iter(batch.iter().map(|it| leavers[*it].user().unwrap()));
+            ada.revoke(&users, &[]).unwrap();
+        }
+
+        stage.lie = Box::new(|message| {
+            if matches!(message, ToDevice::Block(_) | ToDevice::Private(_)) {
+                *message = ToDevice::Wait;
+            }
+        });
+        let _ = stage.sync_with(&ada, |_, _| {});
+        stage.lie = Box::new(|_| {});
+        for leaver in &leavers {
+            assert!(!is_in(&mut stage, leaver), "{batches:?}");
+        }
+    }
+}
+
+#[test]
+fn a_keeper_who_was_named_before_her_keys_changed_is_not_trusted_with_the_new_ones() {
+    let mut stage = Stage::new();
+    let (ada, al, kim) = (stage.ada.clone(), stage.hire("Al"), stage.hire("Kim"));
+    let user = kim.user().unwrap();
+    ada.set_admin(al.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada, &al]);
+    let naming = al.trust_keeper(user, true).unwrap();
+    let new = join(&ada.invite_replacement(user, Invitation::WEEK).unwrap().code);
+    stage.sync(&[&ada, &new, &al, &new]);
+    let error = al.outbox_item(naming).unwrap().unwrap().error;
+    assert_eq!(error.as_deref(), Some("KeysChanged"));
+    assert!(!new.may_keep().unwrap());
+}
+
+#[test]
 fn a_join_that_races_a_new_key_reads_only_the_changes_since_its_last_try() {
     let mut stage = Stage::new();
     let ada = stage.ada.clone();

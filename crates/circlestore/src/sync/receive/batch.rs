@@ -165,10 +165,10 @@ impl<'a> ReceiveBatch<'a> {
             traces::note_leftovers(self.database, self.identity.id(), &outlived)?;
         }
         // A scrub writes the whole outbox again. So the items that leave it one after another are
-        // scrubbed away together, after the last. Keys never wait for that. The app too may have owed
-        // one, by dismissing a rejected item.
+        // scrubbed away together, after the last. Keys never wait for that.
         *has_traces |= traces::owes_tables(self.database)?
-            && (self.unsaved.has_old_keys || !self.expects_leftovers());
+            && (self.unsaved.has_old_keys
+                || !expects_leftovers(self.database, self.sync_state, self.identity.id()));
         self.database.rows().forget_old_deletions()?;
         let progress = self.database.progress();
         (self.sync_state.store_missing, self.sync_state.revoked) =
@@ -182,14 +182,6 @@ impl<'a> ReceiveBatch<'a> {
                 .map(Event::Conflicts),
         );
         Ok(std::mem::take(&mut self.events))
-    }
-
-    /// Whether a queued write is sure to leave something to scrub when it ends.
-    fn expects_leftovers(&self) -> bool {
-        self.database.outbox().items().iter().any(|item| {
-            matches!(&item.task, Task::Write(write) if write.is_doomed())
-                || !self.lost_circles_of(item.id).is_empty()
-        })
     }
 
     /// Lets go of the old rows of each audience that is in view again, and as far on as it was.
@@ -273,36 +265,14 @@ impl<'a> ReceiveBatch<'a> {
 
     fn prepare_to_finish(&mut self, id: WriteId, state: ItemState) {
         own_writes::count_own_write(self, id);
-        self.unsaved.outlived.extend(self.lost_circles_of(id));
+        let lost = lost_circles_of(self.database, self.sync_state, self.identity.id(), id);
+        self.unsaved.outlived.extend(lost);
         self.unsaved.has_strays |= state != ItemState::Applied
             && self
                 .database
                 .outbox()
                 .item(id)
                 .is_some_and(|item| item.task.may_hold_strays());
-    }
-
-    /// The circles that an undecided write is for, and that this device is no longer in.
-    fn lost_circles_of(&self, id: WriteId) -> Vec<Audience> {
-        let Some(Task::Write(write)) = self.database.outbox().item(id).map(|item| &item.task)
-        else {
-            return Vec::new();
-        };
-        let is_lost = |circle: &CircleId| {
-            !self.sync_state.held.contains_key(circle)
-                && self
-                    .sync_state
-                    .rosters
-                    .access(self.identity.id(), (*circle).into(), Rosters::NOW)
-                    .is_none()
-        };
-        write
-            .audiences()
-            .iter()
-            .filter_map(|audience| audience.circle())
-            .filter(is_lost)
-            .map(Into::into)
-            .collect()
     }
 
     /// Ends an item that this device can never send.
@@ -463,4 +433,42 @@ impl<'a> ReceiveBatch<'a> {
             .get_mut(&circle)
             .map(|held| (&mut held.checkpoint_state, &mut held.chain))
     }
+}
+
+/// Whether a queued write is sure to leave something to scrub when it ends.
+pub(in crate::sync) fn expects_leftovers(
+    database: &Database,
+    sync_state: &SyncState,
+    device: DeviceId,
+) -> bool {
+    database.outbox().items().iter().any(|item| {
+        matches!(&item.task, Task::Write(write) if write.is_doomed())
+            || !lost_circles_of(database, sync_state, device, item.id).is_empty()
+    })
+}
+
+/// The circles that an undecided write is for, and that this device is no longer in.
+fn lost_circles_of(
+    database: &Database,
+    sync_state: &SyncState,
+    device: DeviceId,
+    id: WriteId,
+) -> Vec<Audience> {
+    let Some(Task::Write(write)) = database.outbox().item(id).map(|item| &item.task) else {
+        return Vec::new();
+    };
+    let is_lost = |circle: &CircleId| {
+        !sync_state.held.contains_key(circle)
+            && sync_state
+                .rosters
+                .access(device, (*circle).into(), Rosters::NOW)
+                .is_none()
+    };
+    write
+        .audiences()
+        .iter()
+        .filter_map(|audience| audience.circle())
+        .filter(is_lost)
+        .map(Into::into)
+        .collect()
 }

@@ -206,6 +206,11 @@ impl Pipeline {
         self.hold == Default::default() && !changing && self.ahead.is_empty() && self.room().0 > 0
     }
 
+    /// Nothing is sent until the rosters have been read this far.
+    pub fn held_until(&self) -> Position {
+        self.hold.0
+    }
+
     /// Whether epochs keep ending before anything can be sent in them.
     pub fn is_stalled(&self) -> bool {
         self.delays >= DELAYS_OF_A_STALL

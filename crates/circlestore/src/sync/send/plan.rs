@@ -119,14 +119,32 @@ impl SendPlanner<'_> {
 
     /// A write may have to wait until its device has caught up, or until a second user has witnessed a migration.
     /// Either can take without bound, and whoever is being shut out must not go on reading meanwhile. The removal
-    /// passes only writes, since another change could alter its outcome.
+    /// passes only writes, and removals of those who are out already, since another change could alter its outcome.
     pub fn removal_behind_writes(&self, pipeline: &Pipeline) -> Option<(i64, WriteId, SendPlan)> {
         let items = self.database.outbox().items().iter();
         let mut unsaved = items.filter(|item| item.saved.is_none());
-        let first_change = unsaved.find(|item| !matches!(item.task, Task::Write(_)))?;
+        let first_change = unsaved.find(|item| match &item.task {
+            Task::Write(_) => false,
+            Task::Change(intent) => !self.finds_all_out(intent),
+            Task::Migrate(_) | Task::Code(_) => true,
+        })?;
         let (id, removal) = self.waiting_removal(pipeline)?;
         (pipeline.is_empty() && id == first_change.id)
             .then(|| (pipeline.sent_seq(), id, SendPlan::Change(removal.clone())))
+    }
+
+    /// Whether a change is a removal or a revocation of users who have all gone.
+    fn finds_all_out(&self, intent: &Intent) -> bool {
+        let (audience, users) = match (intent, intent.revocation()) {
+            (Intent::Remove { circle, users, .. }, _) => ((*circle).into(), &users[..]),
+            (_, Some((users, []))) => (Audience::Store, users),
+            _ => return false,
+        };
+        let rosters = &self.sync_state.rosters;
+        users.iter().all(|&user| {
+            rosters.store().user(user).is_some()
+                && rosters.role(user, audience, Rosters::NOW).is_none()
+        })
     }
 
     /// A revocation of this user's other devices, while a budget holds up the outbox. One of them may
@@ -239,27 +257,28 @@ impl SendPlanner<'_> {
                 let Task::Change(intent) = &item.task else {
                     return None;
                 };
-                let (audience, users, devices) = match intent {
+                let (users, devices) = match intent {
                     Intent::Remove { .. } if self.takes_last_keys(intent) => return None,
-                    Intent::Remove { circle, users, .. } => ((*circle).into(), &users[..], &[][..]),
+                    Intent::Remove { users, .. } => (&users[..], &[][..]),
                     Intent::Add { users, .. } => {
                         added.extend(users);
                         return None;
                     }
                     _ if pipeline.no_revocations_until().is_some() => return None,
-                    _ => (intent.revocation())
-                        .map(|(users, devices)| (Audience::Store, users, devices))?,
+                    _ => intent.revocation()?,
                 };
                 let is_other_user = |user: &UserId| {
                     let is_ours =
                         Some(*user) == self.database.progress().user || added.contains(user);
-                    !is_ours && rosters.role(*user, audience, Rosters::NOW).is_some()
+                    !is_ours && rosters.store().user(*user).is_some()
                 };
                 let is_other_device = |device: &DeviceId| {
                     *device != self.identity.id() && rosters.store().principal(*device).is_some()
                 };
-                (users.iter().all(is_other_user) && devices.iter().all(is_other_device))
-                    .then_some((item.id, intent))
+                (users.iter().all(is_other_user)
+                    && devices.iter().all(is_other_device)
+                    && !self.finds_all_out(intent))
+                .then_some((item.id, intent))
             })
     }
 
@@ -289,7 +308,8 @@ impl SendPlanner<'_> {
                 self.plan_reset(Audience::Store, void, pipeline.must_spare(item.id)),
             )),
             Task::Change(keeper @ Intent::Keeper { .. })
-                if matches!(overtaken::has(self.database, item), Ok(false)) =>
+                if matches!(overtaken::has(self.database, item), Ok(false))
+                    && !self.trusts_old_keys(item, keeper) =>
             {
                 Some((item.id, SendPlan::Change(keeper.clone())))
             }
@@ -543,7 +563,11 @@ impl SendPlanner<'_> {
                 .iter()
                 .any(|user| has_new_keys(user) || is_unconfirmed(*user))
         } else {
-            matches!(intent, Intent::Grant { user, granted: true, .. } if has_new_keys(user))
+            matches!(
+                intent,
+                Intent::Grant { user, granted: true, .. } | Intent::Keeper { user, trusted: true }
+                    if has_new_keys(user)
+            )
         }
     }
 
