@@ -134,6 +134,12 @@ pub fn restart(device: &Device, end: bool, output: Output) -> Result<()> {
     }
 }
 
+pub fn reload(device: &Device, output: Output) -> Result<()> {
+    device.reload()?;
+    let text = "This device reads the log again at its next sync.";
+    output.reply(serde_json::json!({}), text)
+}
+
 pub fn upgrade(device: &Device, output: Output) -> Result<()> {
     let (is_due, format) = (
         device.upgrade_store()?,

@@ -44,6 +44,8 @@ pub enum Command {
     Restore(Box<backup::Restore>),
     /// As an admin, raise the store to the newest format; older apps then stop until they are updated
     Upgrade,
+    /// Read the log again at the next sync, if this device has loaded false rows; it keeps its outbox
+    Reload,
     /// As an admin, after a restore that lost writes: have every device follow the restored log, and give
     /// back what it lacks
     Restart {

@@ -113,6 +113,7 @@ fn run(
         Command::Restore(arguments) => backup::restore(*arguments, output),
         Command::Move(arguments) => backup::move_to_cluster(*arguments, output),
         Command::Upgrade => administration::upgrade(&folder.open()?, output),
+        Command::Reload => administration::reload(&folder.open()?, output),
         Command::Restart { end } => administration::restart(&folder.open()?, end, output),
         Command::Inspect(arguments) => inspect::run(&arguments, output),
         Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),

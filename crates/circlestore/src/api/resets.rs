@@ -6,10 +6,18 @@ use serde_json::json;
 use super::{membership::push_change, transaction};
 use crate::{
     Allow, Device, Error, Result, Undone,
-    storage::{held_over, traces},
+    storage::{RELOAD_ASKED, Sql, held_over, traces},
 };
 
 impl Device {
+    /// Makes the next sync read the log again, for a device that has loaded false rows. It keeps its identity
+    /// and its outbox, and believes a checkpoint only where the relay has trimmed the log.
+    ///
+    /// Writes fail with `StoreReloading` until it is back where it was.
+    pub fn reload(&self) -> Result<()> {
+        self.write(|database| database.put(RELOAD_ASKED, &()))
+    }
+
     /// Opens a new epoch of an audience. If this device lacks any of its keys, it fails with
     /// `WouldDestroy`, and says which: see [`Self::reset_with`].
     pub fn reset(&self, audience: Audience) -> Result<WriteId> {

@@ -82,6 +82,8 @@ pub(crate) const FORMAT: u32 = 6;
 pub(crate) const IMPORT_REQUEST: &str = "import request";
 /// The name of the record that says where a restored log ended when the device began to read it.
 const RESTORED_HEAD: &str = "restored head";
+/// The record by which the app asks the syncer to read the log again.
+pub(crate) const RELOAD_ASKED: &str = "reload asked";
 
 /// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes
 /// live writes dearer.

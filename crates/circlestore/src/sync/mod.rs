@@ -9,6 +9,7 @@
 //! | `load` | catches up from checkpoints |
 //! | `publish` | makes checkpoints, and vouches for those of others |
 //! | `restart` | follows a log that was restored from a backup, and gives back what that lacks |
+//! | `reloading` | reads the log again when the user asks |
 //! | `merger` | drops old versions from files that overwrite nothing, while there is time |
 //!
 //! Each part keeps its state in a type with private fields, and is passed only what it needs. A step
@@ -24,6 +25,7 @@ mod merger;
 mod publish;
 mod receive;
 mod relay_clock;
+mod reloading;
 mod restart;
 mod revocation;
 mod send;
@@ -124,6 +126,8 @@ pub struct Syncer {
     cache: CacheFetches,
     rules: CheckpointRules,
     stays_connected: bool,
+    /// The app may have asked for a reload since that was last looked up.
+    may_have_to_reload: bool,
     /// A transaction failed, so what is in memory may be ahead of what is on disk.
     ahead_of_disk: bool,
     /// An earlier connection ended with entries unanswered, and no later one has done better.
@@ -160,6 +164,7 @@ impl Syncer {
             cache: CacheFetches::default(),
             rules: CheckpointRules::default(),
             stays_connected: false,
+            may_have_to_reload: true,
             ahead_of_disk: false,
             left_unanswered: false,
             has_traces,
@@ -287,6 +292,9 @@ impl Syncer {
             copies::enrol_successor(self, now_ms)?;
         }
         if self.session.is_open() {
+            reloading::poll(self)?;
+        }
+        if self.session.is_open() {
             outbound::send_entries(self, now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
@@ -361,6 +369,7 @@ impl Syncer {
     pub fn confirm(&mut self) {
         self.session.confirm();
         self.wipe_again_at = 0;
+        self.may_have_to_reload = true;
         self.session.sender.key_upkeep.note_sync_wanted();
         self.session.sender.pipeline.try_gate_again();
     }
@@ -784,7 +793,9 @@ impl Syncer {
     /// refuse some.
     fn to_state(&self, terms: OfferTerms) -> Option<OfferTerms> {
         // Former rows that are to be restated must follow each write, which a checkpoint would pass over.
-        let may_load = self.rules.load && !self.sync_state.recovery.may_restate_store();
+        let may_load = self.rules.load
+            && !self.sync_state.is_replaying
+            && !self.sync_state.recovery.may_restate_store();
         Some(terms).filter(|terms| may_load || terms.only_trim_point || !terms.refused.is_empty())
     }
 

@@ -81,6 +81,8 @@ pub(super) struct SyncState {
     /// For telling the app of progress. It is not on disk either.
     pub applied: BTreeMap<Audience, Applied>,
     pub recovery: Recovery,
+    /// It is reading the log again at its user's wish, and takes no checkpoint that it can do without.
+    pub is_replaying: bool,
     /// The circles' keys that this device was given on asking, and that its user's unused codes lack.
     pub owed_to_codes: BTreeSet<(Audience, Epoch)>,
 }
@@ -108,6 +110,7 @@ impl SyncState {
             staged: staged_audiences(database)?,
             applied: BTreeMap::new(),
             recovery: Recovery::load(database)?,
+            is_replaying: database.get::<()>(super::reloading::REPLAYING)?.is_some(),
             owed_to_codes: database.get(OWED_TO_CODES)?.unwrap_or_default(),
             rosters,
             keyring: database.keys().load_keyring()?,

@@ -408,3 +408,65 @@ fn a_member_who_keeps_asking_for_full_checkpoints_costs_loaders_nothing_and_a_pu
         );
     }
 }
+
+#[test]
+fn a_device_that_has_loaded_false_rows_reloads_and_keeps_its_outbox() {
+    for in_store in [false, true] {
+        let mut plot = Plot::new(in_store);
+        let (ada, audience) = (plot.stage.ada.clone(), plot.audience);
+        let ben = plot.newcomer();
+        plot.forge_the_note();
+        plot.publish(&plot.mallory.device.clone());
+        // A second keeper and member, who does as she is told.
+        let mut accomplice = Mallory::hired(&mut plot.stage);
+        let user = accomplice.device.user().unwrap();
+        let forger = plot.mallory.device.clone();
+        ada.trust_keeper(user, true).unwrap();
+        plot.stage.sync(&[&ada, &forger]);
+        forger.add_members(plot.circle, &[user], false).unwrap();
+        for _ in 0..3 {
+            run(
+                &forger,
+                &format!("INSERT INTO note (audience) VALUES ('{audience}')"),
+            );
+            plot.publish(&forger);
+        }
+        for manifest in plot.manifests() {
+            let vouch = Vouch {
+                manifest: manifest.position,
+                entry: manifest
+                    .entry
+                    .clone()
+                    .trust(
+                        ada.store(),
+                        plot.mallory
+                            .rosters(&plot.stage)
+                            .signer(&manifest.entry)
+                            .unwrap(),
+                    )
+                    .digest(),
+            };
+            let vouch = accomplice.notice(
+                &plot.stage,
+                audience,
+                WriteKind::Vouch(vouch.into()),
+                vec![],
+            );
+            let _ = accomplice.submit(&mut plot.stage, vouch);
+        }
+        plot.stage.sync(&[&ben]);
+        assert_eq!(dose(&ben), ["50 mg".into()]);
+
+        run(
+            &ben,
+            &format!("INSERT INTO note VALUES ('{audience}', 'pulse', '60')"),
+        );
+        ben.reload().unwrap();
+        plot.stage.sync(&[&ben, &ada]);
+        assert_eq!(dose(&ben), ["5 mg".into()]);
+        let digest = |it: &Device| it.status().unwrap().audiences[&audience].digest;
+        assert_eq!(digest(&ben), digest(&ada));
+        let pulse = "SELECT body FROM note WHERE id = 'pulse'";
+        assert_eq!(column(&ada, pulse), ["60".into()]);
+    }
+}

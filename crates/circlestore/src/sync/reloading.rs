@@ -1,0 +1,52 @@
+//! Reading the log again because the user has asked for that, as when the device has loaded false rows.
+//!
+//! The device keeps its keys, its rosters and its outbox. Until it is current again it loads a checkpoint only
+//! where the log has been trimmed, since the relay would otherwise offer it the false one again.
+
+use circlestore_protocol::Audience;
+
+use super::{Syncer, receive::writes};
+use crate::{
+    Result,
+    storage::{Durability, RELOAD_ASKED, Sql, held_over},
+};
+
+/// The record that is there from when a reload begins until the device is current again.
+pub(super) const REPLAYING: &str = "replaying";
+
+/// Begins a reload that has been asked for, or ends one. It waits until the device is level with a relay, so
+/// no rows leave the view for a relay that cannot serve it.
+pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
+    let (session, sync_state) = (&syncer.session, &syncer.sync_state);
+    // A founder's first rows are nowhere else until she has published them.
+    if !syncer.is_level() || sync_state.revoked || session.owes_first_rows() {
+        return Ok(());
+    }
+    if sync_state.is_replaying
+        && sync_state.loading.is_empty()
+        && !session.is_passing_over(sync_state)
+    {
+        syncer.transact(|batch| {
+            batch.sync_state.is_replaying = false;
+            batch.database.forget(REPLAYING)
+        })?;
+    }
+    if !std::mem::take(&mut syncer.may_have_to_reload) {
+        return Ok(());
+    }
+    let asked = (syncer.device.lock()).read(|it| it.get::<()>(RELOAD_ASKED))?;
+    if asked.is_none() {
+        return Ok(());
+    }
+    tracing::warn!("the device reads the log again, as its user has asked");
+    syncer.transact_with(Durability::Durable, |batch| {
+        batch.take_writes_off()?;
+        let position = batch.database.progress().data.position;
+        held_over::keep(batch.database, Audience::Store, position)?;
+        writes::replay_store(batch)?;
+        batch.database.begin_reading_again(position)?;
+        batch.sync_state.is_replaying = true;
+        batch.database.put(REPLAYING, &())?;
+        batch.database.forget(RELOAD_ASKED)
+    })
+}
