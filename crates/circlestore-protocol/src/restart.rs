@@ -205,3 +205,11 @@ pub struct CoveredWrites {
     /// How many it had made.
     pub count: u64,
 }
+
+impl CoveredWrites {
+    /// The highest sequence number that relays let restated rows cover at a position. No honest device gets
+    /// near it, and a device that is falsely said to have reached it still has numbers left.
+    pub fn highest_at(position: Position) -> u64 {
+        position.0.saturating_mul(1 << 24).min(1 << 62)
+    }
+}

@@ -105,7 +105,7 @@ impl Story {
             .collect();
         away.iter().for_each(|it| self.stage.set_online(*it, false));
         let (backup, restored_at) = (self.stage.backup(), self.stage.log().len());
-        // Kept entries then expire, and with them all that could bring a new device or circle back.
+        // Kept writes then expire, and at times all that could bring a new device or circle back.
         let is_old = self.stage.rng.u8(..4) == 0;
         self.stage.accident_odds = 60;
         for _ in 0..self.stage.rng.usize(5..25) {
@@ -116,6 +116,9 @@ impl Story {
                 .into_iter()
                 .for_each(|it| self.stage.set_online(it, true));
             self.stage.settle()?;
+            if restored_at % 3 == 0 {
+                self.crowd_out_old_changes()?;
+            }
             self.stage.skip_a_fortnight();
             self.write_on(ADMIN, true)?;
             self.stage.settle()?;
@@ -131,8 +134,18 @@ impl Story {
 
         self.stage.accident_odds = 60;
         away.iter().for_each(|it| self.stage.set_online(*it, true));
+        // Either of these would tell the relay that it is old, and it would then take no write.
+        let silent = [ADMIN, MANAGER].into_iter();
+        let silent =
+            Vec::from_iter(silent.filter(|it| !is_told && self.stage.players[*it].is_online));
+        silent
+            .iter()
+            .for_each(|it| self.stage.set_online(*it, false));
         (0..self.stage.rng.usize(..6)).try_for_each(|_| self.write(false))?;
         self.stage.let_pass(15)?;
+        silent
+            .iter()
+            .for_each(|it| self.stage.set_online(*it, true));
         let log = self.stage.log();
         if log[restored_at..]
             .iter()
@@ -160,6 +173,17 @@ impl Story {
         self.bring_everyone_back()?;
         self.count_paths(restored_at);
         self.check(restored_at, &latest)
+    }
+
+    /// Leaves the admin and the manager no room to keep the roster changes so far beyond the retention.
+    fn crowd_out_old_changes(&mut self) -> Checked {
+        let manager = self.stage.device(MANAGER);
+        for &circle in self.circles.keys().take(1) {
+            for number in 0..250 {
+                manager.rename_circle(circle, &format!("{number:0256}"))?;
+            }
+        }
+        self.stage.settle()
     }
 
     /// Takes the admin's device away for a while as soon as the restart is in the log, so that others could

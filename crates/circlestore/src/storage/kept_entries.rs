@@ -1,6 +1,8 @@
 //! The signed entries that a device keeps for the store's retention, so that it can give them back to a
 //! relay that is restored from an older backup.
 //!
+//! Roster changes stay for longer while they take little room, since no restated rows can stand in for them.
+//!
 //! Every device keeps roster changes, its user's writes, and the writes to its circles. A manager also
 //! keeps her members' writes to the store, and anyone's while the store is quiet. Only keepers and admins
 //! keep all of a busy store's, which would wear out a phone, and only a keeper has room for any number of
@@ -32,6 +34,8 @@ const FORGOTTEN_AT_ONCE: i64 = 4 << 20;
 /// a caregiver's own writes, and of her circles'.
 const ROOM_SHARE: i64 = 32;
 const LEAST_ROOM_BYTES: i64 = 512 << 10;
+/// The same for the roster changes that are kept beyond the retention.
+const LEAST_CHANGES_ROOM_BYTES: i64 = 128 << 10;
 /// Entries are forgotten once they are older by this share of the retention, many at a time, so that few
 /// commits pay for it.
 const GRACE_SHARE: i64 = 64;
@@ -156,7 +160,7 @@ impl<'a> KeptEntries<'a> {
         Ok(found.iter().any(|it| it.signed.entry.stamp.id == id))
     }
 
-    /// Forgets some of the entries that are older than the retention.
+    /// Forgets some of the entries that are older than the retention, but for the latest roster changes.
     pub fn forget_old(&self, unix_ms: u64, retention_ms: i64) -> Result<()> {
         let now = unix_ms.cast_signed();
         // An entry from a day on which the clock was far ahead must not hold up the others.
@@ -170,13 +174,31 @@ impl<'a> KeptEntries<'a> {
             let is_due =
                 |it: &(i64, i64)| !(oldest - retention_ms / GRACE_SHARE..=newest).contains(&it.1);
             if let Some((rowid, _)) = first.filter(is_due) {
+                let through = match table {
+                    KEPT_CHANGES => self.excess_of(table, LEAST_CHANGES_ROOM_BYTES)?,
+                    _ => Some(i64::MAX),
+                };
+                let Some(through) = through else { continue };
                 let delete =
                     format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?");
-                self.0
-                    .run(&delete, (rowid + FORGOTTEN_AT_ONCE, oldest, newest))?;
+                let end = through.min(rowid + FORGOTTEN_AT_ONCE);
+                self.0.run(&delete, (end, oldest, newest))?;
             }
         }
         Ok(())
+    }
+
+    /// Forgets the changes to a roster that are older than the retention, since the device has passed over later
+    /// ones. An add or a join must not outlast the removal that followed it.
+    pub fn forget_old_changes(
+        &self,
+        audience: Audience,
+        unix_ms: u64,
+        retention_ms: i64,
+    ) -> Result<()> {
+        let delete = format!("DELETE FROM {KEPT_CHANGES} WHERE audience = ? AND noted_at < ?");
+        let row = (audience.to_string(), unix_ms.cast_signed() - retention_ms);
+        self.0.run(&delete, row).map(drop)
     }
 
     /// How many bytes had been added to a table with its first row, and with its last.
@@ -200,26 +222,29 @@ impl<'a> KeptEntries<'a> {
     /// be restated.
     pub fn forget_excess(&self) -> Result<()> {
         for table in KEPT_WRITES {
-            let Some((first, last)) = self.ends_of(table)? else {
-                continue;
-            };
-            if last - first <= LEAST_ROOM_BYTES {
-                continue;
-            }
-            let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
-            let size: i64 = self
-                .0
-                .select(size, [], |row| row.get(0))?
-                .pop()
-                .unwrap_or(0);
-            let room = LEAST_ROOM_BYTES.max((size - (last - first)) / ROOM_SHARE);
-            if last - first > room {
-                // A little more goes, so that few commits pay for this.
+            if let Some(through) = self.excess_of(table, LEAST_ROOM_BYTES)? {
                 let delete = format!("DELETE FROM {table} WHERE reached <= ?");
-                self.0.run(&delete, [last - room + room / 8])?;
+                self.0.run(&delete, [through])?;
             }
         }
         Ok(())
+    }
+
+    /// If a table takes more than its room, how far its rows should go.
+    fn excess_of(&self, table: &str, least_room: i64) -> Result<Option<i64>> {
+        let ends = self.ends_of(table)?;
+        let Some((first, last)) = ends.filter(|(first, last)| last - first > least_room) else {
+            return Ok(None);
+        };
+        let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+        let size: i64 = self
+            .0
+            .select(size, [], |row| row.get(0))?
+            .pop()
+            .unwrap_or(0);
+        let room = least_room.max((size - (last - first)) / ROOM_SHARE);
+        // A little more goes, so that few commits pay for this.
+        Ok((last - first > room).then_some(last - room + room / 8))
     }
 
     /// Erases all that is kept or owed of a circle's writes, with its former keys.

@@ -425,7 +425,7 @@ pub(super) fn store_outcome(
 }
 
 /// The sequence number of the latest write that was made here.
-pub(super) fn last_write_sequence(database: &Database) -> u64 {
+pub(crate) fn last_write_sequence(database: &Database) -> u64 {
     database
         .outbox
         .last_write_sequence

@@ -227,6 +227,7 @@ fn a_member_whose_removal_has_been_forgotten_is_still_put_out_again() {
     };
     let snapshot = manager.change(&stage, &Intent::Snapshot { audience, terms });
     force(&mut stage, snapshot.entry);
+    crate::restart_gaps::crowd_out_old_changes(&mut stage, &ben);
     std::thread::sleep(std::time::Duration::from_millis(2));
     stage.lie = Box::new(|message| {
         if let ToDevice::Welcome { retention_s, .. } = message {

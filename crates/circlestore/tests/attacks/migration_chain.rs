@@ -945,6 +945,31 @@ fn a_write_that_is_given_back_applies_if_the_lost_migration_has_been_made_again(
 }
 
 #[test]
+fn a_pending_write_loses_if_another_migration_has_taken_the_place_of_the_one_it_needs() {
+    let (mut stage, [ada, laptop]) = two_admins();
+    let ben = stage.hire("Ben");
+    let backup = stage.engine.backup();
+    ada.migrate(LOST).unwrap();
+    stage.sync(&[&ada, &ben]);
+    run(&ben, "UPDATE price SET currency = 'EUR'");
+    run(&ben, "UPDATE price SET amount = 600");
+
+    restore(&mut stage, &backup);
+    laptop.migrate("ALTER TABLE price ADD shelf TEXT").unwrap();
+    stage.sync(&[&laptop]);
+    ada.restart_store().unwrap();
+    stage.sync(&[&ada, &ben, &ada]);
+    let row = "SELECT amount || coalesce(shelf, '') FROM price";
+    assert_eq!(column(&ada, row), ["5".into()]);
+    let kept = "SELECT error FROM circlestore_conflicts WHERE table_name = 'price'";
+    assert_eq!(column(&ada, kept), ["SchemaChanged"; 2].map(Value::from));
+
+    run(&ben, "UPDATE price SET shelf = 'top'");
+    stage.sync(&[&ben, &ada]);
+    assert_eq!(column(&ada, row), ["5top".into()]);
+}
+
+#[test]
 fn a_restored_relay_takes_no_migration_in_the_place_of_a_lost_one() {
     let (mut stage, [ada, laptop]) = two_admins();
     let backup = stage.engine.backup();

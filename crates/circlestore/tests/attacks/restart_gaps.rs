@@ -1,6 +1,6 @@
 //! What devices hold of a lost log, where no device can give its entries back.
 
-use circlestore::{CheckpointRules, Device, Invitation, Value, WriteId};
+use circlestore::{CheckpointRules, CircleId, Device, Invitation, Value, WriteId};
 use circlestore_protocol::{
     Audience, CoveredWrites, Intent, ReturnedWrite, SnapshotTerms, Submission, WriteKind,
     message::{ToDevice, ToRelay},
@@ -8,7 +8,7 @@ use circlestore_protocol::{
 
 use crate::{
     mallory::Mallory,
-    restarts::{LEFT, NOTES, TAKE, note, restart, restore, with_code, with_team},
+    restarts::{LEFT, NOTES, TAKE, failure, note, restart, restore, with_code, with_team},
     script::force,
     stage::{Stage, column, eager, run},
 };
@@ -24,7 +24,17 @@ fn end_restart(stage: &mut Stage) {
     stage.sync(&[&ada]);
 }
 
-/// Makes a device forget the entries that it has kept, as it does once the retention has passed.
+/// Leaves a device no room to keep its roster changes so far beyond the retention.
+pub fn crowd_out_old_changes(stage: &mut Stage, device: &Device) {
+    let circle = stage.circle(device, &[]);
+    for number in 0..250 {
+        let name = format!("{number:0256}");
+        device.rename_circle(circle, &name).unwrap();
+        stage.sync(&[device]);
+    }
+}
+
+/// Makes a device forget the writes that it has kept, as it does once the retention has passed.
 fn let_the_retention_pass(stage: &mut Stage, device: &Device) {
     std::thread::sleep(std::time::Duration::from_millis(2));
     stage.lie = Box::new(|message| {
@@ -148,6 +158,7 @@ fn the_rows_of_a_circle_whose_creation_cannot_come_back_stay_on_its_members_devi
     let circle = stage.circle(&ben, &[]);
     run(&ben, &note(circle, "dose"));
     stage.sync(&[&ben]);
+    crowd_out_old_changes(&mut stage, &ben);
     let_the_retention_pass(&mut stage, &ben);
     restore(&mut stage, &backup);
     restart(&mut stage);
@@ -345,6 +356,7 @@ fn a_revoked_device_keeps_none_of_the_rows_that_were_listed() {
     let circle = stage.circle(&ben, &[]);
     run(&ben, &note(circle, "dose"));
     stage.sync(&[&ben]);
+    crowd_out_old_changes(&mut stage, &ben);
     let_the_retention_pass(&mut stage, &ben);
     restore(&mut stage, &backup);
     restart(&mut stage);
@@ -373,9 +385,7 @@ fn a_restored_relay_takes_no_write_for_a_removed_member_before_the_restart() {
     assert_eq!(column(&cleo, NOTES), [], "the removed member reads it");
 }
 
-// Known issue review-7.
 #[test]
-#[should_panic(expected = "RelayRolledBack")]
 fn a_device_goes_on_although_its_lost_invite_is_older_than_the_retention() {
     let (mut stage, [ada, ..], _) = with_team();
     let backup = stage.engine.backup();
@@ -387,6 +397,34 @@ fn a_device_goes_on_although_its_lost_invite_is_older_than_the_retention() {
     restore(&mut stage, &backup);
     restart(&mut stage);
     stage.sync(&[&dan]);
+}
+
+// Known issue review-7.
+#[test]
+#[should_panic(expected = "RelayRolledBack")]
+fn a_device_goes_on_although_hundreds_of_changes_have_followed_its_lost_invite() {
+    let (mut stage, [ada, ..], _) = with_team();
+    let backup = stage.engine.backup();
+    let dan = stage.hire("Dan");
+    crowd_out_old_changes(&mut stage, &ada);
+    let_the_retention_pass(&mut stage, &ada);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&dan]);
+}
+
+#[test]
+fn a_circle_comes_back_although_its_lost_creation_is_older_than_the_retention() {
+    let (mut stage, [_, ben, cleo], _) = with_team();
+    let backup = stage.engine.backup();
+    let circle = stage.circle(&ben, &[&cleo]);
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ben);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben, &cleo]);
+    assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
 }
 
 /// Mallory's entry that gives back a write which has only just been signed.
@@ -442,22 +480,131 @@ fn a_member_cannot_write_to_a_closed_circle_during_a_restart() {
     assert!(outcome.is_err(), "the relay takes it");
 }
 
-// Known issue review-8.
 #[test]
-#[should_panic(expected = "the relay takes it")]
-fn an_admin_cannot_claim_to_restate_writes_that_a_device_has_yet_to_make() {
+fn an_admin_cannot_silence_a_device_by_claiming_to_restate_writes_that_it_has_yet_to_make() {
     let (mut stage, [ada, _, cleo], _) = with_team();
     let mut admin = Mallory::hired(&mut stage);
     ada.set_admin(admin.device.user().unwrap(), true).unwrap();
     stage.sync(&[&ada]);
     restart(&mut stage);
-    let covered = CoveredWrites {
-        author: cleo.id(),
-        write_sequence: 1000,
-        count: 1000,
+    let mut claim = |stage: &mut Stage, write_sequence| {
+        let covered = CoveredWrites {
+            author: cleo.id(),
+            write_sequence,
+            count: 1000,
+        };
+        let kind = WriteKind::Restated(vec![covered]);
+        let claim = admin.notice(stage, Audience::Store, kind, vec![]);
+        admin.submit(stage, claim)
     };
-    let kind = WriteKind::Restated(vec![covered]);
-    let claim = admin.notice(&stage, Audience::Store, kind, vec![]);
-    let outcome = admin.submit(&mut stage, claim);
-    assert!(outcome.is_err(), "the relay takes it");
+    let outcome = claim(&mut stage, i64::MAX.cast_unsigned());
+    assert!(outcome.is_err(), "she is left no number");
+    claim(&mut stage, 1000).unwrap();
+    stage.sync(&[&cleo]);
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+
+    // The same while she is connected.
+    let mut steps = 0;
+    stage.follow(&cleo, 100, |stage, _| {
+        steps += 1;
+        match steps {
+            50 => drop(claim(stage, 2000).unwrap()),
+            100 => run(&cleo, TAKE),
+            _ => {}
+        }
+    });
+    stage.sync(&[&cleo, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+}
+
+/// Dan writes to the store, and then to the store and the circle. Only Cleo reads those, and he never returns.
+/// Returns her device once the restart has ended.
+fn lose_a_spanning_write(is_member_throughout: bool) -> (Stage, Device, CircleId) {
+    let (mut stage, [_, ben, cleo], circle) = with_team();
+    let gone = stage.hire("Dan");
+    stage.sync(&[&ben]);
+    let (backup, user) = (stage.engine.backup(), [gone.user().unwrap()]);
+    ben.add_members(circle, &user, false).unwrap();
+    if is_member_throughout {
+        stage.sync(&[&ben]);
+    } else {
+        // Ben has no room to spare for it either.
+        run(&cleo, TAKE);
+        run(&cleo, "UPDATE stock SET name = hex(randomblob(200000))");
+        stage.sync(&[&cleo]);
+    }
+    run(&gone, TAKE);
+    stage.sync(&[&gone]);
+    if !is_member_throughout {
+        stage.sync(&[&ben, &gone]);
+    }
+    run(&gone, &(note(circle, "dose") + MASKS));
+    stage.sync(&[&gone, &cleo]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben, &cleo]);
+    end_restart(&mut stage);
+    stage.sync(&[&cleo]);
+    (stage, cleo, circle)
+}
+
+#[test]
+fn in_a_quiet_store_a_spanning_write_comes_back_although_only_a_plain_member_had_read_it() {
+    let (_, cleo, _) = lose_a_spanning_write(true);
+    assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
+    assert_eq!(column(&cleo, VOIDED), []);
+}
+
+// Known issue sim-7.
+#[test]
+#[should_panic(expected = "the spanning write is not back")]
+fn a_spanning_write_comes_back_although_nobody_has_kept_its_authors_write_before_it() {
+    let (_, cleo, _) = lose_a_spanning_write(false);
+    let notes = column(&cleo, NOTES);
+    assert_eq!(notes, ["dose".into()], "the spanning write is not back");
+}
+
+#[test]
+fn the_rows_of_a_spanning_write_that_cannot_come_back_can_be_restored() {
+    let (mut stage, cleo, circle) = lose_a_spanning_write(false);
+    for audience in [Audience::Store, circle.into()] {
+        cleo.restore_voided_rows(audience).unwrap();
+    }
+    stage.sync(&[&cleo]);
+    assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
+    assert!(column(&cleo, STOCK).contains(&"masks 5".into()));
+}
+
+#[test]
+fn a_device_that_has_believed_a_false_position_or_receipt_goes_on_with_its_outbox_after_a_restart()
+{
+    let false_position = |message: &mut ToDevice| {
+        if let ToDevice::Block(block) = message {
+            block.through.position.0 += 1000;
+        }
+    };
+    let false_receipt = |message: &mut ToDevice| {
+        if let ToDevice::Saved(receipt) = message {
+            receipt.position.0 += 1000;
+        }
+    };
+    for lie in [false_position, false_receipt] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        // The dishonest relay has a copy of the log, and passes nothing on.
+        let honest = stage.engine.backup();
+        stage.lie = Box::new(lie);
+        run(&cleo, &(note(circle, "believed") + TAKE));
+        let _ = stage.sync_with(&cleo, |_, _| {});
+        stage.lie = Box::new(|_| {});
+        restore(&mut stage, &honest);
+        run(&cleo, &(note(circle, "queued") + TAKE));
+        assert_eq!(failure(&mut stage, &cleo), "RelayRolledBack");
+
+        restart(&mut stage);
+        stage.sync(&[&cleo, &ben, &ada]);
+        assert_eq!(column(&ben, NOTES), ["believed", "queued"].map(Value::from));
+        assert_eq!(column(&ada, LEFT), [Value::from(8)]);
+    }
 }

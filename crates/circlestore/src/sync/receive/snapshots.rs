@@ -74,6 +74,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
     rosters::follow_formats(batch)?;
     rosters::note_end_of_consent(batch, was_bound, (position, None))?;
     copies::give_up_changes_behind(batch, audience, position)?;
+    crate::sync::restart::keeping::note_snapshot(batch, audience)?;
     let (recovery, rosters) = (&mut batch.sync_state.recovery, &batch.sync_state.rosters);
     recovery.follow_snapshot(batch.database, rosters, audience, &copy.line)?;
     batch.unsaved.rosters.extend(rows);

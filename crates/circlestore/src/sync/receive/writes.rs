@@ -182,6 +182,9 @@ fn fold(
             witness::witness(batch, position, entry, write, *audience, body)
         });
     }
+    if let WriteKind::Restated(_) = write.kind {
+        batch.session.giving.note_restated();
+    }
     if write.returned().is_some() && entry.author != batch.identity.id() {
         batch.session.giving.note_given_by_another();
     }

@@ -1,7 +1,7 @@
 //! Queued writes that had reached the lost log, and that another device has given back, whole or in part.
 //! A relay refuses them as they are, so each is dealt with when it gets to the front of the outbox.
 
-use circlestore_protocol::{Audience, Position, Rejection, WriteId};
+use circlestore_protocol::{Audience, CoveredWrites, Position, Rejection, WriteId};
 use circlestore_rows::Loss;
 
 use super::{
@@ -22,6 +22,41 @@ use crate::{
 pub(super) fn may_be_restated(database: &Database, restart: Position) -> bool {
     let mut pending = (database.outbox().items().iter()).filter(|it| it.saved.is_none());
     pending.any(|it| it.write_sequence.is_some() && it.may_be_signed && it.made_at < restart)
+}
+
+/// Numbers the device's next writes past all that the log says it has made. An admin or a manager could otherwise
+/// silence it, by claiming to have restated writes that it has yet to make. Returns whether it could look.
+pub(super) fn skip_claimed_numbers(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
+    let sync_state = &syncer.sync_state;
+    if sync_state.is_changing_identity || !giving::is_level(syncer, basis)? {
+        return Ok(false);
+    }
+    let author = sync_state.rosters.enrolment(syncer.identity.id());
+    let circles = sync_state.held.keys().map(|it| Audience::from(*it));
+    let audiences: Vec<_> = circles.chain([Audience::Store]).collect();
+    // `None` while a write is queued, whose number may be among those claimed.
+    let skip_to = |database: &Database| {
+        if (database.outbox().items().iter()).any(|it| it.write_sequence.is_some()) {
+            return Ok(None);
+        }
+        let mut claimed = 0;
+        for audience in &audiences {
+            let numbers = (database.rows().sequences()).sequence_numbers(*audience, author)?;
+            claimed = numbers.write.max(claimed);
+        }
+        let made = outbox::last_write_sequence(database);
+        let is_due = made < claimed && claimed <= CoveredWrites::highest_at(basis.cursor);
+        Ok(Some(is_due.then_some(claimed)))
+    };
+    let found = syncer.device.lock().read(|it| skip_to(it))?;
+    if let Some(Some(_)) = found {
+        syncer.transact(|batch| {
+            let claimed = skip_to(batch.database)?.flatten();
+            outbox::pass_write_sequence(batch.database, claimed);
+            Ok(())
+        })?;
+    }
+    Ok(found == Some(None))
 }
 
 /// Finishes the outbox's first pending write if the log has it, or gives back its other parts.

@@ -46,6 +46,9 @@ pub(in crate::sync) struct Giving {
     /// Since then another device has given back a write. One that was passed over may follow it.
     has_news: bool,
     is_busy: bool,
+    /// How many circles the device held when it last found that no number of its own was falsely claimed.
+    /// Only restated rows can claim one.
+    unclaimed_in: Option<usize>,
     /// The latest restart when the phases began, and whether it had ended.
     restart: Option<(WriteId, bool)>,
 }
@@ -81,6 +84,10 @@ impl Default for GivingPhase {
 impl Giving {
     pub fn is_busy(&self) -> bool {
         self.is_busy
+    }
+
+    pub fn note_restated(&mut self) {
+        self.unclaimed_in = None;
     }
 
     pub fn note_given_by_another(&mut self) {
@@ -193,6 +200,10 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
             return outbound::send_only_upkeep(syncer, basis).map(|()| NextToSend::Giving);
         }
         syncer.session.giving.is_busy = false;
+    }
+    let held = Some(syncer.sync_state.held.len());
+    if syncer.session.giving.unclaimed_in != held && covered::skip_claimed_numbers(syncer, basis)? {
+        syncer.session.giving.unclaimed_in = held;
     }
     Ok(match covered::finish_first(syncer, basis)? {
         GivingStep::Nothing => NextToSend::Outbox,
@@ -390,6 +401,7 @@ fn finish(batch: &mut ReceiveBatch<'_>) -> Result<()> {
             unreturned::give_up(batch, audience)?;
         }
     }
+    super::writes::withdraw_pending_that_lost_their_meaning(batch)?;
     batch.sync_state.recovery.note_given(batch.database)
 }
 

@@ -49,7 +49,7 @@ pub(in crate::sync) fn note_write(
     let is_kept = may_keep
         || write.parts().any(|it| it.audience != Audience::Store)
         || author == user
-        || is_kept_by_a_manager(batch, author, position)?;
+        || is_kept_for_a_circle(batch, author, position)?;
     let has_former_rows = sync_state.recovery.has_former_rows(audience);
     if !is_kept && !has_former_rows {
         return Ok(());
@@ -99,11 +99,12 @@ pub(in crate::sync) fn note_write(
         .keep_write(audience, position, database.unix_ms(), &kept)
 }
 
-/// Whether this device keeps another user's write to the store alone, because its own user manages a
+/// Whether this device keeps another user's write to the store alone, because its own user is in a
 /// circle. A member's spanning write can come back only behind all her earlier writes to the store.
 ///
-/// Anyone may become a member, but those who are not yet get only the room that is to spare.
-fn is_kept_by_a_manager(
+/// A manager keeps those of her circles' members. Anyone may become a member, but those who are not yet get only
+/// the room that is to spare. So do a plain member's fellow members.
+fn is_kept_for_a_circle(
     batch: &ReceiveBatch<'_>,
     author: Option<UserId>,
     position: Position,
@@ -116,8 +117,13 @@ fn is_kept_by_a_manager(
         let mut circles = rosters.circles_of(member, position);
         circles.any(|it| rosters.role(user, it.into(), position) == Some(Role::Manager))
     };
+    let shares_a_circle = || {
+        let mut circles = rosters.circles_of(user, position);
+        circles.any(|it| rosters.role(author, it.into(), position).is_some())
+    };
     Ok(manages_a_circle_of(author)
-        || (manages_a_circle_of(user) && batch.database.kept_entries().has_room_to_spare()?))
+        || ((manages_a_circle_of(user) || shares_a_circle())
+            && batch.database.kept_entries().has_room_to_spare()?))
 }
 
 /// Keeps a saved write of this device that it will not read from the log, since a load has passed over it
@@ -268,6 +274,13 @@ pub(in crate::sync) fn note_change(
     database
         .kept_entries()
         .keep_change(roster.audience, position, database.unix_ms(), &kept)
+}
+
+/// Follows a snapshot that has taken the place of some of a roster's changes.
+pub(in crate::sync) fn note_snapshot(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+    let database = &*batch.database;
+    let (now, retention_ms) = (database.unix_ms(), database.rows().retention_ms()?);
+    (database.kept_entries()).forget_old_changes(audience, now, retention_ms)
 }
 
 /// Forgets what has been kept, or owed, for longer than the retention.

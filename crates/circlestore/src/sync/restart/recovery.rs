@@ -18,6 +18,8 @@ pub(super) const FORMER_DELETES: &str = "former deletes";
 const NO_ADMIN: &str = "rewound as no admin";
 /// The meanings of the migrations in the latest rewind's [`FormerSchema`].
 pub(super) const FORMER_MEANINGS: &str = "former meanings";
+/// The `seq` of the last item that was queued under those migrations.
+pub(super) const FORMER_ITEMS: &str = "former items";
 
 /// It is stored by each method that changes it, in the caller's transaction.
 #[derive(Default, Serialize, Deserialize)]

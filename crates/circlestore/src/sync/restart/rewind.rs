@@ -6,7 +6,7 @@ use circlestore_protocol::{
 };
 
 use super::{
-    recovery::{FORMER_MEANINGS, FormerSchema, Rewind},
+    recovery::{FORMER_ITEMS, FORMER_MEANINGS, FormerSchema, Rewind},
     unreturned,
 };
 use crate::{
@@ -215,6 +215,8 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
         None => {
             let meanings = rows.schema().map(|it| it.migration_meanings());
             database.put(FORMER_MEANINGS, &meanings.unwrap_or_default())?;
+            let last = database.outbox().items().back().map_or(0, |it| it.seq);
+            database.put(FORMER_ITEMS, &last)?;
             FormerSchema {
                 migrations: rows.originals().migrations()?,
                 rewrites: rows.originals().rewrites(),

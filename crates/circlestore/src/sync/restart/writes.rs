@@ -13,14 +13,15 @@ use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, schema::
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
-    recovery::{FORMER_DELETES, FORMER_MEANINGS},
+    recovery::{FORMER_DELETES, FORMER_ITEMS, FORMER_MEANINGS},
     waiting,
 };
 use crate::{
     Result, Syncer,
     storage::{
-        Sql,
+        Sql, Task,
         kept_entries::{KeptWrite, Owed, OwedPlace},
+        outbox,
     },
     sync::{
         body::{PartBody, ReturnedPart},
@@ -297,6 +298,42 @@ fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
     }
 }
 
+/// The lost migrations whose place others have taken, and those others.
+fn parted_migrations(batch: &ReceiveBatch<'_>) -> Result<Vec<MigrationMeaning>> {
+    let former: Vec<MigrationMeaning> = batch.database.get(FORMER_MEANINGS)?.unwrap_or_default();
+    let Some(schema) = (batch.database.rows().schema()).filter(|_| !former.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let present = schema.migration_meanings();
+    let parted = MigrationMeaning::since_parting(&former, &present);
+    Ok(parted.into_iter().cloned().collect())
+}
+
+/// Does for the writes that were pending at the rewind what [`has_lost_its_meaning`] does for those that are owed.
+pub(super) fn withdraw_pending_that_lost_their_meaning(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let last: i64 = batch.database.get(FORMER_ITEMS)?.unwrap_or_default();
+    let (parted, mut meaningless) = (parted_migrations(batch)?, BTreeSet::new());
+    let items = batch.database.outbox().items().iter();
+    for item in items.take_while(|it| it.seq <= last && !parted.is_empty()) {
+        if item.saved.is_none() && matches!(&item.task, Task::Write(it) if !it.is_doomed()) {
+            let draft = outbox::draft_of(batch.database, item)?;
+            if (draft.parts.values()).any(|part| parted.iter().any(|it| it.matters_to(part))) {
+                meaningless.insert(item.id);
+            }
+        }
+    }
+    if meaningless.is_empty() {
+        return Ok(());
+    }
+    batch.take_writes_off()?;
+    for id in &meaningless {
+        outbox::doom_write(batch.database, *id, |part| {
+            part.withdrawn_for = Some(Loss::SchemaChanged)
+        })?;
+    }
+    Ok(())
+}
+
 /// Whether a write counts on a lost migration whose place another has taken. Its values would land in other
 /// columns, or in other units.
 fn has_lost_its_meaning(
@@ -304,12 +341,7 @@ fn has_lost_its_meaning(
     header: &ReturnedWrite,
     parts: &[(Audience, &KeptWrite)],
 ) -> Result<bool> {
-    let former: Vec<MigrationMeaning> = batch.database.get(FORMER_MEANINGS)?.unwrap_or_default();
-    let Some(schema) = (batch.database.rows().schema()).filter(|_| !former.is_empty()) else {
-        return Ok(false);
-    };
-    let present = schema.migration_meanings();
-    let parted = MigrationMeaning::since_parting(&former, &present);
+    let parted = parted_migrations(batch)?;
     let depends_on_them = |&(audience, kept): &(Audience, &KeptWrite)| {
         first_changes(batch, header, audience, kept)
             .is_some_and(|part| parted.iter().any(|it| it.matters_to(&part)))
