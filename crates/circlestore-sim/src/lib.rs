@@ -12,6 +12,8 @@
 //!   dishonest.
 //! - `restoring` is a second story, in which a relay is restored from an old backup. One seed in three
 //!   plays it after the first.
+//! - `migrating` is a third, in which two admins change keys, references, types and merge rules under offline
+//!   writers. Another seed in three plays that.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
 //! ```
@@ -30,12 +32,14 @@ mod diary;
 mod existing;
 mod healing;
 mod marker;
+mod migrating;
 mod mix;
 mod mutants;
 #[cfg(test)]
 mod regressions;
 mod remedies;
 mod restoring;
+mod stage;
 mod story;
 mod sweep;
 mod theft;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{Audience, CircleId, Device, DeviceId, UserId, Value, WriteId};
+use circlestore::{Audience, Device, DeviceId, UserId, Value, WriteId};
 use circlestore_protocol::{Change, CircleChange, Entry, StoreChange};
 use circlestore_relay::engine::Batch;
 
@@ -190,20 +190,6 @@ impl Ledger {
         }
         Ok(())
     }
-}
-
-pub fn circles_of(device: &Device) -> Checked<BTreeSet<CircleId>> {
-    let rows = device
-        .query(
-            "SELECT id FROM circlestore_circles WHERE state = 'ready'",
-            &[],
-        )?
-        .rows
-        .concat();
-    Ok(rows
-        .iter()
-        .filter_map(|it| it.as_text()?.parse().ok())
-        .collect())
 }
 
 /// Whether a device lists a user as a member of an audience.

@@ -10,7 +10,6 @@
 mod ledger;
 #[cfg(test)]
 mod scenes;
-mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,12 +19,10 @@ use circlestore::{
 use circlestore_protocol::{Change, CircleChange, StoreChange, StoreFormat, WriteKind};
 use fastrand::Rng;
 
-use self::{
-    ledger::{Ledger, LedgerWrite, Removal, circles_of, lists},
-    stage::Stage,
-};
+use self::ledger::{Ledger, LedgerWrite, Removal, lists};
 use crate::{
     diary::Diary,
+    stage::{Stage, circles_of},
     violation::{Checked, ensure},
 };
 

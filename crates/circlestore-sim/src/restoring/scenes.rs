@@ -4,8 +4,8 @@ use circlestore::{Audience, CircleId, ItemState, WriteId};
 use circlestore_protocol::WriteKind;
 use fastrand::Rng;
 
-use super::{ADMIN, MANAGER, Story, ledger, stage::Stage};
-use crate::{diary::Diary, violation::Checked};
+use super::{ADMIN, MANAGER, Story, ledger};
+use crate::{diary::Diary, stage::Stage, violation::Checked};
 
 const AUTHOR: usize = 2;
 

@@ -1,8 +1,10 @@
-//! A relay that can be put back to a backup, and the devices around it.
+//! The stage of the smaller stories: one relay, which can be put back to a backup, and the devices around it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use circlestore::{CheckpointRules, Device, Entropy, Error, Storage, StoreId, SyncStatus, Syncer};
+use circlestore::{
+    CheckpointRules, CircleId, Device, Entropy, Error, Storage, StoreId, SyncStatus, Syncer,
+};
 use circlestore_protocol::codec::{decode, encode};
 use circlestore_relay::{
     Limits,
@@ -113,6 +115,11 @@ impl Stage {
         Ok(index)
     }
 
+    /// Has a device that is yet to connect load no checkpoint unless it must.
+    pub fn prefer_replay(&mut self, player: usize) {
+        self.players[player].rules.load = false;
+    }
+
     pub fn device(&self, player: usize) -> Device {
         self.players[player].device.clone()
     }
@@ -204,7 +211,7 @@ impl Stage {
             .collect();
         Err(violation!(
             Liveness,
-            "around a restore, these devices are stranded: {behind:?}"
+            "these devices are stranded: {behind:?}"
         ))
     }
 
@@ -313,6 +320,21 @@ impl Stage {
             self.players[index].syncer.disconnected();
         }
     }
+}
+
+/// The circles that a device has in view.
+pub fn circles_of(device: &Device) -> Checked<BTreeSet<CircleId>> {
+    let rows = device
+        .query(
+            "SELECT id FROM circlestore_circles WHERE state = 'ready'",
+            &[],
+        )?
+        .rows
+        .concat();
+    Ok(rows
+        .iter()
+        .filter_map(|it| it.as_text()?.parse().ok())
+        .collect())
 }
 
 fn relay_on(engine: &Memory, rng: &mut Rng, now: u64) -> Stepped {

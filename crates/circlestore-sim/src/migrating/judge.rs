@@ -1,0 +1,181 @@
+//! Goes through the log, and checks the verdict that each write's author was given.
+//!
+//! It does not predict every verdict. It applies to the [model](super::model) the writes that were called
+//! applied, wants a cause for each that lost, and knows the few that must lose.
+
+use std::collections::BTreeSet;
+
+use circlestore::{ItemState, OutboxItem, WriteId};
+
+use super::{
+    model::{Action, Change, Key, Model},
+    shape::{Migration, Rule, Shape},
+};
+use crate::{
+    diary::Diary,
+    violation::{Checked, ensure},
+};
+
+/// A write or a migration that a device has queued.
+pub struct Item {
+    pub id: WriteId,
+    pub player: usize,
+    /// How far its device had read.
+    pub read: u64,
+    /// The shape that it was written for.
+    pub shape: Shape,
+    pub content: Content,
+}
+
+pub enum Content {
+    Write(Vec<Change>),
+    Migration(Migration),
+}
+
+/// A row that an applied write has changed.
+struct Touch {
+    position: u64,
+    player: usize,
+    key: Key,
+    action: Action,
+}
+
+impl Touch {
+    fn is_unseen_by(&self, item: &Item) -> bool {
+        self.position > item.read && self.player != item.player
+    }
+}
+
+pub struct Judge {
+    pub model: Model,
+    pub shape: Shape,
+    diary: Diary,
+    migrations: Vec<Migration>,
+    touches: Vec<Touch>,
+    /// The position and the player of each write that has lost.
+    losses: BTreeSet<(u64, usize)>,
+}
+
+impl Judge {
+    pub fn new(shape: Shape, diary: Diary) -> Self {
+        let (model, migrations, touches, losses) = Default::default();
+        Self {
+            model,
+            shape,
+            diary,
+            migrations,
+            touches,
+            losses,
+        }
+    }
+
+    pub fn follow(&mut self, position: u64, item: &Item, outcome: &OutboxItem) -> Checked {
+        let (id, error) = (item.id, outcome.error.as_deref().unwrap_or_default());
+        self.diary
+            .note(|| format!("{id} at {position} is {:?} {error}", outcome.state));
+        ensure!(
+            matches!(outcome.state, ItemState::Applied | ItemState::Lost),
+            Outcome,
+            "among migrations, {id} ends as {:?} {error}",
+            outcome.state
+        );
+        let is_applied = outcome.state == ItemState::Applied;
+        match &item.content {
+            Content::Write(changes) if is_applied => self.apply(position, item, changes),
+            Content::Write(changes) => self.lose(position, item, changes, error),
+            Content::Migration(migration) => {
+                let fits = item.shape == self.shape;
+                ensure!(
+                    if fits {
+                        is_applied
+                    } else {
+                        error == "SchemaChanged"
+                    },
+                    Outcome,
+                    "the migration {id} for shape {} meets shape {}, and is {:?} {error}",
+                    item.shape.number,
+                    self.shape.number,
+                    outcome.state
+                );
+                if fits {
+                    self.diary.count(format!("migrating: {}", migration.kind));
+                    self.shape = migration.to;
+                    self.migrations.push(migration.clone());
+                } else {
+                    self.diary.count("migrating: a migration loses to another");
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn apply(&mut self, position: u64, item: &Item, changes: &[Change]) -> Checked {
+        for change in changes {
+            let (key, id) = (change.key, item.id);
+            let is_claim = item.shape.amount(key.table()).rule == Rule::First;
+            let is_beaten = match change.action {
+                Action::Insert(_) => self.model.has(key),
+                Action::ChangeAmount if is_claim => {
+                    let sets_it = |it: &&Touch| {
+                        it.key == key
+                            && matches!(it.action, Action::ChangeAmount | Action::Insert(_))
+                    };
+                    (self.touches.iter().rfind(sets_it)).is_some_and(|it| it.is_unseen_by(item))
+                }
+                _ => false,
+            };
+            ensure!(
+                !is_beaten,
+                Outcome,
+                "among migrations, {id} applies, and overwrites what another made of {key:?}"
+            );
+            let changed = self.model.apply(change, &item.shape);
+            self.touches.extend(changed.into_iter().map(|key| Touch {
+                position,
+                player: item.player,
+                key,
+                action: change.action,
+            }));
+        }
+        if item.shape != self.shape {
+            self.diary.count("migrating: a late write applies");
+        }
+        Ok(())
+    }
+
+    fn lose(&mut self, position: u64, item: &Item, changes: &[Change], error: &str) -> Checked {
+        let mut missed = self
+            .migrations
+            .iter()
+            .filter(|it| it.to.number > item.shape.number);
+        let is_stopped = missed.any(|migration| {
+            changes
+                .iter()
+                .any(|it| migration.may_stop.contains(&it.key.table()))
+        });
+        let uses = |key: Key| {
+            changes
+                .iter()
+                .any(|it| it.key == key || it.parent().map(Key::Client) == Some(key))
+        };
+        let is_beaten = (self.touches.iter()).any(|it| it.is_unseen_by(item) && uses(it.key));
+        let follows_a_loss =
+            (self.losses.iter()).any(|(at, player)| *at > item.read && *player == item.player);
+        let has_cause = match error {
+            "SchemaChanged" => is_stopped,
+            _ => is_beaten || follows_a_loss,
+        };
+        ensure!(
+            has_cause,
+            Outcome,
+            "among migrations, {} loses as {error} with no cause",
+            item.id
+        );
+        if error == "SchemaChanged" {
+            self.diary
+                .count("migrating: a late write cannot be converted");
+        }
+        self.losses.insert((position, item.player));
+        Ok(())
+    }
+}
