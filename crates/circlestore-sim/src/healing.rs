@@ -140,7 +140,6 @@ impl World {
         recovery::use_paper_keys(self)?;
         faults::bring_back_an_admin(self)?;
         self.settle()?;
-        let id = self.phones[liar].device().id();
         let admin = self.any_phone(|world, it| {
             world
                 .checker
@@ -149,6 +148,18 @@ impl World {
         });
         // The last admin's id may be one that a copy enrolled on a disk that was then replaced.
         let Some(admin) = admin else { return Ok(()) };
+        self.revoke_liar(admin, liar)
+    }
+
+    /// The liar, if it has gone for good and is still enrolled.
+    pub fn liar_to_revoke(&self) -> Option<usize> {
+        let liar = self.liar.as_ref()?.phone;
+        let (phone, enrolled) = (&self.phones[liar], &self.checker.members.devices);
+        (phone.has_ended && enrolled.contains_key(&phone.device().id())).then_some(liar)
+    }
+
+    pub fn revoke_liar(&mut self, admin: usize, liar: usize) -> Checked {
+        let id = self.phones[liar].device().id();
         queue(self, admin, "revoke the liar", true, |device| {
             crate::actions::membership::revoke_keeping_last_readers(device, id)
         })
@@ -184,8 +195,12 @@ impl World {
             )
         };
         let obstacle = self.phones[phone].app.syncer.obstacle();
+        // A user who is alone waits only if another admin could come back and revoke her devices.
+        let mut admins = self.checker.members.admins_with_a_code();
+        let is_alone = (self.present().into_iter()).all(|it| user_of(it) == user_of(phone))
+            && admins.all(|it| Some(it) == user_of(phone));
         matches!(obstacle, Some(Error::SchemaUnconfirmed))
-            && (self.present().into_iter()).any(|it| user_of(it) != user_of(phone))
+            && !is_alone
             && (self.present().into_iter())
                 .all(|it| user_of(it) == user_of(phone) || lacks_the_store(it))
     }

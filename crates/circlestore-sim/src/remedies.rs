@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore::{Audience, AudienceState, Epoch, SyncStatus};
+use circlestore::{Allow, Audience, AudienceState, Epoch, SyncStatus};
 
 use crate::{
     actions::membership::{queue, reset_from},
@@ -303,12 +303,21 @@ impl World {
             let Some(admin) = self.governor_of(Audience::Store) else {
                 break;
             };
+            // Its first revocation may have been queued behind its author's own standing down.
+            if let Some(liar) = self.liar_to_revoke() {
+                self.revoke_liar(admin, liar)?;
+                self.settle()?;
+                if let Some(heir) = self.governor_of(audience) {
+                    return Ok(heir);
+                }
+            }
             let members = self.checker.members.circles[&circle].iter();
             let managers = members.filter(|(_, manages)| *manages);
             let managers: Vec<_> = managers.map(|(user, _)| *user).collect();
             self.diary.count("managers with no device removed");
+            // They may be the last who have the circle's key.
             queue(self, admin, "remove the managers", true, |device| {
-                device.remove_members(circle, &managers)
+                device.remove_members_with(circle, &managers, Allow::DESTROY)
             })?;
             self.settle()?;
         }

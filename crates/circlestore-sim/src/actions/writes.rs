@@ -252,6 +252,12 @@ pub fn may_be_refused(
     let is_read_only = audiences.iter().any(|audience| {
         has(*audience, "read-only") || has(*audience, "custodian") && *audience != Audience::Store
     });
+    // The rosters can be ahead of the rows. A circle that its user has left then lists no role of hers.
+    let was_read_only = |it: &Audience| {
+        roles.iter().all(|[of, _]| *of != it.to_string())
+            && world.checker.members.demoted_since(device.id(), *it, 0)
+    };
+    let is_read_only = is_read_only || audiences.iter().any(was_read_only);
     let needs_an_admin = world.mix.schema.contains("admin_") && !has(Audience::Store, "admin");
     let closed = select::<1>(
         device,

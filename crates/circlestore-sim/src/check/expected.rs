@@ -98,6 +98,8 @@ pub struct Expected {
     /// The state after each position that changed it.
     states: BTreeMap<u64, ExpectedState>,
     pub owed: BTreeMap<(u64, Audience), Vec<Owed>>,
+    /// The changes that a lost part has left in the conflicts, in their order there.
+    pub(super) lost_changes: BTreeMap<(u64, Audience), Vec<RowChange>>,
     /// Where rows went that may or may not have been set aside.
     pub(super) may_keep: BTreeSet<(u64, Audience)>,
     /// The position of the write that took each place's conflicts away.
@@ -136,6 +138,7 @@ impl Expected {
             states,
             losses: Losses::new(schema),
             owed: BTreeMap::new(),
+            lost_changes: BTreeMap::new(),
             may_keep: BTreeSet::new(),
             resolved: BTreeMap::new(),
             format_6_from: None,
@@ -460,11 +463,12 @@ impl Expected {
             if !part.as_ref().is_none_or(is_kept) {
                 continue;
             }
-            let mut texts: Vec<_> = part
-                .iter()
-                .flat_map(|part| &part.changes)
-                .map(texts_of)
-                .collect();
+            let changes = part.as_ref().map(|it| it.changes.clone());
+            let changes = changes.unwrap_or_default();
+            let mut texts: Vec<_> = changes.iter().map(texts_of).collect();
+            if !is_spared {
+                self.lost_changes.insert((position, audience), changes);
+            }
             texts.resize(texts.len().max(1), Vec::new());
             texts
                 .into_iter()

@@ -396,9 +396,9 @@ impl Checker {
             let is_by_another_copy = watched.is_unlisted
                 && watched.items.get(id).is_some_and(|item| item.is_revived)
                 && self.positions.contains_key(&(watched.id, *id));
-            // A copy that has had no receipt for a write takes a new id, and only then withdraws it.
+            // A copy that has had no receipt for a write or a migration takes a new id, and only then gives it up.
             let is_in_doubt = (watched.items.get(id))
-                .is_some_and(|item| item.is_revived && item.is_write)
+                .is_some_and(|item| item.is_revived && (item.is_write || item.is_migration))
                 && self.may_be_behind_a_gap(phone, *id);
             ensure!(
                 state != "pending" || !is_passed || is_by_another_copy || is_in_doubt,

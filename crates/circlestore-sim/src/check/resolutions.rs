@@ -33,7 +33,10 @@ impl Expected {
         let WritePurpose::Restore(Some(restored)) = &part.terms.purpose else {
             return false;
         };
-        !self.has_conflicts((restored.position.0, audience))
+        let place = (restored.position.0, audience);
+        let named = restored.named.last().map_or(0, |it| it.end as usize);
+        !self.has_conflicts(place)
+            || (self.lost_changes.get(&place)).is_some_and(|it| it.len() < named)
     }
 
     /// The write, with an insert for each row that it names instead of carrying.
@@ -53,7 +56,17 @@ impl Expected {
                 .map(|(_, it)| it);
             let insert =
                 |[table, content]: &[String; 2]| self.numbering.insert_of(then?, table, content);
-            let mut inserts: Vec<_> = rows.iter().filter_map(insert).collect();
+            // A reset can make a write lose that had set rows aside. Their places then hold its own changes.
+            let mut inserts: Vec<_> = match self.lost_changes.get(&(restored.position.0, *audience))
+            {
+                None => rows.iter().filter_map(insert).collect(),
+                Some(lost) => {
+                    let ordinals = restored.named.iter().flat_map(Clone::clone);
+                    ordinals
+                        .filter_map(|it| lost.get(it as usize).cloned())
+                        .collect()
+                }
+            };
             self.rewrites
                 .convert_since(restored.position.0, &mut inserts);
             part.changes.extend(inserts);
