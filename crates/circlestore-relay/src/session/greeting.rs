@@ -288,14 +288,8 @@ pub(super) async fn send_own(
     through: Position,
     outlet: &mut Outlet<'_>,
 ) -> Result<(), End> {
-    // A revoked device cannot become a new one, so it has no use for proofs.
-    let is_enrolled = log
-        .view()
-        .state
-        .rosters()
-        .store()
-        .acting_user(reader.id, through)
-        .is_ok();
+    // A device takes the last proof to be its latest write's, which is not known of one that has been forgotten.
+    let knows_latest = log.view().state.last_write_sequence(reader.id).is_some();
     // The record of the latest write may have been trimmed, but the state keeps its proof.
     let mut latest = {
         let view = log.view();
@@ -315,7 +309,7 @@ pub(super) async fn send_own(
         }
         latest = latest.filter(|latest| !proofs.contains(latest));
         proofs.extend(latest.take_if(|_| end >= through));
-        if is_enrolled && !proofs.is_empty() {
+        if knows_latest && !proofs.is_empty() {
             outlet.send(&ToDevice::OwnProofs(proofs)).await?;
         }
         after = end;

@@ -330,7 +330,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(IDENTITY, "was_not_shared && !item.may_be_signed", "was_not_shared && false"),
     ]},
     Mutant { name: "a-copy-rejects-what-another-logged", breaks: Outcome, edits: &[
-        edit(COPIES, "history.is_unaccounted(item) || copies.any(may_hold_it)", "false && copies.any(may_hold_it)"),
+        edit(COPIES, "identity::is_unaccounted(database, item) || copies.any(may_hold_it)", "false && copies.any(may_hold_it)"),
     ]},
     Mutant { name: "a-copy-ends-with-its-old-id", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/revocation.rs", "if copies::has_enrolled_successor(batch.database, batch.sync_state) {", "if false {"),

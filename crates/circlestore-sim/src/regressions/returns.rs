@@ -37,6 +37,11 @@ impl World {
         panic!("the rosters forget nothing");
     }
 
+    fn keep_two_receipts(&mut self) {
+        self.relays.engine.keep_fewer_receipts(2);
+        self.checker.receipts_kept = Some(2);
+    }
+
     /// The nurse goes away with a write to each audience in her outbox.
     fn go_away(&mut self, circle: CircleId) -> Checked {
         self.take_offline(NURSE);
@@ -157,6 +162,77 @@ fn a_backup_does_not_repeat_a_change_whose_entry_and_receipt_are_both_forgotten(
 }
 
 #[test]
+fn a_device_with_no_copy_rejects_a_write_that_it_never_sent_although_receipts_are_missing() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.keep_two_receipts();
+        world.connection_of(NURSE).unwrap().down.stalled_until = u64::MAX;
+        (0..6).try_for_each(|_| world.insert(NURSE, &[Store]))?;
+        world.let_pass(100)?;
+        world.go_away(circle)?;
+        let nurse = world.user(NURSE);
+        world.change(NURSE, |it| Ok(it.link(Invitation::WEEK)?.id))?;
+        world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+        world.pass_both_horizons(circle)?;
+        world.restart_relays(world.relays.limits.clone());
+        assert_eq!(world.come_back()?[7], ["rejected AccessLost"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_revoked_backup_rejects_a_write_that_was_made_after_the_restore_although_receipts_are_missing()
+{
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        world.keep_two_receipts();
+        world.back_up(NURSE);
+        (0..6).try_for_each(|_| world.insert(NURSE, &[Store]))?;
+        world.settle()?;
+        world.go_away(circle)?;
+        world.pass_both_horizons(circle)?;
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |it| it.revoke(&[nurse], &[]))?;
+        world.settle()?;
+        world.restart_relays(world.relays.limits.clone());
+        crate::actions::faults::restore(world)?;
+        world.insert(NURSE, &[Store])?;
+        assert_eq!(world.come_back()?, [["rejected AccessLost"]]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_former_admin_enters_a_circle_whose_roster_she_drops_in_the_same_batch_of_messages() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+        world.settle()?;
+        let other = world.phones[LEAVER].device().create_circle("Other")?;
+        world.settle()?;
+        world.pass_both_horizons(circle)?;
+        world.change(FOUNDER, |it| it.set_admin(nurse, false))?;
+        world.settle()?;
+
+        // Her messages pile up, from the store's next snapshot to her add.
+        let snapshot = world.checker.latest_snapshot(Store);
+        let until = world.now() + 2_000;
+        // A link keeps its order, so all wait behind this one.
+        let link = &mut world.connection_of(NURSE).unwrap().down;
+        link.push(until, Some(ToDevice::Probe(0)));
+        while world.checker.latest_snapshot(Store) == snapshot {
+            link_from(world, FOUNDER, Invitation::WEEK)?;
+            world.let_pass(30)?;
+        }
+        world.codes.clear();
+        world.change(LEAVER, |it| it.add_members(other, &[nurse], false))?;
+        world.let_pass(30)?;
+        world.settle()?;
+        let status = world.phones[NURSE].device().status()?;
+        assert!(status.audiences.contains_key(&other.into()));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no_write_since() {
     forget_a_change_and_restore(|world, number| {
         world.change(NURSE, |it| it.limit_circle_creators(number % 2 == 0))
@@ -166,8 +242,7 @@ fn a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no
 /// The original sends a change that its backup holds, and then makes eight other entries.
 fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked) {
     stage_with_checkpoints(4, SOON, |world, circle| {
-        world.relays.engine.keep_fewer_receipts(2);
-        world.checker.receipts_kept = Some(2);
+        world.keep_two_receipts();
         let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         world.settle()?;

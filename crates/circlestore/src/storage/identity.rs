@@ -108,11 +108,6 @@ impl IdentityHistory {
         }
     }
 
-    /// Whether another copy may have logged this item under an entry whose receipt is forgotten.
-    pub fn is_unaccounted(&self, item: &Item) -> bool {
-        item.seq <= self.unaccounted_through
-    }
-
     pub fn changed(&mut self, from: DeviceId, enrolled: Position) {
         self.former.push(from);
         self.phase = Phase::Changed(enrolled);
@@ -136,11 +131,52 @@ pub(crate) fn is_by_another_copy(database: &Database, proof: &SequenceProof) -> 
         || !database.select(sql, row, |_| Ok(()))?.is_empty())
 }
 
+/// The `seq` of the last write that an entry with a forgotten receipt may have been for. A folder that lacks
+/// this record counts all that [`IdentityHistory`] does.
+const UNACCOUNTED_WRITES: &str = "unaccounted writes";
+
 /// Notes that a relay has left some of the device's entries out of its receipts.
-pub(crate) fn note_gap_in_receipts(database: &mut Database) {
+///
+/// None of those can be for a write that is later than the `latest` in the log. Nor can one be for a write that
+/// this copy has not signed, and has made since it parted from the copy that made `other`.
+pub(crate) fn note_gap_in_receipts(
+    database: &mut Database,
+    latest: Option<u64>,
+    other: Option<&SequenceProof>,
+) -> Result<()> {
+    let may_be_logged = |(item, sequence): &(&Item, u64)| {
+        latest.is_none_or(|latest| *sequence <= latest)
+            && !other.is_some_and(|other| is_only_here(database, item, *sequence, other))
+    };
+    let last = database.outbox.writes().rev().find(may_be_logged);
+    let last = last.map_or(0, |(item, _)| item.seq);
+    database.put(UNACCOUNTED_WRITES, &last.max(unaccounted_writes(database)?))?;
     if let Some(last) = database.outbox.items().back() {
         database.progress.identity.unaccounted_through = last.seq;
     }
+    Ok(())
+}
+
+fn unaccounted_writes(database: &Database) -> Result<i64> {
+    let all = database.progress.identity.unaccounted_through;
+    Ok(database.get(UNACCOUNTED_WRITES)?.unwrap_or(all))
+}
+
+/// Whether the log may have this item under an entry whose receipt is forgotten. What cannot be read counts
+/// as doubt.
+pub(crate) fn is_unaccounted(database: &Database, item: &Item) -> bool {
+    item.seq <= database.progress.identity.unaccounted_through
+        && (item.write_sequence.is_none()
+            || unaccounted_writes(database).map_or(true, |last| item.seq <= last))
+}
+
+/// Whether nobody can have signed a queued write under the present id, given a write of another copy's.
+fn is_only_here(database: &Database, item: &Item, sequence: u64, other: &SequenceProof) -> bool {
+    // Had the other copy held the write, everything that it made afterwards would be later by
+    // both measures.
+    let was_not_shared = other.write_sequence <= sequence
+        || database.time_of_write(other.id) < database.time_of_write(item.id);
+    was_not_shared && !item.may_be_signed && item.saved.is_none()
 }
 
 /// Remembers the sequence number of a write that this copy will never put in the log.
@@ -172,14 +208,7 @@ pub(crate) fn begin_identity_change(
     other: &SequenceProof,
     new: &Identity,
 ) {
-    let other_time = database.time_of_write(other.id);
-    // Had the other copy held a write, everything that it made afterwards would be later by
-    // both measures.
-    let can_move = |(item, sequence): &(&Item, u64)| {
-        let was_not_shared =
-            other.write_sequence <= *sequence || other_time < database.time_of_write(item.id);
-        was_not_shared && !item.may_be_signed && item.saved.is_none()
-    };
+    let can_move = |(item, sequence): &(&Item, u64)| is_only_here(database, item, *sequence, other);
     let moving: Vec<_> = database
         .outbox
         .writes()

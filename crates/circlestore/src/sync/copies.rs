@@ -26,6 +26,7 @@ use super::{
     connection::{handshake, phase::EndReason},
     load::{loader, transfer},
     receive::{batch::ReceiveBatch, circles, verdicts},
+    revocation,
     send::{rejections, shared_writes},
     sync_state::SyncState,
 };
@@ -44,6 +45,8 @@ pub(super) struct OwnSignatures {
     foreign: Option<SequenceProof>,
     /// The latest that is also in this outbox. Its signature has not.
     queued: Option<SequenceProof>,
+    /// The highest sequence number among them all.
+    latest: Option<u64>,
     /// The app has been told that the new keys cannot be enrolled.
     has_reported_limit: bool,
 }
@@ -163,6 +166,7 @@ pub(in crate::sync) fn read_own_proofs(
 ) -> Result<()> {
     let seen = &mut batch.session.own_signatures;
     for proof in proofs {
+        seen.latest = seen.latest.max(Some(proof.write_sequence));
         if seen
             .foreign
             .is_some_and(|earlier| earlier.write_sequence <= proof.write_sequence)
@@ -186,8 +190,10 @@ pub(in crate::sync) fn notice_other_copy(batch: &mut ReceiveBatch<'_>) {
     let Some(other) = batch.session.own_signatures.foreign else {
         return;
     };
+    // A revoked id cannot enrol another.
     if batch.database.progress().identity.successor().is_none()
         && !batch.database.progress().revoked
+        && !revocation::is_revoked_by(batch.sync_state, &batch.identity, Rosters::NOW)
     {
         let new = Identity::generate(&mut batch.random);
         tracing::warn!(device = %batch.identity.id(), new = %new.id(), "this device is a copy, and takes a new id");
@@ -211,6 +217,8 @@ pub(in crate::sync) fn reject_passed_writes(
     after_gap: &BTreeSet<WriteId>,
     retention_s: u64,
 ) -> Result<()> {
+    let seen = &batch.session.own_signatures;
+    identity::note_gap_in_receipts(batch.database, seen.latest, seen.foreign.as_ref())?;
     let is_genuine =
         |it: &SequenceProof| it.is_signed_by(batch.sync_state.rosters.id(), &batch.identity.keys());
     if batch.database.progress().identity.successor().is_none() {
@@ -565,7 +573,7 @@ fn may_be_logged_by_a_copy(
     // revocation. Any other reads each roster change that a copy of it makes, or its receipt.
     let is_revoked = roster.acting_user(me, Rosters::NOW).is_err();
     if item.task.is_roster_change() && !is_revoked {
-        return history.is_unaccounted(item)
+        return identity::is_unaccounted(database, item)
             && may_be_behind_a_snapshot(database, sync_state, identity, item);
     }
     let may_hold_it = |id: DeviceId| {
@@ -579,7 +587,7 @@ fn may_be_logged_by_a_copy(
     let first_id = roster.first_id(me);
     let is_copy = |id: &DeviceId| *id != first_id && roster.first_id(*id) == first_id;
     let mut copies = roster.siblings(me).into_iter().filter(is_copy);
-    history.is_unaccounted(item)
+    identity::is_unaccounted(database, item)
         || copies.any(may_hold_it)
         || shared_writes::is_migration_in_doubt(database, sync_state, me, item)
 }

@@ -32,12 +32,12 @@ mod send;
 mod shrinker;
 mod sync_state;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
     Audience, CircleClaim, Epoch, Hash, Identity, OfferTerms, Position,
-    message::{ToDevice, ToRelay},
+    message::{PositionedEntry, ToDevice, ToRelay},
 };
 
 use self::{
@@ -56,6 +56,7 @@ use self::{
     receive::{
         batch::{ReceiveBatch, expects_leftovers},
         inbound::{InboundAction, InboundMessage, Verified, verify},
+        rosters::repeats_a_circles_change,
     },
     send::outbound,
     shrinker::Shrinker,
@@ -228,6 +229,13 @@ impl Syncer {
                 continue;
             };
             self.session.relay_unix_ms = self.greeting.relay_unix_ms(now_ms);
+            // The session passes over changes that the rosters have, and an earlier step may
+            // drop a circle's roster.
+            if repeats_a_circles_change(&self.sync_state.rosters, &message)
+                && self.apply_steps(&mut steps)?.is_break()
+            {
+                return Ok(());
+            }
             match handshake::greet(self, now_ms, message)? {
                 Some(ToDevice::Behind) if self.session.is_welcome() => is_behind = true,
                 Some(ToDevice::Bye(reason)) => close_reason = Some(reason),
@@ -235,24 +243,15 @@ impl Syncer {
                     // What follows a snapshot is verified by the roster that it brings.
                     let is_snapshot = matches!(message, ToDevice::Snapshots(_));
                     steps.extend(self.session.receive(now_ms, message, &self.sync_state)?);
-                    if is_snapshot {
-                        self.apply(verify(
-                            std::mem::take(&mut steps),
-                            &self.sync_state.rosters,
-                        )?)?;
+                    if is_snapshot && self.apply_steps(&mut steps)?.is_break() {
+                        return Ok(());
                     }
                 }
                 None => {}
             }
         }
-        if !steps.is_empty() {
-            match self.apply(verify(steps, &self.sync_state.rosters)?) {
-                Err(crate::Error::RelayRolledBack) => {
-                    let latest = self.sync_state.rosters.restarts().latest().map(|it| it.id);
-                    return restart::rewind::look_at_restored_log(self, latest);
-                }
-                applied => applied?,
-            }
+        if self.apply_steps(&mut steps)?.is_break() {
+            return Ok(());
         }
         if let Some(reason) = close_reason {
             return handshake::take_leave(self, reason);
@@ -279,6 +278,23 @@ impl Syncer {
                 && read.roster.position < pipeline.held_until()
                 && items.any(|it| it.saved.is_none() && it.task.shuts_out_of().is_some()))
         })
+    }
+
+    /// Verifies and applies the steps so far. It breaks if they show that the relay has another log.
+    fn apply_steps(
+        &mut self,
+        steps: &mut Vec<InboundMessage<PositionedEntry>>,
+    ) -> Result<ControlFlow<()>> {
+        if steps.is_empty() {
+            return Ok(ControlFlow::Continue(()));
+        }
+        match self.apply(verify(std::mem::take(steps), &self.sync_state.rosters)?) {
+            Err(crate::Error::RelayRolledBack) => {
+                let latest = self.sync_state.rosters.restarts().latest().map(|it| it.id);
+                restart::rewind::look_at_restored_log(self, latest).map(ControlFlow::Break)
+            }
+            applied => applied.map(ControlFlow::Continue),
+        }
     }
 
     /// What to send. Call it after [`Self::handle`], after a local commit, and at

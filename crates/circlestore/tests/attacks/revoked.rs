@@ -59,7 +59,8 @@ fn parts_in(messages: &[ToDevice]) -> Vec<(Position, Audience)> {
             ToDevice::Block(block) => &block.entries,
             ToDevice::Private(entries) => entries,
             ToDevice::Rosters { wraps, .. } if wraps.is_empty() => continue,
-            ToDevice::Own(_) | ToDevice::Welcome { .. } | ToDevice::Bye(_) => continue,
+            ToDevice::Own(_) | ToDevice::OwnProofs(_) => continue,
+            ToDevice::Welcome { .. } | ToDevice::Bye(_) => continue,
             other => panic!("a revoked device is sent {other:?}"),
         };
         for positioned in entries {

@@ -17,9 +17,7 @@ use super::{
 use crate::{
     Device, Error, Event, ItemState, Result,
     entropy::Random,
-    storage::{
-        CheckpointState, Database, Settings, Task, held_over, identity, outbox, rebase, traces,
-    },
+    storage::{CheckpointState, Database, Settings, Task, held_over, outbox, rebase, traces},
     sync::{
         connection::{handshake, session::Session},
         copies,
@@ -354,7 +352,6 @@ impl<'a> ReceiveBatch<'a> {
         copies::settle_new_identity(self)?;
         copies::notice_other_copy(self);
         if let Some(after_gap) = after_gap {
-            identity::note_gap_in_receipts(self.database);
             copies::reject_passed_writes(self, &after_gap, retention_s)?;
         }
 

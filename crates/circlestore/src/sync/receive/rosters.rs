@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{
     Audience, Change, CircleChange, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange, Position,
     PublicKeys, RosterChange, Rosters, StoreChange, StoreFormat, VerifiedEntry, Wrap, WriteId,
-    message::{EntryReceipt, Mark},
+    message::{EntryReceipt, Mark, ToDevice},
 };
 
 use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
@@ -26,6 +26,17 @@ pub(in crate::sync) fn is_known(rosters: &Rosters, position: Position, entry: &E
         .roster()
         .and_then(|roster| rosters.chain(roster.audience))
         .is_some_and(|chain| position <= chain.last())
+}
+
+/// Whether a message has a change that a circle's roster is already past.
+pub(in crate::sync) fn repeats_a_circles_change(rosters: &Rosters, message: &ToDevice) -> bool {
+    let ToDevice::Rosters { entries, .. } = message else {
+        return false;
+    };
+    entries.iter().any(|it| {
+        (it.entry.roster()).is_some_and(|change| change.audience != Audience::Store)
+            && is_known(rosters, it.position, &it.entry)
+    })
 }
 
 /// Holds the changes of one message to the order in which a relay must send them.
