@@ -57,6 +57,8 @@ pub struct Members {
     /// Whom an admin has removed from a circle that she does not manage, and no manager has removed or
     /// added since.
     pub removed_from_outside: BTreeSet<(CircleId, UserId)>,
+    /// Where a manager who was an admin too has removed someone, who has not been added since.
+    pub removed_by_an_admin: BTreeMap<(CircleId, UserId), u64>,
     /// Who manages a circle only for want of a manager, and whether she was read-only. The circle's
     /// next change makes that final.
     heirs: BTreeMap<CircleId, (UserId, bool)>,
@@ -519,6 +521,9 @@ impl Members {
                 if is_manager || self.is_admin(author) {
                     for &user in users {
                         set(&mut self.removed_from_outside, (circle, user), !is_manager);
+                        if is_manager && self.is_admin(author) {
+                            self.removed_by_an_admin.insert((circle, user), position);
+                        }
                     }
                 }
                 self.circles
@@ -556,6 +561,7 @@ impl Members {
 
     fn add(&mut self, circle: CircleId, user: UserId, role: Role) {
         self.removed_from_outside.remove(&(circle, user));
+        self.removed_by_an_admin.remove(&(circle, user));
         let has_joined = self.has_user(user) && !self.barred.contains(&(circle, user));
         let members = self.circles.entry(circle).or_default();
         if has_joined && members.iter().all(|(member, _)| *member != user) {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore::{CircleId, DeviceId, UserId};
 
 use super::{
+    Checker,
     goals::Goal,
     members::{Members, STILL},
 };
@@ -65,6 +66,21 @@ impl UnconfirmedKeys {
                 || has_waited(Waiter::Circle(circle))
                 || has_waited(Waiter::Manager(author))
                 || has_old_roster && members.ever_listed.contains(&(circle, user))
+        })
+    }
+}
+
+impl Checker {
+    /// Whether an add names someone with new keys whom an admin removed before the circle's horizon. The
+    /// roster may have forgotten that the admin then managed the circle.
+    pub(super) fn may_pass_for_removed_from_outside(&self, goal: &Goal) -> bool {
+        let &Goal::Added { circle, .. } = goal else {
+            return false;
+        };
+        let (_, horizon) = self.latest_snapshot(circle.into());
+        goal.trusted_users().iter().any(|user| {
+            let removed = self.members.removed_by_an_admin.get(&(circle, *user));
+            self.members.keys_changed.contains_key(user) && removed.is_some_and(|at| *at <= horizon)
         })
     }
 }

@@ -802,6 +802,7 @@ impl Checker {
                 item.goal.as_ref().is_some_and(|goal| {
                     self.unconfirmed_keys
                         .explain(members, device, goal, item.made_at)
+                        || self.may_pass_for_removed_from_outside(goal)
                 })
             }
             Made::Change { .. }
