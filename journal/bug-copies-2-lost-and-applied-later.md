@@ -12,6 +12,6 @@ If it had signed its entry already, that names a stale hash, and every reader re
 
 For entries that do not count so, the copy also looks in the audience's record of losses (`may_be_in_the_rows` in `sync/send/shared_writes.rs`). That goes back only as far as the loss window.
 
-**Tests.** `a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new` and `readers_refuse_under_the_new_id_a_write_that_has_lost_under_the_old`, in `crates/circlestore/tests/attacks/three_copies.rs`.
+**Tests.** `a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new` and `readers_refuse_under_the_new_id_a_write_that_has_lost_under_the_old`, in `crates/circlestore/tests/attacks/three_copies.rs`. The second fails if withdrawn writes are left out of the hash.
 
 **Cost.** The second copy shows `unknown`, and the write's conflicts can then no longer be restored. An earlier build of version 6 computes another hash for such a write's author, so its devices and relays must all be updated together.

@@ -9,6 +9,6 @@ Status: fixed.
 **Fix.** It comes every two minutes, so the bound is 128 s: see [the pocket](pocket.md#a-dead-connection). That was done before the bug had this file, and the list of known issues had not followed.
 [A later trial](../docs/internals/reliability.md) measured 111 s at most.
 
-**Test.** The one in the simulation's `regressions/pockets.rs` that uses the default heartbeat.
+**Test.** `a_resting_device_gives_up_a_dead_connection_after_one_heartbeat_or_as_soon_as_it_writes`, in the simulation's `regressions/pockets.rs`, pins the bound.
 
 **Cost.** A resting phone's radio wakes 30 times an hour, where it woke 15 times. No bound can be zero, since a silent link looks the same as a quiet one.

@@ -416,6 +416,21 @@ fn a_full_checkpoint_of_the_store_is_offered_only_if_every_circle_can_load_on_it
     );
 }
 
+// Known issue admitted-l.
+#[test]
+#[should_panic(expected = "the circle holds it back")]
+fn the_reference_history_can_be_pruned_although_a_circles_members_have_all_stopped_syncing() {
+    let (mut world, bob, _, circle) = World::with_circle(eager());
+    let last = world.write(bob, &[circle.into()]);
+    for _ in 0..3 {
+        world.write(ADA, &[STORE]);
+        world.full_checkpoint(ADA, STORE);
+        world.pass(2 * RETENTION_MS);
+    }
+    let horizon = world.survey(ADA, STORE).horizon;
+    assert!(horizon > last, "the circle holds it back");
+}
+
 #[test]
 fn a_removed_device_fetches_up_to_its_removal_and_no_further() {
     let (mut world, bob, cy, circle) = World::with_circle(eager());

@@ -264,6 +264,13 @@ mod tests {
         assert_eq!(merges_of(40_000_000)[9], 9);
     }
 
+    // Known issue admitted-j.
+    #[test]
+    #[should_panic(expected = "the second purge waits")]
+    fn a_large_folder_merges_at_once_for_a_second_purge_in_one_day() {
+        assert_eq!(merges_of(366_000_000)[1], 1, "the second purge waits");
+    }
+
     #[test]
     fn a_clock_that_is_put_back_holds_up_no_purge() {
         let mut record = MergeRecord::default();

@@ -372,3 +372,46 @@ fn a_name_that_fits_a_user_and_an_invited_or_former_one_is_refused() {
     let found = found.map(|it| it.map_err(|error| error.name()));
     assert_eq!(found, [Err("AmbiguousName"); 2]);
 }
+
+// Known issue admitted-c.
+#[test]
+#[should_panic(expected = "it has no verdict")]
+fn a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circle_loads() {
+    let (mut stage, [ben, _], mut mallory, circle) = with_two_epochs();
+    note(&ben, circle, "late");
+    mallory.make(&mut stage, &opening(circle, &[Epoch(1)]));
+    // The link breaks before the circle's history has come.
+    stage.follow(&ben, 50, |_, sent| {
+        sent.retain(|it| !matches!(it, ToRelay::Survey { .. } | ToRelay::Fetch { .. }))
+    });
+    let latest = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+    assert_eq!(column(&ben, latest), ["saved".into()]);
+    let manager = mallory.device.clone();
+    stage.sync(&[&manager]);
+    (manager.remove_members(circle, &[ben.user().unwrap()])).unwrap();
+    stage.sync(&[&manager, &ben]);
+    let state = column(&ben, latest);
+    assert_eq!(state, ["applied".into()], "it has no verdict");
+}
+
+// Known issue admitted-i.
+#[test]
+#[should_panic(expected = "the store is out of view")]
+fn a_device_can_be_used_while_it_reads_the_store_again_after_a_reset() {
+    let mut stage = Stage::new();
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
+    run(&ada, "INSERT INTO notice VALUES ('early', '1')");
+    stage.sync(&[&ada]);
+    let audience = Audience::Store;
+    let open = |void| Intent::Open { audience, void };
+    mallory.make(&mut stage, &open(Vec::new()));
+    stage.sync(&[&ada]);
+    mallory.make(&mut stage, &open(vec![Epoch(1)]));
+    let look = |_: &mut Stage, _: &mut Vec<ToRelay>| {
+        let seen = ada.query("SELECT id FROM notice", &[]);
+        let has_row = seen.as_ref().is_ok_and(|it| it.rows.len() == 1);
+        assert!(has_row, "the store is out of view: {seen:?}");
+    };
+    stage.sync_with(&ada, look).unwrap();
+}
