@@ -9,8 +9,8 @@ Status: fixed.
 **Fix.** It has three parts.
 
 - Where the rosters keep the cause, every copy reaches the same answer from them. A write is rejected if its circle was closed, or its author removed or made read-only, at any time since it was made (`cause_to_reject` in `sync/send/plan.rs`).
-- The rosters do not show why a change of members failed, and a snapshot forgets who was read-only. For those, and for a migration, the device first logs a `RejectionNotice` in the store (`sync/send/rejections.rs`). The notice's id is derived from
-  the item's and from the reason, so a receipt is enough to find both. Every copy under that id hears of the notice before it can add an entry, and rejects the item. One notice covers a run of writes that have the same cause.
+- The rosters do not show why a change of members failed, and a snapshot forgets who was read-only. For those, and for a migration, the device first logs a `RejectionNotice` in the store (`sync/send/rejections.rs`). The notice's id is the item's,
+  encrypted under the device's seed and the reason, so a receipt is enough to find both. At first it was only masked, and a relay could have forged the receipt for any write that it had been sent. Every copy under that id hears of the notice before it can add an entry, and rejects the item. One notice covers a run of writes that have the same cause.
 - A copy under another id need not hear of it. So if another id was enrolled since the item was made, and is still good, the item ends `unknown`. So it does if the notice may be among [forgotten receipts](bug-gap-1-change-sent-again.md).
 
 **Tests.** Those whose names start with `a_backup_does_not_send`, in `crates/circlestore/tests/attacks/outbox.rs` and the simulation's `regressions/returns.rs`. The two for a change of members and for a forgotten cause were expected failures before the notice.

@@ -103,15 +103,6 @@ impl PartSlot {
     }
 }
 
-impl WriteId {
-    /// The id of the [notice](WriteKind::RejectionNotice) that the item with this id has been rejected. The
-    /// same step leads back from the notice to the item, so a receipt is enough to find it.
-    pub fn of_rejection(self, rejection: crate::Rejection) -> Self {
-        let mask = digest("rejection notice", &rejection).0;
-        Self(std::array::from_fn(|at| self.0[at] ^ mask[at]))
-    }
-}
-
 /// What a write is for. One that is about a checkpoint has one part, and changes no row.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
@@ -135,7 +126,7 @@ pub enum WriteKind {
     /// last such write lists what they cover, which can then not come back in any other way.
     Restated(Vec<CoveredWrites>),
     /// Its author has rejected an item of its outbox, which no copy of the device may then send. Its id
-    /// says [which, and why](WriteId::of_rejection). It has one part, in the store, and changes no row.
+    /// says [which, and why](crate::Identity::notice_id). It has one part, in the store, and changes no row.
     RejectionNotice,
 }
 

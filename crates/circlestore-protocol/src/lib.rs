@@ -51,6 +51,7 @@ mod keyring;
 pub mod limits;
 pub mod message;
 mod migration;
+mod notice_ids;
 mod other_copies;
 mod padding;
 mod pass;

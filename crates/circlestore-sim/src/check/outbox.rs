@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use circlestore::{Audience, CircleId, Device, Event, OutboxItem, UserId, WriteId};
 use circlestore_protocol::{
-    Change, CircleChange, DeviceId, Entry, KeyChange, Rejection, StoreChange,
+    Change, CircleChange, DeviceId, Entry, Identity, KeyChange, Rejection, StoreChange,
     message::{Budget, Refusal, ToDevice, ToRelay},
 };
 
@@ -733,9 +733,15 @@ impl Checker {
     /// A notice names an item that is in the log under no id that its author knows of, and has a cause.
     pub(super) fn follow_rejection_notice(&mut self, entry: &Entry) -> Checked {
         self.diary.count("notice of a rejection");
+        let secrets = self.watched.iter().flat_map(|it| it.dice.secrets());
+        let author = (secrets.map(Identity::from_seed)).find(|it| it.id() == entry.author);
+        let author = author.ok_or_else(|| violation!(Secrecy, "{} has no seed", entry.author))?;
         let mut is_known = false;
         for rejection in Rejection::all() {
-            let (id, error) = (entry.stamp.id.of_rejection(rejection), rejection.name());
+            let (id, error) = (
+                author.item_of_notice(entry.stamp.id, rejection),
+                rejection.name(),
+            );
             let holders = Vec::from_iter(self.holders_of(entry.author, id));
             let has_cause = |phone: &usize| {
                 let item = &self.watched[*phone].items[&id];

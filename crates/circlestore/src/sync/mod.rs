@@ -616,15 +616,16 @@ impl Syncer {
         }
         self.ahead_of_disk = false;
         // A power cut must not take back a circle that the app has been shown and may write to, nor
-        // the device's new id.
-        let synced = events
-            .iter()
-            .any(|event| matches!(event, Event::Circle { .. } | Event::Copied { .. }))
-            .then(|| {
-                locked.write(Durability::Durable, |database| {
-                    database.put("circles shown at", &self.device.random().bytes::<8>())
-                })
-            });
+        // the device's new id, nor a rejection.
+        let must_last = |event: &Event| match event {
+            Event::Outbox { state, .. } => *state == crate::ItemState::Rejected,
+            _ => matches!(event, Event::Circle { .. } | Event::Copied { .. }),
+        };
+        let synced = events.iter().any(must_last).then(|| {
+            locked.write(Durability::Durable, |database| {
+                database.put("circles shown at", &self.device.random().bytes::<8>())
+            })
+        });
         // The commit stands even if that has failed, so the app must hear of it.
         self.device.announce(locked, events);
         self.loader.close_if_abandoned(&self.sync_state);

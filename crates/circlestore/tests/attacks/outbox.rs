@@ -238,6 +238,26 @@ fn a_backup_does_not_send_a_change_whose_author_got_the_right_only_after_its_rej
 }
 
 #[test]
+fn a_relay_that_has_seen_one_notice_cannot_have_another_item_rejected() {
+    let (mut ward, ben) = Ward::new(false);
+    let grant = ben.set_admin(ben.user().unwrap(), true).unwrap();
+    ward.stage.sync(&[&ben]);
+    let log = ward.stage.engine.full_records(ben.store());
+    let (notice, write) = (log.last().unwrap().record.entry.stamp.id, take(&ben, 1));
+    let forged = WriteId(std::array::from_fn(|at| {
+        write.0[at] ^ grant.0[at] ^ notice.0[at]
+    }));
+    ward.stage.lie = Box::new(move |message| {
+        if let ToDevice::Saved(receipt) = message {
+            receipt.stamp.id = forged;
+        }
+    });
+    let _ = ward.stage.sync_with(&ben, |_, _| {
+        assert_ne!(outcome(&ben, write), "rejected NotPermitted");
+    });
+}
+
+#[test]
 fn a_write_applies_that_is_made_as_soon_as_its_device_has_read_the_reopening_of_its_circle() {
     let (mut ward, ben) = Ward::new(false);
     let ada = ward.stage.ada.clone();

@@ -5,7 +5,9 @@
 //! [notice](WriteKind::RejectionNotice). It rejects the item when it hears that the notice is in the log,
 //! and so does each copy, since a copy must hear of every entry under its id before it can add one.
 
-use circlestore_protocol::{Audience, Denial, Rejection, StoreFormat, Unready, WriteId, WriteKind};
+use circlestore_protocol::{
+    Audience, Denial, Identity, Rejection, StoreFormat, Unready, WriteId, WriteKind,
+};
 
 use super::{outbound, plan::SendPlanner, sender::Basis};
 use crate::{
@@ -58,7 +60,8 @@ pub(super) fn send_notice(
         return Ok(false);
     };
     let (sender, mut context) = outbound::sender_of(syncer);
-    let stamp = (sender.pipeline).next_stamp(basis.last, id.of_rejection(rejection));
+    let notice = context.identity.notice_id(id, rejection);
+    let stamp = sender.pipeline.next_stamp(basis.last, notice);
     match (context.composer()).write_as(stamp, WriteKind::RejectionNotice, &[part]) {
         Ok(submission) => sender.submit(&mut context, basis, submission),
         Err(Unready::NeedsEpoch(audience)) => sender.open_epoch(&mut context, basis, audience),
@@ -78,7 +81,7 @@ pub(super) fn rejection_for(denial: Denial) -> Option<Rejection> {
 
 /// Rejects the items that the entry with this id is the notice for, if it is one.
 pub(in crate::sync) fn heed_notice(batch: &mut ReceiveBatch<'_>, notice: WriteId) -> Result<()> {
-    let Some((ids, rejection)) = items_named_by(batch.database, notice) else {
+    let Some((ids, rejection)) = items_named_by(batch.database, &batch.identity, notice) else {
         return Ok(());
     };
     batch.session.sender.note_rejected(ids[0]);
@@ -88,12 +91,16 @@ pub(in crate::sync) fn heed_notice(batch: &mut ReceiveBatch<'_>, notice: WriteId
 
 /// A notice for a write also stands for the later ones that have the same cause: they write to all its
 /// circles, and were made with the same knowledge of the rosters.
-fn items_named_by(database: &Database, notice: WriteId) -> Option<(Vec<WriteId>, Rejection)> {
+fn items_named_by(
+    database: &Database,
+    identity: &Identity,
+    notice: WriteId,
+) -> Option<(Vec<WriteId>, Rejection)> {
     let outbox = database.outbox();
     if outbox.items().is_empty() || outbox.item(notice).is_some() {
         return None;
     }
-    let named = |it| Some((outbox.index_of(notice.of_rejection(it))?, it));
+    let named = |it| Some((outbox.index_of(identity.item_of_notice(notice, it))?, it));
     let (index, rejection) = Rejection::all().find_map(named)?;
     let first = Some(&outbox.items()[index]).filter(|it| it.saved.is_none())?;
     let mut circles = first.task.written();
