@@ -42,6 +42,10 @@ Three more cases showed in about one of 5,000 seeds: [a spanning write whose aut
 [one whose store part comes back late](bug-sim-8-circle-part-waits-for-a-reconnection.md), and [a write that is sent again onto restated rows](bug-sim-9-write-sent-again-onto-restated-rows.md).
 Part of the first is still among [the limits](../docs/operating/restoring.md#limits).
 
+## The store's deletes come first
+
+A circle's writes meet a store that has already had all its lost deletes. A member therefore [corrects her circle](bug-check-3-circle-writes-behind-the-stores-deletes.md) afterwards, from the same former rows.
+
 ## What an admin must not gain
 
 - A restore makes used codes work again. In the first version an add that came back was wrapped for its user's present devices, so an admin could use an invite again and be let

@@ -44,7 +44,7 @@ pub use capture::{
     LoggedChange, RestorePlanner, RestoreStep, ResultSet, RowFilter, TableSet, Undeleting,
     UndoPlanner,
 };
-pub use capture::{LooseRow, LooseRows, PuttingBack, Restater};
+pub use capture::{Corrector, LooseRow, LooseRows, PuttingBack, Restater};
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep};
 pub use entropy::Entropy;
 pub use error::{Error, Result};
@@ -52,11 +52,13 @@ pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
 pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
 pub use key::ReplacedParents;
 pub use part::{
-    BadPart, LossesSeen, OpenedPart, PartConditions, Read, Restored, RowChange, WritePurpose,
+    BadPart, Correction, LossesSeen, OpenedPart, PartConditions, Read, ReadThrough, Restored,
+    RowChange, Undisputed, WritePurpose,
 };
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::Rows;
 pub use state::conflicts::NewConflicts;
+pub use state::former_circle::FormerCircle;
 pub use state::former_state::FormerState;
 pub use state::lost::Losses;
 pub use state::originals::Originals;

@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, ops::Range};
 
-use circlestore_protocol::{Position, WriteId};
+use circlestore_protocol::{Position, UserId, WriteId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -61,6 +61,70 @@ pub struct PartConditions {
     /// behind deletes in the store that it was logged ahead of, so it does not lose for a missing parent.
     #[serde(skip)]
     pub given_back: Option<crate::ReplacedParents>,
+    /// Set like `given_back`, if its giver says that it had applied and that no new write is in its way.
+    #[serde(skip)]
+    pub undisputed: Option<Undisputed>,
+    /// For a part that [corrects](crate::Corrector) a circle. It travels ahead of the part.
+    #[serde(skip)]
+    pub correction: Option<Correction>,
+}
+
+/// What no new write has touched, of all that a lost part writes. Only the order can have changed that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Undisputed {
+    /// Its rows. What its author had read is not checked, and a row that has one of its keys should be gone.
+    Rows,
+    /// Their whole tables. A row that has one of its unique values should be gone too.
+    Tables,
+}
+
+/// What a part that corrects a circle has beside its changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Correction {
+    /// How much its author knows. A member who had read less leaves these rows alone from then on.
+    pub read: ReadThrough,
+    pub(crate) refiled: Option<Refiled>,
+}
+
+/// How far a device had read the log that it has left.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReadThrough {
+    /// How many restarts that log had had. Positions can be compared only within one log.
+    pub restarts: u32,
+    /// The last position.
+    pub position: Position,
+}
+
+/// Conflicts that the lost log had under one write, to be filed under its id again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Refiled {
+    pub(crate) write: WriteId,
+    pub(crate) author: UserId,
+    /// An insert stands for a row that was set aside, and an update for one that found no row.
+    pub(crate) conflicts: Vec<(RowChange, Read)>,
+    /// Inserts of the deleted store rows that those need.
+    pub(crate) parents: Vec<RowChange>,
+}
+
+impl Correction {
+    /// Whether its column numbers have 32 bits, like those of a part that [decodes](OpenedPart::decode).
+    pub fn fits_everywhere(&self) -> bool {
+        self.refiled.iter().all(|it| {
+            let changes = it.conflicts.iter().map(|it| &it.0).chain(&it.parents);
+            have_narrow_columns(changes, it.conflicts.iter().map(|it| &it.1))
+        })
+    }
+}
+
+fn have_narrow_columns<'a>(
+    changes: impl Iterator<Item = &'a RowChange>,
+    reads: impl Iterator<Item = &'a Read>,
+) -> bool {
+    let updates = changes.filter_map(|change| match change {
+        RowChange::Update { values, .. } => Some(values),
+        RowChange::Insert { .. } | RowChange::Delete { .. } => None,
+    });
+    (updates.chain(reads).flatten()).all(|(id, _)| u32::try_from(*id).is_ok())
 }
 
 /// Why a write was made. Only an edit leaves conflicts when it loses: what the others hold is still
@@ -227,12 +291,8 @@ impl OpenedPart {
     /// so that machines of every width accept the same.
     pub fn decode(bytes: &[u8]) -> Result<Self, BadPart> {
         let part = Self::parse(bytes)?;
-        let updates = part.changes.iter().filter_map(|change| match change {
-            RowChange::Update { values, .. } => Some(values),
-            RowChange::Insert { .. } | RowChange::Delete { .. } => None,
-        });
-        let mut columns = updates.chain(&part.terms.reads).flatten();
-        match columns.all(|(id, _)| u32::try_from(*id).is_ok()) && part.encode() == bytes {
+        let fits = have_narrow_columns(part.changes.iter(), part.terms.reads.iter());
+        match fits && part.encode() == bytes {
             true => Ok(part),
             false => Err(BadPart),
         }
@@ -300,6 +360,12 @@ impl OpenedPart {
                 ..self.clone()
             },
         }
+    }
+
+    /// The changes that a correction files as conflicts.
+    pub(crate) fn refiled_changes(&self) -> impl Iterator<Item = &RowChange> {
+        let refiled = self.terms.correction.iter().flat_map(|it| &it.refiled);
+        refiled.flat_map(|it| &it.conflicts).map(|it| &it.0)
     }
 
     /// Each change, with what its author read of its row.

@@ -266,8 +266,12 @@ impl Rosters {
                 )
             }
             WriteKind::Restated(covered) => {
-                let runs_it = self.runs(giver, audience, position);
-                require(is_open && runs_it, Rejection::NotPermitted)?;
+                // Any member may correct a circle. The fold holds her to the write rules.
+                let corrects = covered.is_empty()
+                    && audience != Audience::Store
+                    && self.store.format_at(position) >= StoreFormat::SIX;
+                let may = corrects || self.runs(giver, audience, position);
+                require(is_open && may, Rejection::NotPermitted)?;
                 covered.iter().try_for_each(|it| {
                     enrolled(it.author)?;
                     require(

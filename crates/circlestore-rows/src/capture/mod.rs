@@ -3,6 +3,7 @@
 mod actions;
 pub(crate) mod authorizer;
 mod cascades;
+mod correcting;
 mod counters;
 mod deferring;
 mod departures;
@@ -43,5 +44,6 @@ pub(crate) use sandbox::Sandbox;
 pub use splitting::FirstRows;
 pub use sql::ResultSet;
 
+pub use correcting::Corrector;
 pub use restating::Restater;
 pub use undeleting::Undeleting;

@@ -10,7 +10,10 @@ use super::{
 use crate::{
     LooseRow, LooseRows, OpenedPart, Result, RowChange, WritePurpose,
     schema::{LATEST, Schema, Table},
-    state::{conflicts::row_content, edit::RowEdit, former_state::FormerState, tables::Tables},
+    state::{
+        catalog::Catalog, conflicts::row_content, edit::RowEdit, former_circle::FormerCircle,
+        former_state::FormerState, tables::Tables,
+    },
     value::{Row, pack},
 };
 
@@ -33,15 +36,10 @@ impl<'a> Restater<'a> {
     /// A part with several rows leaves no conflicts if it loses, so that the caller can try again with
     /// smaller ones. With `most_rows` of 1, what cannot come back is kept as a conflict.
     pub fn plan(&self, audience: Audience, most_rows: usize) -> Result<Vec<OpenedPart>> {
-        let least_bytes = SPELLED_OUT_BYTES / most_rows;
-        let sized = |group: Vec<RowEdit>| {
-            let bytes = |it: &RowEdit| bytes_of(it) + pack(Vec::new(), &it.old).len() + READ_BYTES;
-            (
-                group.iter().map(bytes).sum::<usize>().max(least_bytes),
-                group,
-            )
-        };
-        let writes = in_writes(self.differences(audience)?.into_iter().map(sized));
+        let writes = in_parts(
+            ordered(self.tables.catalog(), self.differences(audience)?),
+            most_rows,
+        );
         let part = |edits| {
             let mut part = draft::part_of(self.tables, audience, edits)?;
             part.terms.restates = true;
@@ -70,11 +68,16 @@ impl<'a> Restater<'a> {
         let Some(schema) = parted.and(kept.as_ref()).or(present) else {
             return Ok(());
         };
+        // A new delete of its parent does not make a row any less the last copy.
+        let orphans = FormerCircle::new(self.tables, audience).orphans()?;
+        let set_aside: Vec<_> = (orphans.iter().filter(|it| it.was_a_row))
+            .filter_map(|it| self.tables.row_named_by(audience, &it.orphan.change))
+            .collect();
         let all = schema.tables.iter();
         for table in all.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
-            former.scan(audience, table, |was| {
+            let mut compare = |was: Row| {
                 let row = match parted {
-                    None => self.widened(table, audience, &was),
+                    None => widened(self.tables, table, audience, &was),
                     // It has followed a write to another table, which the log has given the same id.
                     Some(_) if was.len() < table.columns.len() => return Ok(()),
                     Some(_) => was,
@@ -89,7 +92,10 @@ impl<'a> Restater<'a> {
                     true => Ok(()),
                     false => visit(loose),
                 }
-            })?;
+            };
+            former.scan(audience, table, &mut compare)?;
+            (set_aside.iter().filter(|it| it.0.id == table.id))
+                .try_for_each(|it| compare(it.1.clone()))?;
         }
         Ok(())
     }
@@ -116,12 +122,10 @@ impl<'a> Restater<'a> {
         Ok(matches)
     }
 
-    /// Groups of edits, none of which needs a later one: inserts with parents first, then updates, and
-    /// then deletes with children first.
-    fn differences(&self, audience: Audience) -> Result<Vec<Vec<RowEdit>>> {
+    fn differences(&self, audience: Audience) -> Result<Vec<RowEdit>> {
         let (tables, catalog) = (self.tables, self.tables.catalog());
         let former = FormerState::new(tables);
-        let (mut missing, mut changed, mut extra) = (Vec::new(), Vec::new(), Vec::new());
+        let mut edits = Vec::new();
         let all = catalog.schema().tables.iter();
         for table in all.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
             let edit = |old, new| RowEdit {
@@ -130,9 +134,9 @@ impl<'a> Restater<'a> {
                 new,
             };
             former.scan(audience, table, |was| {
-                let row = self.widened(table, audience, &was);
+                let row = widened(self.tables, table, audience, &was);
                 let Some(old) = tables.row(table, &row)? else {
-                    missing.push(edit(None, Some(row)));
+                    edits.push(edit(None, Some(row)));
                     return Ok(());
                 };
                 let mut new = old.clone();
@@ -142,42 +146,63 @@ impl<'a> Restater<'a> {
                 {
                     new[id] = was[id].clone();
                 }
-                changed.extend((new != old).then(|| vec![edit(Some(old), Some(new))]));
+                edits.extend((new != old).then(|| edit(Some(old), Some(new))));
                 Ok(())
             })?;
             tables.scan_in_order(table, audience, None, |row| {
                 if former.row(audience, table, row)?.is_none() {
-                    extra.push(edit(None, Some(row.clone())));
+                    edits.push(edit(Some(row.clone()), None));
                 }
                 Ok(true)
             })?;
         }
-        let undo = |it: RowEdit| RowEdit {
-            table: it.table,
-            old: it.new,
-            new: None,
-        };
-        let deletes = in_order(catalog, extra).into_iter().rev();
-        let deletes = deletes.map(|group| group.into_iter().map(undo).collect());
-        Ok(in_order(catalog, missing)
-            .into_iter()
-            .chain(changed)
-            .chain(deletes)
-            .collect())
+        Ok(edits)
     }
+}
 
-    /// A former row with the defaults of the columns that have been added since.
-    fn widened(&self, table: &Table, audience: Audience, was: &Row) -> Row {
-        let catalog = self.tables.catalog();
-        let (mut row, defaults) = (
-            catalog.blank_row(table, audience),
-            catalog.defaults(table.id),
-        );
-        for id in table.sent_columns(LATEST) {
-            row[id] = was.get(id).unwrap_or(&defaults[id]).clone();
-        }
-        row
+/// Groups of edits, none of which needs a later one: inserts with parents first, then updates, and
+/// then deletes with children first.
+pub(super) fn ordered(catalog: &Catalog, edits: Vec<RowEdit>) -> Vec<Vec<RowEdit>> {
+    let (inserts, others): (Vec<_>, Vec<_>) = edits.into_iter().partition(|it| it.old.is_none());
+    let (deletes, updates): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| it.new.is_none());
+    let undo = |it: RowEdit| RowEdit {
+        table: it.table,
+        old: it.new,
+        new: it.old,
+    };
+    let deletes = in_order(catalog, deletes.into_iter().map(undo).collect())
+        .into_iter()
+        .rev();
+    (in_order(catalog, inserts).into_iter())
+        .chain(updates.into_iter().map(|it| vec![it]))
+        .chain(deletes.map(|group| group.into_iter().map(undo).collect()))
+        .collect()
+}
+
+/// The edits of each part, with about `most_rows` in each at most.
+pub(super) fn in_parts(groups: Vec<Vec<RowEdit>>, most_rows: usize) -> Vec<Vec<RowEdit>> {
+    let least_bytes = SPELLED_OUT_BYTES / most_rows;
+    let bytes = |it: &RowEdit| bytes_of(it) + pack(Vec::new(), &it.old).len() + READ_BYTES;
+    let sized = |group: Vec<RowEdit>| {
+        (
+            group.iter().map(bytes).sum::<usize>().max(least_bytes),
+            group,
+        )
+    };
+    in_writes(groups.into_iter().map(sized))
+}
+
+/// A former row with the defaults of the columns that have been added since.
+pub(super) fn widened(tables: Tables<'_>, table: &Table, audience: Audience, was: &Row) -> Row {
+    let catalog = tables.catalog();
+    let (mut row, defaults) = (
+        catalog.blank_row(table, audience),
+        catalog.defaults(table.id),
+    );
+    for id in table.sent_columns(LATEST) {
+        row[id] = was.get(id).unwrap_or(&defaults[id]).clone();
     }
+    row
 }
 
 /// The last position at which `present` had only statements that `former` has too. `None` if it has them

@@ -15,8 +15,6 @@ use std::{
 
 use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
-use serde::Deserialize;
-use serde_json::{Map, Value as Json};
 
 use super::{Draft, dependencies::Assumptions};
 use crate::{
@@ -26,6 +24,7 @@ use crate::{
     state::{
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
+        orphans::Parent,
         position_at, sql,
         tables::Tables,
     },
@@ -53,12 +52,6 @@ impl From<Unreadable> for Error {
     fn from(Unreadable: Unreadable) -> Self {
         UNREADABLE
     }
-}
-
-#[derive(Deserialize)]
-struct Parent {
-    table: String,
-    content: Map<String, Json>,
 }
 
 /// A conflict whose change the fold can work out for itself.

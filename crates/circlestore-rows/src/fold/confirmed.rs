@@ -101,6 +101,7 @@ impl Folding<'_> {
             if let Some(part) = unseen.remove(&effect.audience).flatten() {
                 effect.complete(&confirmed.fold, part)?;
                 confirmed.note_missed_deletes(effect.audience, part, &effect.merged)?;
+                confirmed.note_applied_in_former(effect.audience, part, &effect.merged.edits)?;
             }
             confirmed.adopt(effect)?;
         }
@@ -157,7 +158,7 @@ pub(super) struct Confirmed<'a> {
     digests: &'a mut Digests,
     changes: &'a mut Changes,
     /// Read when the first circle needs them.
-    remains: Option<DeletedParents>,
+    pub(super) remains: Option<DeletedParents>,
     new_conflicts: &'a mut Vec<NewConflicts>,
 }
 
@@ -173,19 +174,22 @@ impl Confirmed<'_> {
     ) -> Result<Result<Merged, LossDetail>> {
         let admitted = self.fold.admit(write, audience, part, store_part_lost);
         let is_admitted = admitted.is_ok();
-        match verdict(admitted.and_then(|part| self.fold.apply(audience, part, store_deaths)))? {
-            Ok(merged) => {
-                part.map_or(Ok(()), |it| self.note_missed_deletes(audience, it, &merged))?;
-                self.resolve(
-                    audience,
-                    &part.map_or(Vec::new(), |part| part.terms.purpose.resolved()),
-                )?;
+        let applied = admitted.and_then(|part| {
+            self.refile(audience, part)?;
+            (self.fold).apply_as_far_as_it_can(audience, part, store_deaths)
+        });
+        match verdict(applied)? {
+            Ok((part, merged)) => {
+                self.note_missed_deletes(audience, &part, &merged)?;
+                self.note_applied_in_former(audience, &part, &merged.edits)?;
+                self.resolve(audience, &part.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }
             Err(failure) => {
                 let kept = part.map(|part| self.fold.as_kept(audience, part, failure.loss));
                 let (kept, kept_as) = kept.transpose()?.unzip();
                 let (part, kept_as) = (kept.as_deref(), kept_as.unwrap_or(failure.loss));
+                part.map_or(Ok(()), |it| self.note_lost_in_former(audience, it))?;
                 let spared = part.filter(|_| is_admitted);
                 if let Some(kept) = spared.and_then(|it| self.fold.spare(audience, it, kept_as)) {
                     self.follow(audience, store_deaths, kept)?;
@@ -304,6 +308,7 @@ impl Confirmed<'_> {
         if rows.is_empty() {
             return Ok(());
         }
+        self.note_resolved_in_former(audience, rows)?;
         let digest = self.digests.of(audience);
         rows.iter().for_each(|row| digest.remove_conflict(row));
         self.fold

@@ -44,8 +44,10 @@ pub(super) struct RowMerge<'a> {
     pub(super) catalog: &'a Catalog,
     pub(super) audience: Audience,
     pub(super) strict: bool,
-    /// Whether the part restates rows after a restart, and so is under no write rule.
+    /// Whether the part restates rows after a restart, and so is under no write rule. In a circle only a
+    /// manager's does.
     pub(super) restates: bool,
+    pub(super) is_undisputed: bool,
     /// For a circle's part that is given back: the store values that it must take as missing.
     pub(super) replaced_parents: Option<BTreeSet<Key>>,
     needs_rows: bool,
@@ -99,13 +101,14 @@ impl<'a> RowMerge<'a> {
         audience: Audience,
         terms: &PartConditions,
         reach: &'a Reach,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        Ok(Self {
             fold,
             catalog: fold.tables.catalog(),
             audience,
             strict: terms.strict,
-            restates: terms.restates,
+            restates: terms.restates && (audience == Audience::Store || fold.manages(audience)?),
+            is_undisputed: terms.undisputed.is_some(),
             replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
             needs_rows: terms.needs_rows,
             reach,
@@ -123,7 +126,7 @@ impl<'a> RowMerge<'a> {
             links_cut_by_writer: BTreeSet::new(),
             links_to_replaced: BTreeSet::new(),
             writer_manages: None,
-        }
+        })
     }
 
     pub(super) fn writer_manages(&mut self) -> Result<bool> {

@@ -28,6 +28,7 @@ mod permission;
 mod reach;
 mod reads;
 mod references;
+mod restarts;
 mod restored;
 mod rewriting;
 mod row_size;
@@ -233,6 +234,13 @@ impl<'a> Fold<'a> {
             self.note_conflicts(audience, position);
         }
         self.make_way()?;
+        if part.terms.undisputed.is_none() {
+            self.check_restorable(audience, part)?;
+        }
+        Ok(part)
+    }
+
+    fn check_restorable(&self, audience: Audience, part: &OpenedPart) -> Result<()> {
         for &position in part.terms.purpose.restored() {
             if !self.tables.has_conflicts_at(audience, position)? {
                 return Err(
@@ -240,7 +248,7 @@ impl<'a> Fold<'a> {
                 );
             }
         }
-        Ok(part)
+        Ok(())
     }
 
     /// Writes one audience's changes, or none of them and fails with the rule that they break.
@@ -283,7 +291,7 @@ impl<'a> Fold<'a> {
         reach: &Reach,
     ) -> Result<Merged> {
         let named = self.named_changes(audience, part)?;
-        let mut merge = RowMerge::new(*self, audience, &part.terms, reach);
+        let mut merge = RowMerge::new(*self, audience, &part.terms, reach)?;
         let changes = part
             .changes
             .iter()

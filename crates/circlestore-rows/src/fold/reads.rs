@@ -27,6 +27,7 @@ impl RowMerge<'_> {
     ) -> Result<()> {
         let insisted: Vec<ColumnId> = match change {
             RowChange::Insert { .. } => return Ok(()),
+            _ if self.is_undisputed => return Ok(()),
             _ if self.strict => table.changeable_columns(self.fold.position).collect(),
             RowChange::Update { values, .. } => values
                 .iter()

@@ -95,6 +95,8 @@ impl Fold<'_> {
                 needs_rows: _,
                 restates: _,
                 given_back: _,
+                undisputed: _,
+                correction: _,
                 rewrites_seen,
             } = &part.terms;
             (&part.changes, reads, strict, purpose, rewrites_seen)

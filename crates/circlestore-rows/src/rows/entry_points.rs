@@ -54,6 +54,21 @@ impl Rows {
         crate::FormerState::new(self.tables())
     }
 
+    /// What is kept beside a circle's former rows.
+    pub fn former_circle(&self, audience: Audience) -> crate::FormerCircle<'_> {
+        crate::FormerCircle::new(self.tables(), audience)
+    }
+
+    /// Compares a circle, which stands at `now`, with its former state. `None` if the device cannot tell what
+    /// the circle should hold.
+    pub fn corrector(
+        &self,
+        audience: Audience,
+        now: Position,
+    ) -> Result<Option<crate::Corrector<'_>>> {
+        crate::Corrector::new(self.tables(), audience, now)
+    }
+
     /// Plans the writes that bring those rows back.
     pub fn restater(&self) -> crate::Restater<'_> {
         crate::Restater::new(self.tables())

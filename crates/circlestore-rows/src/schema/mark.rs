@@ -17,7 +17,7 @@ pub struct SchemaMark([u8; 16]);
 impl Schema {
     /// How many migrations it took to give a part's tables all their columns.
     pub fn migrations_behind(&self, part: &OpenedPart) -> usize {
-        let tables = part.changes.iter().map(RowChange::table);
+        let tables = (part.changes.iter().chain(part.refiled_changes())).map(RowChange::table);
         let tables = tables.filter_map(|id| self.tables.get(usize::from(id.0)));
         self.migrations_shaping(tables, super::LATEST)
     }

@@ -34,24 +34,19 @@ impl DeletedParents {
     pub(crate) fn at(tables: Tables<'_>, position: Position) -> Result<Self> {
         let mut remains = Self::default();
         ReferenceHistory(tables.connection()).scan_at(position, |page| {
-            let HistoryPage::Remains(table, mut row) = page else {
-                return;
-            };
-            row.extend(
-                tables
-                    .catalog()
-                    .defaults(table)
-                    .iter()
-                    .skip(row.len())
-                    .cloned(),
-            );
-            let keys = tables.catalog().referenced_values(table, &row);
-            remains
-                .by_key
-                .extend(keys.map(|key| (key, remains.rows.len())));
-            remains.rows.push((table, row));
+            if let HistoryPage::Remains(table, row) = page {
+                remains.add(tables, table, row);
+            }
         })?;
         Ok(remains)
+    }
+
+    pub(crate) fn add(&mut self, tables: Tables<'_>, table: TableId, mut row: Row) {
+        let defaults = tables.catalog().defaults(table);
+        row.extend(defaults.iter().skip(row.len()).cloned());
+        let keys = tables.catalog().referenced_values(table, &row);
+        self.by_key.extend(keys.map(|key| (key, self.rows.len())));
+        self.rows.push((table, row));
     }
 
     /// The rows that have these keys, and their own deleted parents, as JSON lists.

@@ -11,9 +11,14 @@ use std::collections::BTreeMap;
 use circlestore_protocol::{Audience, CoveredWrites, DeviceId, Position};
 use rusqlite::OptionalExtension;
 
-use super::{edit::RowEdit, sql, tables::Tables};
+use super::{
+    edit::RowEdit,
+    former_circle::{ALL_CIRCLES, FormerCircle},
+    sql,
+    tables::Tables,
+};
 use crate::{
-    Error, Result, Value,
+    Error, ReadThrough, Result, Value,
     order::SortKey,
     schema::{LATEST, Schema, Table},
     value::{Row, pack},
@@ -40,10 +45,18 @@ impl<'a> FormerState<'a> {
 
     /// Copies an audience's rows, which hold the writes of these authors. Tentative writes must be
     /// undone. Rows that were kept earlier stay in their place, since they have followed all that came.
-    pub fn keep(&self, audience: Audience, authors: &[CoveredWrites]) -> Result<()> {
+    pub fn keep(
+        &self,
+        audience: Audience,
+        authors: &[CoveredWrites],
+        read: ReadThrough,
+    ) -> Result<()> {
         self.delete_from("circlestore__former_news", audience)?;
         if authors.is_empty() || !self.authors(audience)?.is_empty() {
             return Ok(());
+        }
+        if audience != Audience::Store {
+            FormerCircle::new(self.tables, audience).keep(read)?;
         }
         authors
             .iter()
@@ -61,11 +74,29 @@ impl<'a> FormerState<'a> {
         Ok(())
     }
 
+    /// Notes which of the store's deletes the circles' former rows have had, once all are kept. The device
+    /// is about to leave its log for one that ends at `head`.
+    pub fn keep_deaths(&self, head: Position) -> Result<()> {
+        match self.audiences()?.iter().any(|it| *it != Audience::Store) {
+            true => FormerCircle::keep_deaths(self.tables, head),
+            false => Ok(()),
+        }
+    }
+
+    /// Readies the rows that were kept earlier for another restored log. It comes before [`Self::keep`].
+    pub fn keep_again(&self, read: ReadThrough) -> Result<()> {
+        (self.audiences()?.into_iter())
+            .try_for_each(|it| FormerCircle::new(self.tables, it).keep_again(read))
+    }
+
     /// Erases an audience's former rows.
     pub fn forget(&self, audience: Audience) -> Result<()> {
-        TABLES
-            .iter()
-            .try_for_each(|table| self.delete_from(table, audience))
+        (TABLES.iter()).try_for_each(|table| self.delete_from(table, audience))?;
+        if self.audiences()?.iter().all(|it| *it == Audience::Store) {
+            let delete = "DELETE FROM circlestore__former_rows WHERE audience = ?";
+            self.tables.connection().execute(delete, [ALL_CIRCLES])?;
+        }
+        Ok(())
     }
 
     /// The audiences that have former rows.
@@ -88,12 +119,13 @@ impl<'a> FormerState<'a> {
 
     /// Says that the write at `position` is about to be folded, and has the former rows follow it if
     /// they lack it. `previous` is the sequence number of its author's write before it in the audience.
+    /// True if they have that sequence number already.
     pub fn expect_write(
         &self,
         (audience, position): (Audience, Position),
         author: DeviceId,
         (previous, write_sequence): (u64, u64),
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let select = "SELECT device, write_sequence, writes FROM circlestore__former_authors \
                       WHERE audience = ? AND device = ?";
         let mut select = self.tables.connection().prepare_cached(select)?;
@@ -103,7 +135,7 @@ impl<'a> FormerState<'a> {
         let (reached, count) = held.map_or((0, 0), |it| (it.write_sequence, it.count));
         // If a load has passed over a write that they lack, they stay behind, which shows later.
         if write_sequence <= reached || previous > reached {
-            return Ok(());
+            return Ok(write_sequence <= reached);
         }
         self.put_author(
             audience,
@@ -118,7 +150,14 @@ impl<'a> FormerState<'a> {
             .connection()
             .prepare_cached(insert)?
             .execute((sql(position), audience.to_string()))?;
-        Ok(())
+        Ok(false)
+    }
+
+    /// Whether the former rows are yet to follow the write at `position`.
+    pub(crate) fn expects(&self, audience: Audience, position: Position) -> Result<bool> {
+        let select = "SELECT 1 FROM circlestore__former_news WHERE position = ? AND audience = ?";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        Ok(select.exists((sql(position), audience.to_string()))?)
     }
 
     /// Makes the edits of a write in the former rows too, if they [expect](Self::expect_write) it.
@@ -150,12 +189,7 @@ impl<'a> FormerState<'a> {
                         self.put(audience, table, &updated(table, former, old, new))?;
                     }
                 }
-                (Some(old), None) => {
-                    let delete = "DELETE FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
-                    connection
-                        .prepare_cached(delete)?
-                        .execute(place(audience, table, old))?;
-                }
+                (Some(old), None) => self.remove(audience, table, old)?,
                 (None, None) => {}
             }
         }
@@ -196,7 +230,14 @@ impl<'a> FormerState<'a> {
         rows.try_for_each(|row| visit(row?))
     }
 
-    fn put(&self, audience: Audience, table: &Table, row: &Row) -> Result<()> {
+    pub(super) fn remove(&self, audience: Audience, table: &Table, row: &Row) -> Result<()> {
+        let delete =
+            "DELETE FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+        let mut delete = self.tables.connection().prepare_cached(delete)?;
+        Ok(delete.execute(place(audience, table, row)).map(drop)?)
+    }
+
+    pub(super) fn put(&self, audience: Audience, table: &Table, row: &Row) -> Result<()> {
         let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, ?)";
         let (audience, table, key) = place(audience, table, row);
         let values = (audience, table, key, pack(Vec::new(), row));
@@ -227,7 +268,7 @@ impl<'a> FormerState<'a> {
     }
 }
 
-const DAMAGED: Error = Error::Damaged("copy of former rows");
+pub(super) const DAMAGED: Error = Error::Damaged("copy of former rows");
 
 fn place(audience: Audience, table: &Table, row: &Row) -> (String, i64, Vec<u8>) {
     let key = pack(Vec::new(), &SortKey::new(table.sort_columns(), row));

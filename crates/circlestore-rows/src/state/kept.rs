@@ -9,16 +9,17 @@ use std::{collections::BTreeMap, ops::Range};
 use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
 use serde_json::{Map, Value as Json};
 
-use super::{position_at, sql, tables::Tables, translation::Translator};
+use super::{
+    sql,
+    tables::{Tables, read_row},
+    translation::Translator,
+};
 use crate::{
     Error, Loss, Read, Result, RowChange, Value,
     part::brief,
     schema::{ColumnId, LATEST, Rewrite, Table},
     sum::Number,
 };
-
-const COLUMNS: &str =
-    "audience, position, ordinal, error, table_name, change, content, parts, author";
 
 /// A row of `circlestore_conflicts`.
 pub(crate) struct Kept {
@@ -76,9 +77,8 @@ impl Tables<'_> {
         position: Position,
         ordinals: &Range<u32>,
     ) -> Result<Vec<Kept>> {
-        let select = format!(
-            "SELECT {COLUMNS} FROM circlestore_conflicts WHERE audience = ? AND position = ? AND ordinal >= ? AND ordinal < ? ORDER BY ordinal"
-        );
+        let select = "SELECT * FROM circlestore_conflicts \
+                      WHERE audience = ? AND position = ? AND ordinal >= ? AND ordinal < ? ORDER BY ordinal";
         let parameters = (
             audience.to_string(),
             sql(position),
@@ -86,29 +86,41 @@ impl Tables<'_> {
             ordinals.end,
         );
         let read = |row: &rusqlite::Row<'_>| {
-            Ok(Kept {
-                audience: row
-                    .get::<_, String>(0)?
-                    .parse()
-                    .map_err(|_| Error::Damaged("record of conflicts"))?,
-                position: position_at(row, 1)?,
-                ordinal: row.get(2)?,
-                error: row.get(3)?,
-                table: row.get(4)?,
-                change: row.get(5)?,
-                content: row.get(6)?,
-                parts: usize::try_from(row.get::<_, i64>(7)?).unwrap_or(usize::MAX),
-                is_by_a_migration: row.get::<_, String>(8)?.parse().ok() == Some(UserId::default()),
-            })
+            Kept::of(&read_row(row)?).ok_or(Error::Damaged("record of conflicts"))
         };
         self.connection()
-            .prepare_cached(&select)?
+            .prepare_cached(select)?
             .query_and_then(parameters, read)?
             .collect()
     }
 }
 
 impl Kept {
+    /// From all the columns of its row.
+    pub(crate) fn of(row: &[Value]) -> Option<Self> {
+        let text = |column: usize| row.get(column)?.as_text();
+        let number = |column: usize| match row.get(column)? {
+            Value::Integer(number) => Some(*number),
+            _ => None,
+        };
+        Some(Self {
+            audience: text(0)?.parse().ok()?,
+            position: Position(number(1)?.cast_unsigned()),
+            ordinal: number(2)?.try_into().ok()?,
+            is_by_a_migration: text(4)?.parse().ok() == Some(UserId::default()),
+            error: text(5)?.to_owned(),
+            table: text(6).map(str::to_owned),
+            change: text(7).map(str::to_owned),
+            content: text(8)?.to_owned(),
+            parts: usize::try_from(number(10)?).unwrap_or(usize::MAX),
+        })
+    }
+
+    /// Whether a write's delete has caused it: it is a row that was set aside, or an update that found none.
+    pub(crate) fn is_an_orphan(&self) -> bool {
+        !self.is_by_a_migration && (self.is_set_aside() || self.error == "RowDeleted")
+    }
+
     /// Whether it is a row that went with its parent, and not a change that had no effect.
     pub(crate) fn is_set_aside(&self) -> bool {
         self.error == "ParentDeleted"

@@ -160,6 +160,34 @@ impl<'a> KeptEntries<'a> {
         Ok(found.iter().any(|it| it.signed.entry.stamp.id == id))
     }
 
+    /// Whether a write that is at `position` now would be among the owed ones if the device had read it before
+    /// it rewound for the `rewinds`th time, and is not.
+    pub fn had_not_read(
+        &self,
+        rewinds: u32,
+        (audience, position): (Audience, Position),
+        id: WriteId,
+    ) -> Result<bool> {
+        let is_it = |found: &[KeptWrite]| found.iter().any(|it| it.signed.entry.stamp.id == id);
+        let nearest = format!(
+            "SELECT body FROM {OWED_WRITES} WHERE era = ? AND position <= ? AND audience = ? ORDER BY position DESC LIMIT 1"
+        );
+        let place = (
+            -i64::from(rewinds),
+            position.0.cast_signed(),
+            audience.to_string(),
+        );
+        let nearest = self.0.decode_all(&nearest, place)?;
+        if nearest.is_empty() || is_it(&nearest) {
+            return Ok(false);
+        }
+        let anywhere =
+            format!("SELECT body FROM {OWED_WRITES} WHERE audience = ? AND instr(body, ?)");
+        Ok(!is_it(
+            &self.0.decode_all(&anywhere, (audience.to_string(), id.0))?,
+        ))
+    }
+
     /// Forgets some of the entries that are older than the retention, but for the latest roster changes.
     pub fn forget_old(&self, unix_ms: u64, retention_ms: i64) -> Result<()> {
         let now = unix_ms.cast_signed();

@@ -8,7 +8,7 @@ use circlestore_protocol::{
     codec::{decode_canonical, encode},
 };
 use circlestore_rows::{
-    Loss, OpenedPart, ReplacedParents,
+    Correction, Loss, OpenedPart, ReplacedParents, Undisputed,
     schema::{Schema, SchemaMark},
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ const CONTENTS: u8 = 2;
 const RETURNED: u8 = 3;
 const RETURNED_TO_CIRCLE: u8 = 4;
 const RETURNED_RESTORE: u8 = 5;
+const RETURNED_UNDISPUTED: u8 = 6;
+const CORRECTION: u8 = 7;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
 
@@ -39,10 +41,22 @@ pub(super) struct ReturnedPart {
     /// follow `replaced`, under another tag.
     #[serde(skip)]
     pub renumbered: Option<Vec<std::ops::Range<u32>>>,
+    /// Its giver's word that it had applied, and that no new write is in its way. It comes last, under a third.
+    #[serde(skip)]
+    pub undisputed: Option<Undisputed>,
 }
 
 impl ReturnedPart {
     pub fn encode(&self) -> Vec<u8> {
+        if let Some((replaced, undisputed)) = self.replaced.as_ref().zip(self.undisputed) {
+            return encode(&(
+                RETURNED_UNDISPUTED,
+                self,
+                replaced,
+                &self.renumbered,
+                undisputed,
+            ));
+        }
         match (&self.replaced, &self.renumbered) {
             (Some(replaced), Some(named)) => encode(&(RETURNED_RESTORE, self, replaced, named)),
             (Some(replaced), None) => encode(&(RETURNED_TO_CIRCLE, self, replaced)),
@@ -65,6 +79,16 @@ impl ReturnedPart {
                 Some(Self {
                     replaced: Some(replaced),
                     renumbered: Some(named),
+                    ..part
+                })
+            }
+            [RETURNED_UNDISPUTED, rest @ ..] => {
+                let (part, replaced, renumbered, undisputed): (Self, _, _, _) =
+                    decode_canonical(rest).ok()?;
+                Some(Self {
+                    replaced: Some(replaced),
+                    renumbered,
+                    undisputed: Some(undisputed),
                     ..part
                 })
             }
@@ -103,10 +127,11 @@ impl ReturnedPart {
             if let Some(named) = &self.renumbered {
                 part.renumber(named);
             }
-            part.terms.given_back.clone_from(&self.replaced);
             if header.withdrawn {
                 *part = part.withdrawn(self.loss.or(part.withdrawn_for));
             }
+            part.terms.given_back.clone_from(&self.replaced);
+            part.terms.undisputed = self.undisputed;
         }
         Some(body)
     }
@@ -124,7 +149,10 @@ pub(super) enum PartBody {
 
 impl PartBody {
     pub fn of_changes(part: &OpenedPart) -> Vec<u8> {
-        [&[CHANGES], &part.encode()[..]].concat()
+        match &part.terms.correction {
+            Some(correction) => encode(&(CORRECTION, correction, part.encode())),
+            None => [&[CHANGES], &part.encode()[..]].concat(),
+        }
     }
 
     /// The same for a part that goes into the log. A circle's is marked for as long as an admin could replace a
@@ -183,7 +211,7 @@ impl PartBody {
     pub fn open(bytes: &[u8], store: StoreId, audience: Audience, write: &Write) -> Self {
         let kind = &write.kind;
         if let [MARKED, rest @ ..] = bytes
-            && let Some((mark, body @ [CHANGES | CONTENTS, ..])) =
+            && let Some((mark, body @ [CHANGES | CONTENTS | CORRECTION, ..])) =
                 rest.split_at_checked(size_of::<SchemaMark>())
             && let Ok(mark) = decode_canonical(mark)
             && takes_marks(audience, write.format)
@@ -195,6 +223,13 @@ impl PartBody {
                 .and_then(|it| it.open(store, audience, header, write.format));
             return body.unwrap_or(Self::Malformed);
         }
+        if let [CORRECTION, rest @ ..] = bytes {
+            let may_be_one = matches!(kind, WriteKind::Restated(_))
+                && write.format >= StoreFormat::SIX
+                && audience != Audience::Store;
+            let part = Self::decode_correction(rest).filter(|_| may_be_one);
+            return part.map_or(Self::Malformed, Self::Changes);
+        }
         match Self::decode(bytes) {
             // The roster says who may restate rows, and it sees only the kind.
             Self::Changes(part)
@@ -204,6 +239,15 @@ impl PartBody {
             }
             body => body,
         }
+    }
+
+    fn decode_correction(bytes: &[u8]) -> Option<OpenedPart> {
+        let (correction, part): (Correction, Vec<u8>) = decode_canonical(bytes).ok()?;
+        let mut part = OpenedPart::decode(&part)
+            .ok()
+            .filter(|it| it.terms.restates && correction.fits_everywhere())?;
+        part.terms.correction = Some(correction);
+        Some(part)
     }
 
     fn decode(bytes: &[u8]) -> Self {

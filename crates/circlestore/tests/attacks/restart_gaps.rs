@@ -35,7 +35,7 @@ pub fn crowd_out_old_changes(stage: &mut Stage, device: &Device) {
 }
 
 /// Makes a device forget the writes that it has kept, as it does once the retention has passed.
-fn let_the_retention_pass(stage: &mut Stage, device: &Device) {
+pub fn let_the_retention_pass(stage: &mut Stage, device: &Device) {
     std::thread::sleep(std::time::Duration::from_millis(2));
     stage.lie = Box::new(|message| {
         if let ToDevice::Welcome { retention_s, .. } = message {

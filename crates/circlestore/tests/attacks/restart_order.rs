@@ -118,9 +118,7 @@ fn a_row_that_was_written_under_the_later_parent_stays_when_an_earlier_one_comes
     }
 }
 
-// Known issue check-3.
 #[test]
-#[should_panic(expected = "the circle is not as it was")]
 fn a_circles_row_that_had_left_its_parent_survives_a_delete_that_comes_back_first() {
     let (mut stage, [ada, ben, _], circle) = with_team();
     run(&ben, &note_on_gloves(circle, "order"));
@@ -207,9 +205,7 @@ fn an_undo_of_older_and_newer_rows_still_holds_after_a_restart() {
     undo_and_restart(&["before"], true);
 }
 
-// Known issue breaker-3.
 #[test]
-#[should_panic(expected = "the circle is not as it was")]
 fn an_undo_that_the_admin_had_not_read_still_holds_after_a_restart() {
     undo_and_restart(&["before"], false);
 }
@@ -236,4 +232,27 @@ fn an_undo_that_comes_back_leaves_out_a_row_that_its_circle_had_deleted() {
     for device in [&ben, &cleo] {
         assert_has(device, &["order"], &[]);
     }
+}
+
+// Known issue returns-1.
+#[test]
+#[should_panic(expected = "the older name has landed on the newer")]
+fn a_write_to_the_store_stays_behind_one_that_its_author_had_read() {
+    let (mut stage, [_, ben, _], _) = with_team();
+    let dan = stage.hire("Dan");
+    let backup = stage.engine.backup();
+    run(&ben, "UPDATE stock SET name = 'older'");
+    stage.sync(&[&ben, &dan]);
+    run(&dan, "UPDATE stock SET name = 'newer'");
+    stage.sync(&[&dan, &ben]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&dan, &ben]);
+    let name = column(&ben, "SELECT name FROM stock");
+    assert_eq!(
+        name,
+        ["newer".into()],
+        "the older name has landed on the newer"
+    );
 }

@@ -143,7 +143,7 @@ fn finish_or_plan(batch: &mut ReceiveBatch<'_>, id: WriteId) -> Result<Option<Un
         .and_then(|(_, it)| it.signed.entry.prove_sequence(store))
     {
         let parts: Vec<_> = kept.iter().map(|(audience, it)| (*audience, it)).collect();
-        return writes::returning(batch, proof, &parts, None).map(Some);
+        return writes::returning(batch, proof, &parts, None, |_| false).map(Some);
     }
     // Restated rows say nothing of a write that had lost, so only one that was folded here has a verdict.
     let mut was_folded = false;

@@ -10,6 +10,7 @@ use circlestore_protocol::{
 
 use super::{
     changes::{self, ChangeGiver},
+    correcting::Correcting,
     covered,
     restating::{self, Restating},
     rewind::queued_restart,
@@ -59,6 +60,7 @@ enum GivingPhase {
     StoreRows(Restating),
     Writes(WriteGiver),
     CircleRows(Vec<Restating>),
+    Corrections(Vec<Correcting>),
     /// With how many circles the device held then. One that it gets later may be owed something too.
     Done(usize),
 }
@@ -70,6 +72,7 @@ impl GivingPhase {
             Self::StoreRows(_) => "the store's rows",
             Self::Writes(_) => "writes",
             Self::CircleRows(_) => "circles' rows",
+            Self::Corrections(_) => "corrections",
             Self::Done(_) => "done",
         }
     }
@@ -304,6 +307,17 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
         }
         GivingPhase::CircleRows(left) => match left.last_mut() {
             Some(restating) => match restating.give(syncer, basis)? {
+                GivingStep::UnderWay => return Ok(GivingStep::UnderWay),
+                GivingStep::Nothing => drop(left.pop()),
+            },
+            None => {
+                let former = syncer.sync_state.recovery.with_former_rows();
+                *phase =
+                    GivingPhase::Corrections(former.into_iter().map(Correcting::new).collect());
+            }
+        },
+        GivingPhase::Corrections(left) => match left.last_mut() {
+            Some(correcting) => match correcting.give(syncer, basis)? {
                 GivingStep::UnderWay => return Ok(GivingStep::UnderWay),
                 GivingStep::Nothing => drop(left.pop()),
             },

@@ -33,7 +33,12 @@ pub(in crate::sync) fn note_write(
     let Some(write) = entry.write() else {
         return Ok(());
     };
-    waiting::note_write(batch, entry, audience)?;
+    if body
+        .changes()
+        .is_none_or(|it| it.terms.correction.is_none())
+    {
+        waiting::note_write(batch, position, entry, audience)?;
+    }
     let Some(proof) = write
         .returned()
         .map(|it| it.proof)
@@ -57,11 +62,18 @@ pub(in crate::sync) fn note_write(
     let (rows, author) = (database.rows(), sync_state.rosters.enrolment(entry.actor()));
     let previous = rows.sequences().sequence_numbers(audience, author)?.write;
     if has_former_rows {
-        rows.former_state().expect_write(
-            (audience, position),
-            entry.actor(),
-            (previous, proof.write_sequence),
-        )?;
+        let numbers = (previous, proof.write_sequence);
+        let has_number =
+            (rows.former_state()).expect_write((audience, position), entry.actor(), numbers)?;
+        // An older copy of a device can give a new write the number of a lost one. No correction must undo it.
+        let (rewinds, kept) = (sync_state.recovery.rewinds(), database.kept_entries());
+        if has_number
+            && write.returned().is_none()
+            && rows.former_circle(audience).is_known()?
+            && kept.had_not_read(rewinds, (audience, position), proof.id)?
+        {
+            rows.former_circle(audience).outdate()?;
+        }
     }
     let key = sync_state
         .keyring

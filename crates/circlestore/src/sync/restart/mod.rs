@@ -13,12 +13,14 @@
 //! | `absent` | makes sure that nobody who had been removed or revoked is back in |
 //! | `giving` | the order of the third step |
 //! | `changes`, `writes`, `restating` | giving back roster changes, writes, and rows whose writes are missing |
+//! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `covered` | finishes queued writes that another device has given back |
 
 mod absent;
 mod changes;
+mod correcting;
 mod covered;
 pub(super) mod giving;
 pub(super) mod keeping;

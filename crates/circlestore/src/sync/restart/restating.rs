@@ -102,6 +102,8 @@ impl Restating {
                 return Ok(writes);
             }
             batch.take_writes_off()?;
+            let now = batch.database.progress().data.position;
+            (batch.database.rows().former_circle(audience)).follow_deaths(now)?;
             if let Some(&most_rows) = ROUNDS.get(round) {
                 self.parts = batch
                     .database
@@ -199,8 +201,12 @@ pub(super) fn circles_to_restate(syncer: &mut Syncer) -> Result<BTreeSet<Audienc
     Ok(circles)
 }
 
+/// A circle's former rows stay until it has been corrected.
 fn forget(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<Vec<UnsealedWrite>> {
-    unreturned::give_up(batch, audience).map(|()| Vec::new())
+    if audience == Audience::Store {
+        unreturned::give_up(batch, audience)?;
+    }
+    Ok(Vec::new())
 }
 
 fn restated(

@@ -4,6 +4,7 @@ use circlestore_protocol::{
     Audience, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters, WriteId,
     message::{Mark, ToRelay},
 };
+use circlestore_rows::ReadThrough;
 
 use super::{
     recovery::{FORMER_ITEMS, FORMER_MEANINGS, FormerSchema, Rewind},
@@ -227,6 +228,12 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
     let devices = former.store().principals().filter(|(_, it)| it.is_device());
     let devices: std::collections::BTreeMap<_, _> =
         devices.map(|(id, it)| (it.span.from, id)).collect();
+    let reached = database.progress().data.position;
+    let read = ReadThrough {
+        restarts: former.restarts().all().len().try_into().unwrap_or(u32::MAX),
+        position: reached,
+    };
+    rows.former_state().keep_again(read)?;
     let ready = sync_state
         .held
         .iter()
@@ -245,8 +252,9 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
             })
         });
         rows.former_state()
-            .keep(audience, &authors.collect::<Vec<_>>())?;
+            .keep(audience, &authors.collect::<Vec<_>>(), read)?;
     }
+    rows.former_state().keep_deaths(head)?;
 
     let rewind = Rewind {
         unix_ms: database.unix_ms(),
@@ -259,7 +267,6 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
     let is_admin =
         queued_restart(database).is_some() || user.is_some_and(|it| former.store().is_admin(it));
     let rewinds = (sync_state.recovery).note_rewind(database, rewind, is_admin)?;
-    let reached = database.progress().data.position;
     database.put(
         super::recovery::FORMER_DELETES,
         &rows.former_deletes(reached)?,

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use circlestore_protocol::{Audience, Entry, Rosters, WriteKind};
+use circlestore_protocol::{Audience, Entry, Position, Rosters, WriteKind};
 
 use crate::{
     Result,
@@ -23,6 +23,7 @@ type Restatings = BTreeMap<Audience, u64>;
 
 pub(super) fn note_write(
     batch: &ReceiveBatch<'_>,
+    position: Position,
     entry: &Entry,
     audience: Audience,
 ) -> Result<()> {
@@ -33,12 +34,22 @@ pub(super) fn note_write(
     if !covered.is_empty() {
         return forget(database, |it| it == audience);
     }
-    if entry.author == batch.identity.id() || batch.sync_state.recovery.latest().is_none() {
+    // Another member's write of this kind is at most a correction.
+    let restates = (batch.sync_state.rosters).runs(entry.author, audience, position);
+    if !restates
+        || entry.author == batch.identity.id()
+        || batch.sync_state.recovery.latest().is_none()
+    {
         return Ok(());
     }
     let mut restatings = load(database)?;
     restatings.insert(audience, database.unix_ms());
     database.put(RECORD, &restatings)
+}
+
+/// Whether another device has restated rows of the audience, and not yet said which writes they cover.
+pub(super) fn is_being_restated(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<bool> {
+    Ok(load(batch.database)?.contains_key(&audience))
 }
 
 pub(super) fn forget(database: &Database, is_over: impl Fn(Audience) -> bool) -> Result<()> {

@@ -3,7 +3,7 @@
 //! A write goes with all the parts that this device has and the log lacks. Another device's part goes only
 //! right after that device's previous one, since nothing earlier can come back once it is in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use circlestore_protocol::{
     Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
@@ -12,6 +12,7 @@ use circlestore_protocol::{
 use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, schema::MigrationMeaning};
 
 use super::{
+    correcting,
     giving::{self, GivingStep, UnsealedWrite},
     recovery::{FORMER_DELETES, FORMER_ITEMS, FORMER_MEANINGS},
     waiting,
@@ -97,7 +98,7 @@ impl WriteGiver {
             .kept_entries()
             .owed_writes(self.after, AT_ONCE)?;
         let (mut writes, mut planned, mut bytes) = (Vec::new(), Planned::new(), 0);
-        let mut replacements = None;
+        let (mut replacements, mut will_correct) = (None, BTreeMap::new());
         for parts in owed.chunk_by(|a, b| a.place == b.place) {
             let lacking = self.lacking(batch, parts, &planned)?;
             if let Some(&(first, proof)) = lacking.first() {
@@ -133,7 +134,12 @@ impl WriteGiver {
                         replacements,
                         undone,
                     });
-                let write = returning(batch, proof, &parts, since)?;
+                for &(audience, _) in &parts {
+                    if let Entry::Vacant(it) = will_correct.entry(audience) {
+                        it.insert(correcting::is_possible(batch, audience)?);
+                    }
+                }
+                let write = returning(batch, proof, &parts, since, |it| will_correct[&it])?;
                 bytes += write.parts.iter().map(|it| it.body.len()).sum::<usize>();
                 writes.push(write);
             } else if writes.is_empty() {
@@ -279,6 +285,7 @@ fn first_changes(
         resolves: Vec::new(),
         replaced: None,
         renumbered: None,
+        undisputed: None,
     };
     let store = batch.sync_state.rosters.id();
     part.open(store, audience, header, StoreFormat::NEWEST)?
@@ -351,12 +358,14 @@ fn has_lost_its_meaning(
 
 /// The write that gives back these parts of one write. It is withdrawn if that had lost, if its store part
 /// has come back and lost, or if it [has lost its meaning](has_lost_its_meaning).
-/// `since` is given if its position in the lost log is known.
+/// `since` is given if its position in the lost log is known. `will_correct` says whether this device expects
+/// to correct a circle afterwards.
 pub(super) fn returning(
     batch: &ReceiveBatch<'_>,
     proof: SequenceProof,
     parts: &[(Audience, &KeptWrite)],
     since: Option<Since<'_>>,
+    will_correct: impl Fn(Audience) -> bool,
 ) -> Result<UnsealedWrite> {
     let (rows, entry) = (batch.database.rows(), &parts[0].1.signed.entry);
     let folded = Position::START..=batch.database.progress().data.position;
@@ -397,6 +406,7 @@ pub(super) fn returning(
             replaced: (audience != Audience::Store && format >= StoreFormat::SIX)
                 .then(ReplacedParents::default),
             renumbered: None,
+            undisputed: None,
         };
         if let Some(Since {
             position,
@@ -420,6 +430,14 @@ pub(super) fn returning(
             {
                 (body.renumbered, room) = (Some(named), left);
             }
+        }
+        if body.replaced.is_some()
+            && !header.withdrawn
+            && kept.loss.is_none()
+            && will_correct(audience)
+            && let Some(PartBody::Changes(part)) = body.open(store, audience, &header, format)
+        {
+            body.undisputed = rows.former_circle(audience).undisputed(&part)?;
         }
         unsealed.push(giving::part(batch, audience, body.encode()));
     }

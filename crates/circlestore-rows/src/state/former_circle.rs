@@ -1,0 +1,409 @@
+//! What a device keeps beside a circle's [former rows](crate::FormerState), so that it can
+//! [correct](crate::Corrector) the circle once its writes are back.
+//!
+//! Together they are the circle as it would be if its lost writes had kept their places among the store's,
+//! and all that is new had come after them. None of this is state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use circlestore_protocol::{Audience, Position, UserId, WriteId};
+use rusqlite::OptionalExtension;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    conflicts::Origin,
+    deleted_parents::{DeletedParents, parent_keys},
+    former_deaths::{FormerDeaths, Link, deaths_in},
+    former_state::{DAMAGED, FormerState},
+    kept::Redoing,
+    orphans::{Filed, Orphan, insert_of},
+    tables::Tables,
+};
+use crate::{
+    OpenedPart, ReadThrough, Result, RowChange, Undisputed, Value,
+    key::Key,
+    schema::{LATEST, OnDelete, Table},
+    value::{Row, pack},
+};
+
+/// These records are filed with the former rows, under ids that no table has.
+#[derive(Clone, Copy)]
+enum Shelf {
+    Standing = -2,
+    Orphans = -3,
+    RowMarks = -4,
+    WriteMarks = -5,
+    /// There is one for all circles, under the name [`ALL_CIRCLES`].
+    Deaths = -6,
+}
+
+pub(super) const ALL_CIRCLES: &str = "circles";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub(crate) read: ReadThrough,
+    /// The rows have followed the store's deletes up to here.
+    followed: Position,
+    /// Whether this device can no longer tell what the circle should hold.
+    pub(crate) is_outdated: bool,
+}
+
+/// What has happened to a row since the restore, beyond the return of the writes that the device had read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum RowMark {
+    /// A new write has changed it, and the former row has followed.
+    Followed,
+    /// It stays as it is. A new write and a lost one disagree about it, or another member knows more of it.
+    Contested,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum WriteMark {
+    HadLost,
+    /// Its conflicts in the present log stay, whatever the former ones were.
+    KeepsConflicts,
+}
+
+/// A former conflict.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FormerOrphan {
+    pub(crate) orphan: Orphan,
+    /// Whether it was still a row when the device left its log.
+    pub(crate) was_a_row: bool,
+}
+
+/// Those records, for one circle.
+#[derive(Clone, Copy)]
+pub struct FormerCircle<'a> {
+    tables: Tables<'a>,
+    audience: Audience,
+}
+
+impl<'a> FormerCircle<'a> {
+    pub(crate) fn new(tables: Tables<'a>, audience: Audience) -> Self {
+        Self { tables, audience }
+    }
+
+    /// Whether the device can tell what the circle should hold.
+    pub fn is_known(&self) -> Result<bool> {
+        Ok(self.standing()?.is_some_and(|it| !it.is_outdated))
+    }
+
+    /// How far new writes have kept away from what a lost part writes.
+    pub fn undisputed(&self, part: &OpenedPart) -> Result<Option<Undisputed>> {
+        let mut tables = BTreeSet::new();
+        for change in &part.changes {
+            match self.tables.key_named_by(self.audience, change) {
+                Some(key) if self.row_mark(&key)?.is_none() => tables.insert(change.table()),
+                Some(_) | None => return Ok(None),
+            };
+        }
+        let select = "SELECT 1 FROM circlestore__former_rows \
+                      WHERE audience = ?1 AND table_id = ?2 AND key > ?3 AND substr(key, 1, length(?3)) = ?3";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        for table in tables {
+            // A key begins with its table's id.
+            let start = pack(Vec::new(), &table);
+            if select.exists((self.audience.to_string(), Shelf::RowMarks as i64, start))? {
+                return Ok(Some(Undisputed::Rows));
+            }
+        }
+        Ok(Some(Undisputed::Tables))
+    }
+
+    /// Copies the circle's conflicts, along with its rows.
+    pub(super) fn keep(&self, read: ReadThrough) -> Result<()> {
+        let select = "SELECT write FROM circlestore__lost WHERE audience = ?";
+        let mut select = self.tables.connection().prepare(select)?;
+        for write in select.query_map([self.audience.to_string()], |row| row.get(0))? {
+            self.mark_write(WriteId(write?), WriteMark::HadLost)?;
+        }
+        for filed in self.tables.filed(self.audience)? {
+            match filed.orphan {
+                Some(orphan) => self.add_orphan(orphan, false)?,
+                None if filed.kept.is_an_orphan() => {
+                    self.mark_write(filed.write, WriteMark::KeepsConflicts)?
+                }
+                None if filed.kept.is_a_former_row() => self.contest(filed.key)?,
+                None => {}
+            }
+        }
+        self.set_standing(&Standing {
+            read,
+            followed: Position::START,
+            is_outdated: false,
+        })
+    }
+
+    /// Carries records that were kept earlier over to another restored log.
+    pub(super) fn keep_again(&self, read: ReadThrough) -> Result<()> {
+        self.follow_deaths(read.position)?;
+        let Some(standing) = self.standing()? else {
+            return Ok(());
+        };
+        self.set_standing(&Standing {
+            read,
+            followed: Position::START,
+            ..standing
+        })
+    }
+
+    pub(super) fn keep_deaths(tables: Tables<'_>, head: Position) -> Result<()> {
+        let mut deaths = Self::deaths(tables)?;
+        deaths.extend(tables, head)?;
+        put(tables, (ALL_CIRCLES, Shelf::Deaths, &[]), &deaths)
+    }
+
+    pub(crate) fn deaths(tables: Tables<'_>) -> Result<FormerDeaths> {
+        Ok(get(tables, (ALL_CIRCLES, Shelf::Deaths, &[]))?.unwrap_or_default())
+    }
+
+    /// `None` for the store, and for former rows that an earlier version has kept.
+    pub(crate) fn standing(&self) -> Result<Option<Standing>> {
+        match self.audience {
+            Audience::Store => Ok(None),
+            Audience::Circle(_) => self.get(Shelf::Standing, &[]),
+        }
+    }
+
+    /// Notes that the device can no longer tell what the circle should hold.
+    pub fn outdate(&self) -> Result<()> {
+        self.standing()?.map_or(Ok(()), |standing| {
+            self.set_standing(&Standing {
+                is_outdated: true,
+                ..standing
+            })
+        })
+    }
+
+    pub(crate) fn contest(&self, keys: impl IntoIterator<Item = Key>) -> Result<()> {
+        (keys.into_iter()).try_for_each(|key| self.mark_row(&key, RowMark::Contested))
+    }
+
+    /// A row that has been contested stays so.
+    pub(crate) fn mark_row(&self, key: &Key, mark: RowMark) -> Result<()> {
+        let mark = self.row_mark(key)?.map_or(mark, |it| it.max(mark));
+        self.put(Shelf::RowMarks, key.as_bytes(), &(key, mark))
+    }
+
+    pub(crate) fn mark_write(&self, write: WriteId, mark: WriteMark) -> Result<()> {
+        self.put(Shelf::WriteMarks, &write.0, &mark)
+    }
+
+    pub(crate) fn write_mark(&self, write: WriteId) -> Result<Option<WriteMark>> {
+        self.get(Shelf::WriteMarks, &write.0)
+    }
+
+    pub(crate) fn row_marks(&self) -> Result<BTreeMap<Key, RowMark>> {
+        let marks = self.all(Shelf::RowMarks)?;
+        Ok(marks.into_iter().map(|it| it.1).collect())
+    }
+
+    pub(crate) fn orphans(&self) -> Result<Vec<FormerOrphan>> {
+        let orphans = self.all(Shelf::Orphans)?;
+        Ok(orphans.into_iter().map(|it| it.1).collect())
+    }
+
+    /// Follows a new write's restoring or dismissing of these conflicts. If it has met one that the former
+    /// log did not have, its author has decided about that row.
+    pub(crate) fn follow_resolving(&self, resolved: Vec<Filed>) -> Result<()> {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (place, FormerOrphan { orphan, .. }) in self.all(Shelf::Orphans)? {
+            let what = pack(Vec::new(), &(orphan.write, orphan.change));
+            places.entry(what).or_default().push(place);
+        }
+        for Filed { key, orphan, .. } in resolved {
+            let what = orphan.map(|it| pack(Vec::new(), &(it.write, it.change)));
+            let Some(place) = what.and_then(|it| places.get_mut(&it)?.pop()) else {
+                self.contest(key)?;
+                continue;
+            };
+            let delete = "DELETE FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+            let place = (self.audience.to_string(), Shelf::Orphans as i64, place);
+            self.tables.connection().execute(delete, place)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the former rows through the store's deletes up to `through` that are new to them.
+    pub fn follow_deaths(&self, through: Position) -> Result<()> {
+        let Some(standing) = self.standing()?.filter(|it| it.followed < through) else {
+            return Ok(());
+        };
+        let mut deaths = deaths_in(self.tables, standing.followed, through)?;
+        if !deaths.is_empty() {
+            let former = Self::deaths(self.tables)?;
+            let present = former.in_present_log(self.tables)?;
+            for (origin, links) in &mut deaths {
+                links.retain(|(_, key)| present.is_new(*origin, key));
+            }
+            deaths.retain(|it| !it.1.is_empty());
+        }
+        if !deaths.is_empty() {
+            let mut rows = LinkedRows::of(self.tables, self.audience)?;
+            for (origin, links) in deaths {
+                self.follow_death(&mut rows, origin, links)?;
+            }
+        }
+        self.set_standing(&Standing {
+            followed: through,
+            ..standing
+        })
+    }
+
+    /// As in the fold, all cascades run to their end, and then surviving children are nulled.
+    fn follow_death(
+        &self,
+        rows: &mut LinkedRows<'a>,
+        origin: Origin,
+        mut links: Vec<Link>,
+    ) -> Result<()> {
+        let (former, catalog) = (FormerState::new(self.tables), self.tables.catalog());
+        let (mut set_aside, mut to_null) = (Vec::new(), Vec::new());
+        while let Some(link) = links.pop() {
+            for index in rows.take_children(&link) {
+                if catalog.reference(link.0).on_delete != OnDelete::Cascade {
+                    to_null.push((link.0, index));
+                } else if let Some((table, row)) = rows.rows[index].take() {
+                    for key in catalog.referenced_keys(table.id) {
+                        let value = Key::of(table.id, &key.columns, &row);
+                        links.extend(key.references.iter().map(|&id| (id, value.clone())));
+                    }
+                    former.remove(self.audience, table, &row)?;
+                    set_aside.push((table, row));
+                }
+            }
+        }
+        for (id, index) in to_null {
+            if let Some((table, row)) = &mut rows.rows[index] {
+                (catalog.reference(id).columns.iter()).for_each(|&id| row[id] = Value::Null);
+                former.put(self.audience, table, row)?;
+            }
+        }
+        self.set_aside(origin, &set_aside)
+    }
+
+    fn set_aside(&self, origin: Origin, rows: &[(&Table, Row)]) -> Result<()> {
+        let Origin {
+            position,
+            write,
+            author,
+        } = origin;
+        // Nobody may file a conflict in a migration's name.
+        if rows.is_empty() || author == UserId::default() {
+            return self.contest(rows.iter().map(|(table, row)| Key::primary(table, row)));
+        }
+        let tables = Tables::new(self.tables.connection(), self.tables.catalog().at(position));
+        let wanted = (rows.iter()).flat_map(|(table, row)| parent_keys(table, row, position));
+        let lists =
+            DeletedParents::at(tables, position)?.parents(tables, position, wanted.collect());
+        let lists = lists.iter().map(String::as_str);
+        let mut parents = (self.tables).read_parents(lists, position, Redoing::Drafting)?;
+        for (table, row) in rows {
+            let orphan = Orphan {
+                write,
+                author,
+                change: insert_of(table, row),
+                read: Vec::new(),
+                parents: std::mem::take(&mut parents),
+            };
+            self.add_orphan(orphan, true)?;
+        }
+        Ok(())
+    }
+
+    fn add_orphan(&self, orphan: Orphan, was_a_row: bool) -> Result<()> {
+        let key = self.tables.key_named_by(self.audience, &orphan.change);
+        let is_an_update = matches!(orphan.change, RowChange::Update { .. });
+        let place = pack(Vec::new(), &(orphan.write, is_an_update, key));
+        self.put(Shelf::Orphans, &place, &FormerOrphan { orphan, was_a_row })
+    }
+
+    fn row_mark(&self, key: &Key) -> Result<Option<RowMark>> {
+        let found: Option<(Key, RowMark)> = self.get(Shelf::RowMarks, key.as_bytes())?;
+        Ok(found.map(|it| it.1))
+    }
+
+    fn set_standing(&self, standing: &Standing) -> Result<()> {
+        self.put(Shelf::Standing, &[], standing)
+    }
+
+    fn get<T: DeserializeOwned>(&self, shelf: Shelf, key: &[u8]) -> Result<Option<T>> {
+        get(self.tables, (&self.audience.to_string(), shelf, key))
+    }
+
+    fn put(&self, shelf: Shelf, key: &[u8], value: &impl Serialize) -> Result<()> {
+        put(self.tables, (&self.audience.to_string(), shelf, key), value)
+    }
+
+    fn all<T: DeserializeOwned>(&self, shelf: Shelf) -> Result<Vec<(Vec<u8>, T)>> {
+        let select = "SELECT key, row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? ORDER BY key";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        let read = |row: &rusqlite::Row<'_>| {
+            let value = postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?).or(Err(DAMAGED))?;
+            Ok((row.get(0)?, value))
+        };
+        select
+            .query_and_then((self.audience.to_string(), shelf as i64), read)?
+            .collect()
+    }
+}
+
+type Place<'a> = (&'a str, Shelf, &'a [u8]);
+
+fn get<T: DeserializeOwned>(tables: Tables<'_>, (of, shelf, key): Place<'_>) -> Result<Option<T>> {
+    let select =
+        "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
+    let bytes: Option<Vec<u8>> = (tables.connection().prepare_cached(select)?)
+        .query_row((of, shelf as i64, key), |row| row.get(0))
+        .optional()?;
+    (bytes.map(|it| postcard::from_bytes(&it).or(Err(DAMAGED)))).transpose()
+}
+
+fn put(tables: Tables<'_>, (of, shelf, key): Place<'_>, value: &impl Serialize) -> Result<()> {
+    let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, ?)";
+    let row = (of, shelf as i64, key, pack(Vec::new(), value));
+    tables.connection().prepare_cached(insert)?.execute(row)?;
+    Ok(())
+}
+
+/// A circle's former rows that reference any, by what they reference.
+struct LinkedRows<'a> {
+    /// `None` once it has been set aside.
+    rows: Vec<Option<(&'a Table, Row)>>,
+    children: BTreeMap<Link, BTreeSet<usize>>,
+}
+
+impl<'a> LinkedRows<'a> {
+    fn of(tables: Tables<'a>, audience: Audience) -> Result<Self> {
+        let (mut rows, mut children) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        let all = tables.catalog().schema().tables.iter();
+        for table in all.filter(|it| it.can_hold(audience) && !it.references.is_empty()) {
+            FormerState::new(tables).scan(audience, table, |mut row| {
+                let defaults = tables.catalog().defaults(table.id);
+                row.extend(defaults.iter().skip(row.len()).cloned());
+                for link in links_of(table, &row) {
+                    children.entry(link).or_default().insert(rows.len());
+                }
+                rows.push(Some((table, row)));
+                Ok(())
+            })?;
+        }
+        Ok(Self { rows, children })
+    }
+
+    fn take_children(&mut self, link: &Link) -> Vec<usize> {
+        let has_it = |index: &usize| {
+            (self.rows[*index].iter())
+                .any(|(table, row)| links_of(table, row).any(|it| it == *link))
+        };
+        let children = self.children.remove(link).unwrap_or_default();
+        children.into_iter().filter(has_it).collect()
+    }
+}
+
+/// What a row references, in the newest schema.
+pub(crate) fn links_of(table: &Table, row: &Row) -> impl Iterator<Item = Link> {
+    let holding = (table.references_with_ids()).filter(|it| it.1.holds_at(LATEST));
+    holding.filter_map(|(id, it)| Some((id, Key::referenced(it, &it.values(row)?))))
+}

@@ -1,0 +1,347 @@
+//! Generated histories, each played twice. One relay is restored from a backup in the middle of its history,
+//! and the other never is. Once the store has been restarted, both must have the same rows and conflicts.
+
+use circlestore::{Audience, CircleId, Device, Value, WriteId};
+use fastrand::Rng;
+
+use crate::{
+    restart_gaps::let_the_retention_pass,
+    restarts::{restart, restore},
+    stage::{Stage, column, run},
+};
+
+const SCHEMA: &str = "
+    CREATE TABLE stock (id TEXT PRIMARY KEY, name TEXT);
+    CREATE TABLE bed (id TEXT PRIMARY KEY, label INTEGER);
+    CREATE TABLE visit (id TEXT PRIMARY KEY, bed TEXT NOT NULL REFERENCES bed ON DELETE CASCADE);
+    CREATE TABLE med (
+        aud TEXT NOT NULL REFERENCES circlestore_circles,
+        id TEXT NOT NULL,
+        bed TEXT REFERENCES bed ON DELETE CASCADE,
+        visit TEXT REFERENCES visit ON DELETE SET NULL,
+        slot INTEGER,
+        carer INTEGER /* merge: first */,
+        given INTEGER NOT NULL DEFAULT 0 /* merge: sum */,
+        PRIMARY KEY (aud, id), UNIQUE (aud, slot));
+    CREATE TABLE intake (
+        aud TEXT NOT NULL REFERENCES circlestore_circles,
+        id TEXT NOT NULL,
+        med TEXT NOT NULL,
+        visit TEXT REFERENCES visit ON DELETE CASCADE,
+        PRIMARY KEY (aud, id),
+        FOREIGN KEY (aud, med) REFERENCES med ON DELETE CASCADE ON UPDATE CASCADE);
+    CREATE TABLE task (
+        aud TEXT NOT NULL REFERENCES circlestore_circles,
+        id TEXT NOT NULL,
+        med TEXT,
+        bed TEXT REFERENCES bed ON DELETE SET NULL,
+        PRIMARY KEY (aud, id),
+        FOREIGN KEY (aud, med) REFERENCES med ON DELETE CASCADE ON UPDATE CASCADE);";
+
+/// Ada, the admin, is in neither circle. Ben manages both, and Cleo is in both.
+struct Ward {
+    stage: Stage,
+    people: [Device; 3],
+    circles: [CircleId; 2],
+    dice: Rng,
+    deletes: Vec<WriteId>,
+}
+
+impl Ward {
+    fn new(seed: u64) -> Self {
+        let mut stage = Stage::with_schema(SCHEMA);
+        let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+        run(
+            &ada,
+            "INSERT INTO stock VALUES ('gloves', 'Gloves'); INSERT INTO bed VALUES ('0', 0), ('1', 0), ('2', 0);
+             INSERT INTO visit VALUES ('0', '0'), ('1', '1')",
+        );
+        stage.sync(&[&ada, &ben]);
+        let circles = [(); 2].map(|()| stage.circle(&ben, &[&cleo]));
+        stage.sync(&[&cleo, &ada]);
+        Self {
+            stage,
+            people: [ada, ben, cleo],
+            circles,
+            dice: Rng::with_seed(seed),
+            deletes: Vec::new(),
+        }
+    }
+
+    fn sync(&mut self, people: &[usize]) {
+        (people.iter()).for_each(|&it| self.stage.sync(&[&self.people[it]]));
+    }
+
+    /// One of these people makes a write, if it fits her rows. Now and then she has not read the latest.
+    fn write(&mut self, people: &[usize]) {
+        let who = people[self.dice.usize(..people.len())];
+        if self.dice.u8(..6) > 0 {
+            self.sync(&[who]);
+        }
+        match who {
+            0 => self.write_to_store(who),
+            _ if self.dice.u8(..8) == 0 => self.write_to_store(who),
+            _ => self.write_to_circle(who),
+        }
+        self.sync(&[who]);
+    }
+
+    fn write_to_store(&mut self, who: usize) {
+        let (a, b, label) = (self.dice.u8(..3), self.dice.u8(..3), self.dice.u16(..));
+        let sql = match self.dice.u8(..8) {
+            0 | 1 => format!("DELETE FROM bed WHERE id = '{a}'"),
+            2 => format!("DELETE FROM visit WHERE id = '{a}'"),
+            3..6 => format!("INSERT OR IGNORE INTO bed VALUES ('{a}', {label}), ('{b}', {label})"),
+            _ => format!("INSERT INTO visit VALUES ('{a}', '{b}')"),
+        };
+        let write = self.people[who].execute(&sql, &[]).ok();
+        let delete = write.filter(|_| sql.starts_with("DELETE"));
+        self.deletes.extend(delete.and_then(|it| it.write));
+    }
+
+    fn write_to_circle(&mut self, who: usize) {
+        let (device, dice) = (&self.people[who], &mut self.dice);
+        let first = usize::from(dice.u8(..4) == 0);
+        let (aud, other) = (self.circles[first], self.circles[1 - first]);
+        let [a, b, parent, number] = [4, 4, 3, 100].map(|most| dice.u8(..most));
+        let bed = format!("(SELECT id FROM bed WHERE id = '{parent}')");
+        let visit = format!("(SELECT id FROM visit WHERE id = '{}')", dice.u8(..3));
+        let row = format!("WHERE aud = '{aud}' AND id = '{a}'");
+        let filed = format!(
+            "SELECT write FROM circlestore_conflicts WHERE audience = '{aud}' ORDER BY position DESC LIMIT 1"
+        );
+        let filed = column(device, &filed).pop();
+        let filed = filed.map(|it| it.as_text().unwrap().parse::<WriteId>().unwrap());
+        let sql = match dice.u8(..21) {
+            0..4 => format!(
+                "INSERT INTO med (aud, id, bed, visit, slot) VALUES ('{aud}', '{a}', {bed}, {visit}, {number} % 6)"
+            ),
+            4 | 5 => format!("INSERT INTO intake VALUES ('{aud}', '{b}', '{a}', {visit})"),
+            6 => format!("INSERT INTO task VALUES ('{aud}', '{a}', NULL, {bed})"),
+            7 => format!("UPDATE task SET med = '{b}', bed = {bed} {row}"),
+            8 | 9 => format!("UPDATE med SET bed = {bed} {row}"),
+            10 => format!("UPDATE med SET visit = {visit}, slot = {number} % 6 {row}"),
+            11 => format!("UPDATE med SET carer = {number}, given = given + 1 WHERE aud = '{aud}'"),
+            12 => format!("UPDATE med SET id = '{b}' {row}"),
+            13 => format!("DELETE FROM med {row}"),
+            14 => format!("UPDATE intake SET visit = {visit} {row}"),
+            15 => {
+                format!("UPDATE med SET given = given + 1 {row}; UPDATE bed SET label = {number}")
+            }
+            16 => {
+                let key = [Value::from(a.to_string())];
+                return drop(device.move_row("med", &key, aud.into(), other.into()));
+            }
+            17 => return drop(self.deletes.last().map(|it| device.undo_delete(*it, None))),
+            18 => {
+                return drop(
+                    filed.map(|it| device.dismiss_conflicts(it, Some(Audience::from(aud)))),
+                );
+            }
+            _ => return drop(filed.map(|it| device.restore_conflicts(it, None))),
+        };
+        drop(device.execute(&sql, &[]));
+    }
+
+    /// A person's rows, her conflicts write by write, and how many of her writes have lost.
+    fn view(&self, who: usize) -> Vec<String> {
+        let lines = |sql: &str| {
+            let rows = self.people[who].query(sql, &[]).unwrap().rows;
+            Vec::from_iter(rows.iter().map(|row| {
+                let names = self.circles.iter().zip(["A", "B"]);
+                names.fold(format!("{row:?}"), |line, (id, name)| {
+                    line.replace(&id.to_string(), name)
+                })
+            }))
+        };
+        let mut view = lines(
+            "SELECT audience, group_concat(error || ' ' || ifnull(table_name, '') || content ORDER BY error, table_name, content),
+                    group_concat(parents)
+             FROM circlestore_conflicts GROUP BY audience, write",
+        );
+        for table in ["bed", "visit", "med", "intake", "task"] {
+            view.extend(lines(&format!("SELECT '{table}', * FROM {table}")));
+        }
+        view.extend(lines(
+            "SELECT 'lost', count(*) FROM circlestore_outbox WHERE state = 'lost'",
+        ));
+        view.sort();
+        view
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Story {
+    /// Who reads the last part of the lost log, if not all do. Only these write it.
+    read_on: Option<&'static [usize]>,
+    /// The admin lacks the store's entries, and restates its rows.
+    is_restated: bool,
+    /// The admin writes to the store after the restart, before any member is back.
+    has_news: bool,
+    /// The restored relay is lost in its turn, and restored from the same backup.
+    is_restored_twice: bool,
+    /// In this order the members come back.
+    back: &'static [usize],
+}
+
+fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
+    let mut ward = Ward::new(seed);
+    (0..15).for_each(|_| ward.write(&[0, 1, 1, 2, 2]));
+    ward.sync(&[0, 1, 2]);
+    let backup = ward.stage.engine.backup();
+    run(&ward.people[0], "UPDATE stock SET name = 'Lost'");
+    ward.sync(&[0]);
+    (0..40).for_each(|_| ward.write(&[0, 1, 2]));
+    ward.sync(&[0, 1, 2]);
+    if let Some(people) = story.read_on {
+        (0..20).for_each(|_| ward.write(people));
+        ward.sync(people);
+    }
+    if story.is_restated {
+        let_the_retention_pass(&mut ward.stage, &ward.people[0]);
+    }
+    if is_restored {
+        restore(&mut ward.stage, &backup);
+        restart(&mut ward.stage);
+    }
+    if story.has_news {
+        ward.sync(&[0]);
+        (0..4).for_each(|_| ward.write_to_store(0));
+        ward.sync(&[0]);
+    }
+    if is_restored && story.is_restored_twice {
+        ward.sync(&story.back[..1]);
+        restore(&mut ward.stage, &backup);
+        restart(&mut ward.stage);
+    }
+    (0..3).for_each(|_| ward.sync(story.back));
+    // The conflicts of the store's restated part do not come back.
+    let is_compared = |line: &String| !(story.is_restated && line.starts_with("[Text(\"store\")"));
+    let mut views = Vec::from_iter(story.back.iter().map(|&it| ward.view(it)));
+    if story.back.contains(&1) {
+        // Dan replays the circles behind the store.
+        let dan = ward.stage.hire("Dan");
+        ward.sync(&[1]);
+        for circle in ward.circles {
+            (ward.people[1].add_members(circle, &[dan.user().unwrap()], false)).unwrap();
+        }
+        ward.people[2] = dan;
+        ward.sync(&[1, 2]);
+        views.push(ward.view(2));
+    }
+    views.iter_mut().for_each(|it| it.retain(is_compared));
+    views
+}
+
+fn check(story: Story) {
+    let seeds = std::env::var("RESTART_SEEDS").map_or(8, |it| it.parse().unwrap());
+    let mut faults = Vec::new();
+    for seed in 0..seeds {
+        let (wanted, got) = (play(seed, story, false), play(seed, story, true));
+        if let Some((wanted, got)) = wanted.iter().zip(&got).find(|(a, b)| a != b) {
+            let only = |of: &[String], other: &[String]| {
+                Vec::from_iter(of.iter().filter(|it| !other.contains(it)).cloned()).join("\n  ")
+            };
+            faults.push(format!(
+                "seed {seed} lacks\n  {}\nand has\n  {}",
+                only(wanted, got),
+                only(got, wanted)
+            ));
+        }
+    }
+    assert!(
+        faults.is_empty(),
+        "{} differ:\n{}",
+        faults.len(),
+        faults.join("\n")
+    );
+}
+
+#[test]
+fn circles_are_as_they_were_once_their_manager_is_back() {
+    check(Story {
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_although_their_manager_never_returns() {
+    check(Story {
+        back: &[2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_follow_the_member_who_had_read_furthest_if_she_returns_last() {
+    check(Story {
+        read_on: Some(&[0, 2]),
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_follow_the_member_who_had_read_furthest_if_she_returns_first() {
+    check(Story {
+        read_on: Some(&[0, 2]),
+        back: &[2, 1],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_follow_the_deletes_that_no_member_had_read() {
+    check(Story {
+        read_on: Some(&[0]),
+        back: &[2, 1],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_although_the_admin_had_read_less() {
+    check(Story {
+        read_on: Some(&[1, 2]),
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_follow_the_deletes_that_are_made_before_a_member_is_back() {
+    check(Story {
+        has_news: true,
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_although_the_stores_rows_are_restated() {
+    check(Story {
+        is_restated: true,
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_after_a_second_restore() {
+    check(Story {
+        is_restored_twice: true,
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_although_the_admin_restates_less_than_members_had_read() {
+    check(Story {
+        is_restated: true,
+        read_on: Some(&[1, 2]),
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
