@@ -1,15 +1,18 @@
 # A `paper-key` that failed still made a paper key
 
-Status: partly fixed.
+Status: fixed.
 
-**How it showed.** The link broke, and the command printed no code. Its item was logged by the next sync, and the user then counted as a member of her circles with no device.
+**How it showed.** The link broke, or the output could not be written, and the command printed no code. Its item was logged by the next sync, and the user then counted as a member of her circles with no device.
+With `--custodian`, the store's one custodian key was lost.
 
-**Cause.** The command line forgot the secret of an item that was still pending.
+**Cause.** The item was queued before anyone had the secret.
 
-**Fix.** `paper-key` prints the code before it sends it. Any command that makes a code prints it if the item stays pending, and says that it works once the device has synced.
+**Fix.** `paper-key` and `init --custodian` print the code, and only then queue it (`draft_paper_key`, `draft_custodian`, `queue_code`).
+An invite, a link or a replacement code keeps no circle alive, and expires. It is printed unless it is rejected, and is cancelled if printing fails.
 
-**Test.** `a_paper_key_that_stays_in_the_outbox_is_printed`, in `end_to_end/membership.rs`.
+An SDK's call returns the code with the commit, and waits for no relay. Kotlin's cannot be cancelled half way. No library can tell a key that an app was given and dropped from one that was printed and mislaid.
 
-**Cost.** A paper key that is rejected has been printed before the command fails.
+**Tests.** In `end_to_end/membership.rs`: `a_paper_key_that_stays_in_the_outbox_is_printed`, `a_paper_key_that_could_not_be_printed_is_not_logged`,
+`a_custodian_whose_key_could_not_be_printed_can_be_named_again` and `a_code_that_could_not_be_printed_is_cancelled`.
 
-**Attacked, and what is left.** The item is queued before the code is printed, so it is still logged if printing fails. With `--custodian`, the store's one custodian key is then lost. The code should be printed before it is queued, which has not been tried. `a_paper_key_that_could_not_be_printed_is_not_logged`, in `end_to_end/membership.rs`, is expected to fail.
+**Cost.** A paper key that cannot be queued, or is rejected, has been printed before the command fails.

@@ -176,6 +176,7 @@ impl AppSession {
 
 /// The commands that need nothing but the device.
 fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
+    let device = &device.noting_names();
     let users = |names: &[String]| -> Result<Vec<UserId>, _> {
         names.iter().map(|name| device.find_user(name)).collect()
     };

@@ -2,9 +2,7 @@
 
 use std::{io::IsTerminal, path::PathBuf};
 
-use circlestore::{
-    Code, CodeKind, Device, Error, ExpectedCode, Invitation, NewStore, Options, Value,
-};
+use circlestore::{Code, CodeKind, Device, Error, ExpectedCode, NewStore, Options, Value};
 use serde_json::json;
 
 use crate::{
@@ -113,11 +111,10 @@ pub fn init(
         printable(&new.user)
     );
     let mut json = json!({ "store": store.to_string() });
-    // A store has one custodian, so her key is shown before it is sent, which may be cut short.
-    let mut unsent = None;
+    // A store has one custodian, so her key is shown before it is queued.
+    let mut unqueued = None;
     if let Some(name) = custodian {
-        let Invitation { code, id } = device.name_custodian(&name)?;
-        unsent = Some(id);
+        let code = unqueued.insert(device.draft_custodian(&name)?).code();
         json["custodian"] = code.to_string().into();
         text += &format!(
             "\nThis is the paper key of its custodian, {}. Whoever has it can read every circle, so print it, hand it over \
@@ -126,8 +123,8 @@ pub fn init(
         );
     }
     output.reply(json, text)?;
-    if let Some(id) = unsent {
-        membership::save_code(&device, id)?;
+    if let Some(draft) = unqueued {
+        membership::save_code(&device, device.queue_code(draft)?.id)?;
     }
     output.hint("If you lose this device, the store has no admin. Print a way back in now: circlestore paper-key");
     Ok(())

@@ -53,7 +53,7 @@ impl FolderArguments {
     }
 
     pub fn open(&self) -> Result<Device> {
-        Ok(Device::open(&self.path, self.options()?)?)
+        Ok(Device::open(&self.path, self.options()?)?.noting_names())
     }
 
     /// This command's flags, or else those that were remembered.

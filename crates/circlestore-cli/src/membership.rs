@@ -54,15 +54,15 @@ pub fn replace(
 }
 
 /// A paper key counts as a way into its user's circles from the moment that it is in the log. So it is
-/// printed before it is sent, and nothing that ends the command can leave one that nobody has.
+/// printed before it is queued, and nothing that ends the command can leave one that nobody has.
 pub fn paper_key(device: &Device, custodian: Option<String>, output: Output) -> Result<()> {
     sync_what_it_can(device)?;
-    let Invitation { code, id } = match custodian {
-        Some(name) => device.name_custodian(&name)?,
-        None => device.paper_key()?,
+    let draft = match custodian {
+        Some(name) => device.draft_custodian(&name)?,
+        None => device.draft_paper_key()?,
     };
-    print_code(&code, output)?;
-    save_code(device, id)?;
+    print_code(draft.code(), output)?;
+    save_code(device, device.queue_code(draft)?.id)?;
     let sql = "SELECT coalesce(name, id) FROM circlestore_circles WHERE error = 'BadKey'";
     for row in device.query(sql, &[])?.rows {
         output.hint(format_args!(
@@ -73,12 +73,19 @@ pub fn paper_key(device: &Device, custodian: Option<String>, output: Output) -> 
     Ok(())
 }
 
+/// Any other code is printed only if it will work. It expires by itself, and keeps no circle alive.
 fn hand_over(
     device: &Device,
     make: impl FnOnce() -> circlestore::Result<Invitation>,
     output: Output,
 ) -> Result<()> {
-    print_code(&saved_code(device, make)?, output)
+    let code = saved_code(device, make)?;
+    print_code(&code, output).inspect_err(|_| {
+        // The failure to report is that of printing. A later sync sends what this one cannot.
+        if device.revoke(&[], &[code.id()]).is_ok() {
+            let _ = progress::sync(device, None);
+        }
+    })
 }
 
 fn print_code(code: &Code, output: Output) -> Result<()> {

@@ -103,16 +103,32 @@ pub enum Invitee {
         /// Her name.
         name: Sealed,
     },
+    /// As [`Self::Replacement`], but relays refuse its use while that would
+    /// [erase a circle](crate::Rosters::check_before_logging). It needs format 6.
+    SafeReplacement {
+        /// Whom.
+        user: UserId,
+    },
 }
 
 impl Invitee {
+    /// The user whose devices it replaces, if it is a replacement code of either kind.
+    pub fn replaced(&self) -> Option<UserId> {
+        match self {
+            Self::Replacement { user } | Self::SafeReplacement { user } => Some(*user),
+            Self::OwnDevice | Self::NewUser { .. } | Self::PaperKey | Self::Custodian { .. } => {
+                None
+            }
+        }
+    }
+
     /// The kind of code that enrols it.
     pub fn code_kind(&self) -> CodeKind {
         match self {
             Self::OwnDevice => CodeKind::Link,
             Self::NewUser { .. } => CodeKind::Invite,
             Self::PaperKey | Self::Custodian { .. } => CodeKind::PaperKey,
-            Self::Replacement { .. } => CodeKind::Replacement,
+            Self::Replacement { .. } | Self::SafeReplacement { .. } => CodeKind::Replacement,
         }
     }
 }

@@ -101,6 +101,13 @@ impl Code {
     }
 }
 
+impl Code {
+    /// Its id in the store's roster, by which it can be revoked.
+    pub fn id(&self) -> crate::DeviceId {
+        crate::Identity::from_seed(self.seed).id()
+    }
+}
+
 impl fmt::Display for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bytes = encode(&(self, self.checksum()));

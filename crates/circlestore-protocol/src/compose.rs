@@ -141,6 +141,12 @@ pub enum Intent {
         proposal: Position,
         motion: Motion,
     },
+    /// As `Replace`, for a code that must not erase a circle.
+    ReplaceSafely {
+        keys: PublicKeys,
+        expires: u64,
+        user: UserId,
+    },
 }
 
 impl Intent {
@@ -593,6 +599,19 @@ impl Composer<'_> {
                 expires,
                 user,
             } => code(keys, expires, Invitee::Replacement { user }),
+            Intent::ReplaceSafely {
+                keys,
+                expires,
+                user,
+            } => {
+                if self.rosters.relies_on(user) {
+                    return Err(Denial::from(Rejection::WouldDestroy).into());
+                }
+                match self.rosters.store().format() < StoreFormat::SIX {
+                    true => code(keys, expires, Invitee::Replacement { user }),
+                    false => code(keys, expires, Invitee::SafeReplacement { user }),
+                }
+            }
             Intent::Custodian { keys, name } => {
                 let (epoch, key) = self.open_key(store)?;
                 let name = key.seal_name(self.rosters.store().format(), &name, rng);

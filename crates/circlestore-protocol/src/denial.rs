@@ -54,6 +54,11 @@ pub enum Rejection {
     /// The circle is closed.
     #[error("the circle is closed, and takes no writes; one of its managers can reopen it")]
     CircleClosed,
+    /// The author asked for it by a name that has come to fit someone else. Only her own device says this.
+    #[error(
+        "a name that you used has come to fit another user or circle; look at which you mean, and ask again with the id"
+    )]
+    AmbiguousName,
 }
 
 impl Rejection {
@@ -81,6 +86,7 @@ impl Rejection {
             Self::KeysChanged => "KeysChanged",
             Self::NeedsConsent => "NeedsConsent",
             Self::CircleClosed => "CircleClosed",
+            Self::AmbiguousName => "AmbiguousName",
         }
     }
 }

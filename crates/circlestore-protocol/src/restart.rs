@@ -148,7 +148,11 @@ impl Change {
             }) => (*epoch, *name) = Default::default(),
             Self::Store(
                 StoreChange::Invite {
-                    invitee: Invitee::OwnDevice | Invitee::PaperKey | Invitee::Replacement { .. },
+                    invitee:
+                        Invitee::OwnDevice
+                        | Invitee::PaperKey
+                        | Invitee::Replacement { .. }
+                        | Invitee::SafeReplacement { .. },
                     ..
                 }
                 | StoreChange::Join { .. }

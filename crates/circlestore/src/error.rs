@@ -71,6 +71,12 @@ pub enum Error {
     )]
     ReplacementWouldDestroy(Vec<CircleId>),
     #[error(
+        "you have become the last member of a circle, which nobody could read once this code is used. Nothing has \
+         changed. A device or a paper key of yours can still reach it, and add someone. If you have neither, ask an \
+         admin for a code made with --destroy (in an SDK, the option `destroy`)"
+    )]
+    JoinWouldDestroy,
+    #[error(
         "these devices and paper keys descend from what you revoke, and are the last that can read some circle: {}. Ask \
          their user which are hers. Spare those with --keep ID, and name the others with --device ID (in an SDK, `keep` \
          and `devices`)", listed(.0)
@@ -293,6 +299,7 @@ impl Error {
             Self::AmbiguousName { .. } => "AmbiguousName",
             Self::ResetWouldDestroy { .. }
             | Self::ReplacementWouldDestroy(_)
+            | Self::JoinWouldDestroy
             | Self::DescendantsWouldDestroy(_) => Rejection::WouldDestroy.name(),
             Self::BadCode(BadCode::Garbled) => "BadCode",
             Self::BadCode(BadCode::Newer) | Self::UpdateNeeded => "UpdateNeeded",

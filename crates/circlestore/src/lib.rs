@@ -46,7 +46,7 @@ pub use api::destruction::Allow;
 pub use api::device::Device;
 pub use api::enrolment::{ExpectedCode, NewStore};
 pub use api::live::{Subscription, Watch};
-pub use api::membership::Invitation;
+pub use api::membership::{DraftCode, Invitation};
 pub use api::open_transaction::OpenTransaction;
 pub use api::receipt::{Receipt, Ticket};
 pub use api::recovery::Confirmation;

@@ -58,7 +58,8 @@ export type RejectionName =
   | "WouldDestroy"
   | "KeysChanged"
   | "NeedsConsent"
-  | "CircleClosed";
+  | "CircleClosed"
+  | "AmbiguousName";
 
 /** The error of a `saved` write whose verdict this device cannot learn, having lost access first. Do not make it again. */
 export type NoVerdictName = "NoVerdict";
@@ -108,7 +109,6 @@ export type DeviceErrorName =
   | "BadName"
   | "BadRelayUrl"
   | "InsecureRelay"
-  | "AmbiguousName"
   | "UnknownCircle"
   | "UnknownProposal"
   | "NothingToConfirm"

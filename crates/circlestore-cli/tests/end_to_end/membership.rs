@@ -272,9 +272,7 @@ fn a_store_whose_init_was_cut_short_can_still_get_its_custodian() {
     assert_eq!(vault.field(&["join", &code], "custodian"), "vault");
 }
 
-// Known issue admitted-19.
 #[test]
-#[should_panic(expected = "the second code needed no --destroy")]
 fn replacement_codes_for_all_of_a_circles_members_need_destroy() {
     let site = Site::new();
     let relay = site.relay();
@@ -291,9 +289,7 @@ fn replacement_codes_for_all_of_a_circles_members_need_destroy() {
     );
 }
 
-// Known issue members-5.
 #[test]
-#[should_panic(expected = "a key that nobody has is logged")]
 fn a_paper_key_that_could_not_be_printed_is_not_logged() {
     let site = Site::new();
     let relay = site.relay();
@@ -306,9 +302,7 @@ fn a_paper_key_that_could_not_be_printed_is_not_logged() {
     assert_eq!(keys, 0, "a key that nobody has is logged");
 }
 
-// Known issue members-2.
 #[test]
-#[should_panic(expected = "the name was taken for the first Sam")]
 fn a_name_that_has_come_to_fit_two_people_since_the_last_sync_adds_neither() {
     let site = Site::new();
     let relay = site.relay();
@@ -324,4 +318,99 @@ fn a_name_that_has_come_to_fit_two_people_since_the_last_sync_adds_neither() {
         0,
         "the name was taken for the first Sam"
     );
+}
+
+#[test]
+fn a_custodian_whose_key_could_not_be_printed_can_be_named_again() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let name = ["paper-key", "--custodian", "vault"];
+    let full = std::fs::File::options().write(true).open("/dev/full");
+    let printed = ada.command(&name).stdout(full.unwrap()).output();
+    assert!(!printed.unwrap().status.success());
+    ada.sync();
+    assert_eq!(ada.count("circlestore_users WHERE custodian"), 0);
+    ada.ok(&name);
+}
+
+#[test]
+fn a_code_that_could_not_be_printed_is_cancelled() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.invite("ann");
+    for command in [
+        &["link"][..],
+        &["invite", "sam"],
+        &["invite", "--replace", "ann"],
+    ] {
+        let full = std::fs::File::options().write(true).open("/dev/full");
+        let printed = ada.command(command).stdout(full.unwrap()).output();
+        assert!(!printed.unwrap().status.success());
+        ada.sync();
+        assert_eq!(ada.count("circlestore_codes"), 0, "{command:?}");
+    }
+}
+
+#[test]
+fn a_revocation_by_a_name_that_has_come_to_fit_two_people_is_rejected_and_one_by_id_is_not() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (sam, bea) = (ada.invite("sam"), ada.invite("bea"));
+    ada.ok(&["admin", "add", "bea"]);
+    ada.sync();
+    bea.ok(&["invite", "sam"]);
+    ada.ok(&["revoke", "sam"]);
+    ada.run(&["sync"]);
+    assert_eq!(
+        ada.count("circlestore_outbox WHERE error = 'AmbiguousName'"),
+        1
+    );
+    assert_eq!(ada.count("circlestore_former_users"), 0);
+
+    bea.ok(&["invite", "sam"]);
+    ada.ok(&["revoke", &sam.field(&["status"], "user")]);
+    ada.sync();
+    assert_eq!(ada.count("circlestore_former_users"), 1);
+}
+
+#[test]
+fn a_circles_name_that_has_come_to_fit_another_circle_adds_nobody() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (sam, ann) = (ada.invite("sam"), ada.invite("ann"));
+    ann.circle("team", &[]);
+    ada.sync();
+    ada.circle("team", &["ann"]);
+    ann.ok(&["circle", "add", "team", "sam"]);
+    ann.run(&["sync"]);
+    sam.sync();
+    assert_eq!(sam.count("circlestore_circles"), 0);
+    assert_eq!(
+        ann.count("circlestore_outbox WHERE error = 'AmbiguousName'"),
+        1
+    );
+}
+
+#[test]
+fn a_namesake_that_the_author_makes_later_or_that_its_target_has_made_stops_no_change() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (sam, ann) = (ada.invite("sam"), ada.invite("ann"));
+    ann.circle("nights", &[]);
+    ann.ok(&["circle", "add", "nights", "sam"]);
+    ann.ok(&["circle", "create", "nights"]);
+    ann.circle("team", &["sam"]);
+    sam.sync();
+    assert_eq!(sam.count("circlestore_circles"), 2);
+
+    let decoy = sam.field(&["circle", "create", "team"], "id");
+    assert_eq!(sam.change(&["circle", "add", &decoy, "ann"]), "applied");
+    ann.ok(&["circle", "remove", "team", "sam"]);
+    ann.sync();
+    assert_eq!(ann.count("circlestore_outbox WHERE state = 'rejected'"), 0);
 }

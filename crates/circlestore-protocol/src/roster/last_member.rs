@@ -1,7 +1,7 @@
 //! A circle with no member is gone for good: nobody holds its keys, and nobody can be added to it.
 //!
 //! A user whose last device was revoked is no longer a member, so she does not keep a circle alive.
-//! Nor does a member who is still waiting for a key. No verdict depends on that, since an admin outside
+//! Nor does a member who is still waiting for a key, or has a replacement code out. No verdict depends on that, since an admin outside
 //! the circle may see less of it than a relay does: her device checks it before it sends a removal.
 
 use std::collections::BTreeSet;
@@ -46,8 +46,22 @@ impl CircleRoster {
     }
 
     /// Whether these users are the last members who have all the circle's keys.
-    pub fn has_keys_only_with(&self, store: &StoreRoster, users: &[UserId]) -> bool {
+    pub(super) fn has_keys_only_with(&self, store: &StoreRoster, users: &[UserId]) -> bool {
         let holders = self.key_holders(store, Rosters::NOW);
+        !holders.is_empty() && holders.iter().all(|it| users.contains(it))
+    }
+
+    /// Whether these users are the last members who have all the circle's keys and can be expected to keep
+    /// them. Someone for whom a replacement code is out has probably lost her devices, so she counts only
+    /// where all do.
+    pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
+        let (mut holders, replaced) = (
+            self.key_holders(store, Rosters::NOW),
+            store.being_replaced(),
+        );
+        if holders.iter().any(|it| !replaced.contains(it)) {
+            holders.retain(|it| !replaced.contains(it));
+        }
         !holders.is_empty() && holders.iter().all(|it| users.contains(it))
     }
 
@@ -116,6 +130,12 @@ impl CircleRoster {
 }
 
 impl Rosters {
+    /// Whether some known circle [relies on](CircleRoster::relies_on) this user alone.
+    pub fn relies_on(&self, user: UserId) -> bool {
+        (self.circles_of(user, Self::NOW))
+            .any(|it| self.circles[&it].relies_on(&self.store, &[user]))
+    }
+
     /// The known circles that lost their last member with the keys at `position`, where these users or their
     /// devices were revoked.
     pub fn circles_emptied_at(

@@ -8,6 +8,7 @@
 //! member, closes an epoch or promotes a manager is worked out when someone asks. Revoking 2,000
 //! users touches no circle.
 
+mod before_logging;
 mod circle;
 mod consent;
 mod cost;

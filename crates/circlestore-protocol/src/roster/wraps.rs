@@ -105,7 +105,10 @@ impl Rosters {
             Change::Store(StoreChange::Invite {
                 keys,
                 invitee:
-                    Invitee::NewUser { .. } | Invitee::Replacement { .. } | Invitee::Custodian { .. },
+                    Invitee::NewUser { .. }
+                    | Invitee::Replacement { .. }
+                    | Invitee::SafeReplacement { .. }
+                    | Invitee::Custodian { .. },
                 ..
             }) => self.all_keys([], *keys),
             Change::Store(StoreChange::Join { invite, keys, .. }) => {

@@ -335,6 +335,7 @@ impl Admission {
                 .is_none_or(|it| it.has_expired(unix_ms));
             require(!has_expired, Rejection::InviteEnded.into())?;
         }
+        self.rosters().check_before_logging(roster)?;
         self.rosters().check_wraps(entry.author, roster, wraps)
     }
 

@@ -1,4 +1,5 @@
-//! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key.
+//! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key, or
+//! have a replacement code out while someone who would go has none.
 //!
 //! A device judges by its rosters, which may be anywhere from where it made the removal to the head
 //! of the log. So each state of a circle is kept with the position at which it ended.
@@ -6,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore::{CircleId, DeviceId, Epoch, UserId};
-use circlestore_protocol::{Change, CircleChange, KeyChange, RosterChange};
+use circlestore_protocol::{Change, CircleChange, CodeKind, KeyChange, RosterChange};
 
 use super::members::{Members, STILL};
 
@@ -96,7 +97,12 @@ impl CircleKeys {
                     asker.is_some_and(|asker| asker == user || came_after_a_break(epoch))
                 })
         };
-        let (waiting, holders) = listed.into_iter().partition(is_waiting);
+        let (mut waiting, mut holders): (BTreeSet<_>, BTreeSet<_>) =
+            listed.into_iter().partition(is_waiting);
+        let replaced = BTreeSet::from_iter(members.unused(CodeKind::Replacement).map(|it| it.2));
+        if !holders.is_subset(&replaced) {
+            waiting.extend(holders.extract_if(.., |it| replaced.contains(it)));
+        }
         let state = [waiting, holders];
         match self.states.last_mut() {
             Some((last, _)) if *last == state => return,

@@ -267,7 +267,7 @@ impl Members {
             StoreChange::Invite { invitee, .. } => match invitee {
                 Invitee::OwnDevice | Invitee::PaperKey => true,
                 Invitee::NewUser { .. } => is_admin,
-                Invitee::Replacement { user } => {
+                Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
                     is_admin && *user != author && Some(*user) != self.custodian
                 }
                 Invitee::Custodian { .. } => {
@@ -342,7 +342,9 @@ impl Members {
                     Invitee::OwnDevice => (self.devices[&author], CodeKind::Link),
                     Invitee::PaperKey => (self.devices[&author], CodeKind::PaperKey),
                     Invitee::NewUser { .. } => (UserId(keys.id().0), CodeKind::Invite),
-                    Invitee::Replacement { user } => (*user, CodeKind::Replacement),
+                    Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
+                        (*user, CodeKind::Replacement)
+                    }
                     Invitee::Custodian { .. } => (
                         *self.custodian.insert(UserId(keys.id().0)),
                         CodeKind::PaperKey,

@@ -20,6 +20,7 @@ use crate::{
     entropy::Random,
     storage::{
         Database, Durability, LockedDatabase, Settings, SharedDatabase, Sql, Storage, busy,
+        names::{self, UsedName},
         staging, traces,
     },
 };
@@ -31,13 +32,21 @@ use crate::{
 #[derive(Clone)]
 pub struct Device(
     pub(crate) Arc<DeviceInner>,
-    pub(crate) Option<Arc<Ticket>>,
+    pub(crate) Request,
     /// The thread that watches other processes. An app's handles share this, and the last of them
     /// waits for the thread: it may be left to close the database, and a process should not exit
     /// meanwhile.
     #[cfg(feature = "native")]
     pub(crate) Arc<Mutex<Option<Box<dyn Send>>>>,
 );
+
+/// What a handle that serves one request knows of it.
+#[derive(Clone, Default)]
+pub(crate) struct Request {
+    pub ticket: Option<Arc<Ticket>>,
+    /// The names that it has looked up, if it notes them.
+    pub names: Option<Arc<Mutex<Vec<UsedName>>>>,
+}
 
 pub(crate) struct DeviceInner {
     pub database: SharedDatabase,
@@ -73,7 +82,7 @@ impl Device {
         };
         Self(
             Arc::new(shared),
-            None,
+            Request::default(),
             #[cfg(feature = "native")]
             Arc::default(),
         )
@@ -227,9 +236,15 @@ impl Device {
             let id = self.next_id(database);
             let before = database.outbox().items().len();
             let result = work(database, id)?;
-            let mut queued = database.outbox().items().iter().skip(before);
-            let id = queued.next_back().map_or(id, |item| item.id);
-            receipt::leave_receipt(database.connection(), self.1.as_deref(), Some(id))
+            let queued = || database.outbox().items().iter().skip(before);
+            if let Some(used) = &self.1.names {
+                let used = used.lock();
+                for item in queued().filter(|it| !used.is_empty() && it.task.may_use_names()) {
+                    names::keep(database.connection(), item.seq, &used)?;
+                }
+            }
+            let id = queued().next_back().map_or(id, |item| item.id);
+            receipt::leave_receipt(database.connection(), self.1.ticket.as_deref(), Some(id))
                 .map(|()| (id, result))
         })?;
         self.announce_item(locked, id);
@@ -241,7 +256,8 @@ impl Device {
         let mut locked = self.lock_for_commit()?;
         let result = locked.finish(|database| {
             let result = work(database)?;
-            receipt::leave_receipt(database.connection(), self.1.as_deref(), None).map(|()| result)
+            receipt::leave_receipt(database.connection(), self.1.ticket.as_deref(), None)
+                .map(|()| result)
         })?;
         self.announce(locked, []);
         Ok(result)

@@ -1,7 +1,7 @@
 //! Changing who is in the store and its circles. Each change is queued like a write, works offline,
 //! and ends in the outbox as `applied`, or as `rejected` with its reason.
 
-use std::{str::FromStr, time::Duration};
+use std::time::Duration;
 
 use circlestore_protocol::{
     Audience, CircleId, Code, DeviceId, Identity, Intent, Position, Rejection, Role, Rosters,
@@ -13,9 +13,6 @@ use crate::{
     Allow, AudienceState, Device, Error, Result, UserDevice,
     storage::{CodeHolder, CodeSeed, Database, NewCode, Sql, Task, describe, outbox, parsed},
 };
-
-pub(super) const USERS_BY_NAME: &str = "SELECT id FROM circlestore_users WHERE name = ?1
-    UNION SELECT user FROM circlestore_codes WHERE kind = 'invite' AND name = ?1";
 
 /// A one-time code. It works once its outbox item is saved, and its life is counted from then, by
 /// the relay's clock.
@@ -30,6 +27,20 @@ pub struct Invitation {
 impl Invitation {
     /// How long a code is usually good for.
     pub const WEEK: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+}
+
+/// A code that nobody else knows of yet. Dropping it leaves nothing behind.
+#[derive(Debug)]
+pub struct DraftCode {
+    code: Code,
+    new: NewCode,
+}
+
+impl DraftCode {
+    /// The secret to hand over.
+    pub fn code(&self) -> &Code {
+        &self.code
+    }
 }
 
 impl Device {
@@ -298,52 +309,21 @@ impl Device {
         Ok(!rosters.needs_vouch(Audience::Store, user, Rosters::NOW, Rosters::NOW))
     }
 
-    /// The user, or the invited person who has yet to join, with this id or name. A name that fits
-    /// several fails with `AmbiguousName`.
-    pub fn find_user(&self, id_or_name: &str) -> Result<UserId> {
-        let found = self.find(USERS_BY_NAME, id_or_name)?;
-        found.ok_or_else(|| Error::UnknownUser(id_or_name.to_owned()))
-    }
-
-    /// The circle with this id or name. An admin knows the ids of circles that she is not in, but
-    /// not their names.
-    pub fn find_circle(&self, id_or_name: &str) -> Result<CircleId> {
-        let found = self.find(
-            "SELECT id FROM circlestore_circles WHERE id = ?1 OR name = ?1",
-            id_or_name,
-        )?;
-        found.ok_or_else(|| Error::UnknownCircle(id_or_name.to_owned()))
-    }
-
-    /// `store`, or the circle with this id or name.
-    pub fn find_audience(&self, id_or_name: &str) -> Result<Audience> {
-        id_or_name
-            .parse()
-            .or_else(|_| self.find_circle(id_or_name).map(Into::into))
-    }
-
-    pub(super) fn find<Id: FromStr>(&self, sql: &str, name: &str) -> Result<Option<Id>> {
-        if let Ok(id) = name.parse() {
-            return Ok(Some(id));
-        }
-        let ids: Vec<String> = self.lock_current()?.select(sql, [name], |row| row.get(0))?;
-        match &ids[..] {
-            [] => Ok(None),
-            [id] => Ok(id.parse().ok()),
-            _ => Err(Error::AmbiguousName {
-                name: name.to_owned(),
-                ids,
-            }),
-        }
-    }
-
     pub(super) fn make_code(&self, valid_for: Duration, holder: CodeHolder) -> Result<Invitation> {
+        self.queue_code(self.draft_code(valid_for, holder)?)
+    }
+
+    pub(super) fn draft_code(&self, valid_for: Duration, holder: CodeHolder) -> Result<DraftCode> {
+        self.lock().read(|database| require_enrolled(database))?;
         let identity = match holder {
             // It may lie in a drawer through restores and resets, and must then still work.
             CodeHolder::PaperKey | CodeHolder::Custodian(_) => {
                 Identity::generate(&mut self.random())
             }
-            CodeHolder::OwnDevice | CodeHolder::NewUser { .. } | CodeHolder::Replacement(_) => {
+            CodeHolder::OwnDevice
+            | CodeHolder::NewUser { .. }
+            | CodeHolder::Replacement(_)
+            | CodeHolder::SafeReplacement(_) => {
                 Identity::from_seed(self.describe_store()?.to_bytes())
             }
         };
@@ -355,6 +335,11 @@ impl Device {
             seed: *identity.seed(),
             relays: self.relays()?,
         };
+        Ok(DraftCode { code, new })
+    }
+
+    /// Puts a code that this device has drafted in the outbox.
+    pub fn queue_code(&self, DraftCode { code, new }: DraftCode) -> Result<Invitation> {
         self.note_in_receipt(|| code.to_string());
         // The outbox does not show the expiry, so any time will do here.
         let content = describe(&new.intent(0));
@@ -388,12 +373,17 @@ fn push_roster_task(
     task: Task,
     content: &serde_json::Value,
 ) -> Result<WriteId> {
+    require_enrolled(database)?;
+    outbox::push(database, id, task, &content.to_string())?;
+    Ok(id)
+}
+
+fn require_enrolled(database: &Database) -> Result<()> {
     database.user()?;
     if database.progress().revoked {
         return Err(Error::NotAMember(Audience::Store));
     }
-    outbox::push(database, id, task, &content.to_string())?;
-    Ok(id)
+    Ok(())
 }
 
 fn may_create_circles(database: &Database) -> Result<bool> {

@@ -10,6 +10,7 @@ pub(crate) mod host;
 pub(crate) mod live;
 pub(crate) mod local;
 pub(crate) mod membership;
+mod names;
 pub(crate) mod open_transaction;
 mod passes;
 pub(crate) mod receipt;

@@ -67,10 +67,9 @@ pub struct Receipt {
 impl Device {
     /// A handle whose commits leave a receipt for the ticket.
     pub fn with_ticket(&self, ticket: Ticket) -> Self {
-        Self {
-            1: Some(Arc::new(ticket)),
-            ..self.clone()
-        }
+        let mut handle = self.clone();
+        handle.1.ticket = Some(Arc::new(ticket));
+        handle
     }
 
     /// The receipt, if the ticket's request was committed and is its caller's latest.
@@ -87,7 +86,7 @@ impl Device {
 
     /// As [`Ticket::set_note`], if this handle has a ticket.
     pub(crate) fn note_in_receipt(&self, note: impl FnOnce() -> String) {
-        if let Some(ticket) = &self.1 {
+        if let Some(ticket) = &self.1.ticket {
             ticket.set_note(note());
         }
     }

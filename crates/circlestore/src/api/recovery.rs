@@ -1,15 +1,15 @@
 //! Getting back in after losing every device: replacement codes, paper keys and the custodian.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use circlestore_protocol::{CircleId, Intent, Position, Rejection, UserId, WriteId};
+use circlestore_protocol::{CircleId, Intent, Position, Rejection, Rosters, UserId, WriteId};
 
 use super::{
     destruction,
-    membership::{self, USERS_BY_NAME, check_name},
+    membership::{self, check_name},
 };
 use crate::{
-    Allow, Device, Error, Invitation, Result,
+    Allow, Device, DraftCode, Error, Invitation, Result,
     storage::{CodeHolder, Sql, parsed},
 };
 
@@ -29,7 +29,8 @@ impl Device {
     /// new device has her id and reads the store. It is in none of her circles until their managers
     /// [confirm](Self::confirm_user) her, since the admin could have used the code herself.
     ///
-    /// If she is a circle's last member, it fails with `WouldDestroy`.
+    /// If she is a circle's last member, it fails with `WouldDestroy`: at once if this device can tell, and
+    /// otherwise in the outbox. If she becomes one later, joining with the code fails so.
     pub fn invite_replacement(&self, user: UserId, valid_for: Duration) -> Result<Invitation> {
         self.invite_replacement_with(user, valid_for, Allow::default())
     }
@@ -42,19 +43,31 @@ impl Device {
         valid_for: Duration,
         Allow { destroy }: Allow,
     ) -> Result<Invitation> {
+        self.lock().read(|it| membership::require_admin(it))?;
+        if destroy {
+            return self.make_code(valid_for, CodeHolder::Replacement(user));
+        }
         let effect = Intent::Revoke {
             users: vec![user],
             devices: Vec::new(),
         };
         let emptied = self.lock().read(|database| {
-            membership::require_admin(database)?;
             let rosters = database.keys().load_rosters(self.store())?;
-            destruction::would_empty(database, self.id(), &effect, Some(&rosters))
+            let mut emptied =
+                destruction::would_empty(database, self.id(), &effect, Some(&rosters))?;
+            let relies_on_her = |circle: &CircleId| {
+                (rosters.circle(*circle)).is_some_and(|it| it.relies_on(rosters.store(), &[user]))
+            };
+            // A queued change may be about to give the circle another member.
+            if database.outbox().items().is_empty() {
+                emptied.extend(rosters.circles_of(user, Rosters::NOW).filter(relies_on_her));
+            }
+            Ok(BTreeSet::from_iter(emptied))
         })?;
-        if !destroy && !emptied.is_empty() {
-            return Err(Error::ReplacementWouldDestroy(emptied));
+        if !emptied.is_empty() {
+            return Err(Error::ReplacementWouldDestroy(Vec::from_iter(emptied)));
         }
-        self.make_code(valid_for, CodeHolder::Replacement(user))
+        self.make_code(valid_for, CodeHolder::SafeReplacement(user))
     }
 
     /// Takes a user whose keys have changed back into every circle that this user manages and that
@@ -106,8 +119,16 @@ impl Device {
     /// any later time, even if all her other devices have been revoked.
     ///
     /// Whoever finds it can act as her. [`Self::revoke`] ends it, by its id in `circlestore_codes`.
+    ///
+    /// It counts as a way into her circles, whether or not anyone has it. So if showing it can fail,
+    /// use [`Self::draft_paper_key`].
     pub fn paper_key(&self) -> Result<Invitation> {
-        self.make_code(Duration::MAX, CodeHolder::PaperKey)
+        self.queue_code(self.draft_paper_key()?)
+    }
+
+    /// As [`Self::paper_key`], but nothing changes until [`Self::queue_code`]. Show the code in between.
+    pub fn draft_paper_key(&self) -> Result<DraftCode> {
+        self.draft_code(Duration::MAX, CodeHolder::PaperKey)
     }
 
     /// Names the store's custodian, and makes her paper key. She is a read-only member of every
@@ -116,6 +137,11 @@ impl Device {
     /// Whoever has that key can read everything. So only the founder may do this, once, and before
     /// she has invited anyone or created a circle.
     pub fn name_custodian(&self, name: &str) -> Result<Invitation> {
+        self.queue_code(self.draft_custodian(name)?)
+    }
+
+    /// As [`Self::name_custodian`], but nothing changes until [`Self::queue_code`]. Show the code in between.
+    pub fn draft_custodian(&self, name: &str) -> Result<DraftCode> {
         check_name(name)?;
         if !self
             .lock()
@@ -124,15 +150,6 @@ impl Device {
         {
             return Err(Rejection::NotPermitted.into());
         }
-        self.make_code(Duration::MAX, CodeHolder::Custodian(name.to_owned()))
-    }
-
-    /// As [`Self::find_user`], but it also finds a user who has been revoked or has no device left.
-    pub fn find_former_user(&self, id_or_name: &str) -> Result<UserId> {
-        let sql = format!(
-            "{USERS_BY_NAME} UNION SELECT id FROM circlestore_former_users WHERE name = ?1"
-        );
-        let found = self.find(&sql, id_or_name)?;
-        found.ok_or_else(|| Error::UnknownUser(id_or_name.to_owned()))
+        self.draft_code(Duration::MAX, CodeHolder::Custodian(name.to_owned()))
     }
 }

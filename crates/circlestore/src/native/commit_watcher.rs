@@ -79,7 +79,7 @@ fn watch(
     while !is_stopped()
         && let Some(shared) = device.upgrade()
     {
-        look(&Device(shared, None, Arc::default()));
+        look(&Device(shared, Default::default(), Arc::default()));
         // A callback may have dropped the last handle.
         if is_stopped() {
             return;

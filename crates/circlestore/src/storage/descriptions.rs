@@ -9,7 +9,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::Invite { .. } => CodeKind::Invite.name(),
         Intent::Link { .. } => CodeKind::Link.name(),
         Intent::PaperKey { .. } | Intent::Custodian { .. } => CodeKind::PaperKey.name(),
-        Intent::Replace { .. } => CodeKind::Replacement.name(),
+        Intent::Replace { .. } | Intent::ReplaceSafely { .. } => CodeKind::Replacement.name(),
         Intent::Create { .. } => "create",
         Intent::Add { .. } => "add",
         Intent::Remove { .. } => "remove",
@@ -51,7 +51,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Link { keys, .. } | Intent::PaperKey { keys } => {
             json!({ "code": keys.id().to_string() })
         }
-        Intent::Replace { keys, user, .. } => {
+        Intent::Replace { keys, user, .. } | Intent::ReplaceSafely { keys, user, .. } => {
             json!({ "code": keys.id().to_string(), "user": user.to_string() })
         }
         Intent::Custodian { keys, name } => {

@@ -262,6 +262,7 @@ impl<'a> Directory<'a> {
             Invitee::OwnDevice
             | Invitee::PaperKey
             | Invitee::Replacement { .. }
+            | Invitee::SafeReplacement { .. }
             | Invitee::Custodian { .. } => {
                 let user = rosters.store().user(code.user);
                 (user.map(|user| (user.name.0, &user.name.1)), false)

@@ -101,6 +101,11 @@ impl Task {
         matches!(self, Self::Write(write) if write.copies_rows)
     }
 
+    /// Whether its author can have asked for it by a user's or a circle's name. Plain SQL has only ids.
+    pub fn may_use_names(&self) -> bool {
+        self.is_roster_change() || self.copies_rows()
+    }
+
     /// Whether it may hold rows of a circle that it does not name: it copies rows, or was built on
     /// a rejected write.
     pub fn may_hold_strays(&self) -> bool {

@@ -20,6 +20,7 @@ mod item;
 pub(crate) mod kept_entries;
 mod keys;
 pub(crate) mod merges;
+pub(crate) mod names;
 mod new_code;
 pub(crate) mod outbox;
 mod overlay;

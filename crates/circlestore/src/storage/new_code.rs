@@ -20,6 +20,7 @@ pub(crate) enum CodeHolder {
     PaperKey,
     Replacement(UserId),
     Custodian(String),
+    SafeReplacement(UserId),
 }
 
 impl NewCode {
@@ -36,7 +37,7 @@ impl NewCode {
             CodeHolder::OwnDevice => CodeKind::Link,
             CodeHolder::NewUser { .. } => CodeKind::Invite,
             CodeHolder::PaperKey | CodeHolder::Custodian(_) => CodeKind::PaperKey,
-            CodeHolder::Replacement(_) => CodeKind::Replacement,
+            CodeHolder::Replacement(_) | CodeHolder::SafeReplacement(_) => CodeKind::Replacement,
         }
     }
 
@@ -53,6 +54,11 @@ impl NewCode {
             },
             CodeHolder::PaperKey => Intent::PaperKey { keys },
             CodeHolder::Replacement(user) => Intent::Replace {
+                keys,
+                expires,
+                user,
+            },
+            CodeHolder::SafeReplacement(user) => Intent::ReplaceSafely {
                 keys,
                 expires,
                 user,

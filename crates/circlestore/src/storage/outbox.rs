@@ -723,6 +723,9 @@ fn move_to_finished(
     database.run(&sql, (state.name(), error, seq))?;
     database.run("DELETE FROM circlestore__queue WHERE seq = ?", [seq])?;
     stored_undo::forget(database.connection(), seq)?;
+    if task.may_use_names() {
+        super::names::forget(database.connection(), seq)?;
+    }
     database
         .run(
             "DELETE FROM circlestore__finished WHERE seq = ? AND state = 'applied'",

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use circlestore::{Allow, Audience, CircleId, Code, Device, Invitation, SystemEntropy};
 use circlestore_protocol::{
-    Epoch, Intent, Wrap,
+    Epoch, Intent, StoreFormat, Wrap,
     message::{ToDevice, ToRelay},
 };
 use rusqlite::Connection;
 
 use crate::{
     mallory::Mallory,
-    stage::{Stage, column, run},
+    stage::{SCHEMA, Stage, column, run},
 };
 
 const NOTES: &str = "SELECT body FROM note ORDER BY body";
@@ -414,4 +414,67 @@ fn a_device_can_be_used_while_it_reads_the_store_again_after_a_reset() {
         assert!(has_row, "the store is out of view: {seen:?}");
     };
     stage.sync_with(&ada, look).unwrap();
+}
+
+/// Ann and Bea are in a circle that has a note, and Ada has made a replacement code for Ann.
+fn with_a_replacement_code_out() -> (Stage, [Device; 2], CircleId, Code) {
+    let mut stage = Stage::new();
+    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
+    let circle = stage.circle(&ann, &[&bea]);
+    note(&ann, circle, "warfarin");
+    stage.sync(&[&ann, &bea, &ada]);
+    let made = ada.invite_replacement(ann.user().unwrap(), Invitation::WEEK);
+    stage.sync(&[&ada]);
+    (stage, [ann, bea], circle, made.unwrap().code)
+}
+
+#[test]
+fn a_member_who_has_a_replacement_code_does_not_keep_a_circle_alive() {
+    let (mut stage, [_, bea], circle, _) = with_a_replacement_code_out();
+    let item = bea.leave_circle(circle).unwrap();
+    stage.sync(&[&bea]);
+    let error = bea.outbox_item(item).unwrap().unwrap().error;
+    assert_eq!(error.as_deref(), Some("WouldDestroy"));
+}
+
+#[test]
+fn a_replacement_code_does_not_work_while_it_would_erase_a_circle() {
+    for is_a_new_circle in [true, false] {
+        let (mut stage, [ann, bea], mut circle, code) = with_a_replacement_code_out();
+        let ada = stage.ada.clone();
+        if is_a_new_circle {
+            circle = stage.circle(&ann, &[]);
+        } else {
+            ada.revoke(&[bea.user().unwrap()], &[]).unwrap();
+            stage.sync(&[&ada]);
+        }
+        let new = join(&code);
+        let refusal = stage.sync_with(&new, |_, _| {}).unwrap_err();
+        assert_eq!(refusal.name(), "WouldDestroy");
+
+        stage.sync(&[&ann]);
+        ann.add_members(circle, &[ada.user().unwrap()], true)
+            .unwrap();
+        stage.sync(&[&ann, &new]);
+    }
+}
+
+#[test]
+fn a_replacement_code_that_was_made_with_destroy_erases_a_circle() {
+    let (mut stage, [ann, _], _) = with_a_successor();
+    let (ada, user) = (stage.ada.clone(), ann.user().unwrap());
+    let made = ada.invite_replacement_with(user, Invitation::WEEK, Allow::DESTROY);
+    stage.sync(&[&ada, &join(&made.unwrap().code)]);
+}
+
+#[test]
+fn an_admin_who_has_not_heard_of_a_circle_makes_no_code_that_would_erase_it() {
+    let mut stage = Stage::in_format(StoreFormat::FIRST, SCHEMA);
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    stage.sync(&[&ada]);
+    stage.circle(&ann, &[]);
+    let made = ada.invite_replacement(ann.user().unwrap(), Invitation::WEEK);
+    stage.sync(&[&ada]);
+    let error = ada.outbox_item(made.unwrap().id).unwrap().unwrap().error;
+    assert_eq!(error.as_deref(), Some("WouldDestroy"));
 }

@@ -260,6 +260,11 @@ impl CircleRoster {
         may_be_forgotten || periods.iter().any(|period| period.until > Some(position))
     }
 
+    /// Whether a user has been in it from its first entry on, as its creator has.
+    pub fn began_with(&self, user: UserId) -> bool {
+        (self.periods(user).first()).is_some_and(|it| it.from == self.record.first_entry.0)
+    }
+
     /// Whether a user has been made read-only after a position.
     pub fn demoted_since(&self, user: UserId, position: Position) -> bool {
         let mut spans = self

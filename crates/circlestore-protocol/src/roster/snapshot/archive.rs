@@ -308,7 +308,9 @@ impl KeptLink {
         let store = &rosters.store;
         let makes_an_admin = |invitee: &Invitee| match invitee {
             Invitee::NewUser { admin, .. } => *admin,
-            Invitee::Replacement { user } => store.is_admin(*user),
+            Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
+                store.is_admin(*user)
+            }
             Invitee::OwnDevice | Invitee::PaperKey | Invitee::Custodian { .. } => false,
         };
         let change = &roster.change;

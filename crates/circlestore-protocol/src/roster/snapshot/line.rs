@@ -236,9 +236,14 @@ impl<'a> Signers<'a> {
     fn note_code(&mut self, keys: PublicKeys, invitee: &Invitee) {
         let user = match invitee {
             Invitee::NewUser { admin: true, .. } => UserId::enrolled_by(keys.id()),
-            Invitee::Replacement { user } if self.admins.contains(user) => *user,
+            Invitee::Replacement { user } | Invitee::SafeReplacement { user }
+                if self.admins.contains(user) =>
+            {
+                *user
+            }
             Invitee::NewUser { .. }
             | Invitee::Replacement { .. }
+            | Invitee::SafeReplacement { .. }
             | Invitee::OwnDevice
             | Invitee::PaperKey
             | Invitee::Custodian { .. } => return,

@@ -246,7 +246,10 @@ impl StoreRoster {
             }
             // New circles are wrapped for the custodian unasked, so her keys are never an admin's
             // to choose again.
-            Invitee::Replacement { user } => {
+            Invitee::SafeReplacement { .. } if self.format() < StoreFormat::SIX => {
+                Err(Denial::Invalid)
+            }
+            Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
                 require(
                     self.is_admin(maker) && *user != maker && self.custodian != Some(*user),
                     Rejection::NotPermitted,
@@ -359,16 +362,9 @@ impl StoreRoster {
         author: UserId,
         change: &StoreChange,
     ) -> BTreeSet<UserId> {
-        if let StoreChange::Invite {
-            invitee: Invitee::Replacement { user },
-            ..
-        } = change
-        {
-            return self
-                .has_user(*user, Rosters::NOW)
-                .then_some(*user)
-                .into_iter()
-                .collect();
+        if let StoreChange::Invite { invitee, .. } = change {
+            let replaced = invitee.replaced().into_iter();
+            return (replaced.filter(|user| self.has_user(*user, Rosters::NOW))).collect();
         }
         let revoked = self
             .revoked_by(change)

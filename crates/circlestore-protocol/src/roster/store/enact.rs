@@ -52,7 +52,7 @@ impl StoreRoster {
                 let user = match invitee {
                     Invitee::OwnDevice | Invitee::PaperKey => actor(),
                     Invitee::NewUser { .. } => UserId::enrolled_by(keys.id()),
-                    Invitee::Replacement { user } => *user,
+                    Invitee::Replacement { user } | Invitee::SafeReplacement { user } => *user,
                     Invitee::Custodian { epoch, name } => {
                         let user = *self.custodian.insert(UserId::enrolled_by(keys.id()));
                         self.users
@@ -179,7 +179,7 @@ impl StoreRoster {
                     self.grant(user, Right::Admin, position);
                 }
             }
-            Invitee::Replacement { .. } => {
+            Invitee::Replacement { .. } | Invitee::SafeReplacement { .. } => {
                 self.user_mut(user).come_back(keys, position);
                 // Whoever proposed her as an admin or a keeper meant the holder of her old keys.
                 self.consent

@@ -129,6 +129,13 @@ impl StoreRoster {
             .filter_map(|id| Some((*id, self.principal(*id)?)))
     }
 
+    /// The users for whom a replacement code is out.
+    pub fn being_replaced(&self) -> BTreeSet<UserId> {
+        let codes = self.unused_invites().map(|(_, code)| code);
+        let replacements = codes.filter(|it| it.code_kind() == Some(CodeKind::Replacement));
+        replacements.map(|code| code.user).collect()
+    }
+
     /// The code with which a device joined, the device that it is a copy of, or the maker of a code.
     pub fn sponsor_of(&self, id: DeviceId) -> Option<DeviceId> {
         let principal = self.principal(id)?;

@@ -112,7 +112,7 @@ pub(super) fn roster_audit_action(
         }) => ("paper", json!({ "code": keys.id().to_string() })),
         Change::Store(StoreChange::Invite {
             keys,
-            invitee: Invitee::Replacement { user: id },
+            invitee: Invitee::Replacement { user: id } | Invitee::SafeReplacement { user: id },
             ..
         }) => (
             "replacement",

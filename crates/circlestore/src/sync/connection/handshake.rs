@@ -322,6 +322,9 @@ fn first_entry(
 fn enrolment_refused(syncer: &mut Syncer, refusal: Refusal) -> Result<()> {
     match refusal {
         Refusal::MayNotCreate => return Err(Error::MayNotCreate),
+        Refusal::Denied(Denial::Rejected(Rejection::WouldDestroy)) => {
+            return Err(Error::JoinWouldDestroy);
+        }
         // The keys moved on, or an earlier try got there first. Starting again finds out which.
         Refusal::Denied(Denial::Stale | Denial::OutOfOrder | Denial::Rejected(_)) => syncer
             .greeting

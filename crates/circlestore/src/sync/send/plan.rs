@@ -13,7 +13,11 @@ use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
 use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, rejections, shared_writes};
 use crate::{
     Result,
-    storage::{Database, Item, NewCode, QueuedWrite, Task, outbox, overtaken},
+    storage::{
+        Database, Item, NewCode, QueuedWrite, Sql, Task,
+        names::{self, NameOf},
+        outbox, overtaken,
+    },
     sync::{body::PartBody, sync_state::SyncState},
 };
 
@@ -115,6 +119,46 @@ impl SendPlanner<'_> {
             plans.extend(self.removal_behind_writes(pipeline));
         }
         Ok(plans)
+    }
+
+    /// Ends the plans at the first whose item has used a name that has come to fit someone else, and rejects that.
+    pub fn reject_ambiguous(&self, plans: &mut Vec<(i64, WriteId, SendPlan)>) -> Result<()> {
+        for (index, &(seq, id, _)) in plans.iter().enumerate() {
+            if self.is_ambiguous(id)? {
+                plans.truncate(index);
+                plans.extend(
+                    self.reject(Rejection::AmbiguousName)
+                        .map(|it| (seq, id, it)),
+                );
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_ambiguous(&self, id: WriteId) -> Result<bool> {
+        let item = self.database.outbox().item(id);
+        let Some(item) = item.filter(|it| it.task.may_use_names()) else {
+            return Ok(false);
+        };
+        let removed = match &item.task {
+            Task::Change(Intent::Remove {
+                users,
+                destroy: false,
+                ..
+            }) => &users[..],
+            _ => &[],
+        };
+        // A circle that is not in the log yet was created here, after this item. And nobody may stop her
+        // own removal by creating one.
+        let may_be_meant = |circle: &str| {
+            let roster = (circle.parse().ok()).and_then(|it| self.sync_state.rosters.circle(it));
+            let me = self.database.progress().user;
+            let mut others = removed.iter().filter(|user| Some(**user) != me);
+            roster.is_some_and(|it| !others.any(|user| it.began_with(*user)))
+        };
+        let namesakes = names::namesakes(self.database.connection(), item.seq)?;
+        Ok((namesakes.iter()).any(|(of, id)| *of != NameOf::Circle || may_be_meant(id)))
     }
 
     /// A write may have to wait until its device has caught up, or until a second user has witnessed a migration.
@@ -571,8 +615,8 @@ impl SendPlanner<'_> {
         }
     }
 
-    /// Whether a removal, without its author's leave, would leave only members who are waiting for a key.
-    /// The roster itself refuses one that leaves nobody.
+    /// Whether a removal, without its author's leave, would leave only members who are waiting for a key or have a
+    /// replacement code out. The roster itself refuses one that leaves nobody.
     fn takes_last_keys(&self, intent: &Intent) -> bool {
         let Intent::Remove {
             circle,
@@ -585,7 +629,7 @@ impl SendPlanner<'_> {
         };
         let (rosters, store) = (&self.sync_state.rosters, self.sync_state.rosters.store());
         rosters.circle(*circle).is_some_and(|roster| {
-            roster.has_keys_only_with(store, users)
+            roster.relies_on(store, users)
                 && (roster.members(store, Rosters::NOW)).any(|it| !users.contains(&it))
         })
     }

@@ -165,10 +165,10 @@ class Device private constructor(private val core: Core) : AutoCloseable {
         dispatched { core.inviteReplacement(user, validFor?.toJavaDuration(), destroy) }
 
     /** Makes a code to print, which enrols a device of this user even after all her others are revoked. */
-    suspend fun paperKey(): Invitation = dispatched { core.paperKey() }
+    suspend fun paperKey(): Invitation = acquired { core.paperKey() }
 
     /** Names a custodian, who reads every circle, and makes her paper key. Only before the first invite or circle. */
-    suspend fun nameCustodian(name: String): Invitation = dispatched { core.nameCustodian(name) }
+    suspend fun nameCustodian(name: String): Invitation = acquired { core.nameCustodian(name) }
 
     /** Takes a user with new keys back into every circle that this user manages. Returns the last outbox id. */
     suspend fun confirmUser(user: String, safetyNumber: String? = null): String = dispatched {
