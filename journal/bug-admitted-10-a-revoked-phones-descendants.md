@@ -15,10 +15,12 @@ Three things are spared or refused, since the same command is used for a phone t
 - A paper key that the named device made is spared if its user would have nothing else. The command says so. If a thief may have made it, name it too, or revoke the user.
 - If only the descendants' end would empty a circle, the command fails with `WouldDestroy` until each is named or kept.
 
-**What is left.** A paper key that a thief makes on a user's only phone is spared, and the command cannot mention one that the admin's device has not heard of yet.
-No device can tell it from one that she printed herself. Ending both kinds would lose her circles in the honest case.
+An applied revocation lists the paper keys that it has spared as `spared`, and `sync` names them. That includes those of which its author had not heard.
 
-**Tests.** The first four in `attacks/shutting_out.rs`. `a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone` is expected to fail.
+**What is left.** A paper key that a thief makes on a user's only phone is spared until someone revokes it. No fix is possible. She prints a key and then loses the phone, or she loses the phone and the thief prints a key:
+both leave the same entries in the log, and the same state on the admin's device. The first key must work, and the second must not. Ending both would lose her circles, so the key is kept, and the admin is told.
+
+**Tests.** The first four in `attacks/shutting_out.rs`, and `a_revocation_lists_a_paper_key_that_it_spares_even_if_its_author_had_not_heard_of_it`. `a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone` is expected to fail.
 
 **Cost.** An admin who revokes someone's first phone also ends the devices that were linked from it, unless she keeps them. A thief can delay the revocation by one round trip for each device that he enrols.
 

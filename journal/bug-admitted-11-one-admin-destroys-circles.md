@@ -2,24 +2,31 @@
 
 Status: partly fixed.
 
-**How it showed.** `circle remove --destroy` of all members, and `migrate --destroy`, applied with nobody's consent.
+**How it showed.** `circle remove --destroy` of all members, and `migrate --destroy`, applied with nobody's consent. After a first fix, she could remove all members but one, and revoke that one.
 
-**Cause.** Consent covered only changes to the store's roster.
+**Cause.** Consent covered only changes to the store's roster, and each of those alone.
 
-**Fix.** While consent is required, both are rejected as `NeedsConsent`. Neither can be proposed: two admins turn consent off first, or the circle's own members empty it.
-The removal is a rule of format 6's rosters, for an admin who does not manage the circle. The migration is refused by its author's device.
-From format 6 on, naming a keeper needs consent too, and becomes a proposal.
+**Fix.** While consent is required, these are rejected as `NeedsConsent` in a store of format 6:
+
+- The removal of a circle's last members by an admin who does not manage it. Members who wait for a key, or have a replacement code out, do not count as remaining.
+- A revocation or a replacement code that takes a circle's last members, if its author has removed another from it. The revocation becomes a proposal.
+- `migrate --destroy`, which its author's device refuses. Two admins turn consent off first.
+- Naming a keeper, which becomes a proposal.
+
+Readers check only the plain case of the first. The rest of the first two is the relay's (`roster/before_logging.rs`), since even an admin's device forgets other circles' removals.
+Revoking someone who was alone in a circle needs no consent within the admin's number. Otherwise most lost phones would wait for a second admin.
 
 **What is left.**
 
-- An admin with a modified library can still send such a migration. Readers would need the history of the setting, which the roster does not keep.
-- For the same reason, a reader whose store's roster is past the removal does not check it, so a dishonest relay can help her.
-- Her removals do not count towards her number. She can remove all members but one, and revoke that one if her number allows it.
+- An admin with a modified library can still send such a migration. A relay cannot see it, and readers would need the history of the setting, which the roster does not keep.
+- A dishonest relay can help her past the other rules.
+- A circle's roster forgets her removals after the retention. Its last member has had that long to add the others again.
 - Ending the trust in a keeper needs no consent, so that a false one can be stopped at once.
 
-**Tests.** `one_admin_cannot_empty_a_circle_where_consent_is_required` and `one_admin_cannot_drop_circles_rows_where_consent_is_required`, in `attacks/shutting_out.rs`. So is `naming_a_keeper_takes_two_admins_where_consent_is_required`.
-`one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her` is expected to fail.
+**Tests.** Those that start with `one_admin_cannot_`, in `attacks/shutting_out.rs`, with `a_second_admin_can_consent_to_a_revocation_that_empties_a_circle` and `naming_a_keeper_takes_two_admins_where_consent_is_required`.
+`one_admin_cannot_drop_circles_rows_with_a_modified_library`, in `attacks/migration_chain.rs`, is expected to fail.
 
-**Cost.** A destructive migration takes three steps in such a store. Format 6 has one more kind of proposal.
+**Cost.** A destructive migration takes three steps in such a store. Format 6 has one more kind of proposal, and lets any revocation of a whole user be proposed.
+A device believes a relay that says that a change needs consent, while the store requires it. That relay could also have withheld the change.
 
 **Attacked.** A restored backup sent a rejected `migrate --destroy` once consent was off: [secrecy-3](bug-secrecy-3-a-rejected-drop-sent-by-a-backup.md), now fixed.

@@ -2,15 +2,18 @@
 
 Status: partly fixed.
 
-**How it showed.** She removed the other members, and inherited the circle.
+**How it showed.** She removed or revoked the other members, and inherited the circle.
 
 **Cause.** A read-only member can be the heir, and an admin may remove anyone.
 
 **Fix.** From format 6 on, a removal is `NotPermitted` if its author is read-only in the circle and would be the heir.
+Where consent is required, a revocation or a replacement code with that effect is `NeedsConsent`, and the revocation becomes a proposal (`roster/before_logging.rs`).
 
-**What is left.** She can revoke the others instead, or have another admin remove them. Refusing a revocation would keep a stolen phone in. An heir who may only add members would not do either,
-since an admin can pose as a new user and add that one as a manager. If she could never inherit, a circle whose last manager had honestly left could never be written again.
+**What is left.** Without consent she can still revoke the others. No rule can stop that. A manager leaves the firm, the admin revokes her, and the circle must go on with the reader who remains.
+That history is the same as the attack, entry for entry. Refusing it would keep a stolen phone in. It would not help either: she can invite a second admin who is herself, and revoke from there.
+An heir who may only add members can likewise add a new user who is herself. She could read the circle already, and what she writes there bears her name.
 
-**Tests.** `a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_others`, in `attacks/shutting_out.rs`. The one that ends in `by_revoking_the_others` is expected to fail.
+**Tests.** `a_read_only_admin_cannot_make_herself_a_circles_manager_by_removing_the_others` and `a_read_only_admin_needs_consent_to_inherit_a_circle_by_a_revocation`, in `attacks/shutting_out.rs`.
+The one that ends in `by_revoking_the_others` is expected to fail.
 
-**Cost.** A rule of format 6. Such an admin must have another member made a manager first, or leave the circle.
+**Cost.** A rule of format 6. Such an admin must have another member made a manager first, or leave the circle. Where consent is required, such a revocation waits for a second admin.

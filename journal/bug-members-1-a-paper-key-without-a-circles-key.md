@@ -10,7 +10,7 @@ Status: fixed.
 Until then `paper-key` says which circles it does not open. A phone that is lost between the answer and its own next sync still leaves the paper key without the key.
 
 **Tests.** `a_paper_key_that_was_printed_while_its_user_waited_for_a_key_opens_the_circle` and `a_paper_key_gets_a_key_that_its_user_had_to_ask_for`, in `attacks/last_copies.rs`.
-The scenes that first showed it no longer arise as they were, since the newcomer now needs a pass. The first test is that scene with a pass of an earlier epoch.
+The scenes that first showed it no longer arise as they were, since the newcomer now needs a pass. In them she joins by an outside admin's invite and is given the circle with nothing else, which is exactly how that admin would get in (P87). The first test is that scene with a pass of an earlier epoch.
 
 **Cost.** One more opening after such an answer.
 

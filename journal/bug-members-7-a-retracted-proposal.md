@@ -1,17 +1,16 @@
 # A retracted proposal still took effect, and a late retraction was `applied`
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** One admin retracted a proposal while another consented to it. In either order both ended as `applied`, and the user was revoked.
+After a first fix, a consent that was already on its way to the relay still applied.
 
-**Cause.** A queued consent was only the same change again, and retracting an ended proposal counted as needless.
+**Cause.** A consent is only the same change again, which its author may be allowed to make alone. And retracting an ended proposal counted as needless.
 
 **Fix.** A queued consent keeps the proposal's position. A consent or a retraction is rejected as `Superseded` if the proposal has ended when it is sent.
+The sequencer remembers which proposals have lately ended, and refuses the same change as stale if its author had not seen that (`sequencer/ended_proposals.rs`).
+A new sequencer assumes that any may have ended. Readers do not check this: a dishonest relay could as well have logged the consent first.
 
-**What is left.** The entry does not name the proposal. A consent that is already on its way to the relay when the retraction is logged still applies, if its author could have made the change alone.
+**Tests.** `of_a_retraction_and_a_consent_that_cross_only_the_first_applies` and `a_consent_that_is_on_its_way_when_its_proposal_is_retracted_has_no_effect`, in `attacks/shutting_out.rs`.
 
-**Test.** `of_a_retraction_and_a_consent_that_cross_only_the_first_applies`, in `attacks/shutting_out.rs`. `a_consent_that_is_on_its_way_when_its_proposal_is_retracted_has_no_effect` is expected to fail.
-
-**Cost.** A new kind of queued item.
-
-**Attacked.** A retraction during the consent's round trip did not stop the revocation. That is the remainder above.
+**Cost.** A new kind of queued item. Where consent is required, an admin's change may be built twice just after a relay has started.

@@ -27,6 +27,8 @@ struct Account {
     unknown: ResultSet,
     /// The circles whose last members this device's revocations took.
     emptied: Vec<Audience>,
+    /// The paper keys that outlast the devices which those revocations ended.
+    spared: ResultSet,
     new_conflicts: usize,
     new_devices: Vec<String>,
     /// The device's ids before and after, if it turned out to be a copy.
@@ -67,7 +69,10 @@ impl Account {
         let emptied = "SELECT value FROM circlestore_outbox, json_each(content, '$.empties')
                        WHERE seq >= ? AND kind = 'revoke' AND state = 'applied'";
         let emptied = device.query(emptied, std::slice::from_ref(&first))?.rows;
+        let spared = "SELECT value FROM circlestore_outbox, json_each(content, '$.spared')
+                      WHERE seq >= ? AND kind = 'revoke' AND value IN (SELECT id FROM circlestore_codes)";
         Ok(Self {
+            spared: device.query(spared, std::slice::from_ref(&first))?,
             emptied: emptied
                 .iter()
                 .filter_map(|row| row[0].as_text()?.parse().ok())
@@ -147,6 +152,12 @@ impl Account {
             let (word, name) = (style("Emptied:").red().bold(), self.names.get(*circle));
             lines.push(format!(
                 "{word} {name}. A revocation took its last member, and nobody can read it again."
+            ));
+        }
+        for key in self.spared.rows.iter().filter_map(|row| row[0].as_text()) {
+            lines.push(format!(
+                "{} the paper key {key}, which a revoked device made. If its user does not have it: circlestore revoke --device {key}",
+                style("Still works:").yellow().bold()
             ));
         }
         for audience in only_in(&self.after, &self.before) {

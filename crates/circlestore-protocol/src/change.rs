@@ -567,6 +567,14 @@ impl Change {
         }
     }
 
+    /// What an admin would propose in order to make it, if it is of such a kind.
+    pub fn motion(&self) -> Option<Motion> {
+        match self {
+            Self::Store(change) => Motion::of(change),
+            Self::Circle(_) | Self::Key(_) | Self::Snapshot(_) => None,
+        }
+    }
+
     /// The opening, if that is what it is.
     pub fn opening(&self) -> Option<&Opening> {
         if let Self::Key(KeyChange::Open(opening)) = self {

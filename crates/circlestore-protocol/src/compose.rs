@@ -365,6 +365,7 @@ impl Composer<'_> {
         let (audience, change) = self.word(stamp, intent, &minted, rng)?;
         let roster = self.on_current_rosters(author, audience, change);
         self.rosters.decide(author, &roster, Rosters::NOW)?;
+        self.rosters.store().check_room(&roster.change)?;
         // Its changes that have come back after a restart can be ahead of its entries.
         let has_restarted = self.rosters.restarts().latest().is_some();
         let passed = self.rosters.last_number(audience, author);

@@ -4,22 +4,74 @@
 //! mistakes, races and a single user, and not against a dishonest relay. Since no reader's verdict depends on
 //! them, they can be tightened without a new format.
 
-use super::{PrincipalKind, Rosters};
+use std::collections::BTreeSet;
+
+use super::{CircleRoster, PrincipalKind, Rosters};
 use crate::{
-    Change, Denial, DeviceId, Invitee, Rejection, RosterChange, StoreChange, denial::require,
+    Change, CircleChange, Denial, DeviceId, Invitee, Motion, Rejection, Role, RosterChange,
+    StoreChange, StoreFormat, UserId, denial::require,
 };
 
 impl Rosters {
     /// Whether a change that [may stand](Self::decide) should be logged now. One that is given back to a
     /// restored log has taken effect before, and passes.
-    pub fn check_before_logging(&self, roster: &RosterChange) -> Result<(), Denial> {
+    pub fn check_before_logging(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+    ) -> Result<(), Denial> {
         if roster.returned.is_some() {
             return Ok(());
         }
         if let Change::Store(StoreChange::Join { invite, .. }) = roster.change {
             require(!self.would_erase_by_use(invite), Rejection::WouldDestroy)?;
         }
-        Ok(())
+        if let Change::Store(StoreChange::Revoke { devices, .. }) = &roster.change {
+            let is_stale = self.store.has_new_guest(author, devices, roster.store_seen);
+            require(!is_stale, Denial::Stale)?;
+        }
+        self.store.check_room(&roster.change)?;
+        require(
+            !self.takes_a_circle_alone(author, roster),
+            Rejection::NeedsConsent,
+        )
+    }
+
+    /// Where consent is required, an admin may remove anyone and revoke a few users on her own. This says
+    /// whether a change is the last step by which those rights would cost a circle its keys, or make her
+    /// the manager of one that she may only read.
+    fn takes_a_circle_alone(&self, author: DeviceId, roster: &RosterChange) -> bool {
+        let store = &self.store;
+        let is_bound = |it: &UserId| store.is_admin(*it) && store.binds_to_consent(*it);
+        let Some(admin) = store.acting_user(author, Self::NOW).ok().filter(is_bound) else {
+            return false;
+        };
+        if store.format() < StoreFormat::SIX {
+            return false;
+        }
+        let is_taken = |circle: &CircleRoster, users: &[UserId], has_removed: bool| {
+            let gone = || [users, &Vec::from_iter(store.being_replaced())].concat();
+            circle.role(store, admin, Self::NOW) != Some(Role::Manager)
+                && (has_removed && circle.relies_on(store, users)
+                    || circle.would_pass_to_reader(store, admin, &gone(), Self::NOW))
+        };
+        match &roster.change {
+            Change::Circle(CircleChange::Remove { users, .. }) if users[..] != [admin] => {
+                let circle = roster.audience.circle().and_then(|it| self.circle(it));
+                circle.is_some_and(|it| is_taken(it, users, true))
+            }
+            Change::Store(change) => {
+                let is_seconded = |it: Motion| store.consent.seconder(admin, &it).is_some();
+                let users = store.others_ended_by(admin, change);
+                let circles = users.iter().flat_map(|it| self.circles_of(*it, Self::NOW));
+                let mut circles = BTreeSet::from_iter(circles)
+                    .into_iter()
+                    .map(|it| &self.circles[&it]);
+                !Motion::of(change).is_some_and(is_seconded)
+                    && circles.any(|it| is_taken(it, &users, it.has_lost_a_member_to(store, admin)))
+            }
+            Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => false,
+        }
     }
 
     /// Whether a code was made not to erase a circle, and using it now would.
@@ -32,5 +84,43 @@ impl Rosters {
             return circles.any(|it| self.circles[&it].has_keys_only_with(&self.store, &[user]));
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Audience, Epoch, Identity, Wrap, codec::encode, limits};
+
+    #[test]
+    fn a_store_takes_no_more_devices_and_codes_than_one_opening_can_reach() {
+        let keys = Identity::from_seed([1; 32]).keys();
+        let link = RosterChange {
+            audience: Audience::Store,
+            seen: Default::default(),
+            store_seen: Default::default(),
+            first_keys: Vec::new(),
+            change: Change::Store(StoreChange::Invite {
+                keys,
+                expires: 0,
+                invitee: Invitee::OwnDevice,
+            }),
+            returned: None,
+        };
+        let mut rosters = Rosters::new(keys.store());
+        let verdicts = [limits::STORE_PRINCIPALS - 1, limits::STORE_PRINCIPALS].map(|live| {
+            rosters.store.live = live;
+            rosters.check_before_logging(keys.id(), &link)
+        });
+        assert_eq!(verdicts, [Ok(()), Err(Rejection::TooManyDevices.into())]);
+
+        let wrap = Wrap {
+            audience: Audience::Store,
+            epoch: Epoch(u32::MAX),
+            recipient: keys.id(),
+            bytes: vec![0; Wrap::BYTES].into(),
+        };
+        let wraps = limits::STORE_PRINCIPALS * encode(&wrap).len();
+        assert!(wraps + (64 << 10) <= limits::MESSAGE_BYTES, "{wraps}");
     }
 }

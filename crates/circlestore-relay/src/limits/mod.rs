@@ -7,6 +7,7 @@ mod catch_up_rate;
 mod concurrency;
 mod downloads;
 mod read_queue;
+mod row_rates;
 mod sessions;
 mod throttled;
 mod uploads;
@@ -22,6 +23,7 @@ pub(crate) use self::{
     concurrency::{ConcurrencyLimit, QueueOrder},
     downloads::DownloadQuota,
     read_queue::{ReadLane, ReadQueue, ReadTurn},
+    row_rates::RowRates,
     sessions::SessionCount,
     throttled::{Limit, ThrottledUsers},
     uploads::UploadQuota,
@@ -82,6 +84,10 @@ pub struct Limits {
     /// Bytes a day of one user's writes and of the circles' checkpoints that she publishes
     #[cfg_attr(feature = "clap", arg(long, value_name = "BYTES", default_value_t = Self::default().user_write_bytes_per_day))]
     pub user_write_bytes_per_day: u64,
+    /// Rows a second that one user's writes may make each reader fold, of which she may save up a
+    /// minute's worth; every 16 bytes count as a row, and admins have no limit
+    #[cfg_attr(feature = "clap", arg(long, value_name = "N"))]
+    pub user_folded_rows_per_second: Option<u64>,
     /// Fixes the pace of fan-out at so many blocks a second for each store. It is there to compare
     /// with in benchmarks: without it the relay finds its own pace
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", hide = true))]
@@ -157,6 +163,7 @@ impl Default for Limits {
             user_wraps_per_day: 250_000,
             user_closing_wraps_per_hour: 60_000,
             user_write_bytes_per_day: 1 << 30,
+            user_folded_rows_per_second: None,
             blocks_per_second: None,
             catch_up_bytes_per_second: None,
             window_bytes: 64 << 10,

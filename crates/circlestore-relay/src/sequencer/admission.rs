@@ -5,17 +5,19 @@ use std::{collections::BTreeSet, time::Duration};
 use circlestore_protocol::{
     Audience, Change, CoveredWrites, Denial, DeviceId, KeyChange, OtherCopies, Part, Position,
     PublicKeys, Rejection, RosterChange, Rosters, SequenceNumbers, StoreChange, StoreFormat,
-    Submission, UserId, VerifiedEntry, Wrap, Write, WriteKind, limits, message::Refusal,
+    Submission, UserId, VerifiedEntry, Wrap, Write, WriteKind, limits,
+    message::{Budget, Refusal},
 };
 
 use super::{
-    Holding, RelayLoad, Request, SequencerAnswer, guard_reservations::GuardReservations,
-    opening_reservation::OpeningReservation, recent_tags::RecentTags,
+    Holding, RelayLoad, Request, SequencerAnswer, ended_proposals::EndedProposals,
+    guard_reservations::GuardReservations, opening_reservation::OpeningReservation,
+    recent_tags::RecentTags,
 };
 use crate::{
     Limits,
     host::millis,
-    limits::{AuthorShares, BacklogLimit},
+    limits::{AuthorShares, BacklogLimit, RowRates},
     record::{FiledWrap, FullRecord, Tip, encoded_len},
     state::{LogState, TrimPoints, roster_snapshots, spoils_nothing},
 };
@@ -43,11 +45,15 @@ pub(crate) struct Admission {
     backlog_limit: BacklogLimit,
     author_shares: AuthorShares,
     opening_reservation: OpeningReservation,
+    ended_proposals: EndedProposals,
+    row_rates: RowRates,
 }
 
 impl Admission {
     pub fn new(state: LogState, limits: Limits) -> Self {
         Self {
+            ended_proposals: EndedProposals::new(state.rosters()),
+            row_rates: RowRates::default(),
             recent_tags: RecentTags::new(state.tip().position),
             state,
             unshared: BTreeSet::new(),
@@ -167,6 +173,10 @@ impl Admission {
         {
             return Err(Refusal::OverBudget(budget));
         }
+        let rated = RowRates::applied_to(&entry, self.rosters(), &self.limits);
+        if rated.is_some_and(|(user, _)| self.row_rates.holds_back(user, moment.now)) {
+            return Err(Refusal::OverBudget(Budget::WriteBytes));
+        }
         match (entry.write(), entry.roster()) {
             (Some(write), _) if wraps.is_empty() => self.check_write(&entry, write, moment.now)?,
             (_, Some(roster)) => self.check_change(&entry, roster, &wraps, moment.unix_ms)?,
@@ -188,6 +198,9 @@ impl Admission {
         }
         let full_record = self.file(entry, wraps, moment)?;
         self.backlog_limit.admitted(load, moment.now);
+        if let Some((user, rate)) = rated {
+            self.row_rates.admitted(user, bytes, rate, moment.now);
+        }
         if let Some(author) = author {
             self.author_shares.admitted(author, bytes);
         }
@@ -335,7 +348,8 @@ impl Admission {
                 .is_none_or(|it| it.has_expired(unix_ms));
             require(!has_expired, Rejection::InviteEnded.into())?;
         }
-        self.rosters().check_before_logging(roster)?;
+        require(!self.ended_proposals.has_outdated(roster), Denial::Stale)?;
+        self.rosters().check_before_logging(entry.author, roster)?;
         self.rosters().check_wraps(entry.author, roster, wraps)
     }
 
@@ -351,7 +365,14 @@ impl Admission {
         let is_enrolling = entry
             .roster()
             .is_some_and(|it| it.change.sponsor().is_some());
+        let proposals = match entry.roster() {
+            Some(it) if it.audience == Audience::Store => {
+                self.rosters().store().consent().proposals().to_vec()
+            }
+            Some(_) | None => Vec::new(),
+        };
         let record = self.state.append(entry, unix_ms / 1000)?;
+        (self.ended_proposals).follow(&proposals, self.state.rosters(), record.position());
         self.unshared
             .extend(record.entry.roster().map(|it| it.audience));
         if let Some(write) = record.entry.write() {

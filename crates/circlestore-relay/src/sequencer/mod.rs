@@ -6,6 +6,7 @@
 //! durable one.
 
 mod admission;
+mod ended_proposals;
 mod guard_reservations;
 mod local;
 mod opening_reservation;

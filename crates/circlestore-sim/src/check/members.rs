@@ -519,7 +519,7 @@ impl Members {
                 }
             }
             CircleChange::Remove { users, .. } => {
-                let is_manager = self.manages(author, circle);
+                let is_manager = self.may_admit(author, circle);
                 if is_manager || self.is_admin(author) {
                     for &user in users {
                         set(&mut self.removed_from_outside, (circle, user), !is_manager);
@@ -754,6 +754,7 @@ impl Members {
             && users.iter().all(|user| *user == self.devices[&device]);
         let may = leaves
             || self.manages(device, circle)
+            || !self.is_format_five && self.may_admit(device, circle)
             || (self.is_admin(device) && self.circles.contains_key(&circle));
         may && users.iter().all(|user| Some(*user) != self.custodian)
             && !self.takes_over(device, circle, users)

@@ -140,10 +140,27 @@ pub(crate) fn note_descendants(
     let ended = Vec::from_iter(ended.iter().map(ToString::to_string));
     let sql = "UPDATE circlestore__queue SET content = json_patch(content, json_object('descendants', json(
                  (SELECT nullif(json_group_array(value), '[]') FROM json_each(?)
-                  WHERE value NOT IN (SELECT value FROM json_each(content, '$.devices'))))))
+                  WHERE value NOT IN (SELECT value FROM json_each(content, '$.devices')
+                                      UNION ALL SELECT value FROM json_each(content, '$.users'))))))
                WHERE id = ?";
     connection
         .run(sql, (json!(ended).to_string(), revocation.to_string()))
+        .map(drop)
+}
+
+/// Records in an applied revocation's content which paper keys outlast the devices that made them, if any do.
+pub(crate) fn note_spared(
+    connection: &Connection,
+    revocation: WriteId,
+    keys: &[DeviceId],
+) -> Result<()> {
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let keys = Vec::from_iter(keys.iter().map(ToString::to_string));
+    let sql = "UPDATE circlestore__queue SET content = json_set(content, '$.spared', json(?)) WHERE id = ?";
+    connection
+        .run(sql, (json!(keys).to_string(), revocation.to_string()))
         .map(drop)
 }
 

@@ -264,12 +264,17 @@ impl Device {
             if !descendants.is_empty() && emptied_by([devices, &descendants].concat())? != emptied {
                 return Err(Error::DescendantsWouldDestroy(descendants));
             }
-            let intent = Intent::RevokeLineage {
+            let intent = |devices| Intent::RevokeLineage {
                 users: users.to_vec(),
-                devices: devices.to_vec(),
+                devices,
                 keep: keep.to_vec(),
             };
-            push_change(database, id, intent)?;
+            // To revoke someone who has yet to join is to cancel her invite, with all that its use brings.
+            let sql = "SELECT id FROM circlestore_codes WHERE kind = 'invite' AND admin";
+            let mut invites: Vec<DeviceId> = database.select(sql, [], |row| parsed(row, 0))?;
+            invites.retain(|it| users.contains(&UserId::enrolled_by(*it)));
+            let task = Task::Change(intent([devices, &invites].concat()));
+            push_roster_task(database, id, task, &describe(&intent(devices.to_vec())))?;
             destruction::note_descendants(database.connection(), id, &descendants)?;
             destruction::note_emptied(database.connection(), id, emptied).map(|()| id)
         })

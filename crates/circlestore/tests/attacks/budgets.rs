@@ -301,3 +301,56 @@ fn a_write_passes_no_held_back_change_of_its_own_circle_and_no_earlier_write() {
     stage.sync(&[&ben]);
     assert_eq!(latest(&ben, 5), ["applied"; 5].map(Value::from));
 }
+
+// Known issue admitted-aa.
+#[test]
+#[should_panic(expected = "she closed the store's epoch every time")]
+fn a_member_cannot_close_the_stores_epoch_once_for_each_of_her_devices() {
+    let mut stage = Stage::new();
+    let ben = stage.hire("Ben");
+    let keys = [(); 8].map(|()| ben.paper_key().unwrap().code);
+    stage.sync(&[&ben]);
+    limit(
+        &mut stage,
+        Limits {
+            user_closing_wraps_per_hour: 1,
+            ..Limits::default()
+        },
+    );
+    for key in &keys {
+        ben.revoke(&[], &[key.id()]).unwrap();
+    }
+    let _ = stage.sync_with(&ben, |_, _| {});
+    let applied = vec![Value::from("applied"); keys.len()];
+    assert_ne!(
+        latest(&ben, keys.len()),
+        applied,
+        "she closed the store's epoch every time"
+    );
+}
+
+#[test]
+fn a_rate_of_rows_holds_back_only_the_user_who_has_exceeded_it() {
+    let mut stage = Stage::new();
+    let (mal, cy) = (stage.hire("Mal"), stage.hire("Cy"));
+    limit(
+        &mut stage,
+        Limits {
+            user_folded_rows_per_second: Some(1),
+            ..Limits::default()
+        },
+    );
+    run(
+        &mal,
+        "INSERT INTO notice VALUES ('large', hex(randomblob(100000)))",
+    );
+    for device in [&mal, &cy] {
+        run(device, "INSERT INTO note (body) VALUES ('small')");
+    }
+    assert!(stage.sync_with(&mal, |_, _| {}).is_err());
+    assert_eq!(
+        latest(&mal, 2),
+        ["applied", "pending OverBudget"].map(Value::from)
+    );
+    stage.sync(&[&cy]);
+}

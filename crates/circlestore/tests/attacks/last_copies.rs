@@ -478,3 +478,24 @@ fn an_admin_who_has_not_heard_of_a_circle_makes_no_code_that_would_erase_it() {
     let error = ada.outbox_item(made.unwrap().id).unwrap().unwrap().error;
     assert_eq!(error.as_deref(), Some("WouldDestroy"));
 }
+
+// Known issue admitted-z.
+#[test]
+#[should_panic(expected = "Ben cannot read on")]
+fn a_member_who_writes_under_a_key_that_she_gives_to_nobody_stops_no_reader() {
+    let (mut stage, [ben, cleo], mut mallory, circle) = with_two_epochs();
+    let mut submission = mallory.change(&stage, &opening(circle, &[]));
+    let others = [ben.id(), cleo.id()];
+    for wrap in (submission.wraps.iter_mut()).filter(|it| others.contains(&it.recipient)) {
+        wrap.bytes = Default::default();
+    }
+    mallory.submit(&mut stage, submission).unwrap();
+    stage.sync(&[&mallory.device]);
+    note(&mallory.device, circle, "sealed");
+    stage.sync(&[&mallory.device]);
+    for device in [&ben, &cleo, &ben] {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    let state = column(&ben, "SELECT state FROM circlestore_circles");
+    assert_eq!(state, ["ready".into()], "Ben cannot read on");
+}

@@ -1025,3 +1025,31 @@ fn a_member_writes_to_his_circle_after_an_admin_has_migrated_and_revoked_her_own
     stage.sync(&[&ben]);
     assert_eq!(latest_state(&ben), ["applied".into()]);
 }
+
+// Known issue admitted-11.
+#[test]
+#[should_panic(expected = "the circle's rows are gone")]
+fn one_admin_cannot_drop_circles_rows_with_a_modified_library() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let mut thief = admins_own(&mut stage);
+    ada.set_admin(ben.user().unwrap(), true).unwrap();
+    ada.require_consent(Some(0)).unwrap();
+    stage.sync(&[&ada, &ben]);
+    let circle = stage.circle(&ben, &[]);
+    run(
+        &ben,
+        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'warfarin')"),
+    );
+    stage.sync(&[&ben]);
+    let terms = circlestore_protocol::MigrationTerms::Chained {
+        destroy: true,
+        follows: Hash::default(),
+        salt: Default::default(),
+    };
+    let migration = thief.sign_migration_on("DROP TABLE note", terms);
+    log_migration(&mut stage, &mut thief, &migration);
+    stage.sync(&[&ben]);
+    let notes = ben.query("SELECT body FROM note", &[]);
+    assert!(notes.is_ok(), "the circle's rows are gone");
+}

@@ -224,9 +224,7 @@ fn one_admin_cannot_drop_circles_rows_where_consent_is_required() {
     assert_eq!(error_of(&ada, item).as_deref(), Some("NeedsConsent"));
 }
 
-// Known issue admitted-11.
 #[test]
-#[should_panic(expected = "the circle is gone")]
 fn one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her() {
     let (mut stage, [ada, _, dan]) = with_consent(1);
     let eve = stage.hire("Eve");
@@ -237,6 +235,166 @@ fn one_admin_cannot_empty_a_circle_by_removing_all_but_one_and_revoking_her() {
     ada.revoke(&[eve.user().unwrap()], &[]).unwrap();
     stage.sync(&[&ada]);
     assert!(is_in(&mut stage, &eve), "the circle is gone");
+}
+
+#[test]
+fn a_second_admin_can_consent_to_a_revocation_that_empties_a_circle() {
+    let (mut stage, [ada, bea, dan]) = with_consent(5);
+    let (eve, loner) = (stage.hire("Eve"), stage.hire("Loner"));
+    stage.sync(&[&dan]);
+    let circle = stage.circle(&dan, &[&eve]);
+    stage.circle(&loner, &[]);
+    stage.sync(&[&ada]);
+    ada.remove_members(circle, &[dan.user().unwrap()]).unwrap();
+    let items = [&loner, &eve].map(|it| ada.revoke(&[], &[it.id()]).unwrap());
+    stage.sync(&[&ada, &bea]);
+    let errors = items.map(|it| error_of(&ada, it));
+    assert_eq!(errors, [None, Some("NeedsConsent".into())]);
+    bea.consent_to(only_proposal(&bea)).unwrap();
+    stage.sync(&[&bea]);
+    assert!(!is_in(&mut stage, &eve));
+}
+
+#[test]
+fn one_admin_cannot_empty_a_circle_by_a_removal_and_a_replacement_code() {
+    for is_code_first in [true, false] {
+        let (mut stage, [ada, _, dan]) = with_consent(5);
+        let eve = stage.hire("Eve");
+        stage.sync(&[&dan]);
+        let circle = stage.circle(&dan, &[&eve]);
+        stage.sync(&[&ada]);
+        let (dan, eve) = (dan.user().unwrap(), eve.user().unwrap());
+        let remove = || ada.remove_members_with(circle, &[dan], Allow::DESTROY);
+        let replace = || ada.invite_replacement_with(eve, Invitation::WEEK, Allow::DESTROY);
+        let second = match is_code_first {
+            true => replace().and_then(|_| remove()),
+            false => remove().and_then(|_| Ok(replace()?.id)),
+        };
+        stage.sync(&[&ada]);
+        let error = error_of(&ada, second.unwrap());
+        assert_eq!(error.as_deref(), Some("NeedsConsent"));
+    }
+}
+
+#[test]
+fn a_read_only_admin_needs_consent_to_inherit_a_circle_by_a_revocation() {
+    let (mut stage, [ada, _, dan]) = with_consent(5);
+    let circle = stage.circle(&dan, &[]);
+    dan.add_read_only(circle, &[ada.user().unwrap()]).unwrap();
+    stage.sync(&[&dan, &ada]);
+    let item = ada.revoke(&[dan.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("NeedsConsent"));
+}
+
+#[test]
+fn cancelling_an_admins_invite_that_has_been_used_revokes_whom_its_user_has_invited() {
+    for (is_by_user, is_in_flight) in [(false, false), (true, false), (false, true)] {
+        let mut stage = Stage::new();
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        let code = ada.invite("Eve", true, Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ada]);
+        let item = match is_by_user {
+            true => ada.revoke(&[ada.find_user("Eve").unwrap()], &[]),
+            false => ada.revoke(&[], &[id_of(&code)]),
+        };
+        let invited_by = |stage: &mut Stage, admin: &Device| {
+            stage.sync(&[admin]);
+            let made = admin.invite("Accomplice", true, Invitation::WEEK).unwrap();
+            stage.sync(&[admin]);
+            join(&made.code)
+        };
+        let second = invited_by(&mut stage, &join(&code));
+        let third = invited_by(&mut stage, &second);
+        if !is_in_flight {
+            stage.sync(&[&third]);
+        }
+        let mut has_raced = !is_in_flight;
+        let race = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+            let submits = |it: &ToRelay| matches!(it, ToRelay::Submit { .. });
+            if messages.iter().any(submits) && !std::mem::replace(&mut has_raced, true) {
+                stage.sync(&[&third]);
+            }
+        };
+        stage.sync_with(&ada, race).unwrap();
+        let left = [&second, &third, &ben].map(|it| is_in(&mut stage, it));
+        assert_eq!(left, [false, false, true]);
+        let listed = ada.descendants_revoked_by(item.unwrap()).unwrap();
+        assert!(listed.contains(&third.id()) && !listed.contains(&id_of(&code)));
+    }
+}
+
+#[test]
+fn revoking_an_admins_lost_phone_ends_nobody_whom_she_has_invited() {
+    let mut stage = Stage::new();
+    let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+    let tablet = linked(&mut stage, &ada);
+    tablet.revoke(&[], &[ada.id()]).unwrap();
+    stage.sync(&[&tablet]);
+    assert!(is_in(&mut stage, &ben));
+}
+
+#[test]
+fn a_revocation_lists_a_paper_key_that_it_spares_even_if_its_author_had_not_heard_of_it() {
+    let mut stage = Stage::new();
+    let (ada, phone) = (stage.ada.clone(), stage.hire("Bea"));
+    ada.revoke(&[], &[phone.id()]).unwrap();
+    let paper = phone.paper_key().unwrap().code;
+    stage.sync(&[&phone, &ada]);
+    let spared = "SELECT value FROM circlestore_outbox, json_each(content, '$.spared')";
+    assert_eq!(column(&ada, spared), [id_of(&paper).to_string().into()]);
+}
+
+#[test]
+fn the_custodian_can_give_a_circle_back_to_a_member_whom_an_admin_removed_and_who_has_new_keys() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let paper = ada.name_custodian("Vault").unwrap().code;
+    let gus = stage.hire("Gus");
+    let (circle, users) = (stage.circle(&gus, &[]), [gus.user().unwrap()]);
+    stage.sync(&[&ada]);
+    ada.remove_members(circle, &users).unwrap();
+    let code = ada.invite_replacement(users[0], Invitation::WEEK).unwrap();
+    let (gus, vault) = (join(&code.code), join(&paper));
+    stage.sync(&[&ada, &gus, &vault]);
+    let items = [
+        vault.add_members(circle, &users, true),
+        vault.remove_members(circle, &users),
+        vault.add_members(circle, &users, true),
+    ];
+    stage.sync(&[&vault, &gus]);
+    let errors = items.map(|it| error_of(&vault, it.unwrap()));
+    assert_eq!(errors, [Some("KeysChanged".into()), None, None]);
+    assert_eq!(column(&gus, "SELECT id FROM circlestore_circles").len(), 1);
+}
+
+// Known issue admitted-bb.
+#[test]
+#[should_panic(expected = "the used link opens the key in use")]
+fn a_used_link_opens_no_key_that_seals_later_writes() {
+    let mut stage = Stage::new();
+    let ada = stage.ada.clone();
+    let circle = stage.circle(&ada, &[]);
+    let code = ada.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada]);
+    let records = stage.engine.full_records(ada.store());
+    let kept = (records.iter().flat_map(|it| &it.wraps))
+        .find(|it| it.wrap.recipient == id_of(&code) && it.wrap.audience == circle.into());
+    let kept = &kept.unwrap().wrap;
+    stage.sync(&[&join(&code), &ada]);
+    run(
+        &ada,
+        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'later')"),
+    );
+    stage.sync(&[&ada]);
+    let records = stage.engine.full_records(ada.store());
+    let write = records.last().unwrap().record.entry.write().unwrap();
+    let is_in_use = write.parts().any(|it| it.epoch == kept.epoch);
+    let is_open = kept.open(&Identity::from_seed(code.seed)).is_some();
+    assert!(
+        !(is_open && is_in_use),
+        "the used link opens the key in use"
+    );
 }
 
 #[test]
@@ -289,9 +447,7 @@ fn a_paper_key_that_a_thief_makes_on_a_users_only_phone_ends_with_that_phone() {
     assert!(!is_in(&mut stage, &join(&paper)), "the thief is in");
 }
 
-// Known issue members-7.
 #[test]
-#[should_panic(expected = "Dan is revoked")]
 fn a_consent_that_is_on_its_way_when_its_proposal_is_retracted_has_no_effect() {
     let (mut stage, [ada, bea, dan]) = with_consent(1);
     let gone = stage.hire("Gone");

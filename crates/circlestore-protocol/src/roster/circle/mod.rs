@@ -199,7 +199,7 @@ impl CircleRoster {
     }
 
     /// Whether it would be waiting for a manager to confirm a user's new keys, had not an admin who
-    /// does not manage it removed her. That ends once a manager has removed her too.
+    /// does not manage it removed her. That ends once a manager or the custodian has removed her too.
     pub fn misses_confirmation(&self, store: &StoreRoster, user: UserId) -> bool {
         let changed = store.user(user).and_then(|it| it.keys_changed());
         let (Some(changed), Some(membership)) = (changed, self.members.get(&user)) else {
@@ -214,7 +214,8 @@ impl CircleRoster {
             let Some(remover) = store.principal(device).map(|it| it.user) else {
                 continue;
             };
-            let is_manager = self.role(store, remover, Position(at.0 - 1)) == Some(Role::Manager);
+            let role = self.role(store, remover, Position(at.0 - 1));
+            let is_manager = matches!(role, Some(Role::Manager | Role::Custodian));
             by_manager |= is_manager;
             by_admin |= !is_manager && store.is_admin_at(remover, at);
         }
@@ -263,6 +264,16 @@ impl CircleRoster {
     /// Whether a user has been in it from its first entry on, as its creator has.
     pub fn began_with(&self, user: UserId) -> bool {
         (self.periods(user).first()).is_some_and(|it| it.from == self.record.first_entry.0)
+    }
+
+    /// Whether it remembers that `remover` took out another member, who has not come back.
+    pub(super) fn has_lost_a_member_to(&self, store: &StoreRoster, remover: UserId) -> bool {
+        let is_hers = |device| store.principal(device).is_some_and(|it| it.user == remover);
+        self.members.iter().any(|(user, it)| {
+            let left = it.periods.last().and_then(|period| period.until);
+            let ended_it = |&(device, at): &_| Some(at) >= left && is_hers(device);
+            *user != remover && left.is_some() && it.removals.iter().any(ended_it)
+        })
     }
 
     /// Whether a user has been made read-only after a position.
@@ -348,7 +359,7 @@ impl CircleRoster {
     }
 
     /// Whether a read-only member would inherit the circle by removing these users. Only an admin could.
-    fn would_pass_to_reader(
+    pub(super) fn would_pass_to_reader(
         &self,
         store: &StoreRoster,
         remover: UserId,
@@ -522,7 +533,11 @@ impl CircleRoster {
                 users, decided_at, ..
             } => {
                 if !store.is_admin_at(actor, position) {
-                    let may = role_since(*decided_at)? == Role::Manager || users[..] == [actor];
+                    // A custodian who is left alone removes a former member in order to vouch for her new keys.
+                    let may = role_since(*decided_at)? == Role::Manager
+                        || users[..] == [actor]
+                        || store.format_at(position) >= StoreFormat::SIX
+                            && require_admitter(*decided_at).is_ok();
                     require(may, Rejection::NotPermitted)?;
                 }
                 spare_custodian(users)?;

@@ -107,6 +107,19 @@ impl StoreRoster {
         )
     }
 
+    /// Refuses a code or a copy for which the store has no room. Readers do not check this, since older logs
+    /// had no such limit.
+    pub(crate) fn check_room(&self, change: &Change) -> Result<(), Denial> {
+        let grows = matches!(
+            change,
+            Change::Store(StoreChange::Invite { .. } | StoreChange::Copy { .. })
+        );
+        require(
+            !grows || self.live < limits::STORE_PRINCIPALS,
+            Rejection::TooManyDevices,
+        )
+    }
+
     /// Decides a change as a store that requires no consent would.
     fn check_right(
         &self,
@@ -200,7 +213,14 @@ impl StoreRoster {
                     Denial::Invalid,
                 )?;
                 self.check_right(store, author, &change)?;
-                require(self.needs_consent(admin, &change), Denial::Stale)?;
+                // Only a relay can tell whether a revocation would cost a circle.
+                let may_take_a_circle = self.format() >= StoreFormat::SIX
+                    && self.binds_to_consent(admin)
+                    && !self.others_ended_by(admin, &change).is_empty();
+                require(
+                    self.needs_consent(admin, &change) || may_take_a_circle,
+                    Denial::Stale,
+                )?;
                 let own = || self.consent.proposals_of(admin);
                 require(own().all(|it| it.motion != *motion), Denial::Unchanged)?;
                 require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
@@ -315,7 +335,7 @@ impl StoreRoster {
     }
 
     /// Whether an admin's valid change needs another's consent. The only admin needs none.
-    fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
+    pub(super) fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
         if !self.binds_to_consent(admin) {
             return false;
         }
@@ -374,6 +394,24 @@ impl StoreRoster {
             .filter(|it| it.is_lasting() && it.user != author)
             .map(|it| it.user)
             .collect()
+    }
+
+    /// Those of [`Self::others_losing_devices`] who would have nothing left.
+    pub(in crate::roster) fn others_ended_by(
+        &self,
+        author: UserId,
+        change: &StoreChange,
+    ) -> Vec<UserId> {
+        let mut losers = Vec::from_iter(self.others_losing_devices(author, change));
+        if let StoreChange::Revoke { users, devices } = change {
+            let ending = self.ended_by(users, devices);
+            let remains = |id: &DeviceId| self.is_live_and_lasting(*id) && !ending.contains(id);
+            losers.retain(|it| {
+                self.user(*it)
+                    .is_some_and(|it| !it.principals.iter().any(remains))
+            });
+        }
+        losers
     }
 
     fn live_principals(&self, user: UserId) -> usize {

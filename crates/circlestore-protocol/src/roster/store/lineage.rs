@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::StoreRoster;
-use crate::{CodeKind, DeviceId, Position, Principal};
+use crate::{CodeKind, DeviceId, Position, Principal, Rosters, StoreChange};
 
 impl StoreRoster {
     /// What a revocation by `author` must name beside `named`, in order to end all that descends from them.
@@ -36,7 +36,77 @@ impl StoreRoster {
         };
         let ends =
             |id: &DeviceId| !named.contains(id) && !self.principal(*id).is_some_and(is_last_way_in);
-        found.iter().copied().filter(ends).collect()
+        let own = Vec::from_iter(found.iter().copied().filter(ends));
+        let mut guests = self.guests(author, &roots, &spared);
+        guests.retain(|id| !named.contains(id) && !found.contains(id));
+        let all = [&own[..], &Vec::from_iter(guests)].concat();
+        // A thief must not be able to make his own revocation wait for a second admin, by inviting many.
+        let needs_consent = |more: &[DeviceId]| {
+            let (users, devices) = (Vec::new(), [&roots, more].concat());
+            let user = self.acting_user(author, Rosters::NOW);
+            user.is_ok_and(|it| self.needs_consent(it, &StoreChange::Revoke { users, devices }))
+        };
+        if all.len() > own.len() && needs_consent(&all) && !needs_consent(&own) {
+            return own;
+        }
+        all
+    }
+
+    /// The live devices and paper keys of other users that came in through these codes, if `author` is an
+    /// admin. Whoever used a code that is being cancelled had no right to invite anyone.
+    ///
+    /// A named device has no guests. It has mostly been its user's, and she has invited her colleagues with it.
+    fn guests(
+        &self,
+        author: DeviceId,
+        named: &[DeviceId],
+        spared: &BTreeSet<DeviceId>,
+    ) -> BTreeSet<DeviceId> {
+        let may_have_invited = |id: &DeviceId| {
+            self.principal(*id).is_some_and(|it| {
+                !it.is_device() && it.span.until.is_some() && self.was_ever_admin(it.user)
+            })
+        };
+        let mut codes = Vec::from_iter(named.iter().copied().filter(may_have_invited));
+        let is_admin = (self.acting_user(author, Rosters::NOW)).is_ok_and(|it| self.is_admin(it));
+        if codes.is_empty() || !is_admin {
+            return BTreeSet::new();
+        }
+        let mut invites = Vec::from_iter(self.principals().filter(|(_, it)| it.is_for_another()));
+        let mut makers = self.all_descendants(&codes, spared);
+        let mut guests = BTreeSet::new();
+        while !makers.is_empty() {
+            let is_theirs =
+                |(_, it): &mut (_, &Principal)| it.maker().is_some_and(|it| makers.contains(&it));
+            codes = invites
+                .extract_if(.., is_theirs)
+                .map(|(id, _)| id)
+                .collect();
+            makers = self.all_descendants(&codes, spared);
+            guests.extend(makers.iter().filter(|it| self.is_live_and_lasting(**it)));
+        }
+        guests
+    }
+
+    /// As [`Self::has_new_descendant`], for guests.
+    pub(in crate::roster) fn has_new_guest(
+        &self,
+        author: DeviceId,
+        named: &[DeviceId],
+        seen: Position,
+    ) -> bool {
+        let is_new = |id: &DeviceId| self.principal(*id).is_some_and(|it| it.span.from > seen);
+        self.guests(author, named, &BTreeSet::new())
+            .iter()
+            .any(is_new)
+    }
+
+    /// The live paper keys that these devices have made.
+    pub fn paper_keys_made_by(&self, makers: &[DeviceId]) -> Vec<DeviceId> {
+        let is_theirs =
+            |it: &Principal| it.is_lasting() && it.maker().is_some_and(|it| makers.contains(&it));
+        let keys = self.unused_invites().filter(|(_, it)| is_theirs(it));
+        keys.map(|(id, _)| id).collect()
     }
 
     /// Whether one of these has gained a descendant after `seen`. The author of a revocation that was
@@ -48,6 +118,17 @@ impl StoreRoster {
 
     /// The live devices and paper keys that descend from `roots`, other than through one that is spared.
     fn descendants(&self, roots: &[DeviceId], spared: &BTreeSet<DeviceId>) -> BTreeSet<DeviceId> {
+        let mut found = self.all_descendants(roots, spared);
+        found.retain(|id| self.is_live_and_lasting(*id));
+        found
+    }
+
+    /// As [`Self::descendants`], with the other codes and those that have ended. It stays within each user.
+    fn all_descendants(
+        &self,
+        roots: &[DeviceId],
+        spared: &BTreeSet<DeviceId>,
+    ) -> BTreeSet<DeviceId> {
         // A device begins where its code ends. A replacement also ends all its user's other codes there.
         let end_of = |it: &Principal| {
             let kind = it.code_kind()?;
@@ -70,7 +151,7 @@ impl StoreRoster {
             if descends {
                 reached.insert(id);
                 code_ends.extend(end_of(it));
-                found.extend(self.is_live_and_lasting(*id).then_some(*id));
+                found.insert(*id);
             }
         }
         found

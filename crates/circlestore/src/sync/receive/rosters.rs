@@ -195,6 +195,8 @@ fn read_change(
             let emptied = rosters.circles_emptied_at(users.iter().copied().chain(owners), position);
             destruction::note_emptied(batch.database.connection(), entry.stamp.id, emptied)?;
             destruction::note_descendants(batch.database.connection(), entry.stamp.id, devices)?;
+            let spared = rosters.store().paper_keys_made_by(devices);
+            destruction::note_spared(batch.database.connection(), entry.stamp.id, &spared)?;
         }
         batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Denial, Position, Stamp, WriteId, limits,
+    Denial, Position, Rejection, Stamp, WriteId, limits,
     message::{Budget, EntryReceipt, Refusal, ToRelay},
 };
 
@@ -71,6 +71,8 @@ pub(in crate::sync) struct Pipeline {
     reservation: Reservation,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     refused_reset: Option<(WriteId, Position)>,
+    /// The latest change that the relay has refused for want of a second admin's consent.
+    refused_alone: Option<WriteId>,
     /// Where the log ended when a guard last failed.
     guard_failed_at: Position,
     /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
@@ -281,6 +283,11 @@ impl Pipeline {
         )
     }
 
+    /// Whether the relay has said that a change needs a second admin's consent.
+    pub fn lacks_consent(&self, change: WriteId) -> bool {
+        self.refused_alone == Some(change)
+    }
+
     /// A reset may give up only the epochs that began after this.
     pub fn must_spare(&self, reset: WriteId) -> Position {
         self.refused_reset
@@ -437,6 +444,9 @@ impl Pipeline {
                 5 << self.fruitless
             }
         };
+        if refusal == Refusal::Denied(Rejection::NeedsConsent.into()) {
+            self.refused_alone = Some(id);
+        }
         self.restart();
         // A relay that is only busy has judged nothing that the device would have to read first.
         if !matches!(refusal, Refusal::Busy { .. }) {

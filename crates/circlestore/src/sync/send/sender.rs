@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use circlestore_protocol::{
-    Audience, Change, Composer, DeviceId, Epoch, Identity, Intent, Position, Right, Rosters, Stamp,
-    StoreChange, Submission, Unready, Wrap, WriteId, WriteKind, message::ToRelay,
+    Audience, Change, Composer, Denial, DeviceId, Epoch, Identity, Intent, Position, Rejection,
+    Right, Rosters, Stamp, StoreChange, Submission, Unready, Wrap, WriteId, WriteKind,
+    message::ToRelay,
 };
 
 use super::{
@@ -146,6 +147,10 @@ impl Sender {
         let submission = context
             .composer()
             .change(stamp, intent, &mut context.random())?;
+        // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
+        if self.pipeline.lacks_consent(id) && is_alone(context, &submission) {
+            return Err(Denial::from(Rejection::NeedsConsent).into());
+        }
         if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
             self.note_exposure(id, &submission.wraps)?;
         }
@@ -248,6 +253,16 @@ impl Sender {
             submission,
         });
     }
+}
+
+/// Whether the store requires consent, and no other admin has proposed this change.
+fn is_alone(context: &SendContext<'_>, Submission { entry, .. }: &Submission) -> bool {
+    let (state, me) = (context.sync_state, context.identity.id());
+    let motion = entry.roster().and_then(|it| it.change.motion());
+    let mut proposals = state.rosters.store().consent().proposals().iter();
+    state.is_bound_to_consent(me)
+        && !proposals
+            .any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion.as_ref())
 }
 
 /// Wrapping the store's key for every device takes seconds. The remover does it before it sends
