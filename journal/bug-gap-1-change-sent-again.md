@@ -17,7 +17,7 @@ So a revocation that is made after the restore still goes out.
 
 A copy gets no receipts for another id's entries. So it also gives a change up if it starts that roster from a snapshot, and another id of the device was enrolled between the change and the snapshot (`give_up_changes_behind`).
 
-**Tests.** The two `a_backup_does_not_repeat_…` in the simulation's `regressions/returns.rs`. Each failed before its part of the fix. The case of another id was found by reading, and has no test of its own.
+**Tests.** The three `a_backup_does_not_repeat_…` in the simulation's `regressions/returns.rs`. Each failed without its part of the fix.
 
 **Cost.** Such a change must be made again if the original never sent it.
 

@@ -7,6 +7,7 @@ Status: open.
 **Cause.** A device always keeps its latest write, so that it can give it back after a restore. Here that takes 369 of 2,001 pages.
 
 **Why it is open.** Dropping that write would trade a saved write for room. Giving back the nine free pages would meet the limit by three pages, and for this workload only.
+The write is sealed, so it does not compress, and it must outlast any change to its rows, so it cannot point at them.
 
 **Tests.** `a_large_write_that_is_kept_for_a_restore_leaves_the_folder_within_its_size`, in `end_to_end/sizes.rs`, has the limit of 1.3 and is expected to fail. Its writes are larger, so that a few free pages cannot
 decide it. The first workload stays at 1.31, so that it gets no worse.

@@ -316,7 +316,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/capture/plain_copy.rs", "WHERE name NOT GLOB 'circlestore__*'\"", "\""),
     ]},
     Mutant { name: "log-hides-losses", breaks: Agreement, edits: &[
-        edit("circlestore/src/sync/audit/mod.rs", "position)?.map(|loss| loss.name())", "position)?.and(None)"),
+        edit("circlestore/src/sync/audit/mod.rs", "entry.first_id(), position)?", "entry.first_id(), position)?.and(None)"),
     ]},
 
     Mutant { name: "write-sequences-need-not-rise", breaks: Order, edits: &[

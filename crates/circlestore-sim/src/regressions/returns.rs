@@ -239,6 +239,39 @@ fn a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no
     });
 }
 
+#[test]
+fn a_backup_does_not_repeat_a_forgotten_change_that_was_logged_under_a_new_id() {
+    stage_with_checkpoints(4, SOON, |world, circle| {
+        let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
+        world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
+        world.settle()?;
+        world.back_up(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.settle()?;
+        crate::actions::faults::restore(world)?;
+        world.take_offline(NURSE);
+        world.change(NURSE, |it| it.set_admin(colleague, true))?;
+        world.back_up(NURSE);
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.change(FOUNDER, |it| it.set_admin(colleague, false))?;
+        let leaver = world.user(LEAVER);
+        world.change(FOUNDER, |it| it.revoke(&[leaver], &[]))?;
+        for _ in 0..2 {
+            world.settle()?;
+            world.pass_both_horizons(circle)?;
+        }
+        world.restart_relays(world.relays.limits.clone());
+        crate::actions::faults::restore(world)?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'grant'";
+        let states = select(world.phones[NURSE].device(), sql, &[])?;
+        assert_eq!(states, [["unknown"]]);
+        Ok(())
+    });
+}
+
 /// The original sends a change that its backup holds, and then makes eight other entries.
 fn forget_a_change_and_restore(make_entry: impl Fn(&mut World, usize) -> Checked) {
     stage_with_checkpoints(4, SOON, |world, circle| {

@@ -238,6 +238,17 @@ fn a_backup_does_not_send_a_change_whose_author_got_the_right_only_after_its_rej
 }
 
 #[test]
+fn a_change_that_a_copy_under_another_id_may_still_send_is_not_shown_as_rejected() {
+    let (mut ward, ben) = Ward::new(false);
+    let restored = ward.copy("ben", "restored");
+    take(&ben, 1);
+    ward.stage.sync(&[&ben]);
+    let grant = restored.set_admin(ben.user().unwrap(), true).unwrap();
+    ward.stage.sync(&[&restored]);
+    assert_eq!(outcome(&restored, grant), "unknown DeviceCopied");
+}
+
+#[test]
 fn a_relay_that_has_seen_one_notice_cannot_have_another_item_rejected() {
     let (mut ward, ben) = Ward::new(false);
     let grant = ben.set_admin(ben.user().unwrap(), true).unwrap();
