@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore::{CircleId, DeviceId, UserId};
+use circlestore_protocol::{Change, CircleChange};
 
 use super::{
     Checker,
@@ -81,6 +82,22 @@ impl Checker {
         goal.trusted_users().iter().any(|user| {
             let removed = self.members.removed_by_an_admin.get(&(circle, *user));
             self.members.keys_changed.contains_key(user) && removed.is_some_and(|at| *at <= horizon)
+        })
+    }
+
+    /// Whether an add was made before a confirmation that its circle has forgotten. That ended a membership
+    /// period, which the roster can then no longer tell from a removal.
+    pub(super) fn follows_a_forgotten_confirmation(&self, goal: &Goal, made_at: u64) -> bool {
+        let &Goal::Added { circle, .. } = goal else {
+            return false;
+        };
+        let (_, horizon) = self.latest_snapshot(circle.into());
+        let forgotten = self
+            .entries()
+            .filter(|(at, _)| made_at < *at && *at <= horizon);
+        forgotten.filter_map(|(_, entry)| entry.roster()).any(|it| {
+            it.audience == circle.into()
+                && matches!(it.change, Change::Circle(CircleChange::Confirm { .. }))
         })
     }
 }

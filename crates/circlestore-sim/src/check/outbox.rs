@@ -829,6 +829,14 @@ impl Checker {
             Made::Change { .. } if error == "NeedsConsent" => {
                 members.consent.required_since(item.made_at)
             }
+            Made::Change { .. }
+                if error == "Superseded"
+                    && (item.goal.as_ref()).is_some_and(|it| {
+                        self.follows_a_forgotten_confirmation(it, item.made_at)
+                    }) =>
+            {
+                true
+            }
             Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
             Made::Unanswered => true,
         }
