@@ -17,6 +17,8 @@ const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 /// The bytes a second of a slow link.
 const SLOW_LINK: f64 = 28_000.0;
+/// So little fills no queue, however small the window is.
+const PACKET_BYTES: u64 = 1_500;
 
 /// How long a probe stood in queues, which tells the pace of the fan-out whether it is too fast.
 #[derive(Debug, Clone, Copy)]
@@ -166,7 +168,9 @@ impl Window {
         let round_trip = now - probe.at;
         let on_the_link = round_trip.saturating_sub(busy);
         let base = match self.base_round_trip {
-            Some(base) if probe.in_flight > self.small_size() as u64 => base.min(on_the_link),
+            Some(base) if probe.in_flight > PACKET_BYTES.max(self.small_size() as u64) => {
+                base.min(on_the_link)
+            }
             // With little in flight, a longer time means a longer route. But on a slow link even that
             // little takes a while, which must not be counted as distance.
             Some(base) => {
@@ -270,6 +274,43 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// Sends messages of 200 bytes for a minute, over a link of any speed that delays each by up to 250 ms
+    /// in each direction. Returns the bytes a second.
+    fn rate_under_jitter(first_size: usize) -> u64 {
+        let (mut window, mut answers) = (Window::new(first_size, Duration::ZERO), VecDeque::new());
+        let (mut random, mut arrived, mut answered) = (1_u64, Duration::ZERO, Duration::ZERO);
+        let mut delay = || {
+            random = random * 48_271 % 2_147_483_647;
+            Duration::from_millis(1 + random % 250)
+        };
+        for now in (0..60_000).map(Duration::from_millis) {
+            while let Some((_, probe)) = answers.pop_front_if(|(at, _)| *at <= now) {
+                window.acknowledge(probe, Duration::ZERO, now);
+            }
+            loop {
+                let bytes = 200 * usize::from(window.is_open(now));
+                let probe = window.note_sent(bytes, now);
+                if bytes > 0 || probe.is_some() {
+                    arrived = arrived.max(now + delay());
+                }
+                if let Some(probe) = probe {
+                    answered = answered.max(arrived + delay());
+                    answers.push_back((answered, probe));
+                }
+                if bytes == 0 {
+                    break;
+                }
+            }
+        }
+        window.acknowledged / 60
+    }
+
+    #[test]
+    fn a_delay_that_varies_does_not_hold_a_window_at_one_message() {
+        let rates = [128, 2_000, 64 << 10].map(rate_under_jitter);
+        assert!(rates.iter().all(|it| *it as f64 > SLOW_LINK), "{rates:?}");
     }
 
     #[test]
