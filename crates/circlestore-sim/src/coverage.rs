@@ -69,6 +69,7 @@ pub const REQUIRED: &[&str] = &[
     "device: Kill in mid-transaction",
     "device: PowerLoss",
     "device: PowerLoss in mid-transaction",
+    "device: Refusal in mid-transaction",
     "device: back to its other copy",
     "device: change of key",
     "device: copied to another phone",

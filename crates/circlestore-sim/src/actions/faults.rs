@@ -112,9 +112,12 @@ pub fn fail_disk(world: &mut World) -> Checked {
             &[DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full],
         ),
     );
-    world.phones[phone]
-        .disk
-        .set_fuse(Some((failure, world.rng.u32(..60))));
+    // Syncs are far fewer than writes.
+    let fuse = match (failure, world.rng.u32(..60)) {
+        (DiskFailure::Full, steps) if steps % 2 == 1 => (DiskFailure::Refusal, steps / 12),
+        fuse => fuse,
+    };
+    world.phones[phone].disk.set_fuse(Some(fuse));
     Ok(())
 }
 

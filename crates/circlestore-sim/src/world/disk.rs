@@ -32,6 +32,14 @@ pub enum DiskFailure {
     PowerLoss,
     /// One write fails, and the process lives.
     Full,
+    /// One sync, truncation or removal fails, and the process lives.
+    Refusal,
+}
+
+impl DiskFailure {
+    pub fn ends_the_process(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss)
+    }
 }
 
 /// What a file was before one write.
@@ -285,6 +293,11 @@ impl Platter {
     pub fn operate(&mut self, is_write: bool) -> VfsResult<()> {
         match &mut self.fuse {
             Some((DiskFailure::Full, _)) if !is_write => {}
+            Some((DiskFailure::Refusal, _)) if is_write => {}
+            Some((DiskFailure::Refusal, 0)) => {
+                (self.failure, self.fuse) = (Some(DiskFailure::Refusal), None);
+                return Err(SQLITE_IOERR);
+            }
             Some((failure, 0)) => (self.failure, self.fuse) = (Some(*failure), None),
             Some((_, left)) => *left -= 1,
             None => {}
@@ -415,7 +428,7 @@ impl Disk {
         let mut platter = self.0.lock();
         platter
             .failure
-            .take_if(|failure| *failure == DiskFailure::Full)
+            .take_if(|failure| !failure.ends_the_process())
             .or(platter.failure)
     }
 
