@@ -64,6 +64,8 @@ pub const REQUIRED: &[&str] = &[
     "conflict: TableDropped",
     "conflict: UniqueTaken",
     "consent given",
+    "content kept: rejected",
+    "content kept: unknown",
     "device: Full in mid-transaction",
     "device: Kill",
     "device: Kill in mid-transaction",

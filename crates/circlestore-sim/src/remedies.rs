@@ -30,7 +30,7 @@ impl World {
             let troubles = troubles.chain(self.without_a_route().into_iter().map(|it| (it, true)));
             match troubles.min_by_key(|((_, audience), _)| *audience) {
                 Some(((_, audience), _)) if self.is_beyond_repair(audience)? => {
-                    self.write_off(audience)
+                    self.write_off(audience)?
                 }
                 Some(((_, audience), true)) => self.appoint_a_publisher(audience)?,
                 Some(((phone, audience), false)) => self.give_up_key(phone, audience)?,
@@ -129,7 +129,12 @@ impl World {
             && !self.checker.has_a_true_route(audience, &held, &chunks))
     }
 
-    fn write_off(&mut self, audience: Audience) {
+    fn write_off(&mut self, audience: Audience) -> Checked {
+        ensure!(
+            self.checker.may_be_ruined(audience),
+            Saved,
+            "{audience} is beyond repair, and nobody has lied"
+        );
         self.diary.note(|| format!("{audience} is beyond repair"));
         self.diary.count(if audience == Audience::Store {
             "beyond repair: the store"
@@ -146,6 +151,7 @@ impl World {
                     .map(|it| Audience::from(*it)),
             );
         }
+        Ok(())
     }
 
     /// If none of the devices that have the rows may publish them, one is given the right.

@@ -39,6 +39,24 @@ impl World {
         self.look_for_purged_audiences(phone, &image, &database)
     }
 
+    /// Once the faults have stopped, nothing puts a scrubbing off.
+    pub fn check_scrubbed(&mut self, phone: usize) -> Checked {
+        // A revoked device polls no more, so its app's driver goes on with the purge by itself.
+        let (now, phone_in_hand) = (self.now(), &mut self.phones[phone]);
+        if let Some(due) = phone_in_hand.app.syncer.purges_due_at()
+            && phone_in_hand.has_ended
+        {
+            phone_in_hand.app.syncer.finish_purges(due.max(now))?;
+        }
+        let database = Disk::holding(self.phones[phone].disk.image()).connect()?;
+        ensure!(
+            !owes_scrubbing(&database)?,
+            Secrecy,
+            "d{phone} ends with its disk yet to be scrubbed"
+        );
+        Ok(())
+    }
+
     fn look_through_the_cipher(&self, phone: usize, image: &Image) -> Checked {
         let identity = *self.phones[phone].identity().seed();
         let raw = image.raw_contents();
@@ -66,10 +84,7 @@ impl World {
         database: &Connection,
     ) -> Checked {
         // A full disk has put the rest of a scrubbing off.
-        if database
-            .prepare("SELECT 1 FROM circlestore__meta WHERE name = 'tables to scrub'")?
-            .exists([])?
-        {
+        if owes_scrubbing(database)? {
             self.diary.count("disk that has yet to be scrubbed");
             return Ok(());
         }
@@ -176,6 +191,11 @@ impl World {
         }
         Ok(())
     }
+}
+
+fn owes_scrubbing(database: &Connection) -> Checked<bool> {
+    let sql = "SELECT 1 FROM circlestore__meta WHERE name = 'tables to scrub'";
+    Ok(database.prepare(sql)?.exists([])?)
 }
 
 /// Those of the device's own writes that are undecided or were rejected. It may keep their content.

@@ -130,6 +130,7 @@ impl World {
                         opening.back.first_mut().filter(|_| rng.u8(..8) < liar.keys)
                 {
                     back.nonce[0] ^= 1;
+                    self.checker.spoiled_keys.insert(roster.audience);
                     lies.push("bad back chain");
                 }
                 for wrap in wraps.iter_mut().filter(|wrap| {
@@ -138,6 +139,7 @@ impl World {
                         && rng.u8(..4) < liar.keys
                 }) {
                     wrap.bytes = wrap.bytes.iter().rev().copied().collect();
+                    self.checker.spoiled_keys.insert(wrap.audience);
                     lies.push("bad wrap");
                 }
             }

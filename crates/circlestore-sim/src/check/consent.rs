@@ -6,6 +6,7 @@ use circlestore_protocol::{DeviceId, Invitee, Motion, Right, Setting, StoreChang
 
 use super::members::Members;
 
+#[derive(Clone)]
 pub struct ModelProposal {
     pub position: u64,
     pub device: DeviceId,
@@ -13,7 +14,7 @@ pub struct ModelProposal {
     pub motion: Motion,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ModelConsent {
     pub above: Option<u32>,
     /// The position of the latest change to `above`.

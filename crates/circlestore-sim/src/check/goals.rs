@@ -189,10 +189,10 @@ pub fn careful_removal(content: &Value) -> Option<(CircleId, Vec<UserId>)> {
     removal.filter(|_| content["destroy"] == false)
 }
 
-fn id<T: FromStr>(text: &Value) -> Option<T> {
+pub(super) fn id<T: FromStr>(text: &Value) -> Option<T> {
     text.as_str()?.parse().ok()
 }
 
-fn ids<T: FromStr>(list: &Value) -> Option<Vec<T>> {
+pub(super) fn ids<T: FromStr>(list: &Value) -> Option<Vec<T>> {
     list.as_array()?.iter().map(id).collect()
 }

@@ -212,6 +212,9 @@ impl Checker {
         }
         self.note_recovery(author, roster);
         let losers = self.members.follow(position, author, roster)?;
+        if !matches!(roster.change, Change::Key(_)) {
+            self.past_members.push((position, self.members.clone()));
+        }
         if let Some(expected) = &mut self.expected {
             self.members
                 .users_ever()

@@ -25,7 +25,7 @@ struct ModelCode {
     admin: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Members {
     /// The devices that have not been revoked.
     pub devices: BTreeMap<DeviceId, UserId>,
@@ -578,7 +578,7 @@ impl Members {
         self.ever_listed.insert((circle, user));
     }
 
-    fn is_member(&self, circle: CircleId, user: UserId) -> bool {
+    pub fn is_member(&self, circle: CircleId, user: UserId) -> bool {
         self.circles
             .get(&circle)
             .is_some_and(|members| members.iter().any(|it| it.0 == user))
@@ -736,10 +736,11 @@ impl Members {
     }
 
     pub fn manages(&self, device: DeviceId, circle: CircleId) -> bool {
-        let members = self.circles.get(&circle).map_or(&[][..], Vec::as_slice);
-        self.devices
-            .get(&device)
-            .is_some_and(|user| members.contains(&(*user, true)))
+        (self.devices.get(&device)).is_some_and(|user| self.user_manages(*user, circle))
+    }
+
+    pub fn user_manages(&self, user: UserId, circle: CircleId) -> bool {
+        (self.circles.get(&circle)).is_some_and(|members| members.contains(&(user, true)))
     }
 
     /// Whether it is an admin's, for the store, or may admit members, for a circle.
@@ -762,36 +763,39 @@ impl Members {
 
     /// Whether a device's user may only read a circle, and would be its heir once these users are out.
     pub fn takes_over(&self, device: DeviceId, circle: CircleId, users: &[UserId]) -> bool {
+        (self.devices.get(&device)).is_some_and(|user| self.user_takes_over(*user, circle, users))
+    }
+
+    pub fn user_takes_over(&self, author: UserId, circle: CircleId, users: &[UserId]) -> bool {
         let is_read_only = |user: UserId| self.read_only.contains(&(circle, user));
         let members = self.circles.get(&circle).into_iter().flatten();
         let mut remaining =
             members.filter(|(user, _)| !users.contains(user) && Some(*user) != self.custodian);
         let first = remaining.clone().next().map(|(user, _)| user);
         !self.is_format_five
-            && first.is_some_and(|user| Some(user) == self.devices.get(&device))
+            && first == Some(&author)
             && remaining.all(|(user, _)| is_read_only(*user))
     }
 
     /// Whether it is a manager's, or the custodian's in a circle that has lost everyone else.
     pub fn may_admit(&self, device: DeviceId, circle: CircleId) -> bool {
-        let custodian = self
-            .custodian
-            .filter(|user| self.devices.get(&device) == Some(user));
-        self.manages(device, circle)
-            || custodian.is_some_and(|user| {
-                self.circles
-                    .get(&circle)
-                    .is_some_and(|members| members[..] == [(user, false)])
-            })
+        (self.devices.get(&device)).is_some_and(|user| self.user_may_admit(*user, circle))
+    }
+
+    pub fn user_may_admit(&self, user: UserId, circle: CircleId) -> bool {
+        let is_alone = (self.circles.get(&circle)).is_some_and(|it| it[..] == [(user, false)]);
+        self.user_manages(user, circle) || self.custodian == Some(user) && is_alone
     }
 
     pub fn may_create(&self, device: DeviceId) -> bool {
-        self.devices.get(&device).is_some_and(|user| {
-            Some(*user) != self.custodian
-                && (!self.limits_creators
-                    || self.admins.contains(user)
-                    || self.creators.contains(user))
-        })
+        (self.devices.get(&device)).is_some_and(|user| self.user_may_create(*user))
+    }
+
+    pub fn user_may_create(&self, user: UserId) -> bool {
+        Some(user) != self.custodian
+            && (!self.limits_creators
+                || self.admins.contains(&user)
+                || self.creators.contains(&user))
     }
 
     /// Whether an audience is a circle that is not in the log, in a store that could refuse it.
@@ -864,7 +868,7 @@ impl Members {
         self.lasting().any(|(_, owner)| owner == user)
     }
 
-    fn owner(&self, id: DeviceId) -> Option<UserId> {
+    pub fn owner(&self, id: DeviceId) -> Option<UserId> {
         self.devices
             .get(&id)
             .copied()

@@ -21,6 +21,7 @@ mod oracle;
 mod outbox;
 pub mod permissions;
 mod readers;
+mod rejections;
 mod resolutions;
 mod revoked;
 mod rewrites;
@@ -116,6 +117,10 @@ pub struct Checker {
     /// How long each code's maker asked for it to last, in milliseconds.
     lifetimes: BTreeMap<DeviceId, u64>,
     pub members: Members,
+    /// The same after each change to it, with that change's position.
+    past_members: Vec<(u64, Members)>,
+    /// The audiences for which a liar has spoiled a wrap or a back chain.
+    pub spoiled_keys: BTreeSet<Audience>,
     unconfirmed_keys: new_keys::UnconfirmedKeys,
     key_holders: key_holders::KeyHolders,
     pub log: Vec<Arc<FullRecord>>,
@@ -261,6 +266,7 @@ impl Checker {
     pub fn check_healed(&mut self, phone: usize, device: &Device) -> Checked {
         self.watched[phone].sight = readers::Sight::default();
         self.look_at(phone, device)?;
+        self.check_content_kept(phone, device)?;
         if self.beyond_repair.contains(&Audience::Store) {
             return Ok(());
         }
@@ -331,14 +337,19 @@ impl Checker {
         watched.is_unlisted = watched.ids[0] != id;
     }
 
-    pub fn has_a_liar(&self) -> bool {
-        self.watched.iter().any(|watched| !watched.is_honest)
-    }
-
     /// Among honest members, only someone who was put in a circle before she joined starts without
     /// its key. She may then add others.
     fn may_lack_key(&self, audience: Audience) -> bool {
-        self.has_a_liar() || self.members.may_await_key(audience)
+        self.spoiled_keys.contains(&audience) || self.members.may_await_key(audience)
+    }
+
+    /// Whether a key or a checkpoint that an audience needs has been withheld or false. Nothing else may cost
+    /// it its rows.
+    pub fn may_be_ruined(&self, audience: Audience) -> bool {
+        let mut manifests = self.published.manifests.values();
+        self.may_lack_key(audience)
+            || self.may_lack_key(Audience::Store)
+            || manifests.any(|it| it.is_false && [audience, Audience::Store].contains(&it.audience))
     }
 
     /// The first of the [`Self::phones_of`] an id. They all have its user, its keys and its honesty.

@@ -12,10 +12,12 @@ use circlestore_protocol::{
 use super::{
     Checker, Restart, Watched,
     expected::{ExpectedVerdicts, Opened},
-    goals::{Goal, careful_removal},
+    goals::{self, Goal, careful_removal},
+    rejections::Request,
 };
 use crate::{
     catalog::select,
+    marker,
     violation::{Checked, ensure, violation},
 };
 
@@ -31,19 +33,35 @@ pub enum Made {
         /// The same device's writes that inserted rows which it updates.
         builds_on: Vec<WriteId>,
     },
-    /// A restore, a dismissal or a move.
+    /// A restore, a dismissal, a move, or any write whose commit was never answered.
     Repair { audiences: Vec<Audience> },
     Change {
         /// Whether it was within its author's rights, at the head of the log.
         is_entitled: bool,
     },
-    /// The disk failed during its commit, so the app never learned whether it had worked.
-    Unanswered,
+}
+
+impl Made {
+    /// What the outbox tells of an item whose app never learned whether its commit had worked.
+    fn unanswered(item: Option<OutboxItem>) -> Self {
+        let Some(write) = item.filter(|it| it.kind == "write") else {
+            return Self::Change { is_entitled: false };
+        };
+        let changes: Vec<serde_json::Value> =
+            serde_json::from_str(&write.content).unwrap_or_default();
+        let audiences = changes.iter().filter_map(|it| goals::id(&it["audience"]));
+        Self::Repair {
+            audiences: audiences.collect(),
+        }
+    }
 }
 
 #[derive(Clone)]
 pub struct ObservedItem {
     made: Made,
+    /// Its kind and its content, as the outbox first listed them.
+    kind: String,
+    content: serde_json::Value,
     order: usize,
     /// The device's position then.
     made_at: u64,
@@ -159,11 +177,7 @@ impl Checker {
         };
         let shuts_out = shuts_out.map(|audience| (audience, users));
         let is_migration = kind.as_deref() == Some("migrate");
-        let is_write = match made {
-            Made::Write { .. } | Made::Repair { .. } => true,
-            Made::Change { .. } => false,
-            Made::Unanswered => kind.as_deref() == Some("write"),
-        };
+        let is_write = kind.as_deref() == Some("write");
         let sql = "SELECT '' || coalesce(max(keys_changed), 0) FROM circlestore_users";
         let shown = goal
             .as_ref()
@@ -187,6 +201,8 @@ impl Checker {
                 noticed_by: None,
                 is_migration,
                 destroys: content["destroy"] == true,
+                kind: kind.unwrap_or_default(),
+                content,
                 gives,
                 is_write,
                 goal,
@@ -331,7 +347,12 @@ impl Checker {
         let listed = list(device)?;
         for Listed { id, .. } in &listed {
             if !self.watched[phone].items.contains_key(id) {
-                self.app_made(phone, device, *id, Made::Unanswered)?;
+                self.app_made(
+                    phone,
+                    device,
+                    *id,
+                    Made::unanswered(device.outbox_item(*id)?),
+                )?;
             }
         }
         for (id, item) in self.watched[phone]
@@ -409,6 +430,48 @@ impl Checker {
         Ok(listed
             .iter()
             .any(|listed| listed.kind == "write" && listed.is_undecided()))
+    }
+
+    /// Only the outbox has what an item said that is in no log.
+    pub(super) fn check_content_kept(&self, phone: usize, device: &Device) -> Checked {
+        let watched = &self.watched[phone];
+        let sql = "SELECT id, state, content FROM circlestore_outbox WHERE state IN ('rejected', 'unknown')";
+        for [id, state, content] in select(device, sql, &[])? {
+            let id: WriteId = id.parse().unwrap_or_default();
+            // A repair only copies rows that are elsewhere, and must not keep them past a purge.
+            let is_original = |it: &&ObservedItem| !matches!(it.made, Made::Repair { .. });
+            let Some(item) = watched.items.get(&id).filter(is_original) else {
+                continue;
+            };
+            let made = item.content.to_string();
+            // What is unknown may be in the log, and so is purged with its audience.
+            let is_purged = |(device, audience): &(DeviceId, Audience)| {
+                watched.ids.contains(device)
+                    && self.members.lost_since(*device, *audience, 0)
+                    && (*audience == Audience::Store
+                        || item.kind == "create"
+                        || made.contains(&audience.to_string()))
+            };
+            if state == "unknown" && self.members.periods.keys().any(is_purged) {
+                continue;
+            }
+            // A migration may have renamed a write's tables and columns since.
+            let markers = |text: &str| BTreeSet::from_iter(marker::all_in(text.as_bytes()));
+            let kept: serde_json::Value = serde_json::from_str(&content).unwrap_or_default();
+            let is_kept = match (item.content.as_array(), kept.as_array()) {
+                (Some(before), Some(now)) => {
+                    before.len() == now.len() && markers(&made) == markers(&content)
+                }
+                _ => kept == item.content,
+            };
+            ensure!(
+                is_kept,
+                Saved,
+                "d{phone} shows {id} {state} with {content}, and made it with {made}"
+            );
+            self.diary.count(format!("content kept: {state}"));
+        }
+        Ok(())
     }
 
     pub(super) fn check_drained(&self, phone: usize, device: &Device) -> Checked {
@@ -721,7 +784,8 @@ impl Checker {
             item.is_none_or(|item| item.rejected_as.contains(error)
                 || self.has_cause_to_reject(phone, item, error)),
             Outcome,
-            "d{phone} rejects {id} as {error}, and the log shows no cause"
+            "d{phone} rejects the {} {id} as {error}, and the log shows no cause",
+            item.map_or("item", |it| &it.kind)
         );
         self.note_rejected(phone, id);
         if let Some(item) = self.watched[phone].items.get_mut(&id) {
@@ -837,8 +901,16 @@ impl Checker {
             {
                 true
             }
-            Made::Change { is_entitled } => !is_entitled || members.last_departure > item.made_at,
-            Made::Unanswered => true,
+            &Made::Change { is_entitled } => {
+                let request = Request {
+                    kind: &item.kind,
+                    content: &item.content,
+                    author: self.watched[phone].user.unwrap_or_default(),
+                    made_at: item.made_at,
+                };
+                (!is_entitled || members.last_departure > item.made_at)
+                    && self.shows_cause(&request, is_entitled, error)
+            }
         }
     }
 

@@ -102,7 +102,8 @@ impl Checker {
         let hidden = before
             .ready
             .difference(&sight.ready)
-            .filter(|it| !self.may_lack_key(**it) && !must_reload(**it));
+            .filter(|it| !self.may_lack_key(**it) && !self.may_lack_key(Audience::Store))
+            .filter(|it| !must_reload(**it));
         for &audience in before.listed.difference(&sight.listed).chain(hidden) {
             let was_removed = self.members.lost_since(id, audience, before.position)
                 || self.is_revoked_since(phone, before.position)
