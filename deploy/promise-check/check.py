@@ -15,12 +15,16 @@ parser.add_argument("--embedded", action="store_true", help="one embedded relay,
 parser.add_argument("--pace", type=float, default=1, help="multiplies the rate of writes")
 parser.add_argument("--storm", action="store_true", help="far more migrations, churn, restores, copies and checkpoints, and a retention of 8 s")
 parser.add_argument("--restore", action="store_true", help="in the end, restore an embedded relay from an old backup, and restart the store")
+parser.add_argument("--reset", action="store_true", help="in the end, a manager gives up a key that the other members have, and they write its rows back")
+parser.add_argument("--sdk", action="store_true", help="five of the users have an app that uses the Python SDK; needs sdk/python/build")
 parser.add_argument("--strict", action="store_true", help="count the exceptions that the documents allow, and the requirements do not, as broken")
 parser.add_argument("--keep", type=Path, metavar="DIR", help="record into this new folder, and keep it")
 parser.add_argument("--judge", type=Path, metavar="DIR", help="only check a record that was kept")
 parser.add_argument("--falsify", action="store_true", help="also falsify the record in many ways, each of which must be noticed")
 parser.add_argument("--control", action="store_true", help="put an embedded relay back on an old disk, which must be noticed")
 options = parser.parse_args()
+if options.reset and options.restore:
+    parser.error("a run can end with only one of --reset and --restore")
 root = options.judge
 
 if not root:
@@ -41,7 +45,7 @@ if not root:
     root.mkdir(parents=True, exist_ok=True)
     root.chmod(0o755)
     print(f"Recording into {root}", flush=True)
-    Run(root, binary, node, options.seed, options.seconds, embedded, options.control, options.pace, options.storm, options.restore).go()
+    Run(root, binary, node, embedded, options).go()
     for path in (root / "data").glob("*" if not embedded else "*.old"):
         shutil.rmtree(path)
 

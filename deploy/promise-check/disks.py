@@ -1,15 +1,31 @@
-"""Disks that can be filled. Each is a tmpfs in the check's own mount namespace, so there are none without root."""
+"""Disks that fill up, and disks whose syncs fail. The first are a tmpfs in the check's own mount namespace, so there are none without root."""
 import os
 import shutil
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 ROOMY = "size=2g"
+FAILING_CALLS = Path(__file__).resolve().parents[2] / "crates/circlestore-cli/tests/rig/failing_calls.c"
 
 
 class Disks:
-    def __init__(self):
-        self.mounted = set()
+    def __init__(self, root):
+        self.mounted, self.library = set(), root / "failing_calls.so"
+        subprocess.run(["cc", "-w", "-shared", "-fPIC", FAILING_CALLS, "-ldl", "-o", self.library], check=True)
+
+    def environment(self, folder):
+        """In a process that has this, the folder's syncs fail during `failing`. What it had written stays in the system's cache."""
+        return {"LD_PRELOAD": str(self.library), "FAULT_CALL": "sync", "FAULT_PATH": str(folder), "FAULT_FLAG": f"{folder}.failing", "FAULT_STRUCK": f"{folder}.struck"}
+
+    @contextmanager
+    def failing(self, folder):
+        flag = Path(f"{folder}.failing")
+        flag.touch()
+        try:
+            yield
+        finally:
+            flag.unlink()
 
     def mount(self, folder):
         if os.environ.get("PROMISE_CHECK_INSIDE"):

@@ -9,13 +9,14 @@ from itertools import accumulate
 from math import inf
 from pathlib import Path
 
-from model import STORE_PARENTS, Model, filled, footprint, name_of, plain, reference, tidy
+from model import CODES, STORE_PARENTS, Model, filled, footprint, name_of, plain, reference, tidy
 
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
 CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull"}
 REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}
 FULL = {"DiskFull", "StorageFailed"}
-EXACT = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotPermitted", "AlreadyResolved"}
+EXACT = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotPermitted", "AlreadyResolved", "SchemaChanged"}
+MUST_LOSE = {"recode half": "RowStillReferenced", "update key": "UnsupportedSchema"}
 
 
 def parse(changes):
@@ -46,7 +47,7 @@ class View:
         self.conflicts = ask("SELECT * FROM circlestore_conflicts ORDER BY audience, position, ordinal")
         has_journal = ask("SELECT 1 FROM sqlite_master WHERE name = 'local__journal'")
         self.journal = {it for it, in ask("SELECT token FROM local__journal")} if has_journal else set()
-        self.rows, self.conversions = defaultdict(lambda: defaultdict(dict)), Counter()
+        self.rows, self.conversions, self.recodings = defaultdict(lambda: defaultdict(dict)), Counter(), Counter()
         for name in names:
             cursor, table = database.execute(f"SELECT * FROM {name}"), plain(name)
             columns = [it[0] for it in cursor.description]
@@ -59,6 +60,9 @@ class View:
                 if "level" in row:
                     row["level"], conversions = divmod(row["level"], 1000)
                     self.conversions[table, conversions] += 1
+                for column in set(CODES) & set(row):
+                    self.recodings[table, row[column].count("+")] += 1
+                    row[column] = row[column].rstrip("+")
                 self.rows[row.pop("aud", "store")][table][row["id"]] = row
         database.close()
 
@@ -66,10 +70,10 @@ class View:
 class Record:
     def __init__(self, root):
         self.root, self.of, self.events, self.texts = root, defaultdict(list), {}, {}
-        self.after_restore = defaultdict(list)
+        self.ending = defaultdict(list)
         for line in open(root / "record.jsonl"):
             it = json.loads(line)
-            (self.after_restore if self.of["restored"] else self.of)[it["kind"]].append(it)
+            (self.ending if self.of["restored"] or self.of["giving-up"] else self.of)[it["kind"]].append(it)
         for path in (root / "events").iterdir():
             self.events[path.name], self.texts[path.name] = [], []
             for line in open(path, errors="replace"):
@@ -93,7 +97,7 @@ class Judge:
         self.admin = next(it["phone"] for it in self.of["born"])
         reports = sorted((it["t"], it["position"]) for it in self.of["sync"] + self.of["look"])
         self.report_times, self.heads = [it[0] for it in reports], [0, *accumulate((it[1] for it in reports), max)]
-        for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_end, self.check_restore):
+        for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_answers, self.check_end, self.check_ending):
             step()
 
     def check(self, promises, holds, evidence=lambda: ""):
@@ -126,6 +130,7 @@ class Judge:
         for name, phone in self.phones.items():
             for inherited in (self.made, self.progress) if phone["parent"] else ():
                 inherited[name][:0] = [it for it in inherited[phone["parent"]] if it["t"] < phone["t"]]
+        self.failed_commits = {it["token"]: it for it in self.of["write"] if it["error"] in FULL}
         self.holders = Counter(it["id"] for items in self.made.values() for it in items)
 
     def read_log(self):
@@ -343,6 +348,10 @@ class Judge:
         must = set()
         for change, table, aud, row, seen, parent_born in item.get("reads", []):
             now = self.model.rows[aud][table].get(row.get("id"))
+            if table == "locker":
+                is_late = (parent_born or 0) != self.model.rekeyings
+                must.update(["SchemaChanged"] * (is_late and change != "insert"))
+                continue
             if seen and "carer" in row and (not now or now.get("carer") != seen["carer"]):
                 must.add("ChangedSinceRead")
             if seen and item["strict"] and (not now or {k: v for k, v in now.items() if not k.startswith("added")} != filled(seen)):
@@ -357,6 +366,10 @@ class Judge:
     def fold(self, position, entry):
         model, item, parts, verdicts = self.model, self.items.get(entry["id"]), entry["parts"], entry["verdicts"]
         where = lambda: f"{entry['id']} at {position} ({item and item.get('token', item['phone'])}, {item and item['shape']}) is {verdicts}"
+        tokens = [re.search("-(.*);", row["label"])[1] for changes in parts.values() for _, table, row in changes if table == "tick" and not item]
+        if failed := next((self.failed_commits[it] for it in tokens if it in self.failed_commits), None):
+            item = {name: it for name, it in dict(failed, id=entry["id"]).items() if name != "saw"}
+            self.check(99, False, lambda: f"{where()}, but its commit had failed as {failed['error']}")
         if not self.check((7, 8, 42), bool(item), lambda: f"no app made {where()}: {short(parts)}"):
             item = {"kind": "write", "phone": self.admin, "began": 0, "shape": "unknown"}
         self.check(52, position < self.revoked.get(entry["device"], inf), lambda: f"{where()}, by a device that was revoked at {self.revoked[entry['device']]}")
@@ -366,8 +379,9 @@ class Judge:
         if item["kind"] == "migrate":
             self.counts["migrations"] += 1
             migration = self.migrations[entry["id"]]
-            due = "applied" if self.last_migration <= migration["seen"] else "SchemaChanged"
-            self.check((34, 97) if migration["is_raced"] else 34, verdicts["store"] == due, lambda: f"{where()}, and must be {due}")
+            self.counts[f"migrations that {migration['what']}"] += migration["what"] in ("recode", "rekey", *MUST_LOSE)
+            due = MUST_LOSE.get(migration["what"], "applied") if self.last_migration <= migration["seen"] else "SchemaChanged"
+            self.check((34,) + (97,) * migration["is_raced"] + (89,) * (migration["what"] in MUST_LOSE), verdicts["store"] == due, lambda: f"{where()}, and must be {due}")
             if verdicts["store"] == "applied":
                 model.migrate(position, migration)
                 self.last_migration = position
@@ -487,6 +501,7 @@ class Judge:
             self.check(51, self.may_read(phone, aud, view.position, look["t"]), lambda: f"{where()} still shows {aud}; its user's periods there: {self.periods[aud, self.user_of(phone)]}")
         self.check_constraints(view, where)
         tokens = {it["token"] for it in self.made[phone] if it["kind"] == "write" and it["t"] < look["began"] and it["shape"] != "first rows"}
+        self.check(99, not view.journal & self.failed_commits.keys(), lambda: f"{where()} has the local rows of {view.journal & self.failed_commits.keys()}, whose commit had failed")
         self.check(16, tokens <= view.journal, lambda: f"{where()} has lost the local rows {short(tokens - view.journal)}")
         if view.position > self.complete:
             return
@@ -504,6 +519,8 @@ class Judge:
         model.roll_back()
         wrong = {it: n for it, n in view.conversions.items() if it[1] != model.version}
         self.check(12, not wrong, lambda: f"{where()}: after {model.version} conversions, rows by (table, conversions) are {wrong}") if model.version else None
+        wrong = {it: n for it, n in view.recodings.items() if it[1] != model.recodings}
+        self.check((12, 89), not wrong, lambda: f"{where()}: after {model.recodings} changes of the codes, rows by (table, changes) are {wrong}") if model.recodings else None
         self.checked[34] += bool(model.version or model.dropped)
         for aud in set(ready) & self.audited if not undecided else ():
             self.check_conflicts(view, aud, where)
@@ -649,10 +666,11 @@ class Judge:
 
     def check_events(self):
         for phone, events in self.record.events.items():
-            is_full = False
+            disk = {}
             for it in events:
                 what = it.get("event")
-                is_full = it["is_full"] if what == "disk" else is_full
+                disk = it if what == "disk" else disk
+                is_full = disk.get("is_full")
                 if what == "decided":
                     entry = self.log.get(it["position"])
                     for aud, verdict in it["verdicts"].items():
@@ -666,13 +684,13 @@ class Judge:
                 elif what in ("trouble", "disconnected"):
                     self.counts[f"{what} {it['error']}"] += 1
                     self.check(41, it["error"] not in ACCUSATIONS, lambda: f"{phone}: {it}")
-                    self.check(47, it["error"] not in CRASHES or is_full and it["error"] in FULL, lambda: f"{phone}: {it}")
+                    self.check(47, it["error"] not in CRASHES or is_full and it["error"] in FULL or disk.get("is_failing") and it["error"] == "StorageFailed", lambda: f"{phone}: {it}")
                     if is_full and it["error"] in FULL:
                         self.check(98, it["error"] == "DiskFull", lambda: f"{phone}, on a full disk: {it}")
                 elif what == "published":
                     self.counts["checkpoints published by followers"] += 1
             for line in self.record.texts[phone]:
-                if "panicked" in line:
+                if "panicked" in line or line.startswith("Traceback"):
                     self.check(47, False, lambda: f"{phone}: {line}")
                 for name, pattern in {"loads": "caught up from checkpoints", "staging copies": "staging copy has been made", "resumed loads": "resumes in its staging copy"}.items():
                     self.counts[name] += bool(re.search(pattern, line))
@@ -688,19 +706,32 @@ class Judge:
     def met_a_full_disk(self, call):
         return call["error"] in FULL and any(it["phone"] == call["phone"] and it["began"] < call["t"] and call["began"] < it["t"] for it in self.of["full"])
 
+    def met_a_failing_disk(self, call):
+        return call["error"] == "StorageFailed" and any(it["phone"] == call["phone"] and it["began"] < call["t"] and call["began"] < it["t"] for it in self.of["failing"])
+
+    def check_answers(self):
+        """What the SDK's `saved` and `verdict` returned."""
+        for it in self.of["answer"]:
+            where, item = lambda: f"{it['phone']}'s {it['call']}() at {it['t']:.1f} s", self.items.get(it["id"])
+            is_reached = it["state"] in ("saved", "applied", "lost") if it["call"] == "saved" else it["state"] not in ("pending", "saved") or it["error"] == "NoVerdict"
+            self.check(100, is_reached, lambda: f"{where()} returned while {it['id']} was {it['state']}, {it['error']}")
+            self.check_state(it["phone"], it["id"], it["state"], it["error"], where)
+            if item and it["call"] == "saved":
+                self.check(67, not any(outage["began"] < item["began"] and it["t"] < outage["t"] for outage in self.of["outage"]), lambda: f"{where()} returned while nothing could be saved")
+
     def check_calls(self):
         for it in self.of["failover"]:
             self.check(66, it["done"], lambda: f"{it['node']}'s Patroni had hung for {it['t'] - it['began']:.0f} s, and no other node was the primary: {it['status']}")
         for it in self.of["error"]:
             self.counts[f"error {it['words'][0]} {it['error']}"] += 1
             self.check(41, it["error"] not in ACCUSATIONS, lambda: short(it))
-            self.check(47, it["error"] not in CRASHES or self.met_a_full_disk(it), lambda: short(it))
+            self.check(47, it["error"] not in CRASHES or self.met_a_full_disk(it) or self.met_a_failing_disk(it), lambda: short(it))
             if self.met_a_full_disk(it):
                 self.check(98, it["error"] == "DiskFull", lambda: f"on a full disk: {short(it)}")
         messages = {(it["phone"], round(it["began"], 1)): it["message"] or "" for it in self.of["error"] if it["words"][0] == "sql"}
         for it in self.of["write"]:
             error, in_circle = it["error"], any(change[2] != "store" for change in it["changes"])
-            is_fair = not error or error in REFUSALS or error == "CircleReloading" and in_circle or error == "InvalidSql" or self.met_a_full_disk(it)
+            is_fair = not error or error in REFUSALS or error == "CircleReloading" and in_circle or error == "InvalidSql" or self.met_a_full_disk(it) or self.met_a_failing_disk(it)
             self.check(44, is_fair, lambda: f"{it['token']} ({it['shape']}) at {it['t']:.0f} s was refused as {error}: {messages.get((it['phone'], round(it['began'], 1)))}")
             self.checked[42] += bool(error)
             if any(outage["began"] < it["began"] and it["t"] < outage["t"] for outage in self.of["outage"]):
@@ -806,17 +837,66 @@ class Judge:
         self.checked[96] += sum(it["shape"] == "reset" for it in self.of["order"])
         self.exercised(75, sum(it["what"] == "kill sql" for it in self.of["fault"]), (3, 4))
 
+    def check_ending(self):
+        for it in self.record.ending["error"]:
+            self.check(41, it["error"] not in ACCUSATIONS - ({"RelayRolledBack"} if self.of["restored"] else set()), lambda: f"in the ending: {short(it)}")
+            self.check(47, it["error"] not in CRASHES, lambda: f"in the ending: {short(it)}")
+        self.check_restore() if self.of["restored"] else self.check_reset()
+
+    def check_reset(self):
+        """A reset takes from a circle what a key had sealed. No device loses a row by that, no other audience changes, and one device can put all back."""
+        later, before, digests = self.record.ending, {}, {}
+        late_ticks = {it["label"] for it in later["tick"]}
+        rows = lambda view, aud: {(table, key): row for table, its in view.rows[aud].items() for key, row in its.items() if row.get("label") not in late_ticks}
+        kept = lambda stock, table, row: any(not it["error"] and plain(it["table_name"]) == table and filled(tidy(it["content"])) == row for it in stock["voided"] if it["content"].get("id") == row["id"])
+        for it in later["unforced-reset"]:
+            self.check((13, 96), it["reply"].get("error") == "WouldDestroy", lambda: f"a reset without --destroy answered {it['reply']} on {it['status']}")
+        for it in later["settled"]:
+            self.check(68, it["done"], lambda: f"{it['phone']} cannot sync around the reset: {short([(e['error'], e['message']) for e in later['error'] if e['phone'] == it['phone']][-1:])}")
+        for stock in later["stock"]:
+            stock["voided"] = [dict(it, content=json.loads(it["content"]) if isinstance(it["content"], str) else it["content"] or {}) for it in stock["voided"] or []]
+        boss = next((it for it in later["stock"] if it["stage"] == "restored" and it["phone"].startswith("boss~")), None)
+        for stock in later["stock"]:
+            phone, stage, circle = stock["phone"], stock["stage"], stock["circle"]
+            look = [it for it in later["look"] if it["phone"] == phone and it["t"] < stock["t"]][-1]
+            view, where = self.record.view(look), lambda: f"{phone} ({look['file']}, {stage})"
+            self.check_constraints(view, where)
+            for aud, state in stock["status"].get("audiences", {}).items():
+                first, digest = digests.setdefault((stage, aud), (phone, state["digest"]))
+                self.check((19, 20), digest == state["digest"], lambda: f"{where()} and {first} have different digests of {aud}")
+            if stage == "before":
+                before[phone] = view
+                continue
+            old = before.get(phone)
+            for aud in ["store", *old.circles] if old else ():
+                was, now = rows(old, aud), rows(view, aud)
+                if aud != circle:
+                    self.check((7, 8), was == now, lambda: f"{where()}: the reset of a circle has changed {short([it for it in was.keys() | now.keys() if was.get(it) != now.get(it)])} in {aud}")
+                elif stage == "voided":
+                    taken = [it for it in was if was[it] != now.get(it)]
+                    gone = [it for it in taken if not kept(stock, it[0], was[it])]
+                    self.counts["rows that a reset took from a device"] += len(taken)
+                    self.check(96, not gone, lambda: f"{where()} has {len(gone)} rows neither in its tables nor as voided: {short([was[it] for it in gone])}")
+            if stage == "restored" and (not old or circle in old.circles):
+                was, now = rows(before[boss["phone"]], circle), rows(view, circle)
+                missing = [it for it in was if was[it] != now.get(it)]
+                self.excused[2] += [f"{where()} lacks {it}, which stays listed as voided on another device" for it in missing if kept(boss, it[0], was[it])]
+                missing = [it for it in missing if not kept(boss, it[0], was[it])]
+                self.check((2, 96), not missing, lambda: f"{where()} lacks {len(missing)} rows that were written back: {short([(it, was[it], now.get(it)) for it in missing])}")
+                labels = Counter(row["label"] for row in view.rows[circle]["tick"].values())
+                self.check((2, 4), all(labels[it] == 1 for it in late_ticks), lambda: f"{where()} has these writes from after the reset so many times: {[(it, labels[it]) for it in late_ticks if labels[it] != 1]}")
+
     def check_restore(self):
         """Every device that had read the lost part came back, and the restored relay took nothing that could beat a lost write. So all must be as it was."""
-        later, digests = self.record.after_restore, {}
+        later, digests = self.record.ending, {}
         before = {it["phone"]: it for it in self.of["look"] if it["final"]}
         late_ticks = {it["label"] for it in later["tick"]}
         rows = lambda view, aud: {(table, key): row for table, its in view.rows[aud].items() for key, row in its.items() if row.get("label") not in late_ticks}
+        set_aside = lambda view: Counter((it[0], it[3], it[6], str(sorted(json.loads(it[8]).items()))) for it in view.conflicts if it[0] != "store" and it[5] == "ParentDeleted")
+        for it in later["gate"]:
+            self.check(101, (it["error"], it["state"]) == ("RelayRestored", [["pending"]]), lambda: f"a write to a restored relay, before the restart: {it}")
         for it in later["rolled-back"]:
             self.check(84, it["error"] == "RelayRolledBack", lambda: f"{it['phone']} had read further than the restored log, and its sync said {it['error']}")
-        for it in later["error"]:
-            self.check(41, it["error"] not in ACCUSATIONS - {"RelayRolledBack"}, lambda: f"after the restore: {short(it)}")
-            self.check(47, it["error"] not in CRASHES, lambda: f"after the restore: {short(it)}")
         for it in later["settled"]:
             self.check(81, it["done"], lambda: f"{it['phone']} cannot sync after the restart: {short([(e['error'], e['message']) for e in later['error'] if e['phone'] == it['phone']][-1:])}")
         for look in later["look"]:
@@ -830,6 +910,8 @@ class Judge:
                 continue
             labels = Counter(row["label"] for tables in view.rows.values() for row in tables["tick"].values())
             self.check(82, max(labels.values(), default=1) == 1, lambda: f"{where()} has a tick twice: {labels.most_common(1)}")
+            unlisted = set_aside(old) - set_aside(view)
+            self.check(102, not unlisted, lambda: f"{where()} no longer lists {len(unlisted)} rows that were set aside: {short(list(unlisted))}")
             self.check(83, view.members == old.members, lambda: f"{where()}: the members lack {old.members - view.members} and add {view.members - old.members}")
             missing = [it["label"] for it in later["tick"] if it["aud"] in ("store", *view.circles) and it["label"] not in labels]
             in_doubt = {it["label"] for it in later["tick"] if self.has_copies(it["phone"]) and any(row[5] == "DeviceCopied" and it["label"] in row[8] for row in view.conflicts)}
@@ -844,7 +926,7 @@ class Judge:
 
     def report(self):
         settings, faults = self.of["settings"][0], Counter(it["on"] for it in self.of["fault"])
-        failures = self.of["recorder-failed"] + self.record.after_restore["recorder-failed"]
+        failures = self.of["recorder-failed"] + self.record.ending["recorder-failed"]
         print("Counts:", ", ".join(f"{name} {n}" for name, n in sorted(self.counts.items()) if n))
         print("Faults:", ", ".join(f"{name} {n}" for name, n in sorted(Counter(f"{it['on']} {it['what']}" for it in self.of["fault"]).items())))
         for line in self.remarks + [f"THE RECORDER FAILED in {it['thread']}: {it['trace']}" for it in failures]:

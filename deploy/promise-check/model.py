@@ -6,10 +6,11 @@ from functools import cache
 # The child table: its referencing column, which is named after its parent, and the delete action.
 REFERENCES = {"visit": ("patient", "cascade"), "trolley": ("patient", "null"), "bill": ("patient", "restrict"), "task": ("patient", "null"),
               "step": ("task", "cascade"), "note": ("visit", "cascade"), "med": ("patient", "cascade"), "intake": ("med", "cascade"),
-              "chart": ("patient", "cascade")}
+              "chart": ("patient", "cascade"), "bed": ("ward", "null"), "cot": ("ward", "cascade")}
 # The circle tables that migrations create are named extraN. N chooses the reference, and no circle's row referenced a trolley or a dose before.
 EXTRAS = [("patient", "cascade"), ("trolley", "cascade"), ("dose", "cascade"), ("med", "cascade"), ("dose", "null"), ("visit", "cascade"), ("trolley", "null")]
-STORE_PARENTS = ("patient", "visit", "trolley", "dose")
+STORE_PARENTS = ("patient", "visit", "trolley", "dose", "ward")
+CODES = ("code", "ward")
 
 
 @cache
@@ -24,8 +25,9 @@ def reference(table):
 
 
 def tidy(content):
-    """The thousands of `level` are its value. The rest counts conversions, and is checked apart."""
-    return {plain(name): value // 1000 if name == "level" and value is not None else value for name, value in content.items() if name != "aud"}
+    """The thousands of `level` are its value, and a code without its suffix is a ward's id. The rest counts conversions, and is checked apart."""
+    bare = lambda name, value: value and (value // 1000 if name == "level" else value.rstrip("+") if name in CODES else value)
+    return {plain(name): bare(plain(name), value) for name, value in content.items() if name != "aud"}
 
 
 def filled(row):
@@ -57,7 +59,7 @@ class Model:
         self.rows = defaultdict(lambda: defaultdict(dict))
         self.conflicts = defaultdict(dict)
         self.unique, self.dropped, self.version, self.journal = {"patient", "med"}, set(), 0, []
-        self.stirred, self.ever = {}, defaultdict(list)
+        self.stirred, self.ever, self.recodings, self.rekeyings = {}, defaultdict(list), 0, 0
         # Where each row was last deleted, by its audience, key and label; and the same for deletes that found their row set aside.
         self.deleted, self.missed = {}, {}
 
@@ -160,6 +162,8 @@ class Model:
                 continue
             if table == "price" and not is_admin:
                 must.add("NotPermitted")
+            if table == "locker" and change != "insert" and kind != "write" and self.rekeyings:
+                may.add("SchemaChanged")
             key, whole = row["id"], row
             row = {name: value for name, value in row.items() if name not in self.dropped}
             old = rows[table].get(key)
@@ -183,7 +187,7 @@ class Model:
                 may.update(["merged"])
                 row = {**row, "balance": {"add": row["balance"]}}
             elif change == "insert" and old:
-                must.add("DuplicateKey")
+                must.update(["DuplicateKey"] + ["UniqueTaken"] * (table == "ward"))
                 continue
             new = {**(old or {}), **{name: old[name] + value["add"] if isinstance(value, dict) else value for name, value in row.items()}}
             self.set_row(aud, table, key, filled(new))
@@ -219,8 +223,9 @@ class Model:
         self.position = position
         self.touched, what, table = set(), migration["what"], plain(migration["table"] or "none")
         self.version += what == "convert"
-        if what == "convert":
-            self.rows["store"]["meta"]["k0"] = {"id": "k0", "version": self.version}
+        self.recodings += what == "recode"
+        self.rekeyings += what == "rekey"
+        self.rows["store"]["meta"]["k0"] = filled({"id": "k0", "version": self.version, "suffix": "+" * self.recodings or None, "rekeyings": self.rekeyings or None})
         self.dropped.update({"drop": [table], "narrow": [migration["column"]]}.get(what, []))
         for aud in list(self.rows):
             rows, taken = self.rows[aud][table], set()

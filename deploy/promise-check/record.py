@@ -6,17 +6,19 @@ import json
 import os
 import random
 import re
+import select
 import shutil
 import signal
 import sqlite3
 import subprocess
+import sys
 import threading
 import time
 import traceback
 from pathlib import Path
 
 from disks import Disks
-from model import STORE_PARENTS, reference
+from model import CODES, STORE_PARENTS, reference
 from servers import Cluster, Embedded
 from wire import Wire
 
@@ -25,6 +27,8 @@ STOCK, SCANS, ACCOUNTS = 2500, 1500, 6
 WATCHED = "SELECT (SELECT sum(balance) FROM account), (SELECT count(*) FROM tick)"
 PARENTS = {"patient": "patient", "visit": "visit", "med": "med", "task": "task"}
 INDEXED = ("task", "med", "chart")
+# No write touches it, so a migration that changes wards always changes a row.
+FIXED_WARD = "k99"
 NOT_COPIED = shutil.ignore_patterns("*.listener", "*.doorbell", "*.new")
 
 
@@ -48,6 +52,8 @@ class Phone:
         self.events = open(run.root / "events" / self.name, "a")
         self.view, self.looked, self.second = parent and parent.view, -99, None
         self.has_own_disk = user.startswith("u") and int(user[1:]) % 3 == 0 and run.disks.mount(self.folder)
+        self.mode = None
+        self.environment = dict(os.environ, RUST_LOG="circlestore=info", RUST_BACKTRACE="1", **run.disks.environment(self.folder))
         self.note("born", user=user, keyed=keyed, parent=parent and parent.name)
 
     def note(self, kind, /, **fields):
@@ -55,8 +61,7 @@ class Phone:
 
     def spawn(self, *words, **options):
         key = ["--key-file", self.run.root / "key"] if self.keyed else []
-        return subprocess.Popen(list(map(str, [self.run.binary, "--json", "-C", self.folder, *key, *words])), text=True, stderr=self.events,
-                                env=dict(os.environ, RUST_LOG="circlestore=info", RUST_BACKTRACE="1"), **options)
+        return subprocess.Popen(list(map(str, [self.run.binary, "--json", "-C", self.folder, *key, *words])), text=True, stderr=self.events, env=self.environment, **options)
 
     def call(self, *words, stdin="", kill_after=None):
         began = self.run.now()
@@ -76,6 +81,25 @@ class Phone:
             reply = {"error": "(crashed)", "message": f"exit code {process.returncode}"}
         if "error" in reply:
             self.note("error", began=began, words=[str(it)[:100] for it in words], error=reply["error"], message=reply.get("message"))
+        return reply
+
+    def ask_app(self, script, strict, kill_after):
+        """As `call("sql")`, by way of the SDK in the app that is following."""
+        began, app = self.run.now(), self.follower
+        try:
+            print(json.dumps({"script": script, "strict": strict}), file=app.stdin, flush=True)
+        except BrokenPipeError:
+            pass
+        if select.select([app.stdout], [], [], kill_after or 400)[0]:
+            reply = json.loads(app.stdout.readline() or '{"error": "(crashed)"}')
+        else:
+            self.stop(both=False)
+            if kill_after:
+                self.note("fault", on="device", what="kill sql")
+                return {"error": "(killed)"}
+            reply = {"error": "(hung)"}
+        if "error" in reply:
+            self.note("error", began=began, words=["sql", "in the app"], error=reply["error"], message=reply.get("message"))
         return reply
 
     def insist(self, *words, seconds=300):
@@ -107,7 +131,11 @@ class Phone:
             self.note("follower-exit", code=self.follower.returncode, revoked=self.is_revoked)
             self.follower = None
             time.sleep(0.5)
-        if not self.follower and not self.is_revoked:
+        self.mode = mode
+        if not self.follower and not self.is_revoked and mode == "app":
+            given = {"root": str(self.run.root), "phone": self.name, "keyed": self.keyed, "began": self.run.began, "watched": WATCHED}
+            self.follower = subprocess.Popen([sys.executable, "-B", HERE / "app.py", json.dumps(given)], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.events, env=self.environment)
+        elif not self.follower and not self.is_revoked:
             words = {"follow": ["sync", "--follow"], "pocket": ["sync", "--follow", "--background"], "keeper": ["keeper"], "watch": ["watch", "--arrays", WATCHED]}[mode]
             with open(self.run.root / "watches" / self.name if mode == "watch" else os.devnull, "a") as out:
                 self.follower = self.spawn(*words, stdin=subprocess.DEVNULL, stdout=out)
@@ -168,6 +196,7 @@ class Phone:
             place = "aud" if "aud" in view["columns"][name] else "'store'"
             for aud, key in ask(f"SELECT {place}, id FROM {name}"):
                 view["keys"].setdefault((name, aud), []).append(key)
+        view["keys"]["ward", "store"] = [it for it in view["keys"].get(("ward", "store"), []) if it != FIXED_WARD]
         view["circles"] = [it for it, in ask("SELECT id FROM circlestore_circles")]
         view["conflicts"] = ask("SELECT DISTINCT write, audience, error = 'ParentDeleted' FROM circlestore_conflicts ORDER BY position DESC LIMIT 60")
         view["deletions"] = ask("SELECT DISTINCT write FROM circlestore_deletions ORDER BY position DESC LIMIT 12")
@@ -203,6 +232,21 @@ class Phone:
         print(json.dumps({"event": "disk", "is_full": False}), file=self.events, flush=True)
         self.note("full", began=began)
 
+    def fail_syncs(self, dice):
+        """It goes on writing and syncing while its disk fails every sync. Its follower may be killed before the disk is well again."""
+        self.note("fault", on="device", what="failing syncs")
+        began = self.run.now()
+        print(json.dumps({"event": "disk", "is_failing": True}), file=self.events, flush=True)
+        with self.run.disks.failing(self.folder):
+            for _ in range(dice.choice([1, 4])):
+                write_something(self, dice, may_kill=False)
+                time.sleep(0.3) if self.follower else self.sync(2)
+            if dice.random() < 0.3:
+                self.stop()
+        time.sleep(1)
+        print(json.dumps({"event": "disk", "is_failing": False}), file=self.events, flush=True)
+        self.note("failing", began=began)
+
     def token(self):
         self.made += 1
         return f"{self.name}.{self.made}"
@@ -218,11 +262,14 @@ class Phone:
             whole = ", ".join(f"'{it}', {it}" for it in columns if it != "aud" and not it.startswith("added"))
             parent = next((it for it in PARENTS if row.get(it)), None)
             born = f"(SELECT born FROM {parent} WHERE id = '{row[parent]}'{place if parent in ('med', 'task') else ''})" if parent else "NULL"
+            if table == "locker":
+                # Its place is taken by the number of times that the table's key had changed.
+                born = "(SELECT rekeyings FROM meta)"
             if table not in ("tick", "stock", "scan"):
                 children = f", json((SELECT json_group_array(json_object('id', id, 'med', med, 'label', label)) FROM intake WHERE '{table}' = 'med' AND aud = '{aud}' AND med = '{row.get('id')}'))"
                 reads.append(f"json_array(json((SELECT json_object({whole}) FROM {table} {where})), {born}{children * (change == 'new key')})")
-            values = {name: f"{name} + {it['add']}" if isinstance(it, dict) else f"{it * 1000} + (SELECT version FROM meta)" if name == "level" else quote(it)
-                      for name, it in row.items()}
+            values = {name: f"{name} + {it['add']}" if isinstance(it, dict) else f"{it * 1000} + (SELECT version FROM meta)" if name == "level"
+                      else f"{quote(it)} || (SELECT coalesce(suffix, '') FROM meta)" if name in CODES else quote(it) for name, it in row.items()}
             if change == "insert":
                 values.update({"aud": quote(aud)} if place else {})
                 merge = " ON CONFLICT DO UPDATE SET balance = balance + excluded.balance, label = excluded.label" if table == "basket" else ""
@@ -236,7 +283,10 @@ class Phone:
         recall = f"SELECT saw FROM local__journal WHERE token = '{token}'"
         script = ";\n".join([f"INSERT INTO local__journal VALUES ('{token}', json_array({', '.join(reads)}))", *statements, recall])
         began = self.run.now()
-        reply = self.call("sql", "--arrays", *["--strict"] * strict, stdin=script, kill_after=kill_after)
+        if self.mode == "app" and self.follower and self.follower.poll() is None:
+            reply = self.ask_app(script, strict, kill_after)
+        else:
+            reply = self.call("sql", "--arrays", *["--strict"] * strict, stdin=script, kill_after=kill_after)
         if reply.get("error") == "(killed)":
             last = "SELECT id FROM circlestore_outbox WHERE kind = 'write' ORDER BY seq DESC LIMIT 1"
             for saw, write in self.rows(f"SELECT saw, ({last}) FROM ({recall})"):
@@ -286,7 +336,7 @@ def write_something(phone, dice, may_kill=True):
     extra = dice.choice([it for it in view["columns"] if it.startswith("extra")] or ["chart"])
     parent = reference(extra)[0]
     widened = dice.choice([(t, c) for t in ("patient", "task") for c in view["columns"][t] if c.startswith("added")] or [("patient", "room")])
-    visit, patient, med = old("visit"), fresh("patient"), fresh("med", circle)
+    visit, patient, med, ward = old("visit"), fresh("patient"), fresh("med", circle), fresh("ward")
     many = lambda table, aud, among: [("update", table, aud, {"id": f"k{n}", "label": f"{token} {n} " + "x" * 60}) for n in dice.sample(range(among), dice.choice([5, 40, 250]))]
     shapes = [
         (6, "claim", lambda: [insert("patient", born=token, slot=slot())]),
@@ -307,6 +357,9 @@ def write_something(phone, dice, may_kill=True):
         (3, "task", lambda: [insert("task", anywhere, 400, born=token, patient=dice.choice([None, old("patient")]))]),
         (3, "step", lambda: [dice.choice([insert("step", anywhere, 900, task=old("task", anywhere), id=token), update("task", anywhere), update("step", anywhere)])]),
         (1.5, "delete task", lambda: [delete("task", anywhere)]),
+        (2, "ward", lambda: [dice.choice([insert("ward", id=ward, code=ward)] * 3 + [update("ward"), delete("ward")])]),
+        (2.5, "bed", lambda: [dice.choice([insert("bed", among=200, ward=old("ward")), update("bed", ward=old("ward"), **label)])]),
+        (3, "locker", lambda: dice.choice([[insert("locker", id=token, born=token)]] * 2 + [[update("locker"), update("visit")], [delete("locker")]])),
         (2, "added column", lambda: [update(widened[0], anywhere if widened[0] == "task" else "store", **{widened[1]: token}, **label)]),
     ]
     if circle:
@@ -328,6 +381,7 @@ def write_something(phone, dice, may_kill=True):
                                         **({"slot": slot(60)} if extra != "chart" else {}))] + [update("patient")] * (dice.random() < 0.3)),
             (2, "edit extra", lambda: [dice.choice([update(extra, circle, level=level), update(extra, circle), delete(extra, circle)])]),
             (2.5, "new key", lambda: [dice.choice([new_key("med", circle, 40)] * 3 + [new_key("intake", circle, 300), new_key("bill", "store", 4)])]),
+            (3, "cot", lambda: [dice.choice([insert("cot", circle, 200, ward=old("ward"))] * 2 + [update("cot", circle, ward=old("ward"), **label)])] + [update("ward")] * (dice.random() < 0.3)),
             (0.5, "discharge", lambda: [delete("patient"), update("task", circle)]),
         ]
         if circle in phone.run.large_circles:
@@ -397,7 +451,9 @@ def change_members(phone, dice):
 
 
 class Run:
-    def __init__(self, root, binary, node_program, seed, seconds, embedded, control, pace, storm, restore):
+    def __init__(self, root, binary, node_program, embedded, options):
+        seed, seconds, control, pace, storm, restore = options.seed, options.seconds, options.control, options.pace, options.storm, options.restore
+        self.resets, self.has_apps = options.reset, options.sdk
         self.root, self.binary, self.node_program, self.seed, self.seconds = root, binary, node_program, seed, seconds
         self.storm = {"migrations": 3, "churn": 5, "resolving": 3, "new lives": 2, "heavy": 4, "extra": 2, "delete patient": 2} if storm else {}
         self.is_embedded, self.control, self.pace, self.dice = embedded, control, pace, random.Random(seed)
@@ -407,7 +463,7 @@ class Run:
         self.record, self.began, self.until = os.open(root / "record.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT), time.monotonic(), None
         self.lives, self.looks, self.numbers, self.circles_made = (itertools.count(1) for _ in range(4))
         self.phones, self.wires, self.large_circles, self.office, self.is_auditing = {}, [], [], threading.Lock(), True
-        self.disks, self.passes, self.restores, self.has_old_backup = Disks(), {}, restore, False
+        self.disks, self.passes, self.restores, self.has_old_backup = Disks(root), {}, restore, False
         self.first_circles, self.invited, self.witnessed, self.choices = [], [], 0, self.dice.choice([3, 10, 30])
         self.has_custodian, self.is_imported, self.has_indexes, self.dismisses = (self.dice.random() < 0.5 for _ in range(4))
 
@@ -489,6 +545,8 @@ class Run:
             self.finish()
             if self.restores:
                 self.restore()
+            if self.resets:
+                self.give_up_a_key()
         finally:
             for phone in list(self.phones.values()):
                 phone.stop()
@@ -499,14 +557,14 @@ class Run:
         self.admin = admin = self.phone("admin", False)
         (self.root / "schema.sql").write_text(f"PRAGMA circlestore_loss_window = {self.loss_window};\n" + (HERE / "schema.sql").read_text())
         row = lambda table, aud, key, **values: ("insert", table, aud, {"id": f"k{key}", **values})
-        first = ([row("meta", "store", 0, version=0)] + [row("account", "store", n, balance=100) for n in range(ACCOUNTS)]
+        first = ([row("meta", "store", 0, version=0), ("insert", "ward", "store", {"id": FIXED_WARD, "code": FIXED_WARD})] + [row("account", "store", n, balance=100) for n in range(ACCOUNTS)]
                  + [row("stock", "store", n, label="new") for n in range(STOCK)])
         more = ["--custodian", "witness"] * self.has_custodian
         if self.is_imported:
             with sqlite3.connect(self.root / "old-app.db") as source:
                 source.executescript((HERE / "schema.sql").read_text())
                 for _, table, _, values in first:
-                    source.execute(f"INSERT INTO {table} VALUES (?, ?)", list(values.values()))
+                    source.execute(f"INSERT INTO {table} ({', '.join(values)}) VALUES (?, ?)", list(values.values()))
             self.note("imported", rows=first)
             more += ["--from", self.root / "old-app.db"]
         reply = admin.insist("init", "--relay", ",".join(admin.wire.urls), "--schema", self.root / "schema.sql", "--user", "admin", *more)
@@ -521,7 +579,11 @@ class Run:
         self.boss, self.deputy = self.enrol("boss", True), self.enrol("deputy", False)
         self.keepers = [self.enrol(f"keeper{n}", n == 1) for n in range(self.dice.choice([1, 2]))]
         modes = ["follow"] * 5 + ["watch"] * 2 + ["pocket"] * 3 + ["sometimes"] * 4 + ["away"] * 3
+        modes[:5] = ["app"] * 5 if self.has_apps else modes[:5]
         self.crowd = [(self.enrol(f"u{next(self.numbers)}", n % 2 == 0), mode) for n, mode in enumerate(modes)]
+        if self.restores:
+            # It sleeps until the relay has been restored, and so has read no further than the backup.
+            self.sleeper = self.phones.pop(self.enrol("sleeper", False).name)
         admin.settle()
         admin.order("grant", "admin", "add", "deputy")
         for keeper in self.keepers:
@@ -635,7 +697,7 @@ class Run:
                 added = [(t, c) for t in ("patient", "task") for c in admin.view["columns"][t] if c.startswith("added")]
                 tables.update({it: definition(it) for it in extras})
                 kinds = ["convert", "convert", "rebuild", "delete"] + ["create"] * (0, 3, 9)[(len(extras) < 4) + (not extras)] + ["widen"] * (len(added) < 2) + ["narrow"] * bool(added)
-                kind = dice.choice(kinds + (["rename", "unique", "drop"] if extras else []))
+                kind = dice.choice(kinds + (["rename", "unique", "drop"] if extras else []) + ["recode", "recode", "rekey", "rekey", "recode half", "update key"])
                 if self.has_old_backup and kind not in ("create", "widen"):
                     # Rows cannot be restated across a migration that rewrites a table.
                     continue
@@ -649,6 +711,15 @@ class Run:
                 elif kind == "delete":
                     table = dice.choice(["visit", "trolley", "dose"])
                     ddl = f"DELETE FROM {table} WHERE id = '{(column := dice.choice(admin.view['keys'].get((table, 'store')) or ['k0']))}';"
+                elif kind == "recode":
+                    ddl = "".join(f"UPDATE {it} SET {name} = {name} || '+';" for it, name in dice.sample([("ward", "code"), ("bed", "ward"), ("cot", "ward")], 3))
+                    ddl += "UPDATE meta SET suffix = coalesce(suffix, '') || '+';"
+                elif kind in ("recode half", "update key"):
+                    ddl = "UPDATE ward SET code = code || '+';" if kind == "recode half" else "UPDATE ward SET id = id || 'x';"
+                elif kind == "rekey":
+                    key = "id" if admin.rows("SELECT rekeyings % 2 FROM meta") == [[1]] else "id, born"
+                    ddl = (f"CREATE TABLE new_locker (id TEXT NOT NULL, born TEXT NOT NULL, label TEXT, PRIMARY KEY ({key})); INSERT INTO new_locker SELECT id, born, label FROM locker;"
+                           "DROP TABLE locker; ALTER TABLE new_locker RENAME TO locker; UPDATE meta SET rekeyings = coalesce(rekeyings, 0) + 1;")
                 elif kind == "widen":
                     table, column = dice.choice(["patient", "task"]), f"added{n}"
                     ddl = f"ALTER TABLE {table} ADD COLUMN {column} TEXT;"
@@ -754,12 +825,12 @@ class Run:
             phone.search()
 
     def live(self, dice, phone, mode):
-        gap = {"follow": 0.25, "watch": 0.4, "pocket": 1.5, "sometimes": 0.3, "away": 0.6}[mode] / self.pace
+        gap = {"follow": 0.25, "app": 0.25, "watch": 0.4, "pocket": 1.5, "sometimes": 0.3, "away": 0.6}[mode] / self.pace
         away = lambda: dice.uniform(1, 7) if mode == "sometimes" else dice.uniform(25, 70) / (2 if self.storm else 1)
         backup, mended, synced = None, None, self.now() + away()
         harmed, changed = self.now() + dice.uniform(2, 20), self.now() + dice.uniform(5, 60)
         while self.rest(dice.expovariate(1 / gap)):
-            if mode in ("follow", "watch", "pocket"):
+            if mode in ("follow", "app", "watch", "pocket"):
                 phone.follow(mode)
             elif self.now() > synced:
                 for _ in range(dice.choice([0, 0, 1, 4])):
@@ -792,7 +863,7 @@ class Run:
                         phone.follower.send_signal(signal.SIGCONT)
                     else:
                         phone.stop(both=dice.random() < 0.3)
-                    if mode == "follow" and dice.random() < 0.5:
+                    if mode in ("follow", "app") and dice.random() < 0.5:
                         time.sleep(0.1)
                         phone.follow_twice()
             if self.now() > changed and not self.control:
@@ -802,6 +873,8 @@ class Run:
                 self.enter(phone, dice)
             elif phone.has_own_disk and dice.random() < 0.02 and not self.control:
                 phone.fill_disk(dice)
+            elif dice.random() < 0.012 and not self.control:
+                phone.fail_syncs(dice)
             elif dice.random() < 0.12 * self.liking("resolving"):
                 resolve_something(phone, dice)
             elif dice.random() < 0.03 * self.liking("churn"):
@@ -852,7 +925,7 @@ class Run:
         time.sleep(1)
 
         def last_look(_, phone):
-            if phone.follower and "watch" in phone.follower.args:
+            if phone.follower and phone.mode in ("watch", "app"):
                 phone.note("watching")
             phone.stop()
             phone.sync(patience / 3)
@@ -872,18 +945,81 @@ class Run:
                     break
                 time.sleep(0.3)
 
+    def begin_ending(self, kind, phones):
+        """What follows is judged apart, since it takes saved writes out of the log that the model has folded."""
+        self.note(kind)
+        for phone in phones:
+            phone.events = open(self.root / "logs" / f"{phone.name}.{kind}", "a")
+
+    def give_up_a_key(self):
+        """A new manager lacks a circle's latest key while all its members are away, and resets it. They come back, and one writes the voided rows back."""
+        phones, boss, circle = [it for it in self.phones.values() if not it.is_revoked], self.boss, self.dice.choice(self.first_circles)
+        everyone = lambda work: [it.join() for it in [self.thread(f"{it.name} {work.__name__}", work, it) for it in phones]]
+        self.begin_ending("giving-up", phones)
+        code = self.code("invite", "heir")
+        boss.settle()
+        passes = boss.order("add", "circle", "add", circle, "heir", "--manager")["passes"]
+        for words in (["reopen", circle], ["add", circle, "deputy"], ["remove", circle, "deputy"]):
+            boss.call("circle", *words)
+            boss.settle()
+
+        def write_under_the_new_key(dice, phone):
+            phone.settle()
+            phone.view["circles"] = [it for it in phone.view["circles"] if it == circle]
+            for _ in range(30 if phone is boss else 8 * len(phone.view["circles"])):
+                write_something(phone, dice, may_kill=False)
+            phone.settle()
+
+        def take_stock(stage):
+            def work(_, phone):
+                phone.note("settled", done=phone.settle(60))
+                phone.look()
+                phone.note("stock", stage=stage, circle=circle, voided=phone.call("voided").get("voided"), status=phone.call("status"))
+            everyone(lambda _, phone: phone.settle(60))
+            everyone(work)
+
+        def come_back(dice, phone):
+            label = f"after {phone.name}"
+            if circle in phone.view["circles"] and "error" not in phone.call("sql", stdin=f"INSERT INTO tick (aud, label) VALUES ('{circle}', '{label}')"):
+                phone.note("tick", aud=circle, label=label)
+            time.sleep(dice.uniform(0, 5))
+            for _ in range(dice.choice([0, 2, 6])):
+                phone.sync(kill_after=dice.uniform(0.03, 0.6))
+            phone.settle(60)
+
+        everyone(write_under_the_new_key)
+        take_stock("before")
+        heir = self.phone("heir", self.dice.random() < 0.5)
+        self.begin_ending("heir", [heir])
+        heir.join(code, "invite")
+        heir.call("circle", "enter", *passes.values())
+        heir.sync(5)
+        heir.note("unforced-reset", status=heir.call("status"), reply=heir.call("reset", circle))
+        reset = heir.call("reset", circle, "--destroy").get("id")
+        heir.settle(30)
+        assert heir.rows(f"SELECT state FROM circlestore_outbox WHERE id = '{reset}'") == [["applied"]], "the reset did not apply"
+        phones.append(heir)
+        self.until = self.now() + 12
+        tormentor = self.thread("server after the reset", self.servers.tormentors()[0])
+        everyone(come_back)
+        tormentor.join()
+        take_stock("voided")
+        boss.note("written-back", reply=boss.call("voided", "restore", circle))
+        take_stock("restored")
+
     def restore(self):
         """The relay is lost when all devices are current. An admin restarts the store, and they come back in any order, with a new write each."""
         phones = [it for it in self.phones.values() if not it.is_revoked]
         everyone = lambda work: [it.join() for it in [self.thread(f"{it.name} after the restore", work, it) for it in phones]]
-        self.note("restored")
-        for phone in phones:
-            phone.events = open(self.root / "logs" / f"{phone.name}.after-restore", "a")
+        self.begin_ending("restored", [*phones, self.sleeper])
         self.servers.relay.kill()
         shutil.rmtree(self.servers.relay.data)
         assert self.servers.transfer("restore", self.root / "old-backup", "--data", self.servers.relay.data)
         self.servers.relay.start()
         self.servers.await_whole()
+        write = self.sleeper.call("sql", stdin="INSERT INTO tick (aud, label) VALUES ('store', 'at the gate')")["write"]
+        self.sleeper.note("tick", aud="store", label="at the gate")
+        self.sleeper.note("gate", error=self.sleeper.sync(30).get("error"), state=self.sleeper.rows(f"SELECT state FROM circlestore_outbox WHERE id = '{write}'"))
         for phone in [self.boss, self.admin]:
             phone.note("rolled-back", error=phone.sync(30).get("error"))
             phone.look()
@@ -900,6 +1036,7 @@ class Run:
                 phone.sync(kill_after=dice.uniform(0.05, 1))
             phone.settle(60)
         everyone(come_back)
+        self.sleeper.settle(60)
         for _ in range(2):
             everyone(lambda _, phone: phone.settle(30))
         self.admin.call("restart", "--end")

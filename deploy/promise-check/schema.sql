@@ -2,7 +2,7 @@
 -- Each write adds one tick in every audience that it touches, so any read shows which writes it includes.
 -- `born` names the write that inserted the row. `level` modulo 1,000 always equals meta.version, since each conversion raises both.
 CREATE TABLE tick (aud TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL DEFAULT (uuid7()), label TEXT NOT NULL, PRIMARY KEY (aud, id));
-CREATE TABLE meta (id TEXT PRIMARY KEY, version INTEGER NOT NULL);
+CREATE TABLE meta (id TEXT PRIMARY KEY, version INTEGER NOT NULL, suffix TEXT, rekeyings INTEGER);
 CREATE TABLE patient (id TEXT PRIMARY KEY, born TEXT, slot TEXT UNIQUE, label TEXT, room TEXT);
 CREATE TABLE visit (id TEXT PRIMARY KEY, born TEXT, patient TEXT NOT NULL REFERENCES patient ON DELETE CASCADE, carer TEXT /* merge: first */, label TEXT);
 CREATE TABLE trolley (id TEXT PRIMARY KEY, patient TEXT REFERENCES patient ON DELETE SET NULL, label TEXT);
@@ -21,3 +21,9 @@ CREATE TABLE intake (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT N
 CREATE TABLE purse (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL, balance INTEGER NOT NULL CHECK (balance >= 0) /* merge: sum */, PRIMARY KEY (aud, id));
 CREATE TABLE chart (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL, patient TEXT REFERENCES patient ON DELETE CASCADE, level INTEGER NOT NULL, label TEXT, PRIMARY KEY (aud, id));
 CREATE TABLE scan (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL, label TEXT, PRIMARY KEY (aud, id));
+-- A ward's code is its id followed by meta.suffix. Migrations lengthen both, and the references with them.
+CREATE TABLE ward (id TEXT PRIMARY KEY, code TEXT NOT NULL UNIQUE, label TEXT);
+CREATE TABLE bed (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward (code) ON DELETE SET NULL, label TEXT);
+CREATE TABLE cot (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL, ward TEXT REFERENCES ward (code) ON DELETE CASCADE, label TEXT, PRIMARY KEY (aud, id));
+-- Migrations change this table's key to (id, born) and back. meta.rekeyings counts them.
+CREATE TABLE locker (id TEXT NOT NULL, born TEXT NOT NULL, label TEXT, PRIMARY KEY (id));
