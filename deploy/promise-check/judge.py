@@ -12,9 +12,10 @@ from pathlib import Path
 from model import CODES, STORE_PARENTS, Model, filled, footprint, name_of, plain, reference, tidy
 
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
-CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull"}
+CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull", "CommitInDoubt"}
 REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}
 FULL = {"DiskFull", "StorageFailed"}
+FAILING = {"StorageFailed", "CommitInDoubt"}
 EXACT = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotPermitted", "AlreadyResolved", "SchemaChanged"}
 MUST_LOSE = {"recode half": "RowStillReferenced", "update key": "UnsupportedSchema"}
 
@@ -130,7 +131,7 @@ class Judge:
         for name, phone in self.phones.items():
             for inherited in (self.made, self.progress) if phone["parent"] else ():
                 inherited[name][:0] = [it for it in inherited[phone["parent"]] if it["t"] < phone["t"]]
-        self.failed_commits = {it["token"]: it for it in self.of["write"] if it["error"] in FULL}
+        self.failed_commits = {it["token"]: it for it in self.of["write"] if it["error"] in FULL | FAILING}
         self.holders = Counter(it["id"] for items in self.made.values() for it in items)
 
     def read_log(self):
@@ -369,7 +370,8 @@ class Judge:
         tokens = [re.search("-(.*);", row["label"])[1] for changes in parts.values() for _, table, row in changes if table == "tick" and not item]
         if failed := next((self.failed_commits[it] for it in tokens if it in self.failed_commits), None):
             item = {name: it for name, it in dict(failed, id=entry["id"]).items() if name != "saw"}
-            self.check(99, False, lambda: f"{where()}, but its commit had failed as {failed['error']}")
+            if self.check(99, failed["error"] == "CommitInDoubt", lambda: f"{where()}, but its commit had failed as {failed['error']}"):
+                self.excused[99].append(f"{where()}, and its commit had ended as CommitInDoubt")
         if not self.check((7, 8, 42), bool(item), lambda: f"no app made {where()}: {short(parts)}"):
             item = {"kind": "write", "phone": self.admin, "began": 0, "shape": "unknown"}
         self.check(52, position < self.revoked.get(entry["device"], inf), lambda: f"{where()}, by a device that was revoked at {self.revoked[entry['device']]}")
@@ -501,7 +503,8 @@ class Judge:
             self.check(51, self.may_read(phone, aud, view.position, look["t"]), lambda: f"{where()} still shows {aud}; its user's periods there: {self.periods[aud, self.user_of(phone)]}")
         self.check_constraints(view, where)
         tokens = {it["token"] for it in self.made[phone] if it["kind"] == "write" and it["t"] < look["began"] and it["shape"] != "first rows"}
-        self.check(99, not view.journal & self.failed_commits.keys(), lambda: f"{where()} has the local rows of {view.journal & self.failed_commits.keys()}, whose commit had failed")
+        failed = [it for it in view.journal & self.failed_commits.keys() if self.failed_commits[it]["error"] != "CommitInDoubt"]
+        self.check(99, not failed, lambda: f"{where()} has the local rows of {failed}, whose commit had failed")
         self.check(16, tokens <= view.journal, lambda: f"{where()} has lost the local rows {short(tokens - view.journal)}")
         if view.position > self.complete:
             return
@@ -684,7 +687,7 @@ class Judge:
                 elif what in ("trouble", "disconnected"):
                     self.counts[f"{what} {it['error']}"] += 1
                     self.check(41, it["error"] not in ACCUSATIONS, lambda: f"{phone}: {it}")
-                    self.check(47, it["error"] not in CRASHES or is_full and it["error"] in FULL or disk.get("is_failing") and it["error"] == "StorageFailed", lambda: f"{phone}: {it}")
+                    self.check(47, it["error"] not in CRASHES or is_full and it["error"] in FULL or disk.get("is_failing") and it["error"] in FAILING, lambda: f"{phone}: {it}")
                     if is_full and it["error"] in FULL:
                         self.check(98, it["error"] == "DiskFull", lambda: f"{phone}, on a full disk: {it}")
                 elif what == "published":
@@ -707,7 +710,7 @@ class Judge:
         return call["error"] in FULL and any(it["phone"] == call["phone"] and it["began"] < call["t"] and call["began"] < it["t"] for it in self.of["full"])
 
     def met_a_failing_disk(self, call):
-        return call["error"] == "StorageFailed" and any(it["phone"] == call["phone"] and it["began"] < call["t"] and call["began"] < it["t"] for it in self.of["failing"])
+        return call["error"] in FAILING and any(it["phone"] == call["phone"] and it["began"] < call["t"] and call["began"] < it["t"] for it in self.of["failing"])
 
     def check_answers(self):
         """What the SDK's `saved` and `verdict` returned."""

@@ -233,16 +233,18 @@ class Phone:
         self.note("full", began=began)
 
     def fail_syncs(self, dice):
-        """It goes on writing and syncing while its disk fails every sync. Its follower may be killed before the disk is well again."""
+        """It goes on writing and syncing while its disk fails every sync, or just one of each command's. Its follower may be killed before the disk is well again."""
         self.note("fault", on="device", what="failing syncs")
         began = self.run.now()
         print(json.dumps({"event": "disk", "is_failing": True}), file=self.events, flush=True)
+        self.environment.update(dice.choice([{}, {"FAULT_ONLY": "1"}, {"FAULT_ONLY": "2"}]))
         with self.run.disks.failing(self.folder):
             for _ in range(dice.choice([1, 4])):
                 write_something(self, dice, may_kill=False)
                 time.sleep(0.3) if self.follower else self.sync(2)
             if dice.random() < 0.3:
                 self.stop()
+        self.environment.pop("FAULT_ONLY", None)
         time.sleep(1)
         print(json.dumps({"event": "disk", "is_failing": False}), file=self.events, flush=True)
         self.note("failing", began=began)
