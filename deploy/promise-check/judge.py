@@ -57,7 +57,7 @@ class View:
                     self.rows[aud][table][key] = {"id": key, "label": label}
                 continue
             for values in cursor:
-                row = {column: it for column, it in zip(columns, values) if it is not None}
+                row = {column: it for column, it in zip(columns, values) if it is not None and (column, it) != ("twin", values[0])}
                 if "level" in row:
                     row["level"], conversions = divmod(row["level"], 1000)
                     self.conversions[table, conversions] += 1

@@ -27,7 +27,7 @@ def reference(table):
 def tidy(content):
     """The thousands of `level` are its value, and a code without its suffix is a ward's id. The rest counts conversions, and is checked apart."""
     bare = lambda name, value: value and (value // 1000 if name == "level" else value.rstrip("+") if name in CODES else value)
-    return {plain(name): bare(plain(name), value) for name, value in content.items() if name != "aud"}
+    return {plain(name): bare(plain(name), value) for name, value in content.items() if name != "aud" and (plain(name), value) != ("twin", content.get("id"))}
 
 
 def filled(row):

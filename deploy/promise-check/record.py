@@ -273,7 +273,7 @@ class Phone:
             values = {name: f"{name} + {it['add']}" if isinstance(it, dict) else f"{it * 1000} + (SELECT version FROM meta)" if name == "level"
                       else f"{quote(it)} || (SELECT coalesce(suffix, '') FROM meta)" if name in CODES else quote(it) for name, it in row.items()}
             if change == "insert":
-                values.update({"aud": quote(aud)} if place else {})
+                values.update({"aud": quote(aud)} if place else {"twin": values["id"]} if table == "locker" else {})
                 merge = " ON CONFLICT DO UPDATE SET balance = balance + excluded.balance, label = excluded.label" if table == "basket" else ""
                 statements.append(f"INSERT INTO {table} ({', '.join(values)}) VALUES ({', '.join(values.values())}){merge}")
             elif change == "update":
@@ -361,7 +361,7 @@ def write_something(phone, dice, may_kill=True):
         (1.5, "delete task", lambda: [delete("task", anywhere)]),
         (2, "ward", lambda: [dice.choice([insert("ward", id=ward, code=ward)] * 3 + [update("ward"), delete("ward")])]),
         (2.5, "bed", lambda: [dice.choice([insert("bed", among=200, ward=old("ward")), update("bed", ward=old("ward"), **label)])]),
-        (3, "locker", lambda: dice.choice([[insert("locker", id=token, born=token)]] * 2 + [[update("locker"), update("visit")], [delete("locker")]])),
+        (3, "locker", lambda: dice.choice([[insert("locker", id=token)]] * 2 + [[update("locker"), update("visit")], [delete("locker")]])),
         (2, "added column", lambda: [update(widened[0], anywhere if widened[0] == "task" else "store", **{widened[1]: token}, **label)]),
     ]
     if circle:
@@ -719,8 +719,8 @@ class Run:
                 elif kind in ("recode half", "update key"):
                     ddl = "UPDATE ward SET code = code || '+';" if kind == "recode half" else "UPDATE ward SET id = id || 'x';"
                 elif kind == "rekey":
-                    key = "id" if admin.rows("SELECT rekeyings % 2 FROM meta") == [[1]] else "id, born"
-                    ddl = (f"CREATE TABLE new_locker (id TEXT NOT NULL, born TEXT NOT NULL, label TEXT, PRIMARY KEY ({key})); INSERT INTO new_locker SELECT id, born, label FROM locker;"
+                    key = "id" if admin.rows("SELECT rekeyings % 2 FROM meta") == [[1]] else "id, twin"
+                    ddl = (f"CREATE TABLE new_locker (id TEXT NOT NULL, twin TEXT NOT NULL, label TEXT, PRIMARY KEY ({key})); INSERT INTO new_locker SELECT id, twin, label FROM locker;"
                            "DROP TABLE locker; ALTER TABLE new_locker RENAME TO locker; UPDATE meta SET rekeyings = coalesce(rekeyings, 0) + 1;")
                 elif kind == "widen":
                     table, column = dice.choice(["patient", "task"]), f"added{n}"
@@ -998,8 +998,9 @@ class Run:
         heir.sync(5)
         heir.note("unforced-reset", status=heir.call("status"), reply=heir.call("reset", circle))
         reset = heir.call("reset", circle, "--destroy").get("id")
-        heir.settle(30)
-        assert heir.rows(f"SELECT state FROM circlestore_outbox WHERE id = '{reset}'") == [["applied"]], "the reset did not apply"
+        # She may go on lacking the keys that a trim point rests on, so her sync need not succeed.
+        is_applied = lambda: heir.sync(10) and heir.rows(f"SELECT state FROM circlestore_outbox WHERE id = '{reset}'") == [["applied"]]
+        assert any(is_applied() for _ in range(10)), "the reset did not apply"
         phones.append(heir)
         self.until = self.now() + 12
         tormentor = self.thread("server after the reset", self.servers.tormentors()[0])

@@ -25,5 +25,5 @@ CREATE TABLE scan (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT
 CREATE TABLE ward (id TEXT PRIMARY KEY, code TEXT NOT NULL UNIQUE, label TEXT);
 CREATE TABLE bed (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward (code) ON DELETE SET NULL, label TEXT);
 CREATE TABLE cot (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT NOT NULL, ward TEXT REFERENCES ward (code) ON DELETE CASCADE, label TEXT, PRIMARY KEY (aud, id));
--- Migrations change this table's key to (id, born) and back. meta.rekeyings counts them.
-CREATE TABLE locker (id TEXT NOT NULL, born TEXT NOT NULL, label TEXT, PRIMARY KEY (id));
+-- Migrations change this table's key to (id, twin) and back, and meta.rekeyings counts them. `twin` equals `id`.
+CREATE TABLE locker (id TEXT NOT NULL, twin TEXT NOT NULL, label TEXT, PRIMARY KEY (id));
