@@ -193,3 +193,29 @@ fn a_device_of_version_5_is_only_told_to_wait() {
     run(&ben, "INSERT INTO notice VALUES ('a', 'b')");
     assert_eq!(failure(&mut stage, &ben), "SyncTimeout");
 }
+
+// Known issue check-6.
+#[test]
+#[should_panic(expected = "the gate has closed again")]
+fn an_admins_backup_from_before_the_restart_does_not_close_the_gate_again() {
+    let (mut ward, ben) = crate::backups::Ward::new(true);
+    let cleo = ward.stage.hire("Cleo");
+    let ada = ward.stage.ada.clone();
+    ward.stage.sync(&[&ada, &ben]);
+    let backup = ward.stage.engine.backup();
+    crate::backups::take(&ben, 1);
+    ward.stage.sync(&[&ben, &ada]);
+    let bens_backup = ward.copy("ben", "backup");
+
+    restore_by_command(&mut ward.stage, &backup);
+    assert_eq!(failure(&mut ward.stage, &ada), "RelayRolledBack");
+    restart(&mut ward.stage);
+    crate::backups::take(&ben, 2);
+    ward.stage.sync(&[&ben, &cleo, &bens_backup]);
+
+    crate::backups::take(&cleo, 4);
+    let synced = ward.stage.sync_with(&cleo, |_, _| {});
+    let error = synced.err().map(|it| it.name());
+    assert_ne!(error, Some("RelayRestored"), "the gate has closed again");
+    assert_eq!(ward.taken(&[&cleo, &bens_backup]), 7);
+}

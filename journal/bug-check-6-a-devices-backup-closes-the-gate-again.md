@@ -1,0 +1,11 @@
+# check-6: a device's backup closes a restored relay's gate again
+
+Status: open.
+
+**How it shows.** A relay has been restored, and an admin has restarted the store. A manager's device has written since. Then a copy or a backup of that device, from before the restart, connects.
+From then on every member's writes to her circles stay pending, and a sync fails as `RelayRestored`. If the device is an admin's, that holds for the whole store. Only another restart ends it. No write is lost.
+[The promise check](../deploy/promise-check/README.md) found it with seed 7206, as two devices that never synced again.
+
+**Cause.** The copy's greeting names the lost history. `RestoreGate::after_disagreement` takes that for news of a second loss, since the log has an entry by that device id after the restart. But the entry is the other copy's, and this one is only late.
+
+**Test.** `an_admins_backup_from_before_the_restart_does_not_close_the_gate_again`, in `crates/circlestore/tests/attacks/restore_gate.rs`, is expected to fail.
