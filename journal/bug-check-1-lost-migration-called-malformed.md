@@ -11,7 +11,7 @@ and every device had a conflict of that name under the honest admin's. A migrati
 A copy of a table can break two rules in different rows, and SQLite reports the one that it meets first, by rowids that each device chooses. So a migration that has failed on rows is run once more on sorted tables, for its name.
 That leaves one that is too costly and also breaks a rule. Two devices can give it different names, both true, and they must not diverge for it, so the name stays out of the digest.
 
-A new migration asks for this by the first four bytes of its salt, so a log that exists replays to the same conflicts. A new variant of the terms would have made an earlier reader of format 6 refuse every migration.
+A new migration asks for this by a mark in the first four bytes of its salt, so a log that exists replays to the same conflicts. A new variant of the terms would have made an earlier reader of format 6 refuse every migration.
 
 **Tests.** `an_audit_lists_a_migration_that_lost_under_the_name_of_its_loss`, in `crates/circlestore-cli/tests/end_to_end/audits.rs`, and `a_migration_that_loses_to_a_row_is_not_called_malformed` in `attacks/admin.rs`.
 Both were expected to fail before. `the_name_of_a_migrations_loss_is_in_checkpoints_and_in_no_digest` and the test after it are in `crates/circlestore-rows/tests/fold/checkpoints.rs`.

@@ -47,7 +47,8 @@ impl MigrationTerms {
     }
 
     /// Whether it is under the rules that the first migrations of format 6 did not have. If it loses, readers
-    /// record why, and not `Malformed`.
+    /// record why, and not `Malformed`. And it may be the second half of a conversion that an earlier
+    /// migration began, which a late write must not pass unconverted.
     pub fn is_revised(self) -> bool {
         matches!(self, Self::Chained { salt, .. } if salt.starts_with(REVISED))
     }

@@ -114,6 +114,14 @@ impl<'a> Originals<'a> {
         self.tables.catalog().schema().rewrites_seen()
     }
 
+    /// Whether the migration at `position` [is revised](circlestore_protocol::MigrationTerms::is_revised).
+    pub(crate) fn is_revised(&self, position: Position) -> Result<bool> {
+        let Value::Blob(bytes) = self.original(position)? else {
+            return Ok(false);
+        };
+        Ok(decode(&bytes).is_ok_and(|it: Migration| it.terms.is_revised()))
+    }
+
     /// NULL for the first schema, which is in the store's roster.
     pub(crate) fn original(&self, position: Position) -> Result<Value> {
         let mut select = self

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
 
-use super::{catalog::Catalog, tables::Tables};
+use super::{catalog::Catalog, originals::Originals, tables::Tables};
 use crate::{
     Error, Loss, Read, Result, RowChange, Value,
     merge_rule::ColumnUpdate,
@@ -62,7 +62,10 @@ impl<'a> Translator<'a> {
         if let Some(dropped) = table.past.dropped.filter(|it| *it <= self.position) {
             return self.follow_copy(table, dropped, change);
         }
-        let translation = self.translation(table, stored);
+        let mut translation = self.translation(table, stored);
+        if let RowChange::Update { values, .. } = change {
+            translation.returned = self.columns_returned(table, &translation.missed, values)?;
+        }
         let translated = match change {
             _ if translation.missed.is_empty() => None,
             RowChange::Insert { values, .. } => translation.insert(values)?,
@@ -114,6 +117,43 @@ impl<'a> Translator<'a> {
             || self.columns_read(table)?.contains(&id))
     }
 
+    /// Whether the values that the migration at `position` puts in a column may be the column's own, which
+    /// an earlier migration took elsewhere. It makes no difference whether the author had seen that one: the
+    /// column kept its old meaning until this one.
+    fn may_return_to(&self, table: &Table, id: ColumnId, position: Position) -> Result<bool> {
+        let before = Self {
+            seen: 0,
+            position: Position(position.0 - 1),
+            ..*self
+        };
+        Ok(self.is_exact()
+            && before.has_drawn_on(table, id)?
+            && Originals::new(self.tables).is_revised(position)?)
+    }
+
+    /// Those of an update's columns to which a missed conversion may return their own values, each with
+    /// the index of that conversion's rewrite.
+    fn columns_returned(
+        &self,
+        table: &Table,
+        missed: &[Missed<'_>],
+        values: &[(ColumnId, Value)],
+    ) -> Result<BTreeSet<(usize, ColumnId)>> {
+        let mut returned = BTreeSet::new();
+        for missed in missed {
+            for Output { column, inputs, .. } in &missed.conversion.outputs {
+                if !inputs.is_empty()
+                    && !inputs.contains(column)
+                    && values.iter().any(|it| it.0 == *column)
+                    && self.may_return_to(table, *column, missed.position)?
+                {
+                    returned.insert((missed.index, *column));
+                }
+            }
+        }
+        Ok(returned)
+    }
+
     fn is_exact(&self) -> bool {
         self.format >= StoreFormat::SIX
     }
@@ -130,6 +170,7 @@ impl<'a> Translator<'a> {
             is_exact: self.is_exact(),
             stored,
             missed: self.conversions_of(table.id),
+            returned: BTreeSet::new(),
         }
     }
 
@@ -165,6 +206,7 @@ impl<'a> Translator<'a> {
             SideEffectKind::Copied { .. }
             | SideEffectKind::KeyAssigned
             | SideEffectKind::Converted(_)
+            | SideEffectKind::Overwritten(_)
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -202,6 +244,12 @@ impl<'a> Translator<'a> {
                 SideEffectKind::Refilled => !read.is_empty(),
                 SideEffectKind::Converted(columns) => {
                     changed.extend(columns);
+                    false
+                }
+                SideEffectKind::Overwritten(columns) => {
+                    for &id in columns.iter().filter(|id| written.contains(id)) {
+                        changed.extend(self.may_return_to(table, id, position)?.then_some(id));
+                    }
                     false
                 }
                 SideEffectKind::Copied { .. } | SideEffectKind::KeyAssigned => false,
@@ -244,7 +292,8 @@ impl<'a> Translator<'a> {
         dropped: Position,
         change: &RowChange,
     ) -> Result<Option<RowChange>> {
-        let (catalog, effects) = (self.tables.catalog(), self.side_effects_on(table)?);
+        let (catalog, mut effects) = (self.tables.catalog(), self.side_effects_on(table)?);
+        effects.retain(|it| !matches!(it.1, SideEffectKind::Overwritten(_)));
         let lost = || taken_elsewhere(table, dropped);
         let (index, into, conversion, values) = match (effects.last(), change) {
             (None, _) => return Ok(None),
@@ -323,6 +372,8 @@ struct Translation<'a> {
     /// It has been converted already.
     stored: Option<&'a Row>,
     missed: Vec<Missed<'a>>,
+    /// What [`Translator::columns_returned`] says of an update.
+    returned: BTreeSet<(usize, ColumnId)>,
 }
 
 impl Translation<'_> {
@@ -464,10 +515,11 @@ impl Translation<'_> {
             let is_displaced = self.is_exact
                 && written.contains(&id)
                 && !is_converted
-                && self.missed[..=index].iter().any(|it| {
-                    let mut outputs = it.conversion.outputs.iter();
-                    outputs.any(|it| it.other_inputs().any(|it| it == id))
-                });
+                && (self.returned.contains(&(missed.index, id))
+                    || self.missed[..=index].iter().any(|it| {
+                        let mut outputs = it.conversion.outputs.iter();
+                        outputs.any(|it| it.other_inputs().any(|it| it == id))
+                    }));
             let is_made_anew = is_displaced && (output.inputs.is_empty() || !changed.is_empty());
             // An amount that was added, or a version that was read, cannot be converted.
             let is_plain = !self.has_a_rule(id)

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use circlestore_protocol::{Audience, CircleId, DeviceId, Position, UserId, WriteId};
+use circlestore_protocol::{
+    Audience, CircleId, DeviceId, Identity, Migration, MigrationTerms, Position, UserId, WriteId,
+};
 use circlestore_rows::{
     Draft, Entropy, FoldInput, Loss, OpenedPart, Result, RosterView, Rows, Undo, Value, Verdicts,
     schema::SchemaErrors,
@@ -205,6 +207,19 @@ impl Device {
     pub fn migrate(&mut self, ddl: &str) {
         self.try_migrate(ddl)
             .unwrap_or_else(|errors| panic!("{errors}"));
+    }
+
+    /// Also keeps its original, with the terms that a new migration has.
+    pub fn migrate_as_signed(&mut self, ddl: &str) {
+        self.migrate(ddl);
+        let terms = MigrationTerms::chained(true, Default::default(), [0; 16]);
+        let signed = Migration::sign(
+            Default::default(),
+            &Identity::from_seed(Default::default()),
+            ddl,
+            terms,
+        );
+        self.rows.originals().keep_original(&signed).unwrap();
     }
 
     pub fn try_migrate(&mut self, ddl: &str) -> Result<(), SchemaErrors> {

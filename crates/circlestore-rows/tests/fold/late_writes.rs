@@ -373,9 +373,7 @@ fn a_table_made_from_a_query_does_not_take_a_missing_column_for_a_string() {
     }
 }
 
-// Known issue migrations-1.
 #[test]
-#[should_panic(expected = "applied unconverted")]
 fn a_late_value_loses_if_two_migrations_together_have_converted_its_column() {
     let migrations = [
         "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price",
@@ -383,4 +381,46 @@ fn a_late_value_loses_if_two_migrations_together_have_converted_its_column() {
     ];
     let (loss, _) = after_missing(REPRICE, &migrations);
     assert_eq!(loss, Some(Loss::SchemaChanged), "applied unconverted");
+}
+
+const COPY_OUT: [&str; 2] = [
+    "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price",
+    "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100",
+];
+const BRING_BACK: [&str; 2] = [
+    "UPDATE price SET amount = copy.cents FROM copy WHERE copy.id = price.id",
+    "UPDATE price SET amount = cents; ALTER TABLE price DROP cents",
+];
+
+#[test]
+fn a_value_that_misses_only_the_second_half_of_a_conversion_is_converted_or_loses() {
+    let both = "UPDATE price SET amount = 7, cents = 700";
+    for (route, late, loss, amount) in [
+        (0, REPRICE, Some(Loss::SchemaChanged), "500"),
+        (0, STOCK, Some(Loss::SchemaChanged), "500"),
+        (1, REPRICE, Some(Loss::SchemaChanged), "500"),
+        (1, both, None, "700"),
+    ] {
+        let mut member = Member::new(PRICES);
+        member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+        member.migrate(COPY_OUT[route]);
+        let entry = member.device.make(late);
+        member.migrate(BRING_BACK[route]);
+        assert_eq!(member.fold(&entry), loss, "{late}");
+        assert_eq!(member.device.read("SELECT amount FROM price"), [amount]);
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn a_late_value_still_passes_an_overwrite_that_is_no_conversion_or_is_under_the_earlier_rules() {
+    let recount = "UPDATE price SET amount = (SELECT rate FROM exchange)";
+    assert_eq!(after_missing(REPRICE, &[recount]), (None, "7".into()));
+
+    let mut device = crate::device::Device::new(PRICES, &[]);
+    device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+    let entry = device.make(REPRICE);
+    device.migrate(COPY_OUT[0]);
+    device.migrate(BRING_BACK[0]);
+    assert_eq!(device.loss(&entry), None);
 }

@@ -35,7 +35,7 @@ impl Member {
     }
 
     pub fn migrate(&mut self, ddl: &str) {
-        self.device.migrate(ddl);
+        self.device.migrate_as_signed(ddl);
         self.log.push(Err(ddl.to_owned()));
     }
 
@@ -47,7 +47,7 @@ impl Member {
         for logged in &self.log {
             match logged {
                 Ok(entry) => drop(newcomer.fold(entry)),
-                Err(ddl) => newcomer.migrate(ddl),
+                Err(ddl) => newcomer.migrate_as_signed(ddl),
             }
         }
         for (position, logged) in (1..).map(Position).zip(&self.log) {

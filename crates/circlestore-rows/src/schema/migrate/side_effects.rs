@@ -44,6 +44,9 @@ pub(crate) enum SideEffectKind {
     Converted(BTreeSet<ColumnId>),
     /// The rows of a query have taken the place of some of its own.
     Refilled,
+    /// A statement that cannot be repeated for one row has given these columns values from elsewhere. An
+    /// earlier migration may have made those out of the columns' own.
+    Overwritten(BTreeSet<ColumnId>),
 }
 
 impl Schema {
@@ -65,6 +68,11 @@ impl Schema {
             it.table == table && after < it.position && it.position <= position
         })
     }
+}
+
+fn is_constant(value: Statement) -> bool {
+    let names_a_column = (0..value.tokens.len()).any(|at| value.is_column(at));
+    !names_a_column && value.find(TK_SELECT).is_none() && !value.has_in_table()
 }
 
 impl StatementReader {
@@ -105,6 +113,7 @@ impl StatementReader {
         };
         let (table, assigned) = (&self.draft.tables[target].table, parts.assigned());
         let (mut converted, mut assigns_a_key) = (BTreeSet::new(), false);
+        let mut overwritten = BTreeSet::new();
         for (name, value) in &assigned {
             let rowid = table.rowid_column().filter(|_| Rowid::is_name(name));
             let Some(id) = table.column_named(name).or(rowid) else {
@@ -113,11 +122,18 @@ impl StatementReader {
             assigns_a_key |= table.is_key(id);
             let tested = (parts.first_condition()).and_then(|it| tested_for_null(it, table));
             let only_fills = [tested, filled_by(*value, table)].contains(&Some(id));
+            if !only_fills && !is_constant(*value) {
+                overwritten.extend(&lineage.flows[id].inputs);
+            }
             let source = &self.draft.tables[lineage.source].table;
             converted.extend(lineage.flows[id].inputs.iter().filter(|&&input| {
                 source.columns[input].merge.is_kept_as_amount()
                     || !only_fills && self.draws_on(parts, *value, target, (lineage.source, input))
             }));
+        }
+        let overwritten = &overwritten - &converted;
+        if !overwritten.is_empty() {
+            self.note_side_effect(&lineage, SideEffectKind::Overwritten(overwritten));
         }
         if !converted.is_empty() {
             self.note_side_effect(&lineage, SideEffectKind::Converted(converted));
@@ -159,8 +175,7 @@ impl StatementReader {
         target: usize,
         (source, column): (usize, ColumnId),
     ) -> bool {
-        let names_a_column = (0..value.tokens.len()).any(|at| value.is_column(at));
-        if !names_a_column && value.find(TK_SELECT).is_none() && !value.has_in_table() {
+        if is_constant(value) {
             return false;
         }
         let may_hold_it = |index: usize, id: ColumnId| {
@@ -237,7 +252,8 @@ impl StatementReader {
                 inputs: outputs.iter().flat_map(|it| &it.inputs).copied().collect(),
                 outputs,
             };
-            let mut effects = self.draft.side_effects.iter();
+            let mut effects = (self.draft.side_effects.iter())
+                .filter(|it| !matches!(it.kind, SideEffectKind::Overwritten(_)));
             let is_all_that_became_of_it = source.past.dropped == Some(position)
                 && !lineage.is_incomplete
                 && copies
@@ -269,6 +285,7 @@ impl StatementReader {
         for known in own.filter(|it| it.table == table) {
             match (&mut known.kind, &kind) {
                 (SideEffectKind::Read(known), SideEffectKind::Read(more))
+                | (SideEffectKind::Overwritten(known), SideEffectKind::Overwritten(more))
                 | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
                     return known.extend(more);
                 }
