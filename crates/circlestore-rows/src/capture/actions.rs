@@ -6,9 +6,12 @@
 //! never hear that it was deleted, and so what happened to its children is sent. That holds within one
 //! audience only: [what a delete in the store does to circles](super::into_circles) is never sent.
 //!
+//! SQLite runs an action in the middle of the statement, and so before the new row of a `REPLACE` is there.
+//! Each action here reaches only the rows that it would have reached at that [`Moment`].
+//!
 //! The actions of a [key update](super::key_updates) run here too. No reader derives those, so they are sent.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Audience;
 use rusqlite::params_from_iter;
@@ -38,10 +41,32 @@ const MOST_NESTED: u32 = 1000;
 pub(super) struct DeleteActions {
     /// Counts the changes to rows, and so orders them.
     clock: u64,
-    due: VecDeque<DueActions>,
+    due: BTreeMap<Moment, DueActions>,
+    /// When each of a row's references took its value, if that was while actions were due.
+    linked_at: BTreeMap<Key, Vec<Moment>>,
+    /// By the value that each referenced with `ON DELETE CASCADE`.
+    departed_children: BTreeMap<Key, Vec<DepartedChild>>,
+    /// Whether the latest change was a delete by the app's statement itself, and by no trigger.
+    has_just_deleted: bool,
     running: Option<RunningAction>,
     /// For each changed row of a table that has a reference, or is referenced.
     histories: BTreeMap<Key, RowHistory>,
+}
+
+/// When a change would have been made, if actions ran at once.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Moment {
+    /// The clock at the change that set off this one's chain of actions, or else at this one.
+    began_at: u64,
+    clock: u64,
+}
+
+/// A row that a statement has deleted or given another key, while a cascade that may reach it was due.
+struct DepartedChild {
+    audience: Option<Audience>,
+    linked_at: Moment,
+    /// The key of its own actions among those that are due.
+    left_at: Moment,
 }
 
 /// What has happened to a row whose children have yet to be visited.
@@ -53,9 +78,8 @@ enum DueActions {
 /// A deleted row whose children have yet to be visited.
 struct Deletion {
     table: TableId,
-    /// Only its immutable columns are filled in.
+    /// Only its immutable columns and its references are filled in.
     row: Row,
-    at: u64,
     cause: Cause,
 }
 
@@ -66,6 +90,8 @@ struct Cause {
     is_from_the_store: bool,
     /// How many triggers lie between the app's statement and it, of those that actions have fired.
     nested: u32,
+    /// As in its [`Moment`].
+    began_at: u64,
 }
 
 struct RunningAction {
@@ -78,7 +104,6 @@ struct RunningAction {
 #[derive(Clone, Copy, Default)]
 struct RowHistory {
     last_changed_at: u64,
-    last_inserted_at: u64,
     changed_by_action: bool,
     deleted_by_app: bool,
 }
@@ -99,55 +124,160 @@ impl DeleteActions {
 
     /// The cause of the change that is being made to this row.
     fn cause(&self, key: &Key) -> Cause {
-        self.running.as_ref().map_or(Cause::default(), |it| Cause {
+        let by_the_app = Cause {
+            began_at: self.clock,
+            ..Cause::default()
+        };
+        self.running.as_ref().map_or(by_the_app, |it| Cause {
             nested: it.cause.nested + u32::from(it.child.as_ref().is_some_and(|it| it != key)),
             ..it.cause
         })
+    }
+
+    /// That of the change that is being made.
+    fn now(&self) -> Moment {
+        Moment {
+            began_at: self
+                .running
+                .as_ref()
+                .map_or(self.clock, |it| it.cause.began_at),
+            clock: self.clock,
+        }
+    }
+
+    fn has_any_due(&self) -> bool {
+        !self.due.is_empty() || self.running.is_some()
+    }
+
+    fn linked_at(&self, key: &Key, id: ReferenceId) -> Moment {
+        self.linked_at
+            .get(key)
+            .map_or(Moment::default(), |it| it[id.index])
     }
 
     pub(super) fn has_changed(&self, key: &Key) -> bool {
         self.history(key).changed_by_action
     }
 
-    /// The row with this key is being inserted or updated.
-    pub(super) fn note_write(&mut self, table: &Table, key: &Key, is_insert: bool) {
-        if !table.references.is_empty() {
-            self.note_change(key, false);
-            if is_insert {
-                self.histories
-                    .entry(key.clone())
-                    .or_default()
-                    .last_inserted_at = self.clock;
-            }
+    /// The row with this key is being inserted, or is being updated and had the key `was`. `rows` reads an
+    /// updated row's references, before and after.
+    pub(super) fn note_write(
+        &mut self,
+        table: &Table,
+        (was, key): (Option<&Key>, &Key),
+        is_in_a_trigger: bool,
+        rows: impl FnOnce() -> (Row, Row),
+    ) {
+        let has_pushed_out = std::mem::take(&mut self.has_just_deleted) && !is_in_a_trigger;
+        if table.references.is_empty() {
+            return;
         }
+        self.note_change(key, false);
+        if !self.has_any_due() {
+            return;
+        }
+        let mut moments = vec![self.now(); table.references.len()];
+        if let Some(was) = was {
+            let (old, new) = rows();
+            for (id, reference) in table.references_with_ids() {
+                let parent = |row| Some(Key::referenced(reference, &reference.values(row)?));
+                // SQLite reads the row before it pushes another out, and then writes all of it back.
+                let is_written_back = has_pushed_out && reference.on_delete != OnDelete::Cascade;
+                if parent(&old) == parent(&new) && !is_written_back {
+                    moments[id.index] = self.linked_at(was, id);
+                }
+            }
+            self.linked_at.remove(was);
+        }
+        self.linked_at.insert(key.clone(), moments);
     }
 
-    /// The row with this key is being deleted. `row` reads its immutable columns.
+    /// The row with this key is being deleted. `row` reads its immutable columns and its references.
     pub(super) fn note_delete(
         &mut self,
         (schema, table): (&Schema, &Table),
         key: &Key,
+        is_in_a_trigger: bool,
         row: impl FnOnce() -> Row,
     ) {
         self.note_change(key, true);
+        self.has_just_deleted = !is_in_a_trigger && self.running.is_none();
         if schema.children(table).any(|(_, it)| has_action(it)) {
-            self.due.push_back(DueActions::OnDelete(Deletion {
+            let (row, cause) = (row(), self.cause(key));
+            self.note_departure(table, key, &row);
+            let deletion = Deletion {
                 table: table.id,
-                row: row(),
-                at: self.clock,
-                cause: self.cause(key),
-            }));
+                row,
+                cause,
+            };
+            self.due.insert(self.now(), DueActions::OnDelete(deletion));
         }
     }
 
-    pub(super) fn note_key_update(&mut self, key: &Key, update: KeyUpdate) {
+    pub(super) fn note_key_update(&mut self, table: &Table, key: &Key, update: KeyUpdate) {
+        self.clock += 1;
+        self.note_departure(table, key, &update.old);
         self.due
-            .push_back(DueActions::OnUpdate(update, self.cause(key)));
+            .insert(self.now(), DueActions::OnUpdate(update, self.cause(key)));
     }
 
-    /// The statement that deleted those rows has been taken back.
-    pub(super) fn forget_due(&mut self) {
+    fn note_departure(&mut self, table: &Table, key: &Key, row: &Row) {
+        if self.due.is_empty() || self.running.is_some() {
+            return;
+        }
+        let cascades = |it: &Reference| has_action(it) && it.on_delete == OnDelete::Cascade;
+        for (id, reference) in table.references_with_ids().filter(|(_, it)| cascades(it)) {
+            let Some(values) = reference.values(row) else {
+                continue;
+            };
+            let child = DepartedChild {
+                audience: table.audience_of(row),
+                linked_at: self.linked_at(key, id),
+                left_at: self.now(),
+            };
+            let parent = Key::referenced(reference, &values);
+            self.departed_children
+                .entry(parent)
+                .or_default()
+                .push(child);
+        }
+    }
+
+    /// A cascade from `parent` at this moment would have taken its children that the statement went on to
+    /// delete or to give another key. So their own delete actions are due now, and not later.
+    fn take_departed_children(&mut self, parent: &Key, home: Audience, at: Moment) {
+        let Some(children) = self.departed_children.get_mut(parent) else {
+            return;
+        };
+        let was_a_child = |it: &mut DepartedChild| {
+            it.audience == Some(home) && it.linked_at < at && at < it.left_at
+        };
+        for child in children.extract_if(.., was_a_child) {
+            let (table, row) = match self.due.remove(&child.left_at) {
+                Some(DueActions::OnDelete(it)) => (it.table, it.row),
+                Some(DueActions::OnUpdate(it, _)) => (it.table, it.old),
+                None => continue,
+            };
+            self.clock += 1;
+            let cause = Cause {
+                began_at: at.began_at,
+                ..Cause::default()
+            };
+            let moment = Moment {
+                clock: self.clock,
+                ..at
+            };
+            self.due
+                .insert(moment, DueActions::OnDelete(Deletion { table, row, cause }));
+        }
+    }
+
+    /// The statement has been taken back, or its actions have all run.
+    pub(super) fn end_statement(&mut self) {
         self.due.clear();
+        self.linked_at.clear();
+        self.departed_children.clear();
+        self.has_just_deleted = false;
     }
 
     fn note_change(&mut self, key: &Key, is_delete: bool) {
@@ -278,20 +408,20 @@ pub(super) struct ActionRunner<'a> {
 impl ActionRunner<'_> {
     /// After an error, some have run and others have not.
     pub(super) fn run(&self) -> Result<()> {
-        while let Some(due) = self.with_actions(|it| it.due.pop_front())? {
+        while let Some((at, due)) = self.with_actions(|it| it.due.pop_first())? {
             let _entered = self.sandbox.enter(StatementOrigin::Library);
             match due {
-                DueActions::OnDelete(deletion) => self.follow_delete(&deletion)?,
+                DueActions::OnDelete(deletion) => self.follow_delete(&deletion, at)?,
                 DueActions::OnUpdate(update, cause) => self.follow_key_update(&update, cause)?,
             }
         }
-        Ok(())
+        self.with_actions(DeleteActions::end_statement)
     }
 
-    fn follow_delete(&self, deletion: &Deletion) -> Result<()> {
+    fn follow_delete(&self, deletion: &Deletion, at: Moment) -> Result<()> {
         for &id in &self.tables.catalog().schema()[deletion.table].referenced_by {
             if has_action(self.tables.catalog().reference(id)) {
-                self.visit_children(deletion, id)?;
+                self.visit_children(deletion, at, id)?;
             }
         }
         Ok(())
@@ -312,7 +442,7 @@ impl ActionRunner<'_> {
         Ok(())
     }
 
-    fn visit_children(&self, deletion: &Deletion, id: ReferenceId) -> Result<()> {
+    fn visit_children(&self, deletion: &Deletion, at: Moment, id: ReferenceId) -> Result<()> {
         let (tables, schema) = (self.tables, &self.tables.catalog().schema());
         let (table, reference) = (&schema[id.child], tables.catalog().reference(id));
         let columns = reference.parent_columns.iter();
@@ -320,6 +450,8 @@ impl ActionRunner<'_> {
         let Some(home) = schema[deletion.table].audience_of(&deletion.row) else {
             return Ok(());
         };
+        let parent = Key::referenced(reference, &values);
+        self.with_actions(|it| it.take_departed_children(&parent, home, at))?;
         // As after a REPLACE. A circle's rows then stay, as they do when an outsider makes it.
         let is_back = tables.has_parent(id, &values)?;
         let mut audiences = BTreeSet::from([home]);
@@ -330,14 +462,8 @@ impl ActionRunner<'_> {
         for audience in audiences {
             for child in tables.children(id, &values, audience)? {
                 let key = Key::primary(table, &child);
-                let history = self.with_actions(|it| it.history(&key))?;
                 // A row that came after the delete was never that parent's child.
-                let came_at = if is_back {
-                    history.last_changed_at
-                } else {
-                    history.last_inserted_at
-                };
-                if came_at > deletion.at {
+                if self.with_actions(|it| it.linked_at(&key, id))? > at {
                     continue;
                 }
                 let cause = Cause {

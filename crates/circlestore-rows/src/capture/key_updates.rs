@@ -19,7 +19,7 @@ use crate::{
     value::Row,
 };
 
-/// A row before and after an UPDATE of its primary key. Only their immutable columns are filled in.
+/// A row before and after an UPDATE of its primary key. Only their immutable columns and references are filled in.
 #[derive(Clone)]
 pub(super) struct KeyUpdate {
     pub(super) table: TableId,

@@ -105,43 +105,54 @@ impl Recording {
         }
         let old_row = || {
             old.map(|old| {
-                immutable_columns(table, old.get_old_row_id(), |at| {
+                keys_and_references(table, old.get_old_row_id(), |at| {
                     old.get_old_column_value(at)
                 })
             })
         };
-        match (&was, &is, new) {
-            (Some((from, _)), Some((to, _)), Some(new)) if from != to => {
+        let new_row = || {
+            new.map(|new| {
+                keys_and_references(table, new.get_new_row_id(), |at| {
+                    new.get_new_column_value(at)
+                })
+            })
+        };
+        let depth = old
+            .map(|it| it.get_query_depth())
+            .or(new.map(|it| it.get_query_depth()));
+        let is_in_a_trigger = depth > Some(0);
+        match (&was, &is) {
+            (Some((from, _)), Some((to, _))) if from != to => {
                 let update = KeyUpdate {
                     table: table.id,
                     old: old_row().unwrap_or_default(),
-                    new: immutable_columns(table, new.get_new_row_id(), |at| {
-                        new.get_new_column_value(at)
-                    }),
+                    new: new_row().unwrap_or_default(),
                 };
-                self.actions.note_key_update(from, update.clone());
+                self.actions.note_key_update(table, from, update.clone());
                 self.departures
                     .push(from.clone(), Departure::Rekeyed(update));
             }
-            (Some((key, _)), Some(_), Some(new)) if self.actions.has_changed(key) => {
-                let columns = self.assignments.of(table, new.get_query_depth() > 0);
+            (Some((key, _)), Some(_)) if self.actions.has_changed(key) => {
+                let columns = self.assignments.of(table, is_in_a_trigger);
                 if !columns.is_empty() {
                     self.departures
                         .push(key.clone(), Departure::Assigned(columns));
                 }
             }
-            (Some((key, _)), None, _) => {
+            (Some((key, _)), None) => {
                 if self.touched.contains_key(key) && !self.actions.is_reaching_into_a_circle() {
                     self.departures.push(key.clone(), Departure::Deleted);
                 }
                 let row = || old_row().unwrap_or_default();
                 self.actions
-                    .note_delete((catalog.schema(), table), key, row);
+                    .note_delete((catalog.schema(), table), key, is_in_a_trigger, row);
             }
             _ => {}
         }
         if let Some((key, _)) = &is {
-            self.actions.note_write(table, key, was.is_none());
+            let keys = (was.as_ref().map(|(key, _)| key), key);
+            let rows = || (old_row().unwrap_or_default(), new_row().unwrap_or_default());
+            self.actions.note_write(table, keys, is_in_a_trigger, rows);
         }
         for (name, key) in was.into_iter().chain(is) {
             self.touched.entry(name).or_insert(Touched {
@@ -196,14 +207,18 @@ impl Recording {
     }
 }
 
-/// A row that the hook reports, with NULL in its other columns.
-fn immutable_columns<'v>(
+/// The immutable columns and the references of a row that the hook reports, with NULL in the others.
+fn keys_and_references<'v>(
     table: &Table,
     rowid: i64,
     read: impl Fn(i32) -> rusqlite::Result<ValueRef<'v>>,
 ) -> Row {
+    let is_in_a_reference = |id| {
+        let mut references = table.references.iter();
+        references.any(|it| it.dropped.is_none() && it.columns.contains(&id))
+    };
     let value = |(id, column): (ColumnId, &Column)| match table.place_of(id) {
-        _ if !column.immutable => Value::Null,
+        _ if !column.immutable && !is_in_a_reference(id) => Value::Null,
         Some(place) => (read(place as i32).ok())
             .and_then(Value::from_sql)
             .unwrap_or_default(),
@@ -378,7 +393,7 @@ pub(super) fn end_statement(tables: Tables<'_>, sandbox: &Sandbox, stands: bool)
             return Err(error);
         }
     } else if let Some(recording) = &mut sandbox.state().recording {
-        recording.actions.forget_due();
+        recording.actions.end_statement();
     }
     let range = sandbox
         .state()

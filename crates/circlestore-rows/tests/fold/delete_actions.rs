@@ -4,7 +4,7 @@ use circlestore_protocol::Audience;
 use circlestore_rows::Value;
 
 use crate::{
-    device::{A, B, Device, larkspur},
+    device::{A, B, Device, Entry, larkspur},
     plain_sqlite::assert_transactions_agree,
 };
 
@@ -108,4 +108,64 @@ fn an_action_that_fails_ends_the_transaction() {
         ("CheckFailed", false)
     );
     assert_eq!(device.read("SELECT * FROM p, c"), ["1|1"]);
+}
+
+fn tree(action: &str) -> String {
+    format!(
+        "CREATE TABLE node (id INTEGER PRIMARY KEY, name UNIQUE,
+            parent INTEGER REFERENCES node ON DELETE {action} DEFERRABLE INITIALLY DEFERRED,
+            twin INTEGER REFERENCES node ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED)"
+    )
+}
+
+#[test]
+fn a_replace_whose_new_row_references_a_row_that_its_cascade_takes_is_refused() {
+    let mut device = Device::new(&tree("CASCADE"), &[]);
+    device.write(
+        "INSERT INTO node (id, name, parent) VALUES (1, 'a', NULL), (2, 'b', 1), (3, 'c', 2)",
+    );
+    for row in ["1, 'z', 2", "1, 'z', 3", "4, 'a', 2", "4, 'a', 3"] {
+        let sql = format!("REPLACE INTO node (id, name, parent) VALUES ({row})");
+        assert_eq!(device.refusal(&sql), "ParentMissing", "{row}");
+    }
+}
+
+#[test]
+fn a_replace_of_several_rows_of_a_tree_ends_as_it_does_in_sqlite() {
+    let everything = "SELECT json_array(id, name, parent, twin) FROM node ORDER BY id";
+    for (seed, action) in (0..60).zip(["CASCADE", "CASCADE", "SET NULL"].iter().cycle()) {
+        let (mut rng, schema) = (fastrand::Rng::with_seed(seed), tree(action));
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        let setup = format!("PRAGMA foreign_keys = ON; {schema}");
+        plain.execute_batch(&setup).unwrap();
+        let mut device = Device::new(&schema, &[]);
+        for _ in 0..60 {
+            let count = rng.u8(1..6);
+            let mut row = |_| {
+                let [id, name, parent, twin] = [6, 12, 7, 14].map(|end| rng.u8(1..end));
+                let [parent, twin] = [parent, twin].map(|it| format!("iif({it} < 6, {it}, NULL)"));
+                format!("({id}, {name}, {parent}, {twin})")
+            };
+            let rows = Vec::from_iter((0..count).map(&mut row)).join(", ");
+            let sql = format!("REPLACE INTO node VALUES {rows}");
+            let before = device.read(everything);
+            let story = format!("seed {seed}: {sql} on {before:?}");
+            // SQLite's own count of missing parents goes wrong in some of these statements.
+            plain.execute_batch(&format!("BEGIN; {sql}")).unwrap();
+            let check = plain.prepare("PRAGMA foreign_key_check");
+            let is_kept =
+                !check.unwrap().exists([]).unwrap() && plain.execute_batch("COMMIT").is_ok();
+            if !is_kept {
+                plain.execute_batch("ROLLBACK").unwrap();
+                assert!(device.draft(&sql).is_err(), "{story}");
+                continue;
+            }
+            let entry = Entry::new(device.draft(&sql).expect(&story).parts);
+            assert_eq!(device.loss(&entry), None, "{story}");
+            let mut select = plain.prepare(everything).unwrap();
+            let expected = select.query_map([], |row| row.get::<_, String>(0)).unwrap();
+            let expected = Vec::from_iter(expected.map(Result::unwrap));
+            assert_eq!(device.read(everything), expected, "{story}");
+        }
+    }
 }
