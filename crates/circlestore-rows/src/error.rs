@@ -219,10 +219,23 @@ impl Error {
     /// Puts an error of an audience's fold down to that audience, if it is a circle and the cause may
     /// lie in its rows.
     pub(crate) fn in_audience(self, audience: circlestore_protocol::Audience) -> Self {
-        let is_too_big =
-            matches!(&self, Self::Storage(it) if it.sqlite_error_code() == Some(ErrorCode::TooBig));
+        use rusqlite::Error::{
+            FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, Utf8Error,
+        };
+        let may_be_in_its_rows = match &self {
+            Self::Damaged(_)
+            | Self::InvalidText
+            | Self::Storage(
+                FromSqlConversionFailure(..)
+                | IntegralValueOutOfRange(..)
+                | InvalidColumnType(..)
+                | Utf8Error(..),
+            ) => true,
+            Self::Storage(error) => error.sqlite_error_code() == Some(ErrorCode::TooBig),
+            _ => false,
+        };
         match audience.circle() {
-            Some(circle) if is_too_big || matches!(self, Self::Damaged(_)) => Self::CircleFailed {
+            Some(circle) if may_be_in_its_rows => Self::CircleFailed {
                 circle,
                 cause: self.into(),
             },

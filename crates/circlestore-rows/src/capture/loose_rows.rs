@@ -71,8 +71,8 @@ impl<'a> LooseRows<'a> {
         let tables = schema.into_iter().flat_map(|it| &it.tables);
         for table in tables.filter(|it| it.can_hold(audience) && it.past.dropped.is_none()) {
             let name = table.name_at(position);
-            self.tables.scan_in_order(table, audience, None, |row| {
-                visit(&name, &row_content(table, position, row)).map(|()| true)
+            self.tables.scan_despite_damage(table, audience, |row| {
+                visit(&name, &row_content(table, position, row))
             })?;
         }
         Ok(())

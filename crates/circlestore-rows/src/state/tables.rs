@@ -223,6 +223,40 @@ impl<'a> Tables<'a> {
         Ok(None)
     }
 
+    /// Visits an audience's rows in the order of their keys, for a copy that is no state. Text that damage has
+    /// left invalid gets replacement characters.
+    pub(crate) fn scan_despite_damage(
+        &self,
+        table: &Table,
+        audience: Audience,
+        mut visit: impl FnMut(&Row) -> Result<()>,
+    ) -> Result<()> {
+        let order = Vec::from_iter(table.sort_columns().map(|key| table.key_term(key)));
+        let mut sql = format!(
+            "{} WHERE {}",
+            self.statements(table).select_all,
+            in_audience(table)
+        );
+        if !order.is_empty() {
+            sql += &format!(" ORDER BY {}", order.join(", "));
+        }
+        let mut select = self.connection.prepare_cached(&sql)?;
+        let mut rows = select.query([audience.to_string()])?;
+        while let Some(row) = rows.next()? {
+            let mut values = Vec::new();
+            for index in 0..row.as_ref().column_count() {
+                values.push(match row.get_ref(index)? {
+                    rusqlite::types::ValueRef::Text(bytes) => {
+                        Value::Text(String::from_utf8_lossy(bytes).into())
+                    }
+                    other => Value::from_sql(other).unwrap_or_default(),
+                });
+            }
+            visit(&values)?;
+        }
+        Ok(())
+    }
+
     /// Runs one of the library's own changes to an app's table.
     ///
     /// SQLite compiles the table's triggers although they never fire here, and one that does not

@@ -105,6 +105,32 @@ fn an_error_while_a_circle_follows_a_migration_takes_only_that_circle_out_of_vie
 }
 
 #[test]
+fn a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_migration() {
+    let delete = "DELETE FROM patient";
+    let convert = "UPDATE note SET body = upper(body)";
+    for (sql, is_a_migration) in [(delete, false), (delete, true), (convert, true)] {
+        let (mut stage, ben, folder, _) = plot();
+        let ada = stage.ada.clone();
+        let damage = "UPDATE note SET body = CAST(x'ff' AS TEXT)";
+        file_in(&folder).execute(damage, []).unwrap();
+        if is_a_migration {
+            ada.migrate_with(sql, Allow { destroy: true }).unwrap();
+        } else {
+            run(&ada, sql);
+        }
+        stage.sync(&[&ada]);
+        run(&ada, "INSERT INTO patient VALUES ('later')");
+        stage.sync(&[&ada]);
+
+        stage.sync_with(&ben, |_, _| {}).unwrap();
+        stage.sync(&[&ben]);
+        for query in ["SELECT id FROM patient", "SELECT body FROM note"] {
+            assert_eq!(column(&ben, query), column(&ada, query), "{sql}");
+        }
+    }
+}
+
+#[test]
 fn a_device_whose_rows_do_not_match_their_digest_publishes_no_checkpoint() {
     let (mut stage, ben, folder, _) = plot();
     file_in(&folder)

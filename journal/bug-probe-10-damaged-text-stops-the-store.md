@@ -1,0 +1,13 @@
+# probe-10: a damaged text in one circle's row stopped the whole store
+
+Status: fixed.
+
+**How it showed.** Another program had made one text in a circle's row invalid UTF-8. A delete of the row's parent, or a migration of its table, then failed every sync as `InvalidText`.
+
+**Cause.** That error was not [put down to the circle](bug-fold-6-circle-fails-in-a-migration.md). Nor could the circle be taken out of view, since its rows are first copied, which read the same text.
+
+**Fix.** A stored value that cannot be read counts as a failure of its circle, which is then loaded again. The copy has replacement characters for invalid text.
+
+**Test.** `a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_migration`, in `crates/circlestore/tests/attacks/failed_circles.rs`, failed without the fix.
+
+**Cost.** None.
