@@ -141,6 +141,9 @@ pub enum WritePurpose {
     Restore(Option<Restored>),
     /// It moves rows from one audience to another.
     Move,
+    /// From format 6: it fills in the values of rows that an undo or a restore has inserted without them, and
+    /// may make those rows larger than an edit can. If it loses, it leaves conflicts as an edit does.
+    Refill,
 }
 
 /// The conflicts that a part restores.
@@ -175,12 +178,17 @@ impl Restored {
 }
 
 impl WritePurpose {
+    /// Whether a part that loses leaves its changes as conflicts.
+    pub fn keeps_what_loses(&self) -> bool {
+        matches!(self, Self::Edit | Self::Refill)
+    }
+
     /// The positions of the conflicts that it takes away.
     pub fn resolved(&self) -> Vec<Position> {
         match self {
             Self::Dismiss(positions) => positions.clone(),
             Self::Restore(Some(restored)) => [self.restored(), &restored.repeats].concat(),
-            Self::Restore(None) | Self::Edit | Self::Move => Vec::new(),
+            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill => Vec::new(),
         }
     }
 
@@ -193,7 +201,7 @@ impl WritePurpose {
                 .into_iter()
                 .chain(&mut it.repeats)
                 .collect(),
-            Self::Restore(None) | Self::Edit | Self::Move => Vec::new(),
+            Self::Restore(None) | Self::Edit | Self::Move | Self::Refill => Vec::new(),
         };
         for (index, place) in places.into_iter().enumerate() {
             *place = positions.get(index).copied().unwrap_or_default();

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use circlestore_protocol::{Audience, WriteId};
+use circlestore_protocol::{Audience, StoreFormat, WriteId};
 
 use super::{
     Draft,
@@ -21,7 +21,9 @@ use super::{
 };
 use crate::{
     Error, Result, WritePurpose,
+    fold::is_beyond_an_edit,
     key::Key,
+    schema::LATEST,
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::{Row, pack},
 };
@@ -126,7 +128,14 @@ impl<'a> RestorePlanner<'a> {
         let (edits, purpose) = match step {
             Step::Edits(edits) => (edits, WritePurpose::Restore(None)),
             // An undo that is repeated passes over the row, so one of these that loses must keep its content.
-            Step::Fill(deferred) => (self.filling(deferred)?, WritePurpose::Edit),
+            Step::Fill(deferred) => {
+                let edits = self.filling(deferred)?;
+                let is_large = edits.iter().flat_map(|it| &it.new).any(is_beyond_an_edit);
+                match is_large && self.tables.format_at(LATEST)? >= StoreFormat::SIX {
+                    true => (edits, WritePurpose::Refill),
+                    false => (edits, WritePurpose::Edit),
+                }
+            }
         };
         let tables = self.tables;
         let mut draft = Draft::new(tables, edits, &BTreeSet::new(), false)?;

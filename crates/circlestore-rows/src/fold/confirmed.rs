@@ -77,7 +77,9 @@ impl Folding<'_> {
         }
         let parts = write.by_audience();
         for (&audience, &part) in &parts {
-            let Some(part) = part else { return Ok(None) };
+            let Some(part) = confirmed.fold.if_parsed(part)? else {
+                return Ok(None);
+            };
             // An update of a row that is gone has left a conflict, and now makes the part lose.
             let may_miss_a_row = |effect: &Effect| {
                 effect.audience == audience && !effect.merged.conflicts.is_empty()
@@ -172,6 +174,7 @@ impl Confirmed<'_> {
         store_part_lost: bool,
         store_deaths: &[Gone],
     ) -> Result<Result<Merged, LossDetail>> {
+        let part = self.fold.if_parsed(part)?;
         let admitted = self.fold.admit(write, audience, part, store_part_lost);
         let is_admitted = admitted.is_ok();
         let applied = admitted.and_then(|part| {

@@ -60,7 +60,7 @@ pub(crate) use folding::{FoldSavepoint, FoldState, Folding};
 pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
 pub use permission::{NoRosters, RosterView};
-pub(crate) use row_size::is_long;
+pub(crate) use row_size::{is_beyond_an_edit, is_long};
 pub(crate) use shape::check_value;
 pub use tentative::Tentative;
 pub use undo::Undo;
@@ -209,6 +209,13 @@ impl<'a> Fold<'a> {
         Ok(())
     }
 
+    /// The part, unless readers of the store's format could not parse it.
+    fn if_parsed<'p>(&self, part: Option<&'p OpenedPart>) -> Result<Option<&'p OpenedPart>> {
+        let is_a_refill = part.is_some_and(|it| it.terms.purpose == crate::WritePurpose::Refill);
+        let is_unknown = is_a_refill && !self.is_in_format_6()?;
+        Ok(part.filter(|_| !is_unknown))
+    }
+
     /// The part, unless it has lost whatever its changes are.
     fn admit<'p>(
         &self,
@@ -217,7 +224,7 @@ impl<'a> Fold<'a> {
         part: Option<&'p OpenedPart>,
         store_part_lost: bool,
     ) -> Result<&'p OpenedPart> {
-        let part = part
+        let part = (self.if_parsed(part)?)
             .ok_or_else(|| Loss::Malformed.because("the part does not open or does not parse"))?;
         if write.withdrawn {
             return Err(part
@@ -315,7 +322,7 @@ impl<'a> Fold<'a> {
         let merged = merge.finish();
         merged.edits.iter().try_for_each(|edit| {
             self.check_not_null(edit)
-                .and_then(|()| self.check_size(edit))
+                .and_then(|()| self.check_size(edit, &part.terms.purpose))
         })?;
         Ok(merged)
     }

@@ -20,6 +20,7 @@ pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> 
         WritePurpose::Restore(_)
         | WritePurpose::Edit
         | WritePurpose::Dismiss(_)
+        | WritePurpose::Refill
         | WritePurpose::Move => Ok(()),
     }
 }

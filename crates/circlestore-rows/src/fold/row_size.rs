@@ -8,7 +8,7 @@ use circlestore_protocol::Position;
 
 use super::Fold;
 use crate::{
-    Loss, Result, Value,
+    Loss, Result, Value, WritePurpose,
     schema::Table,
     state::edit::RowEdit,
     value::{Row, bytes_in},
@@ -16,6 +16,9 @@ use crate::{
 
 /// The most that a long value may leave in one row's texts and blobs.
 const ROW_BYTES: u64 = 8 << 20;
+/// The most that a long value may leave in them as JSON, where a byte can take six. A
+/// [refill](WritePurpose::Refill) has only this bound.
+const JSON_BYTES: u64 = 6 * ROW_BYTES;
 /// The most that the values which are not long can add to that.
 const SHORT_VALUES_BYTES: u64 = 2 << 20;
 
@@ -25,10 +28,29 @@ pub(crate) fn is_long(table: &Table, position: Position, value: &Value) -> bool 
     bytes > 0 && bytes * table.sent_columns(position).count() as u64 > SHORT_VALUES_BYTES
 }
 
+/// Whether an update that leaves this row may need to be a refill.
+pub(crate) fn is_beyond_an_edit(row: &Row) -> bool {
+    bytes_in(row) > ROW_BYTES
+}
+
+/// At least the length of a text's or a blob's content in JSON.
+fn json_bytes(value: &Value) -> u64 {
+    let escaped = |byte| match byte {
+        ..b' ' => 6,
+        b'"' | b'\\' => 2,
+        _ => 1,
+    };
+    match value {
+        Value::Text(text) => text.bytes().map(escaped).sum(),
+        Value::Blob(blob) => 2 * blob.len() as u64,
+        Value::Null | Value::Integer(_) | Value::Real(_) => 0,
+    }
+}
+
 impl Fold<'_> {
     /// Refuses an edit that makes a large row larger still, by a long value. A new row is never refused:
     /// it fitted in a write, or is one that was set aside and must be able to come back.
-    pub(super) fn check_size(&self, edit: &RowEdit) -> Result<()> {
+    pub(super) fn check_size(&self, edit: &RowEdit, purpose: &WritePurpose) -> Result<()> {
         let (Some(old), Some(new)) = (&edit.old, &edit.new) else {
             return Ok(());
         };
@@ -36,15 +58,21 @@ impl Fold<'_> {
         // A reader that replays a circle also has the columns that were added later, with their defaults.
         let columns = || table.changeable_columns(self.position);
         let size = |row: &Row| bytes_in(columns().map(|id| &row[id]));
-        if size(new) > ROW_BYTES.max(size(old))
-            && columns().any(|id| old[id] != new[id] && is_long(table, self.position, &new[id]))
-            && self.is_in_format_6()?
+        if size(new) <= ROW_BYTES
+            || !columns().any(|id| old[id] != new[id] && is_long(table, self.position, &new[id]))
+            || !self.is_in_format_6()?
         {
-            let table = table.name_at(self.position);
-            return Err(
-                Loss::CheckFailed.because(format!("a row of {table} would hold more than 8 MiB"))
-            );
+            return Ok(());
         }
-        Ok(())
+        let as_json = |row: &Row| columns().map(|id| json_bytes(&row[id])).sum::<u64>();
+        let bound = if size(new) > size(old) && *purpose != WritePurpose::Refill {
+            "8 MiB"
+        } else if as_json(new) > JSON_BYTES.max(as_json(old)) {
+            "48 MiB as JSON"
+        } else {
+            return Ok(());
+        };
+        let table = table.name_at(self.position);
+        Err(Loss::CheckFailed.because(format!("a row of {table} would hold more than {bound}")))
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{digest::Sum, tables::read_row};
 use crate::{
-    Error, Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
+    Error, Loss, OpenedPart, Read, Result, RowChange, Value,
     schema::{Affinity, ColumnId, Schema, Table},
     sum::Number,
     value::Row,
@@ -78,7 +78,7 @@ impl Conflict {
         loss: Loss,
         parts: usize,
     ) -> Vec<Self> {
-        if part.is_some_and(|part| part.terms.purpose != WritePurpose::Edit) {
+        if part.is_some_and(|part| !part.terms.purpose.keeps_what_loses()) {
             return Vec::new();
         }
         let Some(part) = part.filter(|part| !part.changes.is_empty()) else {

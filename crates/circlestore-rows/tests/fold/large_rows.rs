@@ -1,10 +1,10 @@
 //! The bound on a row's size splits neither a spanning write nor a circle's readers.
 
 use circlestore_protocol::{Position, StoreFormat};
-use circlestore_rows::{Loss, RowChange};
+use circlestore_rows::{Loss, RowChange, WritePurpose};
 
 use crate::{
-    device::{A, Device, Entry},
+    device::{A, BEN, Device, Entry},
     late_circles::fold_lagging,
 };
 
@@ -99,6 +99,87 @@ fn a_row_beyond_the_bound_that_was_set_aside_can_be_restored() {
         device.refusal(&fill('f', 2_000_000)),
         Loss::CheckFailed.name()
     );
+}
+
+/// A patient and a form of 10 MB each from before format 6, and a small patient.
+fn with_rows_beyond_the_bound() -> Device {
+    let schema = SCHEMA.replace("PRIMARY KEY);", "PRIMARY KEY, a, b, c, d, e);");
+    let mut device = Device::new(&schema, &[A]);
+    let mut formats = vec![(Position::START, StoreFormat::FIRST)];
+    device.rows.set_formats(&formats).unwrap();
+    device.write(&FIRST_ROWS.replace("patient VALUES (1)", "patient (id) VALUES (1), (2)"));
+    for column in 'a'..='e' {
+        let sql = format!("UPDATE form SET {column} = hex(zeroblob(1000000))");
+        device.write(&sql);
+        device.write(&(sql.replace("form", "patient") + " WHERE id = 1"));
+    }
+    formats.push((device.position, StoreFormat::SIX));
+    device.rows.set_formats(&formats).unwrap();
+    device
+}
+
+#[test]
+fn a_deleted_row_beyond_the_bound_comes_back_by_an_undo_or_a_restore() {
+    let sizes = "SELECT length(a) + length(b) + length(c) + length(d) + length(e) FROM";
+    let sizes = format!("{sizes} patient WHERE id = 1 UNION ALL {sizes} form");
+    for (table, is_undone) in [("patient", true), ("form", true), ("patient", false)] {
+        let mut device = with_rows_beyond_the_bound();
+        let delete = device.write(&format!("DELETE FROM {table}"));
+        if is_undone {
+            device.undo(&delete, BEN);
+            assert_eq!(device.read("SELECT id FROM patient"), ["1", "2"]);
+        } else {
+            let steps = device.rows.restore_planner().plan_parents(delete.id, None);
+            for step in steps.unwrap() {
+                let draft = device.rows.restore_planner().draft_step(step).unwrap();
+                assert_eq!(device.loss(&Entry::new(draft.parts)), None);
+            }
+            let restore = device.rows.resolver().draft_restoration(delete.id, None);
+            assert_eq!(device.loss(&Entry::new(restore.unwrap().parts)), None);
+        }
+        assert_eq!(device.read(&sizes), ["10000000"; 2]);
+    }
+}
+
+/// An update of a form to so many of one character, as a dishonest device could send it.
+fn overwriting(column: char, (character, count): (&str, usize), purpose: WritePurpose) -> Entry {
+    let mut author = Device::new(SCHEMA, &[A]);
+    author.write(FIRST_ROWS);
+    let mut entry = author.make(&fill(column, 1));
+    let part = entry.parts[0].1.as_mut().unwrap();
+    part.terms.purpose = purpose;
+    if let RowChange::Update { values, .. } = &mut part.changes[0] {
+        values[0].1 = character.repeat(count).into();
+    }
+    entry
+}
+
+#[test]
+fn a_refill_opens_no_way_to_a_row_whose_json_is_too_long_for_a_checkpoint() {
+    let mut device = Device::new(SCHEMA, &[A]);
+    device.write(FIRST_ROWS);
+    let mut loss =
+        |character, purpose| device.loss(&overwriting('a', (character, 9 << 20), purpose));
+    assert_eq!(loss("\u{1}", WritePurpose::Refill), Some(Loss::CheckFailed));
+    assert_eq!(loss("x", WritePurpose::Refill), None);
+    assert_eq!(loss("\u{1}", WritePurpose::Edit), Some(Loss::CheckFailed));
+}
+
+#[test]
+fn in_format_5_a_refill_counts_as_a_part_that_does_not_parse() {
+    let refill = overwriting('a', ("x", 1), WritePurpose::Refill);
+    let mut unparsed = refill.clone();
+    unparsed.parts[0].1 = None;
+    let first_rows = Device::new(SCHEMA, &[A]).make(FIRST_ROWS);
+    let [one, other] = [refill, unparsed].map(|entry| {
+        let mut device = Device::new(SCHEMA, &[A]);
+        let formats = [(Position::START, StoreFormat::FIRST)];
+        device.rows.set_formats(&formats).unwrap();
+        device.fold(&first_rows);
+        assert_eq!(device.loss(&entry), Some(Loss::Malformed));
+        device
+    });
+    one.assert_agrees(&other, A);
 }
 
 /// Each of these characters takes six bytes in JSON, and SQLite holds 10^9.

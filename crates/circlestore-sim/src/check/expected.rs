@@ -456,7 +456,7 @@ impl Expected {
                 self.losses.note(position, write, audience);
             }
             let is_kept = |part: &OpenedPart| match part.terms.purpose {
-                WritePurpose::Edit => true,
+                WritePurpose::Edit | WritePurpose::Refill => true,
                 WritePurpose::Move | WritePurpose::Restore(None) => is_spared,
                 WritePurpose::Dismiss(_) | WritePurpose::Restore(Some(_)) => false,
             };
