@@ -27,8 +27,6 @@ struct Transaction {
     /// What has changed since the last batch was appended.
     batch: Batch,
     pages: BTreeMap<u32, Box<Page>>,
-    /// Its latest frames, as far back as nobody else's came between them.
-    appended: Range<u64>,
 }
 
 impl Database {
@@ -93,17 +91,30 @@ impl Database {
             return;
         };
         self.versions.forget_originals();
-        // Its frames would be ignored anyway, but they may be what has filled the disk.
-        if !transaction.appended.is_empty() && self.append_lock.lock().is_ok() {
-            let log = &mut self.versions.log;
-            if matches!(log.follow(Reach::Keeping(self.number)), Ok(Stop::End))
-                && log.end() == transaction.appended.end
-            {
-                let _ = log.cut_back(transaction.appended.start);
-            }
-            self.append_lock.unlock();
+        if !transaction.batch.is_first {
+            let _ = self.cut_off_uncommitted();
         }
         self.writer_lock.unlock();
+    }
+
+    /// Removes this database's frames that end the log and that no commit has followed. They would be ignored
+    /// anyway, but they may be what has filled the disk. The caller holds the writer's lock.
+    fn cut_off_uncommitted(&mut self) -> Result<()> {
+        self.append_lock.lock()?;
+        let log = &mut self.versions.log;
+        let mut cut = || {
+            let mut stop = log.follow(Reach::Keeping(self.number))?;
+            if stop == Stop::BadFrame {
+                stop = log.refuse_damage(Reach::Keeping(self.number))?;
+            }
+            match (stop, log.uncommitted_from(self.number)) {
+                (Stop::End | Stop::BadFrame, Some(start)) => log.cut_back(start),
+                _ => Ok(()),
+            }
+        };
+        let outcome = cut();
+        self.append_lock.unlock();
+        outcome
     }
 
     /// In bytes.
@@ -203,7 +214,21 @@ impl Database {
         if !log.is_current()? {
             return Err(Error::Busy);
         }
-        match log.follow(Reach::Keeping(self.number))? {
+        let mut stop = log.follow(Reach::Keeping(self.number))?;
+        // Their writer no longer holds the lock, so it has died.
+        if matches!(stop, Stop::End | Stop::BadFrame) && log.uncommitted_from(self.number).is_some()
+        {
+            self.cut_off_uncommitted()?;
+            let mut versions = self.file.open_versions()?;
+            stop = versions.log.follow(Reach::Keeping(self.number))?;
+            if versions.log.catalog().database(self.number)?.committed_at()
+                != self.map()?.committed_at()
+            {
+                return Err(Error::Busy);
+            }
+            self.versions = versions;
+        }
+        match stop {
             Stop::OutOfReach | Stop::TakenBack => Err(Error::Busy),
             Stop::End | Stop::BadFrame => Ok(Transaction {
                 batch: Batch {
@@ -214,7 +239,6 @@ impl Database {
                     commit: None,
                 },
                 pages: BTreeMap::new(),
-                appended: 0..0,
             }),
         }
     }
@@ -243,16 +267,11 @@ impl Database {
             });
         }
         let transaction = self.transaction.as_mut().ok_or(Error::Busy)?;
-        let start = self.versions.log.end();
         self.versions.append(prepared, &transaction.pages)?;
         transaction.pages.clear();
         transaction.batch.is_first = false;
         transaction.batch.cut_at = None;
         let log = &mut self.versions.log;
-        if transaction.appended.end != start {
-            transaction.appended.start = start;
-        }
-        transaction.appended.end = log.end();
         // The commit has worked whether or not this does, and the next one tries again.
         if is_commit
             && log.is_map_due(&self.file.settings)

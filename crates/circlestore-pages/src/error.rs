@@ -21,6 +21,9 @@ pub enum Error {
     /// The file has the new key, but the disk then failed, and a power cut could bring the old one back.
     #[error("the key has changed, and the disk then failed: {0}")]
     KeyChangeUnfinished(std::io::Error),
+    /// The sync of a commit has failed, and so has taking the commit back. It may count, as after a crash.
+    #[error("the disk failed, and a commit may or may not count: {0}")]
+    CommitInDoubt(std::io::Error),
     /// Bytes that had reached the disk have since changed.
     #[error("the file is damaged at byte {offset}")]
     Damaged {

@@ -1,8 +1,8 @@
 //! One connection's position in one file: following the frames that others append, and appending.
 //!
 //! A frame counts if it is whole, authentic, and names the frame before it. The first that fails is
-//! where the log ends. Frames are taken back in only two cases, both by their own writer and before
-//! any other has come after them: a transaction is rolled back, or a sync fails. A reader
+//! where the log ends. Frames are taken back only before any other writer's has come after them: when
+//! a transaction is rolled back, when its writer has died, or when a sync fails. A reader
 //! therefore leaves a durable commit alone while its writer is still waiting for the sync.
 
 use std::sync::Arc;
@@ -44,6 +44,8 @@ pub struct Log {
     durable_end: u64,
     /// Where the latest commit or saved map ends. The frames after it may yet be taken back.
     settled_end: u64,
+    /// If the log ends in frames of a transaction that has not committed: its database, and where they start.
+    uncommitted: Option<(u64, u64)>,
     name: Name,
     /// Where the latest saved map ends.
     map_end: u64,
@@ -167,6 +169,7 @@ impl Log {
             synced: 0,
             durable_end: 0,
             settled_end: 0,
+            uncommitted: None,
             name,
             map_end: 0,
             sealer: None,
@@ -195,6 +198,12 @@ impl Log {
 
     pub fn end(&self) -> u64 {
         self.end
+    }
+
+    /// Where the frames start that end the log, if they are this database's and no commit is among them.
+    pub fn uncommitted_from(&self, database: u64) -> Option<u64> {
+        let (owner, start) = self.uncommitted?;
+        (owner == database).then_some(start)
     }
 
     pub fn is_current(&self) -> Result<bool> {
@@ -373,17 +382,19 @@ impl Log {
         let must_sync =
             frame.summary.change.is_durable() || frame.end() > self.synced + MOST_UNSYNCED;
         let mut result = self.file.write_at(&bytes, self.end).map_err(Error::from);
+        let is_whole_commit = result.is_ok()
+            && matches!(&frame.summary.change, Change::Pages(batch, _) if batch.commit.is_some());
         if must_sync {
             result = result.and_then(|()| self.sync());
         }
         if let Err(error) = result {
-            // The caller is told that it failed, so it must not show later. If the disk refuses
-            // all of this too, the frame may count, as after a crash.
-            if self.file.truncate(self.end).is_err() {
-                let _ = self.file.write_at(&[0; PREFIX_SIZE], self.end);
-            }
-            let _ = self.file.sync();
-            return Err(error);
+            // The caller is told that it failed, so it must not show later.
+            let removed = (self.file.truncate(self.end))
+                .or_else(|_| self.file.write_at(&[0; PREFIX_SIZE], self.end));
+            return Err(match removed.and(self.file.sync()) {
+                Err(cause) if is_whole_commit => Error::CommitInDoubt(cause),
+                Err(_) | Ok(()) => error,
+            });
         }
         self.take_in(&frame);
         if must_sync {
@@ -468,6 +479,16 @@ impl Log {
 
     fn take_in(&mut self, frame: &Frame) {
         self.catalog.apply(frame);
+        self.uncommitted = match &frame.summary.change {
+            Change::Pages(batch, _) if batch.commit.is_none() => {
+                let start = self.uncommitted_from(batch.database);
+                Some((batch.database, start.unwrap_or(frame.offset)))
+            }
+            Change::Parity(_) => self.uncommitted,
+            Change::Pages(..) | Change::Copy { .. } | Change::Remove(_) | Change::SavedMap(..) => {
+                None
+            }
+        };
         self.end = frame.end();
         self.last_tag = frame.tag;
         self.synced = self.synced.max(frame.summary.synced);

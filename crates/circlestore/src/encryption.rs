@@ -226,7 +226,7 @@ impl FileMerge for PageMerge {
 
 pub(crate) fn named(error: PageError, path: &Path) -> Error {
     match error {
-        PageError::Io(source) => Error::Io {
+        PageError::Io(source) | PageError::CommitInDoubt(source) => Error::Io {
             path: path.into(),
             source,
         },

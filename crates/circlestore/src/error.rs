@@ -149,6 +149,11 @@ pub enum Error {
          both until a change of key has succeeded, which may be from the new key to itself"
     )]
     KeyChangeUnfinished(std::io::Error),
+    #[error(
+        "a commit has failed, and so has taking it back, so it may yet take effect after a crash; once the disk works \
+         again, make another commit, and then look whether this one is there"
+    )]
+    CommitInDoubt(#[source] Box<Error>),
     #[error("{} is open elsewhere; stop everything that uses it, and try again", .0.display())]
     FolderInUse(PathBuf),
     #[error(
@@ -315,6 +320,7 @@ impl Error {
             Self::WrongKey(_) => "WrongKey",
             Self::FolderInUse(_) | Self::ReadIsStale => "Busy",
             Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",
+            Self::CommitInDoubt(_) => "CommitInDoubt",
             Self::Damaged(_) | Self::TwoDatabases(_) => "DatabaseDamaged",
             Self::StagingCopyDamaged => "StagingCopyDamaged",
             Self::Io { source, .. }

@@ -99,6 +99,7 @@ export type DeviceErrorName =
   | "UnsupportedSqlite"
   | "DiskFull"
   | "StorageFailed"
+  | "CommitInDoubt"
   | "Busy"
   | "Closed"
   | "Crashed"

@@ -302,3 +302,56 @@ fn a_follower_stops_at_a_signal_that_comes_while_it_is_setting_up_its_handlers()
     let ran = disk.spawn(&ada, &["sync", "--follow"], &settings).wait();
     assert!(disk.has_struck() && ran.status.success(), "{ran:#?}");
 }
+
+/// Has each sync of a write to a plain folder fail in turn, and then kills the follower that kept the
+/// write-ahead log open. `which` is `ONLY` or `FROM`. Returns the last error.
+fn fail_each_sync_and_recover(which: &str) -> String {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let (disk, mut error) = (FailingDisk::new(&site), String::new());
+    disk.set_failing(true);
+    for number in (1..).map(|it: u32| it.to_string()) {
+        let mut following = ada.follow();
+        following.await_text("\"connected\"");
+        ada.write(&item(&format!("before {number}")));
+        ada.sync();
+        let rows = ada.count("item");
+        let settings = [("CALL", "sync"), ("PATH", "-wal"), (which, &number)];
+        let ran = disk.spawn(&ada, &["sql", &item(&number)], &settings).wait();
+        following.kill();
+        let worked = ran.status.success();
+        assert_eq!(ada.count("item"), rows + usize::from(worked), "{ran:#?}");
+        if !disk.has_struck() {
+            break;
+        }
+        if !worked {
+            error = ran.error();
+        }
+    }
+    error
+}
+
+#[test]
+fn a_commit_whose_sync_has_failed_is_not_recovered_from_the_write_ahead_log() {
+    assert_eq!(fail_each_sync_and_recover("ONLY"), "StorageFailed");
+}
+
+#[test]
+fn a_failed_commit_is_in_doubt_if_the_disk_does_not_confirm_that_it_is_gone() {
+    assert_eq!(fail_each_sync_and_recover("FROM"), "CommitInDoubt");
+}
+
+#[test]
+fn a_failed_commit_to_an_encrypted_folder_is_in_doubt_then_too() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.encrypt();
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    let settings = [("CALL", "sync"), ("PATH", ".pages")];
+    let writing = disk.spawn(&ada, &["sql", &item("failed")], &settings);
+    assert_eq!(writing.wait().error(), "CommitInDoubt");
+    assert_eq!(ada.count("item"), 0);
+}

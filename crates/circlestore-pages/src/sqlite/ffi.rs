@@ -102,6 +102,7 @@ fn code(result: Result<()>, otherwise: c_int) -> c_int {
         // SQLite drops its cache after a failed commit only if the code is of this family.
         Error::Damaged { .. } => ffi::SQLITE_IOERR_DATA,
         Error::NotAPageFile | Error::NewerFormat(_) | Error::WrongKey => ffi::SQLITE_IOERR_AUTH,
+        Error::CommitInDoubt(_) => ffi::SQLITE_IOERR_FSYNC,
         Error::NoDatabase(_) => ffi::SQLITE_IOERR_VNODE,
         Error::Io(_) | Error::KeyChangeUnfinished(_) | Error::Sqlite(_) => otherwise,
     }

@@ -149,3 +149,34 @@ fn a_transaction_and_a_merge_of_120_mb_take_under_half_as_much_memory() {
     println!("{peak_kib} KiB");
     assert!(peak_kib < 60_000);
 }
+
+#[test]
+#[ignore = "a child process"]
+fn child_that_never_commits() {
+    let Some(file) = parents_file() else { return };
+    let connection = connect(&file);
+    connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    insert_random(&connection, 4000, 3000);
+    println!("report 0");
+    loop {
+        std::thread::park();
+    }
+}
+
+#[test]
+fn the_next_writer_frees_the_room_that_a_killed_transaction_has_taken() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = open(folder.path());
+    let connection = connect(&file);
+    connection.execute_batch(SCHEMA).unwrap();
+    let mut child = Worker::start("child_that_never_commits", folder.path());
+    child.next_report();
+    drop(child);
+    assert!(file.length().unwrap() > 4 << 20);
+    insert_random(&connection, 3, 100);
+    assert!(file.length().unwrap() < 1 << 20);
+    let reopened = connect(&open(folder.path()));
+    assert_eq!(integrity(&reopened).unwrap(), "ok");
+    let count = reopened.query_one("SELECT count(*) FROM t", [], |row| row.get(0));
+    assert_eq!(count, Ok(3));
+}

@@ -152,7 +152,7 @@ impl Device {
         }
         // Settings read outside the transaction could bring back a seed that has been erased or
         // replaced meanwhile.
-        self.lock().write(Durability::Durable, |database| {
+        self.lock_for_commit()?.finish_request(|database| {
             let settings = database.settings()?.ok_or(Error::NotJoined)?;
             database.put_settings(&Settings {
                 relays: relays.to_vec(),
@@ -232,7 +232,7 @@ impl Device {
         work: impl FnOnce(&mut Database, WriteId) -> Result<T>,
     ) -> Result<T> {
         let mut locked = self.lock_for_commit()?;
-        let (id, result) = locked.finish(|database| {
+        let (id, result) = locked.finish_request(|database| {
             let id = self.next_id(database);
             let before = database.outbox().items().len();
             let result = work(database, id)?;
@@ -254,7 +254,7 @@ impl Device {
     /// Makes a durable change that the outbox has no part in.
     pub(crate) fn write<T>(&self, work: impl FnOnce(&mut Database) -> Result<T>) -> Result<T> {
         let mut locked = self.lock_for_commit()?;
-        let result = locked.finish(|database| {
+        let result = locked.finish_request(|database| {
             let result = work(database)?;
             receipt::leave_receipt(database.connection(), self.1.ticket.as_deref(), None)
                 .map(|()| result)

@@ -118,7 +118,7 @@ impl OpenTransaction {
         if reads.is_some() {
             return Ok(None);
         }
-        let (id, write) = database.0.finish(|database| {
+        let (id, write) = database.0.finish_request(|database| {
             // One that has only read can be run again, and needs no receipt.
             let has_written = database.connection().total_changes() != changes_before;
             let id = device.next_id(database);

@@ -9,6 +9,7 @@ mod conversions;
 mod descriptions;
 mod directory;
 mod enrolment;
+mod failed_commits;
 mod files;
 mod footprint_index;
 pub(crate) mod free_pages;
@@ -406,9 +407,12 @@ impl Database {
             }
             Ok(value)
         });
-        match result {
+        match &result {
             Ok(_) => self.outbox.committed(),
-            Err(_) => self.abandon(),
+            Err(error) => {
+                self.abandon();
+                self.distrust_log_after(error);
+            }
         }
         result
     }

@@ -550,6 +550,11 @@ fn run_in_place(syncer: &mut Syncer, mut load: Load, size: u64) -> Result<InPlac
     match outcome {
         Ok(()) => Ok(InPlace::Ended),
         Err(_) if has_made_way => syncer.recover().map(|()| InPlace::MadeWay),
+        // A kill may have come between an earlier staging copy and the merge that gives its room back.
+        Err(error) if matches!(CopyProblem::of(&error), Some(CopyProblem::NoRoom)) => {
+            syncer.recover()?;
+            merge_now(syncer).and(Err(error))
+        }
         Err(error) => blame(syncer, &audiences, importing, error).map(|()| InPlace::Ended),
     }
 }
@@ -601,6 +606,10 @@ fn report_damage(syncer: &mut Syncer) -> Result<()> {
 /// with a merge, and that must come before the next try takes the rest of the disk.
 fn make_room(syncer: &mut Syncer) -> Result<()> {
     abandon_failed_copy(syncer, None)?;
+    merge_now(syncer)
+}
+
+fn merge_now(syncer: &mut Syncer) -> Result<()> {
     // Only one merge can be open.
     syncer.merger = Merger::default();
     merges::merge_now(syncer.device.database())

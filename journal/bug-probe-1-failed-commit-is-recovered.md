@@ -1,0 +1,18 @@
+# probe-1: in a plain folder, a commit that had failed was sent after a crash
+
+Status: fixed.
+
+**How it showed.** A commit failed as `StorageFailed`, because the sync of the write-ahead log did. A follower that had the folder open was then killed. The next `sync` sent the write, so an app that had tried again counted twice.
+
+**Cause.** SQLite leaves the pages of a failed commit in its log, with their commit mark, and its recovery takes them. The fix of [device-6](bug-device-6-failed-commit-is-sent.md) covered only the page file.
+
+**Fix.** `storage/failed_commits.rs` has three rules.
+
+- When a commit of the app's fails, for any reason, a durable commit that changes nothing is written over it. If that fails too, the log is emptied where that needs no sync.
+- If the commit had been written whole, and the disk does not confirm that it is gone, the error is the new `CommitInDoubt`. So it is in an encrypted folder, where cutting the commit off can fail too.
+- The reverse danger is a commit that succeeds and is lost. After a failed sync the system may drop what it had cached, and later commits would follow a hole in the log. So after any failed sync the log is moved into the database.
+
+**Tests.** The last three in `crates/circlestore-cli/tests/end_to_end/failing_calls.rs` failed without the fix. The third rule has no test, since that needs a disk that drops its cache.
+
+**Cost.** A new error name. On a disk that goes on failing its syncs, it takes the place of `StorageFailed`. The second commit can wait for another process's transaction, and this handle's queries then wait too.
+The third rule does nothing while another process reads an older snapshot, or if the disk fails again. An encrypted folder has no such rule.
