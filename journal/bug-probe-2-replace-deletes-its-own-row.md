@@ -10,5 +10,6 @@ A `REPLACE` of several rows could also delete a row that it had just written, if
 **Fix.** Each change has the moment at which SQLite would have made it (`Moment` in `capture/actions.rs`). An action reaches a row only if its reference had its value by then. A row that the statement replaced later counts as deleted when the cascade would have taken it.
 
 **Tests.** `a_replace_whose_new_row_references_a_row_that_its_cascade_takes_is_refused` and `a_replace_of_several_rows_of_a_tree_ends_as_it_does_in_sqlite`, in `crates/circlestore-rows/tests/fold/delete_actions.rs`, failed without the fix. The second compares 3,600 random statements with SQLite.
+By hand, 400 histories of one writer over random schemas were compared with SQLite 3.40, and 393 agreed. In the other seven SQLite refused a `REPLACE` that works here: four times for the row's own unique value, and three times at the commit, although its own check found no missing parent. [The guide](../docs/guide/existing-apps.md) lists these differences.
 
 **Cost.** The writing device reads the references of each row that it deletes, and remembers them until the statement ends. No format changes.

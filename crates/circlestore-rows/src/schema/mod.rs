@@ -63,7 +63,7 @@ pub(crate) use self::migrate::{
     lengths::{MEASURE, QueryLengths},
     price::Work,
     rewrite::{Conversion, Converted, Converter, Output, Rewrite},
-    side_effects::{SideEffect, SideEffectKind},
+    side_effects::{Assignment, SideEffect, SideEffectKind},
 };
 pub(crate) use self::parse::statement::unquote;
 pub use crate::merge_rule::MergeRule;

@@ -13,7 +13,7 @@ use crate::{
     Error, Loss, Read, Result, RowChange, Value,
     merge_rule::ColumnUpdate,
     part::{brief, value_read},
-    schema::{ColumnId, Conversion, Output, SideEffectKind, Table, TableId},
+    schema::{Assignment, Column, ColumnId, Conversion, Output, SideEffectKind, Table, TableId},
     value::Row,
 };
 
@@ -131,6 +131,58 @@ impl<'a> Translator<'a> {
             && Originals::new(self.tables).is_revised(position)?)
     }
 
+    /// Whether a missed assignment may have converted a column, alone or with other missed statements.
+    fn may_convert(
+        &self,
+        table: &Table,
+        id: ColumnId,
+        (assignment, position): (Assignment, Position),
+    ) -> Result<bool> {
+        let originals = Originals::new(self.tables);
+        if !originals.is_revised(position)? {
+            return Ok(false);
+        }
+        let conversions = self.conversions_of(table.id);
+        let mut outputs = conversions.iter().flat_map(|missed| {
+            let outputs = missed.conversion.outputs.iter();
+            outputs
+                .filter(|it| it.column == id)
+                .map(|it| (missed.position, it))
+        });
+        Ok(match assignment {
+            Assignment::Conversion => true,
+            // What follows may choose between the column and a copy of it, by what this has left there.
+            Assignment::Replacement => outputs.any(|(at, it)| {
+                at == position && !it.only_fills
+                    || at > position && it.other_inputs().next().is_some()
+            }),
+            // An earlier migration may have made the NULLs.
+            Assignment::Fill => {
+                let mut is_cleared = outputs.any(|(at, it)| at < position && !it.only_fills);
+                for (index, effect) in self.side_effects_on(table)? {
+                    let at = self.tables.catalog().schema().side_effects()[index].position;
+                    is_cleared |= at < position
+                        && matches!(effect, SideEffectKind::Assigned(Assignment::Replacement, columns) if columns.contains(&id))
+                        && originals.is_revised(at)?;
+                }
+                is_cleared && self.may_return_to(table, id, position)?
+            }
+        })
+    }
+
+    /// Whether apps now know another column by the name that this one had before the migration at `position`.
+    fn has_lost_its_name(&self, table: &Table, id: ColumnId, position: Position) -> Result<bool> {
+        let name = table.columns[id].name_at(Position(position.0 - 1));
+        let has_it = |(other, column): (ColumnId, &Column)| {
+            other != id
+                && column.since <= self.position
+                && table.keeps(other, self.position)
+                && column.name_at(self.position).eq_ignore_ascii_case(&name)
+        };
+        Ok(table.columns.iter().enumerate().any(has_it)
+            && Originals::new(self.tables).is_revised(position)?)
+    }
+
     /// Those of an update's columns to which a missed conversion may return their own values, each with
     /// the index of that conversion's rewrite.
     fn columns_returned(
@@ -207,6 +259,7 @@ impl<'a> Translator<'a> {
             | SideEffectKind::KeyAssigned
             | SideEffectKind::Converted(_)
             | SideEffectKind::Overwritten(_)
+            | SideEffectKind::Assigned(..)
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -236,7 +289,10 @@ impl<'a> Translator<'a> {
             let position = schema.side_effects()[index].position;
             let is_replaced = match effect {
                 // Apps now know another table by its name.
-                SideEffectKind::Read(_) => {
+                SideEffectKind::Read(columns) => {
+                    for &id in columns.iter().filter(|id| written.contains(id)) {
+                        changed.extend(self.has_lost_its_name(table, id, position)?.then_some(id));
+                    }
                     let name = table.name_at(Position(position.0 - 1));
                     (schema.table_named_at(&name, self.position))
                         .is_some_and(|it| it.id != table.id)
@@ -249,6 +305,15 @@ impl<'a> Translator<'a> {
                 SideEffectKind::Overwritten(columns) => {
                     for &id in columns.iter().filter(|id| written.contains(id)) {
                         changed.extend(self.may_return_to(table, id, position)?.then_some(id));
+                    }
+                    false
+                }
+                SideEffectKind::Assigned(assignment, columns) => {
+                    for &id in columns.iter().filter(|id| written.contains(id)) {
+                        changed.extend(
+                            self.may_convert(table, id, (*assignment, position))?
+                                .then_some(id),
+                        );
                     }
                     false
                 }
@@ -293,7 +358,7 @@ impl<'a> Translator<'a> {
         change: &RowChange,
     ) -> Result<Option<RowChange>> {
         let (catalog, mut effects) = (self.tables.catalog(), self.side_effects_on(table)?);
-        effects.retain(|it| !matches!(it.1, SideEffectKind::Overwritten(_)));
+        effects.retain(|it| !it.1.needs_a_revised_migration());
         let lost = || taken_elsewhere(table, dropped);
         let (index, into, conversion, values) = match (effects.last(), change) {
             (None, _) => return Ok(None),

@@ -424,3 +424,67 @@ fn a_late_value_still_passes_an_overwrite_that_is_no_conversion_or_is_under_the_
     device.migrate(BRING_BACK[0]);
     assert_eq!(device.loss(&entry), None);
 }
+
+#[test]
+fn a_late_value_loses_to_a_conversion_that_only_looks_like_filling_nulls() {
+    let cents = "(SELECT id, amount * 100 AS amount FROM price)";
+    let copy = "CREATE TABLE copy (id PRIMARY KEY, cents); INSERT INTO copy SELECT id, amount * 100 FROM price;";
+    let fill = "UPDATE price SET amount = (SELECT cents FROM copy WHERE copy.id = price.id) WHERE amount IS NULL";
+    let mut routes = vec![
+        vec![format!("UPDATE price SET amount = coalesce(x.amount, 0) FROM {cents} x WHERE x.id = price.id")],
+        vec![format!("UPDATE price AS p SET amount = ifnull(price.amount, p.amount) FROM {cents} price WHERE p.id = price.id")],
+        vec!["UPDATE price SET amount = price.amount * 100 FROM (SELECT NULL AS amount) x WHERE x.amount IS NULL".into()],
+        vec![format!("INSERT INTO price (id, amount) SELECT * FROM {cents} WHERE true
+            ON CONFLICT DO UPDATE SET amount = coalesce(excluded.amount, amount)")],
+        vec!["ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER;
+            UPDATE price SET amount = dollars * (SELECT rate FROM exchange)".into()],
+    ];
+    routes.push(vec![
+        "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;
+        UPDATE price SET amount = NULL WHERE EXISTS (SELECT 1 FROM exchange);
+        UPDATE price SET amount = coalesce(amount, cents)"
+            .into(),
+    ]);
+    for clear in [
+        "UPDATE price SET amount = NULL WHERE id IN (SELECT id FROM copy);",
+        "UPDATE price SET amount = NULL WHERE id > '';",
+    ] {
+        routes.push(vec![[copy, clear, fill].concat()]);
+        routes.push(vec![[copy, clear].concat(), fill.into()]);
+        routes.push(vec![copy.into(), [clear, fill].concat()]);
+        routes.push(vec![copy.into(), clear.into(), fill.into()]);
+    }
+    let mut applied = Vec::new();
+    for route in &routes {
+        let migrations = Vec::from_iter(route.iter().map(String::as_str));
+        for late in [REPRICE, STOCK] {
+            if after_missing(late, &migrations).0 != Some(Loss::SchemaChanged) {
+                applied.push((late, route));
+            }
+        }
+    }
+    assert!(applied.is_empty(), "{applied:#?}");
+
+    // A log whose migrations have no mark keeps its verdicts.
+    let mut device = crate::device::Device::new(PRICES, &[]);
+    device.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+    let entry = device.make(REPRICE);
+    device.migrate(&routes[0][0]);
+    assert_eq!(device.loss(&entry), None);
+}
+
+#[test]
+fn a_late_value_passes_a_statement_that_is_shown_to_fill_only_nulls() {
+    let fills = [
+        "UPDATE price AS p SET amount = coalesce(p.amount, x.amount) FROM (SELECT max(amount) AS amount FROM price) x",
+        "UPDATE price SET amount = (SELECT max(amount) FROM price) WHERE price.amount IS NULL",
+        "INSERT INTO price (id, amount) SELECT id, amount FROM price WHERE true
+         ON CONFLICT DO UPDATE SET amount = coalesce(amount, excluded.amount)",
+    ];
+    assert_eq!(after_missing(REPRICE, &fills), (None, "7".into()));
+    let then_convert = format!("{}; UPDATE price SET amount = amount * 100", fills[1]);
+    assert_eq!(
+        after_missing(REPRICE, &[&then_convert]),
+        (None, "700".into())
+    );
+}

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use sqlite3_parser::lexer::sql::TokenType::{TK_DOT, TK_FROM, TK_SELECT, TK_STAR, TK_STRING};
 
 use super::{
-    lineage::{Lineage, filled_by, tested_for_null},
+    lineage::{Lineage, ValueChange, filled_by, tested_for_null},
     rewrite::Conversion,
     row_statement::{RowStatement, RowVerb},
     succession::output,
 };
 use crate::schema::{
-    ColumnId, Rowid, Schema, TableId,
+    ColumnId, Rowid, Schema, Table, TableId,
     parse::{reader::StatementReader, statement::Statement},
 };
 
@@ -47,6 +47,26 @@ pub(crate) enum SideEffectKind {
     /// A statement that cannot be repeated for one row has given these columns values from elsewhere. An
     /// earlier migration may have made those out of the columns' own.
     Overwritten(BTreeSet<ColumnId>),
+    /// A statement that cannot be repeated for one row assigns to these columns. Each such assignment is noted.
+    Assigned(Assignment, BTreeSet<ColumnId>),
+}
+
+/// What is known of an assignment to a column.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Assignment {
+    /// It is shown to change only the NULLs that the column had when the migration began.
+    Fill,
+    /// It is shown to take nothing from what the column had then.
+    Replacement,
+    /// Neither is shown.
+    Conversion,
+}
+
+impl SideEffectKind {
+    /// Whether it counts only in a migration that [is revised](circlestore_protocol::MigrationTerms::is_revised).
+    pub(crate) fn needs_a_revised_migration(&self) -> bool {
+        matches!(self, Self::Overwritten(_) | Self::Assigned(..))
+    }
 }
 
 impl Schema {
@@ -73,6 +93,22 @@ impl Schema {
 fn is_constant(value: Statement) -> bool {
     let names_a_column = (0..value.tokens.len()).any(|at| value.is_column(at));
     !names_a_column && value.find(TK_SELECT).is_none() && !value.has_in_table()
+}
+
+/// Whether an assignment changes the column only where the row's own value is NULL. A name that has no
+/// qualifier is the row's own, since SQLite refuses one that a joined table has too.
+fn fills_own_nulls(parts: &RowStatement, value: Statement, table: &Table, id: ColumnId) -> bool {
+    let own = parts.alias.as_ref().unwrap_or(&parts.table);
+    let starts_with_the_column = |text: Statement| {
+        let name = text.skip_schema(0);
+        let is_qualified_by = |it: &str| text.name(0).eq_ignore_ascii_case(it);
+        (name == 0 || is_qualified_by(own) && !is_qualified_by("excluded"))
+            && table.column_named(&text.name(name)) == Some(id)
+    };
+    let is_tested =
+        |it: Statement| tested_for_null(it, table).is_some() && starts_with_the_column(it);
+    parts.first_condition().is_some_and(is_tested)
+        || filled_by(value, table).is_some() && starts_with_the_column(value.parenthesised())
 }
 
 impl StatementReader {
@@ -113,23 +149,39 @@ impl StatementReader {
         };
         let (table, assigned) = (&self.draft.tables[target].table, parts.assigned());
         let (mut converted, mut assigns_a_key) = (BTreeSet::new(), false);
-        let mut overwritten = BTreeSet::new();
+        let (mut overwritten, mut judged) = (BTreeSet::new(), Vec::new());
         for (name, value) in &assigned {
             let rowid = table.rowid_column().filter(|_| Rowid::is_name(name));
             let Some(id) = table.column_named(name).or(rowid) else {
                 continue;
             };
             assigns_a_key |= table.is_key(id);
-            let tested = (parts.first_condition()).and_then(|it| tested_for_null(it, table));
-            let only_fills = [tested, filled_by(*value, table)].contains(&Some(id));
-            if !only_fills && !is_constant(*value) {
+            let is_a_fill =
+                fills_own_nulls(parts, *value, table, id) && self.has_its_first_nulls(&lineage, id);
+            for &input in &lineage.flows[id].inputs {
+                let assignment = if is_a_fill {
+                    Assignment::Fill
+                } else if self.draws_on(parts, *value, target, (lineage.source, input)) {
+                    Assignment::Conversion
+                } else {
+                    Assignment::Replacement
+                };
+                judged.push(SideEffectKind::Assigned(assignment, [input].into()));
+            }
+            if !is_a_fill && !is_constant(*value) {
                 overwritten.extend(&lineage.flows[id].inputs);
             }
+            // A migration that is not revised has only this weaker test, and its log must keep its verdicts.
+            let tested = (parts.first_condition()).and_then(|it| tested_for_null(it, table));
+            let only_fills = [tested, filled_by(*value, table)].contains(&Some(id));
             let source = &self.draft.tables[lineage.source].table;
             converted.extend(lineage.flows[id].inputs.iter().filter(|&&input| {
                 source.columns[input].merge.is_kept_as_amount()
                     || !only_fills && self.draws_on(parts, *value, target, (lineage.source, input))
             }));
+        }
+        for effect in judged {
+            self.note_side_effect(&lineage, effect);
         }
         let overwritten = &overwritten - &converted;
         if !overwritten.is_empty() {
@@ -161,6 +213,21 @@ impl StatementReader {
         if migration.filled.contains(&source) && migration.emptied.contains(&source) {
             self.note_side_effect(&lineage, SideEffectKind::Refilled);
         }
+    }
+
+    /// Whether no statement of this migration so far can have put NULL in the place of a column's value.
+    fn has_its_first_nulls(&self, lineage: &Lineage, id: ColumnId) -> bool {
+        let (flow, source) = (
+            &lineage.flows[id],
+            self.draft.tables[lineage.source].table.id,
+        );
+        let mut effects = (self.draft.side_effects.iter())
+            .filter(|it| it.position == self.draft.position && it.table == source);
+        let is_assigned = effects.any(|it| {
+            matches!(&it.kind, SideEffectKind::Assigned(assignment, columns)
+                if *assignment != Assignment::Fill && !columns.is_disjoint(&flow.inputs))
+        });
+        flow.change <= ValueChange::FillsNulls && !is_assigned
     }
 
     /// Whether a value that is assigned in `target` may be made from a column of an older table.
@@ -252,8 +319,8 @@ impl StatementReader {
                 inputs: outputs.iter().flat_map(|it| &it.inputs).copied().collect(),
                 outputs,
             };
-            let mut effects = (self.draft.side_effects.iter())
-                .filter(|it| !matches!(it.kind, SideEffectKind::Overwritten(_)));
+            let mut effects =
+                (self.draft.side_effects.iter()).filter(|it| !it.kind.needs_a_revised_migration());
             let is_all_that_became_of_it = source.past.dropped == Some(position)
                 && !lineage.is_incomplete
                 && copies
@@ -287,6 +354,11 @@ impl StatementReader {
                 (SideEffectKind::Read(known), SideEffectKind::Read(more))
                 | (SideEffectKind::Overwritten(known), SideEffectKind::Overwritten(more))
                 | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
+                    return known.extend(more);
+                }
+                (SideEffectKind::Assigned(one, known), SideEffectKind::Assigned(other, more))
+                    if one == other =>
+                {
                     return known.extend(more);
                 }
                 (known, kind) if known == kind => return,
