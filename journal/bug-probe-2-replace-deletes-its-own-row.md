@@ -13,3 +13,6 @@ A `REPLACE` of several rows could also delete a row that it had just written, if
 By hand, 400 histories of one writer over random schemas were compared with SQLite 3.40, and 393 agreed. In the other seven SQLite refused a `REPLACE` that works here: four times for the row's own unique value, and three times at the commit, although its own check found no missing parent. [The guide](../docs/guide/existing-apps.md) lists these differences.
 
 **Cost.** The writing device reads the references of each row that it deletes, and remembers them until the statement ends. No format changes.
+
+**Attacked.** By 2,700 histories over random schemas, against the bundled SQLite. Key updates had the same fault: [mend-2](bug-mend-2-key-update-moves-a-later-reference.md), now fixed.
+The other differences that were examined come from the order in which SQLite visits rows or checks unique keys, or from a statement's seeing children whose action has yet to run. The guide now says both.

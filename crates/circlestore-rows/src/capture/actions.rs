@@ -172,11 +172,13 @@ impl DeleteActions {
         if table.references.is_empty() {
             return;
         }
+        // The actions of a row's key update come after the rest of that update.
+        let rekeyed_at = was.is_some_and(|it| it != key).then(|| self.now());
         self.note_change(key, false);
         if !self.has_any_due() {
             return;
         }
-        let mut moments = vec![self.now(); table.references.len()];
+        let mut moments = vec![rekeyed_at.unwrap_or(self.now()); table.references.len()];
         if let Some(was) = was {
             let (old, new) = rows();
             for (id, reference) in table.references_with_ids() {
@@ -412,7 +414,9 @@ impl ActionRunner<'_> {
             let _entered = self.sandbox.enter(StatementOrigin::Library);
             match due {
                 DueActions::OnDelete(deletion) => self.follow_delete(&deletion, at)?,
-                DueActions::OnUpdate(update, cause) => self.follow_key_update(&update, cause)?,
+                DueActions::OnUpdate(update, cause) => {
+                    self.follow_key_update(&update, cause, at)?
+                }
             }
         }
         self.with_actions(DeleteActions::end_statement)
@@ -427,16 +431,23 @@ impl ActionRunner<'_> {
         Ok(())
     }
 
-    fn follow_key_update(&self, update: &KeyUpdate, cause: Cause) -> Result<()> {
+    fn follow_key_update(&self, update: &KeyUpdate, cause: Cause, at: Moment) -> Result<()> {
         let catalog = self.tables.catalog();
         for (id, _) in update.references(catalog) {
             let Some((sql, values)) = update.action(catalog, id) else {
                 continue;
             };
             for child in update.children(self.tables, id)? {
+                let table = &catalog.schema()[id.child];
+                if self.with_actions(|it| it.linked_at(&Key::primary(table, &child), id))? > at {
+                    continue;
+                }
                 let action = RunningAction { child: None, cause };
-                let key = primary_key(&catalog.schema()[id.child], &child);
-                self.act(action, &sql, values.iter().chain(key))?;
+                self.act(
+                    action,
+                    &sql,
+                    values.iter().chain(primary_key(table, &child)),
+                )?;
             }
         }
         Ok(())

@@ -110,3 +110,18 @@ fn a_key_changes_within_a_circle_but_not_where_circles_may_reference_it() {
     assert_eq!(member.read("SELECT plan, client FROM step"), ["q|c"]);
     member.assert_agrees(&outsider, Audience::Store);
 }
+
+#[test]
+fn the_action_of_a_key_update_spares_a_reference_that_the_statement_makes_after_it() {
+    let schema = "CREATE TABLE node (id INTEGER PRIMARY KEY,
+        next INTEGER REFERENCES node ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED)";
+    let everything = "SELECT json_array(id, next) FROM node ORDER BY id";
+    crate::plain_sqlite::assert_transactions_agree(schema, everything, (1, 2), |rng| {
+        // The last row is given the key that the first has left, and that the second has taken.
+        let change = ["iif(id = 4, 2, next)", "iif(id = 2, 2, next)", "id"][rng.usize(..3)];
+        format!(
+            "INSERT INTO node VALUES (2, NULL), (3, 2), (4, NULL);
+             UPDATE node SET id = id - 1, next = {change}"
+        )
+    });
+}
