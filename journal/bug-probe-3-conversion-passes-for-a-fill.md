@@ -18,3 +18,5 @@ A late value also loses if such a statement has read its column, and the column'
 **Cost.** Rules of format 6, for migrations that have [the mark](bug-check-1-lost-migration-called-malformed.md), so logs that exist keep their verdicts. A folder's schema has one more kind of side effect.
 More late writes lose as `SchemaChanged`, with their content kept: one migration may change a column and then fill its NULLs from the same column.
 A constant still lets a late value pass, as in `SET price = 700 WHERE price = 7 AND id IN (SELECT …)`. That cannot be told from a correction of some rows, after which the later write should win.
+
+**Attacked.** By some thousands of random conversions in several steps, against plain SQLite. No false fill passed, but other routes did: [mend-1](bug-mend-1-conversion-by-a-detour.md), now fixed.

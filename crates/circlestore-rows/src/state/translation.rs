@@ -13,7 +13,7 @@ use crate::{
     Error, Loss, Read, Result, RowChange, Value,
     merge_rule::ColumnUpdate,
     part::{brief, value_read},
-    schema::{Assignment, Column, ColumnId, Conversion, Output, SideEffectKind, Table, TableId},
+    schema::{Assignment, ColumnId, Conversion, Output, SideEffectKind, Table, TableId},
     value::Row,
 };
 
@@ -126,9 +126,16 @@ impl<'a> Translator<'a> {
             position: Position(position.0 - 1),
             ..*self
         };
-        Ok(self.is_exact()
-            && before.has_drawn_on(table, id)?
-            && Originals::new(self.tables).is_revised(position)?)
+        Ok(self.is_exact() && before.has_drawn_on(table, id)? && self.is_revised(position)?)
+    }
+
+    fn is_revised(&self, migration: Position) -> Result<bool> {
+        Ok(self.is_exact() && Originals::new(self.tables).is_revised(migration)?)
+    }
+
+    /// The position of the last migration that the author is known to have seen.
+    fn seen_through(&self) -> Position {
+        self.tables.catalog().schema().seen_through(self.seen)
     }
 
     /// Whether a missed assignment may have converted a column, alone or with other missed statements.
@@ -138,10 +145,6 @@ impl<'a> Translator<'a> {
         id: ColumnId,
         (assignment, position): (Assignment, Position),
     ) -> Result<bool> {
-        let originals = Originals::new(self.tables);
-        if !originals.is_revised(position)? {
-            return Ok(false);
-        }
         let conversions = self.conversions_of(table.id);
         let mut outputs = conversions.iter().flat_map(|missed| {
             let outputs = missed.conversion.outputs.iter();
@@ -162,25 +165,63 @@ impl<'a> Translator<'a> {
                 for (index, effect) in self.side_effects_on(table)? {
                     let at = self.tables.catalog().schema().side_effects()[index].position;
                     is_cleared |= at < position
-                        && matches!(effect, SideEffectKind::Assigned(Assignment::Replacement, columns) if columns.contains(&id))
-                        && originals.is_revised(at)?;
+                        && matches!(effect, SideEffectKind::Assigned(Assignment::Replacement, columns) if columns.contains(&id));
                 }
                 is_cleared && self.may_return_to(table, id, position)?
             }
         })
     }
 
-    /// Whether apps now know another column by the name that this one had before the migration at `position`.
-    fn has_lost_its_name(&self, table: &Table, id: ColumnId, position: Position) -> Result<bool> {
-        let name = table.columns[id].name_at(Position(position.0 - 1));
-        let has_it = |(other, column): (ColumnId, &Column)| {
-            other != id
-                && column.since <= self.position
-                && table.keeps(other, self.position)
-                && column.name_at(self.position).eq_ignore_ascii_case(&name)
+    /// Whether `other` now has a name that the column had for the author, or before the migration at `position`.
+    fn has_passed_its_name(
+        &self,
+        table: &Table,
+        (id, other): (ColumnId, ColumnId),
+        position: Position,
+    ) -> bool {
+        let heir = &table.columns[other];
+        let had_it_at = |at| {
+            table.columns[id]
+                .name_at(at)
+                .eq_ignore_ascii_case(&heir.name_at(self.position))
         };
-        Ok(table.columns.iter().enumerate().any(has_it)
-            && Originals::new(self.tables).is_revised(position)?)
+        other != id
+            && heir.since <= self.position
+            && table.keeps(other, self.position)
+            && (had_it_at(self.seen_through()) || had_it_at(Position(position.0 - 1)))
+    }
+
+    /// Whether apps now know another table by a name that this one had for the author, or before the migration
+    /// at `position`.
+    fn has_lost_its_name(&self, table: &Table, position: Position) -> Result<bool> {
+        let schema = self.tables.catalog().schema();
+        let is_taken = |at| {
+            let heir = schema.table_named_at(&table.name_at(at), self.position);
+            heir.is_some_and(|it| it.id != table.id)
+        };
+        Ok(is_taken(Position(position.0 - 1))
+            || is_taken(self.seen_through()) && self.is_revised(position)?)
+    }
+
+    /// Whether a missed conversion makes a column from another that may have been given the column's own
+    /// values, by a statement that cannot be repeated.
+    fn mixes_in_a_copy(&self, table: &Table, output: &Output, position: Position) -> Result<bool> {
+        let so_far = Self { position, ..*self };
+        let (effects, conversions) = (
+            so_far.side_effects_on(table)?,
+            so_far.conversions_of(table.id),
+        );
+        let has_changed = |id: ColumnId| {
+            let is_assigned = |(_, effect): &(usize, &SideEffectKind)| matches!(effect, SideEffectKind::Assigned(_, columns) if columns.contains(&id));
+            let earlier = conversions.iter().filter(|it| it.position < position);
+            let mut outputs = earlier.flat_map(|it| &it.conversion.outputs);
+            table.columns[id].since > self.seen_through()
+                || effects.iter().any(is_assigned)
+                || outputs.any(|it| it.column == id)
+        };
+        Ok(output.other_inputs().any(has_changed)
+            && so_far.columns_read(table)?.contains(&output.column)
+            && self.is_revised(position)?)
     }
 
     /// Those of an update's columns to which a missed conversion may return their own values, each with
@@ -215,6 +256,7 @@ impl<'a> Translator<'a> {
         'a: 't,
     {
         Translation {
+            translator: *self,
             catalog: self.tables.catalog(),
             table,
             audience: self.audience,
@@ -240,11 +282,15 @@ impl<'a> Translator<'a> {
             .collect()
     }
 
-    /// A device that folded a migration in format 5 has no record of its side effects.
+    /// Those that the change has missed, and that count. A device that folded a migration in format 5 has no
+    /// record of its side effects.
     fn side_effects_on(&self, table: &Table) -> Result<Vec<(usize, &'a SideEffectKind)>> {
         let (schema, mut effects) = (self.tables.catalog().schema(), Vec::new());
         for (index, effect) in schema.side_effects_missed(table.id, (self.seen, self.position)) {
-            if self.is_exact() && self.tables.format_at(effect.position)? >= StoreFormat::SIX {
+            if self.is_exact()
+                && self.tables.format_at(effect.position)? >= StoreFormat::SIX
+                && (!effect.kind.needs_a_revised_migration() || self.is_revised(effect.position)?)
+            {
                 effects.push((index, &effect.kind));
             }
         }
@@ -254,12 +300,16 @@ impl<'a> Translator<'a> {
     fn columns_read(&self, table: &Table) -> Result<BTreeSet<ColumnId>> {
         let effects = self.side_effects_on(table)?.into_iter();
         let read = effects.filter_map(|(_, kind)| match kind {
-            SideEffectKind::Read(columns) => Some(columns),
+            SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => {
+                Some(columns)
+            }
             SideEffectKind::Copied { .. }
             | SideEffectKind::KeyAssigned
             | SideEffectKind::Converted(_)
             | SideEffectKind::Overwritten(_)
             | SideEffectKind::Assigned(..)
+            | SideEffectKind::Emptied
+            | SideEffectKind::Filled
             | SideEffectKind::Refilled => None,
         });
         Ok(read.flatten().copied().collect())
@@ -284,18 +334,27 @@ impl<'a> Translator<'a> {
             self.columns_read(table)?,
             self.columns_written(table, change),
         );
-        let mut changed = BTreeSet::new();
+        let (mut changed, mut is_emptied, mut filled_at) = (BTreeSet::new(), false, None);
         for (index, effect) in self.side_effects_on(table)? {
             let position = schema.side_effects()[index].position;
             let is_replaced = match effect {
-                // Apps now know another table by its name.
-                SideEffectKind::Read(columns) => {
+                SideEffectKind::Read(columns) | SideEffectKind::ReadIndirectly(columns) => {
                     for &id in columns.iter().filter(|id| written.contains(id)) {
-                        changed.extend(self.has_lost_its_name(table, id, position)?.then_some(id));
+                        let is_heir =
+                            |other| self.has_passed_its_name(table, (id, other), position);
+                        if (0..table.columns.len()).any(is_heir) && self.is_revised(position)? {
+                            changed.insert(id);
+                        }
                     }
-                    let name = table.name_at(Position(position.0 - 1));
-                    (schema.table_named_at(&name, self.position))
-                        .is_some_and(|it| it.id != table.id)
+                    self.has_lost_its_name(table, position)?
+                }
+                SideEffectKind::Emptied => {
+                    is_emptied = true;
+                    false
+                }
+                SideEffectKind::Filled => {
+                    filled_at = Some(position);
+                    false
                 }
                 SideEffectKind::Refilled => !read.is_empty(),
                 SideEffectKind::Converted(columns) => {
@@ -323,8 +382,21 @@ impl<'a> Translator<'a> {
                 return Err(taken_elsewhere(table, position));
             }
         }
+        // The rows may have been copied out, deleted and brought back by different migrations.
+        if let Some(position) = filled_at.filter(|_| is_emptied) {
+            for &id in &written {
+                changed.extend(self.may_return_to(table, id, position)?.then_some(id));
+            }
+        }
         // What has been taken out of a column may have come back to it by way of another.
         for missed in self.conversions_of(table.id) {
+            for output in &missed.conversion.outputs {
+                if written.contains(&output.column)
+                    && self.mixes_in_a_copy(table, output, missed.position)?
+                {
+                    changed.insert(output.column);
+                }
+            }
             let outputs = missed.conversion.outputs.iter();
             let overwritten = outputs.filter(|it| !it.inputs.contains(&it.column));
             changed.extend(
@@ -428,6 +500,7 @@ fn converted(table: &Table, id: ColumnId, position: Position) -> Error {
 
 /// The conversions that one change has missed, in a table that is still there.
 struct Translation<'a> {
+    translator: Translator<'a>,
     catalog: &'a Catalog,
     table: &'a Table,
     audience: Audience,
@@ -506,8 +579,10 @@ impl Translation<'_> {
             row[*id] = value.clone();
             written.insert(*id);
         }
+        let mut stale = BTreeSet::new();
         for (index, missed) in self.missed.iter().enumerate() {
             let affected = self.affected_outputs(index, &written, read)?;
+            stale = self.stale_after(missed, &affected, (&written, stale), values)?;
             if affected.is_empty() {
                 continue;
             }
@@ -539,6 +614,41 @@ impl Translation<'_> {
             key: key.to_vec(),
             values: values.collect(),
         }))
+    }
+
+    /// The columns that the update would have changed by the end of a missed conversion, and that cannot be
+    /// computed again. They keep their values, so none may be what one of the update's `own` comes from, or have
+    /// taken its name.
+    fn stale_after(
+        &self,
+        missed: &Missed<'_>,
+        affected: &[(usize, &Output)],
+        (written, before): (&BTreeSet<ColumnId>, BTreeSet<ColumnId>),
+        own: &[(ColumnId, Value)],
+    ) -> Result<BTreeSet<ColumnId>> {
+        let mut stale = before.clone();
+        for output in &missed.conversion.outputs {
+            let is_repeated = affected.iter().any(|(_, it)| it.column == output.column);
+            let is_left = !is_repeated && !output.inputs.is_disjoint(written);
+            if !is_left && output.inputs.is_disjoint(&before)
+                || !self.translator.is_revised(missed.position)?
+            {
+                continue;
+            }
+            let is_where_apps_look = |&id: &ColumnId| {
+                id == output.column
+                    || self.translator.has_passed_its_name(
+                        self.table,
+                        (id, output.column),
+                        missed.position,
+                    )
+            };
+            if let Some(id) = own.iter().map(|it| it.0).find(is_where_apps_look) {
+                return Err(converted(self.table, id, self.position));
+            }
+            stale.insert(output.column);
+        }
+        Ok(stale)
     }
 
     /// The outputs of one missed conversion that an update of the `written` columns changes, each with

@@ -488,3 +488,81 @@ fn a_late_value_passes_a_statement_that_is_shown_to_fill_only_nulls() {
         (None, "700".into())
     );
 }
+
+#[test]
+fn a_late_value_loses_if_its_conversion_mixes_in_a_copy_that_cannot_be_made_again() {
+    let routes: [&[&str]; 8] = [
+        &["ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange;
+           UPDATE price SET amount = cents WHERE id > ''"],
+        &["UPDATE price SET earlier = amount * rate FROM exchange;
+           UPDATE price SET amount = coalesce(earlier, amount)"],
+        &["ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * rate FROM exchange",
+          "UPDATE price SET amount = cents WHERE cents IS NOT NULL"],
+        &["ALTER TABLE price ADD cents AS (amount * 100); CREATE TABLE copy AS SELECT id, cents FROM price",
+          BRING_BACK[0]],
+        &[COPY_OUT[0], "DELETE FROM price", REFILL],
+        &["ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER",
+          "UPDATE price SET amount = dollars * rate FROM exchange"],
+        &["ALTER TABLE price RENAME TO old; CREATE TABLE price (id TEXT PRIMARY KEY, amount INTEGER)",
+          "INSERT INTO price SELECT id, amount * 100 FROM old"],
+        &["ALTER TABLE price ADD cents AS (amount * 100); CREATE TABLE copy AS SELECT id, cents FROM price;
+           ALTER TABLE price DROP cents; ALTER TABLE price DROP amount; ALTER TABLE price ADD amount INTEGER",
+          BRING_BACK[0]],
+    ];
+    let mut applied = Vec::new();
+    for route in routes {
+        for late in [REPRICE, STOCK] {
+            if after_missing(late, route).0 != Some(Loss::SchemaChanged) {
+                applied.push((late, route));
+            }
+        }
+    }
+    assert!(applied.is_empty(), "{applied:#?}");
+}
+
+const REFILL: &str = "REPLACE INTO price (id, amount) SELECT id, cents FROM copy";
+
+#[test]
+fn a_late_update_loses_if_its_column_or_its_name_now_has_values_that_it_could_not_change() {
+    let renamed =
+        "ALTER TABLE price RENAME amount TO dollars; ALTER TABLE price ADD amount INTEGER";
+    let routes = [
+        [
+            renamed,
+            "UPDATE price SET amount = dollars * 100 WHERE amount IS NULL",
+        ],
+        [
+            "UPDATE price SET earlier = amount * 100 WHERE id > ''",
+            "UPDATE price SET amount = earlier WHERE id > ''",
+        ],
+    ];
+    for route in routes {
+        let lost = (Some(Loss::SchemaChanged), "500".to_owned());
+        assert_eq!(after_missing(REPRICE, &route), lost, "{route:?}");
+        assert_eq!(after_missing(STOCK, &route), (None, "900 500".into()));
+    }
+}
+
+#[test]
+fn a_late_value_loses_if_a_copy_that_its_author_had_seen_comes_back() {
+    let cleared = format!("UPDATE price SET amount = NULL; {}", BRING_BACK[0]);
+    for back in [REFILL, &cleared] {
+        let mut member = Member::new(PRICES);
+        member.write("INSERT INTO price VALUES ('tea', 5, 4, 10)");
+        member.migrate(COPY_OUT[0]);
+        let entry = member.device.make(REPRICE);
+        member.migrate(back);
+        assert_eq!(member.fold(&entry), Some(Loss::SchemaChanged), "{back}");
+        member.write(REPRICE);
+        member.assert_a_newcomer_agrees();
+    }
+}
+
+#[test]
+fn a_late_value_is_still_converted_after_a_backup_of_its_table() {
+    let backup = "CREATE TABLE backup AS SELECT * FROM price;";
+    let convert = "UPDATE price SET amount = amount * 100 WHERE earlier > 0";
+    for route in [&[backup, convert][..], &[&[backup, convert].concat()]] {
+        assert_eq!(after_missing(REPRICE, route), (None, "700".into()));
+    }
+}

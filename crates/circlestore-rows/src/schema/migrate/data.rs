@@ -63,12 +63,19 @@ impl StatementReader {
         if followed.as_ref().is_none_or(|it| it.is_incomplete) {
             self.note_reads(&parts, target);
         }
-        if followed.is_none() {
-            self.note_overwrites(&parts, target);
-        }
+        let stale = match &followed {
+            Some(lineage) => {
+                self.note_stale_conversions(lineage);
+                Vec::new()
+            }
+            None => self.note_overwrites(&parts, target),
+        };
         let unfollowed = || {
             let mut lineage = self.lineage_of(target, position)?;
             lineage.is_incomplete = true;
+            for id in stale {
+                lineage.flows[id].is_stale = true;
+            }
             Some(lineage)
         };
         let lineage = followed.or_else(unfollowed);
@@ -322,6 +329,7 @@ impl StatementReader {
                 value.column = None;
                 value.flow.inputs.extend(&condition.flow.inputs);
                 value.flow.inputs.extend(old.flow.inputs);
+                value.flow.is_stale |= condition.flow.is_stale || old.flow.is_stale;
                 value.flow.change = old.flow.change.max(match only_fills {
                     true => ValueChange::FillsNulls,
                     false => ValueChange::Computed,

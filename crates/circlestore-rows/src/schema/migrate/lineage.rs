@@ -27,10 +27,6 @@ pub(in crate::schema) struct MigrationSoFar {
     pub(super) lineages: BTreeMap<usize, Lineage>,
     /// The tables that a statement has written to.
     pub(super) written: BTreeSet<usize>,
-    /// The older tables that have been given the rows of a query, and those in which rows may have been
-    /// deleted or replaced.
-    pub(super) filled: BTreeSet<usize>,
-    pub(super) emptied: BTreeSet<usize>,
     /// The tables whose rowids have been made the same on every device.
     pub(super) sorted: BTreeSet<usize>,
     pub(super) temporary: BTreeSet<usize>,
@@ -69,6 +65,8 @@ pub(super) struct Flow {
     /// Columns of the source.
     pub inputs: BTreeSet<ColumnId>,
     pub change: ValueChange,
+    /// Whether the stages miss an assignment to it, or to what it is made from, that `inputs` does not show.
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,6 +96,7 @@ impl Expression {
         let flow = Flow {
             inputs: BTreeSet::new(),
             change: ValueChange::Computed,
+            is_stale: false,
         };
         Self {
             sql,
@@ -123,7 +122,7 @@ impl Lineage {
     pub fn untouched(source: usize, width: usize) -> Self {
         let flow = |id| Flow {
             inputs: [id].into(),
-            change: ValueChange::None,
+            ..Flow::default()
         };
         Self {
             source,
@@ -222,9 +221,14 @@ impl Lineage {
             };
             let inputs = named.iter().flat_map(|&id| &self.flows[id].inputs);
             let inputs = inputs.copied().collect();
+            let is_stale = named.iter().any(|&id| self.flows[id].is_stale);
             read.push(Expression {
                 sql,
-                flow: Flow { inputs, change },
+                flow: Flow {
+                    inputs,
+                    change,
+                    is_stale,
+                },
                 column,
             });
         }

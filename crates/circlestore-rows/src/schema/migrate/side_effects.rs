@@ -49,6 +49,12 @@ pub(crate) enum SideEffectKind {
     Overwritten(BTreeSet<ColumnId>),
     /// A statement that cannot be repeated for one row assigns to these columns. Each such assignment is noted.
     Assigned(Assignment, BTreeSet<ColumnId>),
+    /// As [`Self::Read`], by way of a generated column.
+    ReadIndirectly(BTreeSet<ColumnId>),
+    /// Rows may have been deleted or replaced.
+    Emptied,
+    /// It has been given the rows of a query.
+    Filled,
 }
 
 /// What is known of an assignment to a column.
@@ -65,13 +71,30 @@ pub(crate) enum Assignment {
 impl SideEffectKind {
     /// Whether it counts only in a migration that [is revised](circlestore_protocol::MigrationTerms::is_revised).
     pub(crate) fn needs_a_revised_migration(&self) -> bool {
-        matches!(self, Self::Overwritten(_) | Self::Assigned(..))
+        match self {
+            Self::Read(_)
+            | Self::Copied { .. }
+            | Self::KeyAssigned
+            | Self::Converted(_)
+            | Self::Refilled => false,
+            Self::Overwritten(_)
+            | Self::Assigned(..)
+            | Self::ReadIndirectly(_)
+            | Self::Emptied
+            | Self::Filled => true,
+        }
     }
 }
 
 impl Schema {
     pub(crate) fn side_effects(&self) -> &[SideEffect] {
         &self.side_effects
+    }
+
+    /// The position of the last migration that a part is known to have seen, if it has `seen` so many rewrites.
+    pub(crate) fn seen_through(&self, seen: u32) -> Position {
+        let last_seen = self.rewrites.iter().take(seen as usize).next_back();
+        last_seen.map_or(Position::START, |it| it.position)
     }
 
     /// Those on a table, up to `position`, that may have come after a part which has `seen` so many
@@ -81,8 +104,7 @@ impl Schema {
         table: TableId,
         (seen, position): (u32, Position),
     ) -> impl Iterator<Item = (usize, &SideEffect)> {
-        let last_seen = self.rewrites.iter().take(seen as usize).next_back();
-        let after = last_seen.map_or(Position::START, |it| it.position);
+        let after = self.seen_through(seen);
         let effects = self.side_effects.iter().enumerate();
         effects.filter(move |(_, it)| {
             it.table == table && after < it.position && it.position <= position
@@ -137,16 +159,34 @@ impl StatementReader {
                     .filter_map(|it| table.column_named(it))
                     .collect(),
             };
+            let reads_a_formula = columns.iter().any(|&id| table.columns[id].generated);
             let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
             self.note_side_effect(&lineage, SideEffectKind::Read(inputs.copied().collect()));
+            if reads_a_formula {
+                let columns = self.draft.tables[index].with_inputs(columns);
+                let inputs = columns.iter().flat_map(|&id| &lineage.flows[id].inputs);
+                let effect = SideEffectKind::ReadIndirectly(inputs.copied().collect());
+                self.note_side_effect(&lineage, effect);
+            }
         }
     }
 
-    /// Notes what a statement that cannot be repeated for one row does to the values in its table.
-    pub(super) fn note_overwrites(&mut self, parts: &RowStatement, target: usize) {
+    /// Notes the columns whose conversion, if it were repeated, would start from other values than it did here.
+    pub(super) fn note_stale_conversions(&mut self, lineage: &Lineage) {
+        let flows = lineage.flows.iter();
+        for flow in flows.filter(|it| it.is_stale && it.change == ValueChange::Computed) {
+            let effect = SideEffectKind::Assigned(Assignment::Conversion, flow.inputs.clone());
+            self.note_side_effect(lineage, effect);
+        }
+    }
+
+    /// Notes what a statement that cannot be repeated for one row does to the values in its table. Returns the
+    /// columns that are [stale](super::lineage::Flow::is_stale) from then on.
+    pub(super) fn note_overwrites(&mut self, parts: &RowStatement, target: usize) -> Vec<ColumnId> {
         let Some(lineage) = self.lineage_of(target, self.draft.position) else {
-            return;
+            return Vec::new();
         };
+        let mut stale = Vec::new();
         let (table, assigned) = (&self.draft.tables[target].table, parts.assigned());
         let (mut converted, mut assigns_a_key) = (BTreeSet::new(), false);
         let (mut overwritten, mut judged) = (BTreeSet::new(), Vec::new());
@@ -168,13 +208,19 @@ impl StatementReader {
                 };
                 judged.push(SideEffectKind::Assigned(assignment, [input].into()));
             }
+            let source = &self.draft.tables[lineage.source].table;
+            let flow = &lineage.flows[id];
             if !is_a_fill && !is_constant(*value) {
-                overwritten.extend(&lineage.flows[id].inputs);
+                overwritten.extend(&flow.inputs);
+                // An earlier statement may have left nothing of the column's own values in it.
+                overwritten.extend(source.column_named(name));
+            }
+            if !is_a_fill || flow.inputs.is_empty() {
+                stale.push(id);
             }
             // A migration that is not revised has only this weaker test, and its log must keep its verdicts.
             let tested = (parts.first_condition()).and_then(|it| tested_for_null(it, table));
             let only_fills = [tested, filled_by(*value, table)].contains(&Some(id));
-            let source = &self.draft.tables[lineage.source].table;
             converted.extend(lineage.flows[id].inputs.iter().filter(|&&input| {
                 source.columns[input].merge.is_kept_as_amount()
                     || !only_fills && self.draws_on(parts, *value, target, (lineage.source, input))
@@ -194,37 +240,37 @@ impl StatementReader {
             self.note_side_effect(&lineage, SideEffectKind::KeyAssigned);
         }
 
-        let (migration, source) = (&mut self.migration, lineage.source);
         let is_an_insert = parts.verb == RowVerb::Insert;
-        if is_an_insert
-            && parts
-                .with
-                .find(TK_FROM)
-                .or(parts.rest.find(TK_FROM))
-                .is_some()
-        {
-            migration.filled.insert(source);
+        let has_a_query = parts.with.find(TK_FROM).or(parts.rest.find(TK_FROM));
+        if is_an_insert && has_a_query.is_some() {
+            self.note_side_effect(&lineage, SideEffectKind::Filled);
         }
         // An upsert that leaves the key alone keeps each row in its place, as an UPDATE does.
         let replaces = parts.on_conflict == "REPLACE" || is_an_insert && assigns_a_key;
         if replaces || parts.verb == RowVerb::Delete {
-            migration.emptied.insert(source);
+            self.note_side_effect(&lineage, SideEffectKind::Emptied);
         }
-        if migration.filled.contains(&source) && migration.emptied.contains(&source) {
+        let has = |kind| self.effects_so_far(&lineage).any(|it| *it == kind);
+        if has(SideEffectKind::Filled) && has(SideEffectKind::Emptied) {
             self.note_side_effect(&lineage, SideEffectKind::Refilled);
         }
+        stale
+    }
+
+    /// Those of this migration on the lineage's source.
+    fn effects_so_far(&self, lineage: &Lineage) -> impl Iterator<Item = &SideEffectKind> {
+        let source = self.draft.tables[lineage.source].table.id;
+        let effects = self.draft.side_effects.iter().rev();
+        (effects.take_while(|it| it.position == self.draft.position))
+            .filter(move |it| it.table == source)
+            .map(|it| &it.kind)
     }
 
     /// Whether no statement of this migration so far can have put NULL in the place of a column's value.
     fn has_its_first_nulls(&self, lineage: &Lineage, id: ColumnId) -> bool {
-        let (flow, source) = (
-            &lineage.flows[id],
-            self.draft.tables[lineage.source].table.id,
-        );
-        let mut effects = (self.draft.side_effects.iter())
-            .filter(|it| it.position == self.draft.position && it.table == source);
-        let is_assigned = effects.any(|it| {
-            matches!(&it.kind, SideEffectKind::Assigned(assignment, columns)
+        let flow = &lineage.flows[id];
+        let is_assigned = self.effects_so_far(lineage).any(|it| {
+            matches!(it, SideEffectKind::Assigned(assignment, columns)
                 if *assignment != Assignment::Fill && !columns.is_disjoint(&flow.inputs))
         });
         flow.change <= ValueChange::FillsNulls && !is_assigned
@@ -352,6 +398,7 @@ impl StatementReader {
         for known in own.filter(|it| it.table == table) {
             match (&mut known.kind, &kind) {
                 (SideEffectKind::Read(known), SideEffectKind::Read(more))
+                | (SideEffectKind::ReadIndirectly(known), SideEffectKind::ReadIndirectly(more))
                 | (SideEffectKind::Overwritten(known), SideEffectKind::Overwritten(more))
                 | (SideEffectKind::Converted(known), SideEffectKind::Converted(more)) => {
                     return known.extend(more);
