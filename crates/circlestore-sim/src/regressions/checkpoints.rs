@@ -14,6 +14,7 @@ use crate::{
         Misleader, faults,
         membership::{join_with, link_from},
     },
+    catalog::select,
     violation::Checked,
     world::World,
 };
@@ -400,6 +401,36 @@ fn a_reader_gets_a_circle_back_from_its_lying_only_writer_by_being_removed_and_a
         faults::restore(world)?;
         world.heal()?;
         assert!(world.has_counted("others removed and added again"));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_device_that_jumps_past_its_lost_spanning_write_names_the_rule_that_it_broke() {
+    stage_with_checkpoints(2, NEVER, |world, circle| {
+        const CLAIM: &str = "INSERT INTO patient (claim) VALUES (1);";
+        world.take_offline(NURSE);
+        let note = format!("INSERT INTO note (audience) VALUES ('{circle}')");
+        world.execute(NURSE, &format!("{CLAIM} {note}"))?;
+        world.execute(FOUNDER, CLAIM)?;
+        world.settle()?;
+        let nurse = world.phones[NURSE].device().id();
+        world.phones[NURSE].offline_until = 0;
+        world.until(|world| {
+            let mut entries = world.checker.entries();
+            entries
+                .any(|(_, it)| it.author == nurse && it.write().is_some_and(|it| it.has_changes()))
+        })?;
+        world.take_offline(NURSE);
+        for _ in 0..12 {
+            world.insert(FOUNDER, &[Audience::Store])?;
+            world.let_pass(200)?;
+        }
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        let sql = "SELECT state, error FROM circlestore_outbox WHERE kind = 'write'";
+        let outcome = select::<2>(world.phones[NURSE].device(), sql, &[])?;
+        assert_eq!(outcome, [["lost", "UniqueTaken"]]);
         Ok(())
     });
 }

@@ -8,7 +8,7 @@ use super::{
     work::{Outcome, transfer_of},
 };
 use crate::{
-    AudienceState, Error, Event, ItemState, Result,
+    AudienceState, Error, Event, Result,
     storage::{Sql, staging, traces},
     sync::{
         connection::phase::EndReason,
@@ -29,8 +29,7 @@ pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<(
         hold_as_loaded(batch, circle, loaded);
     }
     for (id, loss) in outcome.verdicts {
-        let state = loss.map_or(ItemState::Applied, |_| ItemState::Lost);
-        batch.finish_item(id, state, loss.map(|loss| loss.name()))?;
+        verdicts::take_loaded_verdict(batch, id, outcome.target, loss)?;
     }
     for (audience, position, publisher) in outcome.divergences {
         let error = Error::Diverged {

@@ -165,29 +165,10 @@ fn read_verdict(
 ) -> Result<()> {
     let rows = batch.database.rows();
     let mut is_forgotten = false;
-    let mut losses = Vec::new();
     for &(audience, losses_seen) in audiences {
         is_forgotten |= !rows.losses().has_losses_since(audience, losses_seen)?;
-        // The write may have been saved under an id that the device has since left behind.
-        for &author in batch
-            .database
-            .progress()
-            .identity
-            .former()
-            .iter()
-            .chain([&batch.identity.id()])
-        {
-            losses.push(
-                rows.losses()
-                    .loss_of(audience, author, id, Position::START..=reached)?,
-            );
-        }
     }
-    match losses
-        .into_iter()
-        .flatten()
-        .min_by_key(|loss| *loss == Loss::AnotherPartLost)
-    {
+    match recorded_loss(batch, id, reached, audiences.iter().map(|it| it.0))? {
         None if is_forgotten => {
             batch.finish_item(id, ItemState::Saved, None)?;
             batch
@@ -198,4 +179,41 @@ fn read_verdict(
         None => batch.finish_item(id, ItemState::Applied, None),
         Some(loss) => batch.finish_item(id, ItemState::Lost, Some(loss.name())),
     }
+}
+
+/// Ends one of this device's writes by the verdict on its part in a circle, which a load has folded apart
+/// from the others.
+pub(in crate::sync) fn take_loaded_verdict(
+    batch: &mut ReceiveBatch<'_>,
+    id: WriteId,
+    reached: Position,
+    loss: Option<Loss>,
+) -> Result<()> {
+    let cause = match loss {
+        Some(Loss::AnotherPartLost) => {
+            let circles = batch.sync_state.held.keys().map(|it| Audience::from(*it));
+            recorded_loss(batch, id, reached, circles.chain([Audience::Store]))?.or(loss)
+        }
+        _ => loss,
+    };
+    let state = cause.map_or(ItemState::Applied, |_| ItemState::Lost);
+    batch.finish_item(id, state, cause.map(|it| it.name()))
+}
+
+/// The most specific loss that these audiences record for one of this device's writes.
+fn recorded_loss(
+    batch: &ReceiveBatch<'_>,
+    id: WriteId,
+    reached: Position,
+    audiences: impl Iterator<Item = Audience>,
+) -> Result<Option<Loss>> {
+    let (records, mut losses) = (batch.database.rows().losses(), Vec::new());
+    // The write may have been saved under an id that the device has since left behind.
+    let former = batch.database.progress().identity.former();
+    for audience in audiences {
+        for &author in former.iter().chain([&batch.identity.id()]) {
+            losses.extend(records.loss_of(audience, author, id, Position::START..=reached)?);
+        }
+    }
+    Ok((losses.into_iter()).min_by_key(|loss| *loss == Loss::AnotherPartLost))
 }
