@@ -79,6 +79,8 @@ pub struct ObservedItem {
     gives: Option<Option<CircleId>>,
     is_write: bool,
     goal: Option<Goal>,
+    /// The roster that it changes or needs a right in, unless it makes a new one.
+    roster: Option<Audience>,
     /// Whom it takes out of which audience, if it names only users.
     shuts_out: Option<(Audience, Vec<UserId>)>,
     /// Whom it takes out of which circle, if it is a removal that may not destroy it.
@@ -176,6 +178,10 @@ impl Checker {
             _ => None,
         };
         let shuts_out = shuts_out.map(|audience| (audience, users));
+        let named = content["circle"].as_str().or(content["audience"].as_str());
+        let roster = (kind.as_deref() != Some("create"))
+            .then(|| named.map_or(Some(Audience::Store), |it| it.parse().ok()))
+            .flatten();
         let is_migration = kind.as_deref() == Some("migrate");
         let is_write = kind.as_deref() == Some("write");
         let sql = "SELECT '' || coalesce(max(keys_changed), 0) FROM circlestore_users";
@@ -206,6 +212,7 @@ impl Checker {
                 gives,
                 is_write,
                 goal,
+                roster,
                 shuts_out,
                 removes,
                 was_goal_met,
@@ -726,8 +733,11 @@ impl Checker {
             false => {
                 Rejection::all().any(|it| has_cause(it.name()))
                     || self.entries().any(|(at, entry)| {
-                        let change = entry.roster().map(|it| &it.change);
-                        at > item.made_at && matches!(change, Some(Change::Snapshot(_)))
+                        at > item.made_at
+                            && entry.roster().is_some_and(|it| {
+                                matches!(it.change, Change::Snapshot(_))
+                                    && item.roster.is_none_or(|roster| roster == it.audience)
+                            })
                     })
             }
         };

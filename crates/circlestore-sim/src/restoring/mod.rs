@@ -131,10 +131,12 @@ impl Story {
 
         self.stage.accident_odds = 60;
         away.iter().for_each(|it| self.stage.set_online(*it, true));
-        // Either of these would tell the relay that it is old, and it would then take no write.
+        // Either of these would tell the relay that it is old, and it would then take no write. So they
+        // are mostly away.
+        let are_away = !is_told && restored_at % 8 != 7;
         let silent = [ADMIN, MANAGER].into_iter();
         let silent =
-            Vec::from_iter(silent.filter(|it| !is_told && self.stage.players[*it].is_online));
+            Vec::from_iter(silent.filter(|it| are_away && self.stage.players[*it].is_online));
         silent
             .iter()
             .for_each(|it| self.stage.set_online(*it, false));
