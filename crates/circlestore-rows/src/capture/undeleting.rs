@@ -18,7 +18,7 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Entropy, Error, Result, RowChange, Value,
+    Entropy, Error, Result, RowChange, Value, WritePurpose,
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{deletions, edit::RowEdit, sql, tables::Tables},
@@ -179,6 +179,17 @@ impl<'a> UndoPlanner<'a> {
             in_writes(updates.into_iter()),
             missing.assumptions,
         ))
+    }
+
+    /// A write with no changes that relies on all that the undo passes over in an audience. It can name
+    /// the undecided writes that have changed that, where no other write of the undo does.
+    pub fn draft_reliance(&self, undo: &Undeleting, audience: Audience) -> Result<Draft> {
+        let mut draft = Draft {
+            assumptions: self.missing(undo, audience)?.assumptions,
+            ..Draft::default()
+        };
+        draft.parts.entry(audience).or_default().terms.purpose = WritePurpose::Restore(None);
+        Ok(draft)
     }
 
     /// How many of the audience's rows are still gone, or still have a nulled reference.

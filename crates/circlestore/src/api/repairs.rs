@@ -1,11 +1,16 @@
 //! Writes that the library makes for the app: resolving conflicts, undoing deletes, and moving rows between
 //! audiences.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Rejection, WriteId};
 use circlestore_rows::{Draft, RestoreStep, ResultSet, Rows, Undeleting, Value};
 
 use super::transaction;
-use crate::{Device, Error, Result, storage::Database};
+use crate::{
+    Device, Error, Result,
+    storage::{Database, outbox},
+};
 
 /// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,11 +69,14 @@ impl Device {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
             let undo = database.rows().undo_planner().start_undeleting(write, audience, user)?;
-            let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new() };
+            let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new() };
             let mut left = 0;
             for &audience in undo.audiences() {
                 queue.undo_in(&undo, audience)?;
                 left += queue.database.rows().undo_planner().count_still_deleted(&undo, audience)?;
+            }
+            if !queue.writes.is_empty() {
+                undo.audiences().iter().try_for_each(|&it| queue.rely_on_what_is_passed_over(&undo, it))?;
             }
             let why = match (&queue.writes[..], left) {
                 ([], 0) => "all that this device knows of is back already",
@@ -123,19 +131,39 @@ struct UndoQueue<'a> {
     database: &'a mut Database,
     first: WriteId,
     writes: Vec<WriteId>,
+    /// The undecided writes that those depend on.
+    named: BTreeSet<WriteId>,
 }
 
 impl UndoQueue<'_> {
-    fn undo_in(&mut self, undo: &Undeleting, audience: Audience) -> Result<()> {
+    fn may_write(&self, audience: Audience) -> Result<bool> {
         match transaction::check_circles(self.database, audience.circle()) {
             Err(
                 Error::ReadOnly(_)
                 | Error::Rejected(Rejection::CircleClosed)
                 | Error::CircleReloading(_),
-            ) => {
-                return Ok(());
-            }
-            other => other?,
+            ) => Ok(false),
+            other => other.map(|()| true),
+        }
+    }
+
+    /// If the undo is complete only while some undecided write holds, one of its writes must lose with that.
+    fn rely_on_what_is_passed_over(&mut self, undo: &Undeleting, audience: Audience) -> Result<()> {
+        if !self.may_write(audience)? {
+            return Ok(());
+        }
+        let mut draft = (self.database.rows().undo_planner()).draft_reliance(undo, audience)?;
+        outbox::name_dependencies(self.database, &mut draft)?;
+        let mut needed = draft.parts.values().flat_map(|it| &it.after);
+        if needed.any(|it| !self.writes.contains(it) && !self.named.contains(it)) {
+            self.push(draft)?;
+        }
+        Ok(())
+    }
+
+    fn undo_in(&mut self, undo: &Undeleting, audience: Audience) -> Result<()> {
+        if !self.may_write(audience)? {
+            return Ok(());
         }
         // In a circle, a deleted row may reference one that was set aside, or the reverse.
         self.return_set_aside(undo, audience)?;
@@ -169,7 +197,9 @@ impl UndoQueue<'_> {
         })
     }
 
-    fn push(&mut self, draft: Draft) -> Result<()> {
+    fn push(&mut self, mut draft: Draft) -> Result<()> {
+        outbox::name_dependencies(self.database, &mut draft)?;
+        (self.named).extend(draft.parts.values().flat_map(|it| &it.after));
         let id = match self.writes[..] {
             [] => self.first,
             _ => self.device.next_id(self.database),

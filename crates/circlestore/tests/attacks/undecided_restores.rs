@@ -171,3 +171,12 @@ fn a_restore_outlives_a_lost_write_to_another_column_of_its_row() {
         ["a".into()]
     );
 }
+
+#[test]
+fn an_undo_that_has_nothing_to_write_in_a_circle_loses_with_the_write_that_hid_its_row() {
+    let mut ward = Ward::new();
+    let delete = ward.by_ada("DELETE FROM ward WHERE id = 'west'");
+    let last_write = |it: &Device| *it.undo_delete(delete, None).unwrap().writes.last().unwrap();
+    let is_whole = "SELECT ward = 'west' FROM chart";
+    ward.repair_over("DELETE FROM chart", last_write, is_whole);
+}
