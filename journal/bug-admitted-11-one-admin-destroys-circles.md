@@ -30,3 +30,4 @@ Revoking someone who was alone in a circle needs no consent within the admin's n
 A device believes a relay that says that a change needs consent, while the store requires it. That relay could also have withheld the change.
 
 **Attacked.** A restored backup sent a rejected `migrate --destroy` once consent was off: [secrecy-3](bug-secrecy-3-a-rejected-drop-sent-by-a-backup.md), now fixed.
+The rule against emptying a circle stopped a restart for good: [audit-4](bug-audit-4-a-restart-waits-for-consent.md). By reading, an admin with a modified library can also restart the store and pass her own change off as one that is given back, to which the rules of relays do not apply.

@@ -21,3 +21,5 @@ Readers do not check the first rule, since most do not see those circles' roster
 `a_replacement_code_does_not_work_while_it_would_erase_a_circle`, `a_member_who_has_a_replacement_code_does_not_keep_a_circle_alive` and `an_admin_who_has_not_heard_of_a_circle_makes_no_code_that_would_erase_it`.
 
 **Cost.** One more kind of code in format 6. Someone who has really lost everything may have to ask for a second code.
+
+**Attacked.** It held under [random commands](checking-the-checkers.md#random-commands) with no restore. It broke where two leaves cross ([audit-1](bug-audit-1-two-leaves-that-cross.md)), and around a restore ([audit-2](bug-audit-2-a-leave-on-a-restored-relay.md), [audit-3](bug-audit-3-an-add-comes-back-without-keys.md), [audit-7](bug-audit-7-a-restore-loses-a-handover.md)).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_store_takes_no_more_devices_and_codes_than_one_opening_can_reach`, in `roster/before_logging.rs`. It sets the count, and checks that so many wraps fit in a message.
 
 **Cost.** 800 users together can fill the store, and keep newcomers out until an admin revokes their codes.
+
+**Attacked.** By reading only, and it held: a join ends its code, so only codes and copies raise the count.

@@ -14,3 +14,5 @@ A limit for each address was not chosen. A proxy or a mobile network puts thousa
 The older test of the limit now fills its one place with a device. The tests that look for a user in the metrics pass the flag.
 
 **Cost.** The dashboard and the alert show `hidden` for the user, unless the flag is given. A stranger can still keep a device out by opening as many connections as there are free places during that device's handshake.
+
+**Attacked.** It held on the command line. With 20 places and 200 strangers, half of them stalled in a request and half in a WebSocket, a device synced, and the metrics had no id.

@@ -13,3 +13,5 @@ The same finding named PostgreSQL's survivors, which elected nobody after a lost
 **Test.** `a_relay_that_is_restarted_every_twenty_minutes_still_trims`, in the relay's `trimming.rs`.
 
 **Cost.** Five more rounds after each start.
+
+**Attacked.** By reading only, and it held for runs of over a minute.

@@ -14,3 +14,5 @@ Revoking a *device* leaves the users whom it has invited, since an admin's lost 
 **Tests.** `cancelling_an_admins_invite_that_has_been_used_revokes_whom_its_user_has_invited`, in `attacks/shutting_out.rs`. `revoking_an_admins_lost_phone_ends_nobody_whom_she_has_invited` holds the other side.
 
 **Cost.** Such a cancellation takes a pass over the store's devices.
+
+**Attacked.** It held on the command line for a guest's guest, with her link and her paper key, after the guest between them had stood down as an admin.

@@ -14,3 +14,5 @@ Status: fixed.
 
 **Left as it is.** By reading, a circle that has only the custodian holds back the reference history until she adds a member. Treating it as deserted would drop what she needs to replay it, which is what she is for.
 [The guide](../docs/guide/catching-up.md) now gives that remedy.
+
+**Attacked.** By reading only, and it held: the right ends as soon as the circle has another member.

@@ -16,3 +16,5 @@ Two namesakes do not count. One is a circle that the same device created after t
 **Tests.** `a_name_that_fits_a_user_and_an_invited_or_former_one_is_refused`, in `attacks/last_copies.rs`. In `end_to_end/membership.rs`, `a_name_that_has_come_to_fit_two_people_since_the_last_sync_adds_neither` and the last three that speak of names.
 
 **Cost.** A change by name, even a revocation, can be rejected although its author meant the first bearer. She repeats it with the id. The folder has one more record for such an item, and there is one more kind of rejection, which no relay sends.
+
+**Attacked.** A backup sent a rejected move, and an ambiguous item kept a reset back: [audit-5](bug-audit-5-an-ambiguous-name.md).

@@ -16,3 +16,5 @@ An SDK's call returns the code with the commit, and waits for no relay. Kotlin's
 `a_custodian_whose_key_could_not_be_printed_can_be_named_again` and `a_code_that_could_not_be_printed_is_cancelled`.
 
 **Cost.** A paper key that cannot be queued, or is rejected, has been printed before the command fails.
+
+**Attacked.** It held with a pipe that nobody reads, for `paper-key` and `link`: no code is left. The command exits with 0 there.

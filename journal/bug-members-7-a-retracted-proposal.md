@@ -14,3 +14,5 @@ A new sequencer assumes that any may have ended. Readers do not check this: a di
 **Tests.** `of_a_retraction_and_a_consent_that_cross_only_the_first_applies` and `a_consent_that_is_on_its_way_when_its_proposal_is_retracted_has_no_effect`, in `attacks/shutting_out.rs`.
 
 **Cost.** A new kind of queued item. Where consent is required, an admin's change may be built twice just after a relay has started.
+
+**Attacked.** It held by reading, also for a sequencer that takes over. In [random commands](checking-the-checkers.md#random-commands), with races and restarted relays, no consent or retraction stopped an outbox.

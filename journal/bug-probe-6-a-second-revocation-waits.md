@@ -12,3 +12,5 @@ If another admin had already revoked one of them, neither revocation passed.
 **Test.** `every_revocation_passes_such_a_write_even_if_it_names_someone_who_is_already_out`, in `attacks/shutting_out.rs`. The simulation's check of the order allows that one new case.
 
 **Cost.** One more greeting for each such removal.
+
+**Attacked.** A change by an ambiguous name was not passed: [audit-5](bug-audit-5-an-ambiguous-name.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_keeper_who_was_named_before_her_keys_changed_is_not_trusted_with_the_new_ones`, in `attacks/shutting_out.rs`.
 
 **Cost.** None.
+
+**Attacked.** By reading only, and it held. The roster refuses a naming that is on its way when the keys change, and drops a proposal of one.

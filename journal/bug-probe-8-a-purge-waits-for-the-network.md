@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_follower_finishes_such_a_purge_although_it_is_off_screen_or_has_no_relay`, in `end_to_end/local.rs`.
 
 **Cost.** A device wakes every five seconds for as long as a purge is owed.
+
+**Attacked.** By reading only, and it held for both drivers.

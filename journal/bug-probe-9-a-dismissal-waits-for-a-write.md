@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `an_idle_follower_wipes_a_rejected_write_out_once_it_is_dismissed`, in `end_to_end/local.rs`.
 
 **Cost.** Each poll reads one small row.
+
+**Attacked.** By reading only, and it held.

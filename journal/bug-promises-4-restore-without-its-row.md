@@ -13,3 +13,5 @@ They name every undecided write whose footprint has a change to one of those, an
 **Tests.** `crates/circlestore/tests/attacks/undecided_restores.rs` has six that failed without the fix, and one in which a restore must outlive an unrelated loss. `a_restore_does_not_apply_by_way_of_an_update_that_loses`, in `end_to_end/undecided_restores.rs`, is the first case.
 
 **Cost.** A restore or an undo that passes over something reads the footprints of the queued writes. No format changes.
+
+**Attacked.** Some 250 pairs of a repair and a write that loses under it were compared with the repair alone. Five differed, all by one cause: [audit-6](bug-audit-6-an-undo-with-nothing-to-write.md).

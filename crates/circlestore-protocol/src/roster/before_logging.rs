@@ -30,11 +30,39 @@ impl Rosters {
             let is_stale = self.store.has_new_guest(author, devices, roster.store_seen);
             require(!is_stale, Denial::Stale)?;
         }
+        require(!self.takes_last_keys_unawares(roster), Denial::Stale)?;
         self.store.check_room(&roster.change)?;
         require(
             !self.takes_a_circle_alone(author, roster),
             Rejection::NeedsConsent,
         )
+    }
+
+    /// Whether a removal takes the last members whom a circle relies on, and its author had not read all
+    /// that has made it so. Her device rejects it once it has.
+    fn takes_last_keys_unawares(&self, roster: &RosterChange) -> bool {
+        let circle = roster.audience.circle().and_then(|it| self.circle(it));
+        let (Some(circle), Some(users)) = (circle, carefully_removed(roster)) else {
+            return false;
+        };
+        let has_read_all = roster.seen == circle.record.chain.head()
+            && roster.store_seen >= self.store.record.chain.last();
+        !has_read_all && circle.relies_on(&self.store, users)
+    }
+
+    /// Whether a change is a leave or a replacement that must not erase a circle. A log that may lack its
+    /// end cannot tell whether it would.
+    pub fn counts_on_other_members(&self, author: DeviceId, roster: &RosterChange) -> bool {
+        let is_own = |it: &UserId| self.store.acting_user(author, Self::NOW) == Ok(*it);
+        let is_such = match roster.change {
+            Change::Store(StoreChange::Join { invite, .. }) => {
+                self.safely_replaced(invite).is_some()
+            }
+            Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => {
+                carefully_removed(roster).is_some_and(|users| users.iter().all(is_own))
+            }
+        };
+        is_such && roster.returned.is_none()
     }
 
     /// Where consent is required, an admin may remove anyone and revoke a few users on her own. This says
@@ -76,15 +104,34 @@ impl Rosters {
 
     /// Whether a code was made not to erase a circle, and using it now would.
     fn would_erase_by_use(&self, code: DeviceId) -> bool {
-        let kind = self.store.principal(code).map(|it| &it.kind);
-        if let Some(PrincipalKind::Invite { invitee, .. }) = kind
+        self.safely_replaced(code).is_some_and(|user| {
+            let mut circles = self.circles_of(user, Self::NOW);
+            circles.any(|it| self.circles[&it].has_keys_only_with(&self.store, &[user]))
+        })
+    }
+
+    /// Whose devices a code replaces, if it was made not to erase a circle.
+    fn safely_replaced(&self, code: DeviceId) -> Option<UserId> {
+        if let PrincipalKind::Invite { invitee, .. } = &self.store.principal(code)?.kind
             && let Invitee::SafeReplacement { user } = **invitee
         {
-            let mut circles = self.circles_of(user, Self::NOW);
-            return circles.any(|it| self.circles[&it].has_keys_only_with(&self.store, &[user]));
+            return Some(user);
         }
-        false
+        None
     }
+}
+
+/// Whom a change takes out of a circle, if it is a removal that must not erase that.
+fn carefully_removed(roster: &RosterChange) -> Option<&[UserId]> {
+    if let Change::Circle(CircleChange::Remove {
+        users,
+        destroy: false,
+        ..
+    }) = &roster.change
+    {
+        return Some(users);
+    }
+    None
 }
 
 #[cfg(test)]

@@ -37,6 +37,17 @@ impl CircleRoster {
         };
         asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))
             || periods.iter().any(has_yet_to_ask)
+            || self.may_have_come_without_keys(store, user)
+    }
+
+    /// Whether a member was let in during a restart, after the latest epoch had begun.
+    /// The entry may have been given back by an admin, who has no key to pass on.
+    pub fn may_have_come_without_keys(&self, store: &StoreRoster, user: UserId) -> bool {
+        let newest = self.record.epochs.iter().next_back();
+        self.periods(user).last().is_some_and(|period| {
+            store.restarts.open_at(period.from).is_some()
+                && newest.is_some_and(|it| it.span.from < period.from)
+        })
     }
 
     /// The members at a position who are not waiting for a key.

@@ -11,6 +11,8 @@ use rusqlite::Connection;
 
 use crate::{
     mallory::Mallory,
+    restarts::restart,
+    restore_gate::restore_by_command,
     stage::{SCHEMA, Stage, column, run},
 };
 
@@ -498,4 +500,164 @@ fn a_member_who_writes_under_a_key_that_she_gives_to_nobody_stops_no_reader() {
     }
     let state = column(&ben, "SELECT state FROM circlestore_circles");
     assert_eq!(state, ["ready".into()], "Ben cannot read on");
+}
+
+fn error_of(device: &Device, item: circlestore::WriteId) -> Option<String> {
+    device.outbox_item(item).unwrap().unwrap().error
+}
+
+#[test]
+fn of_two_leaves_that_cross_the_second_is_rejected_if_only_someone_who_is_being_replaced_remains() {
+    let (mut stage, [ann, bea], circle, _) = with_a_replacement_code_out();
+    let cy = stage.hire("Cy");
+    stage.sync(&[&ann]);
+    ann.add_members(circle, &[cy.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ann, &bea, &cy]);
+    let (item, mut rival) = (bea.leave_circle(circle).unwrap(), Some(&cy));
+    cy.leave_circle(circle).unwrap();
+    let race = |stage: &mut Stage, sent: &mut Vec<ToRelay>| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+            stage.sync(rival.take().as_slice());
+        }
+    };
+    stage.sync_with(&bea, race).unwrap();
+    assert_eq!(error_of(&bea, item).as_deref(), Some("WouldDestroy"));
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn a_leave_waits_until_a_restored_log_shows_whether_the_other_member_is_still_there() {
+    let mut stage = Stage::new();
+    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
+    let circle = stage.circle(&ann, &[&bea]);
+    note(&ann, circle, "warfarin");
+    stage.sync(&[&ann, &bea, &ada]);
+    let backup = stage.engine.backup();
+    let made = ada.invite_replacement(ann.user().unwrap(), Invitation::WEEK);
+    stage.sync(&[&ada, &join(&made.unwrap().code), &ada]);
+    restore_by_command(&mut stage, &backup);
+
+    let item = bea.leave_circle(circle).unwrap();
+    let _ = stage.sync_with(&bea, |_, _| {});
+    restart(&mut stage);
+    stage.sync(&[&bea]);
+    assert_eq!(error_of(&bea, item).as_deref(), Some("WouldDestroy"));
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn a_replacement_code_waits_until_a_restored_log_shows_what_it_would_erase() {
+    let (mut stage, [ann, _], _, code) = with_a_replacement_code_out();
+    let (ada, backup) = (stage.ada.clone(), stage.engine.backup());
+    let circle = stage.circle(&ann, &[]);
+    note(&ann, circle, "insulin");
+    stage.sync(&[&ann, &ada]);
+    restore_by_command(&mut stage, &backup);
+
+    let new = join(&code);
+    let mut refusals = vec![stage.sync_with(&new, |_, _| {}).map_err(|it| it.name())];
+    restart(&mut stage);
+    let _ = stage.sync_with(&ann, |_, _| {});
+    refusals.push(stage.sync_with(&new, |_, _| {}).map_err(|it| it.name()));
+    assert_eq!(column(&ann, NOTES), ["insulin".into(), "warfarin".into()]);
+    assert_eq!(refusals, [Err("RelayRestored"), Err("WouldDestroy")]);
+}
+
+#[test]
+fn a_change_by_an_ambiguous_name_does_not_hold_up_the_reset_of_the_store() {
+    let mut stage = Stage::new();
+    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    let by_name = ada.noting_names();
+    let user = by_name.find_user("Mallory").unwrap();
+    ada.invite("Mallory", false, Invitation::WEEK).unwrap();
+    stage.sync(&[&ada]);
+    let (audience, void) = (Audience::Store, Vec::new());
+    let mut submission = mallory.change(&stage, &Intent::Open { audience, void });
+    for wrap in (submission.wraps.iter_mut()).filter(|it| it.recipient == ada.id()) {
+        wrap.bytes = Default::default();
+    }
+    mallory.submit(&mut stage, submission).unwrap();
+    stage.sync(&[&mallory.device]);
+    run(&mallory.device, "INSERT INTO notice VALUES ('sealed', '1')");
+    stage.sync(&[&mallory.device]);
+    let _ = stage.sync_with(&ada, |_, _| {});
+
+    let item = by_name.revoke(&[user], &[]).unwrap();
+    ada.reset_with(audience, Allow::DESTROY).unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(error_of(&ada, item).as_deref(), Some("AmbiguousName"));
+}
+
+/// Ann is alone in a circle that has a note. After the backup she adds Bea, which only Ada reads.
+fn with_a_lost_add(lose_too: impl FnOnce(&Device, CircleId)) -> (Stage, [Device; 2], CircleId) {
+    let mut stage = Stage::new();
+    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
+    let circle = stage.circle(&ann, &[]);
+    note(&ann, circle, "warfarin");
+    stage.sync(&[&ann]);
+    let backup = stage.engine.backup();
+    ann.add_members(circle, &[bea.user().unwrap()], true)
+        .unwrap();
+    lose_too(&ann, circle);
+    stage.sync(&[&ann, &ada]);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    (stage, [ann, bea], circle)
+}
+
+#[test]
+fn a_member_who_leaves_passes_the_keys_to_one_whose_add_an_admin_has_given_back() {
+    let (mut stage, [ann, bea], circle) = with_a_lost_add(|_, _| {});
+    ann.leave_circle(circle).unwrap();
+    stage.sync(&[&ann, &bea]);
+    assert_eq!(column(&ann, NOTES), []);
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn an_admin_cannot_remove_the_only_member_whose_keys_a_restore_has_left() {
+    let (mut stage, [ann, _], circle) = with_a_lost_add(|_, _| {});
+    let (ada, user) = (stage.ada.clone(), [ann.user().unwrap()]);
+    for expected in [Some("WouldDestroy"), None] {
+        let item = ada.remove_members(circle, &user).unwrap();
+        stage.sync(&[&ada, &ann, &ada]);
+        assert_eq!(error_of(&ada, item).as_deref(), expected);
+    }
+}
+
+// Known issue audit-7.
+#[test]
+#[should_panic(expected = "nobody reads the circle")]
+fn a_circle_outlasts_a_restore_that_loses_its_handover_to_a_member_who_had_not_synced() {
+    let leave = |ann: &Device, circle| _ = ann.leave_circle(circle).unwrap();
+    let (mut stage, [ann, bea], _) = with_a_lost_add(leave);
+    for device in [&bea, &ann, &bea] {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    let notes = [&ann, &bea].map(|it| column(it, NOTES)).concat();
+    assert_eq!(notes, ["warfarin".into()], "nobody reads the circle");
+}
+
+#[test]
+fn a_restart_goes_on_although_a_lost_leave_has_become_the_last_members_and_consent_is_required() {
+    let mut stage = Stage::new();
+    let [ann, bea, admin] = ["Ann", "Bea", "Cy"].map(|it| stage.hire(it));
+    let ada = stage.ada.clone();
+    ada.set_admin(admin.user().unwrap(), true).unwrap();
+    ada.require_consent(Some(1)).unwrap();
+    stage.sync(&[&ada, &ann]);
+    let circle = stage.circle(&ann, &[&bea]);
+    stage.sync(&[&admin]);
+    let backup = stage.engine.backup();
+    ann.leave_circle(circle).unwrap();
+    stage.sync(&[&ann, &ada]);
+    restore_by_command(&mut stage, &backup);
+    (admin.remove_members(circle, &[bea.user().unwrap()])).unwrap();
+    stage.sync(&[&admin]);
+
+    restart(&mut stage);
+    run(&ada, "INSERT INTO notice VALUES ('back', '1')");
+    stage.sync(&[&ada, &ann, &admin]);
+    assert_eq!(column(&admin, "SELECT id FROM notice"), ["back".into()]);
 }

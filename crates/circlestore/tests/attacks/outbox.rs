@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{CircleId, Device, Invitation, ItemState, Milestone, UserId, Value, WriteId};
+use circlestore::{
+    Audience, CircleId, Device, Invitation, ItemState, Milestone, UserId, Value, WriteId,
+};
 use circlestore_protocol::message::{ToDevice, ToRelay};
 
 use crate::{
@@ -342,4 +344,31 @@ fn a_wait_for_an_item_to_be_saved_fails_if_it_is_given_up_as_unknown() {
     let wait = |milestone| restored.wait_for(migration, milestone, Some(Duration::ZERO));
     assert_eq!(wait(Milestone::Verdict).unwrap().state, ItemState::Unknown);
     assert_eq!(wait(Milestone::Saved).unwrap_err().name(), "DeviceCopied");
+}
+
+#[test]
+fn a_backup_does_not_send_a_move_that_was_rejected_for_an_ambiguous_name() {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let team = ward.stage.circle(&ben, &[]);
+    insert(&ben, "store");
+    ward.stage.sync(&[&ben]);
+    let by_name = ben.noting_names();
+    let to = by_name.find_audience("Team").unwrap();
+    let item = by_name.move_row("stock", &["dose".into()], Audience::Store, to);
+    let sql = "INSERT INTO stock VALUES (?, 'later', 1)";
+    let later = ben.execute(sql, &[team.to_string().into()]).unwrap();
+    let backup = ward.copy("ben", "backup");
+    let namesake = ward.stage.circle(&ada, &[&ben]);
+    // The original is lost before it sends its next write.
+    let (item, later) = (item.unwrap(), later.write.unwrap());
+    ward.stage.follow(&ben, 100, |_, sent| {
+        sent.retain(|it| !matches!(it, ToRelay::Submit { submission, .. } if submission.entry.stamp.id == later))
+    });
+    assert_eq!(outcome(&ben, item), "rejected AmbiguousName");
+
+    ada.rename_circle(namesake, "Nights").unwrap();
+    ward.stage.sync(&[&ada, &backup]);
+    assert_eq!(outcome(&backup, item), "rejected AmbiguousName");
+    assert_eq!(outcome(&backup, later), "applied");
 }

@@ -322,6 +322,7 @@ fn first_entry(
 fn enrolment_refused(syncer: &mut Syncer, refusal: Refusal) -> Result<()> {
     match refusal {
         Refusal::MayNotCreate => return Err(Error::MayNotCreate),
+        Refusal::Restored => return Err(Error::RelayRestored),
         Refusal::Denied(Denial::Rejected(Rejection::WouldDestroy)) => {
             return Err(Error::JoinWouldDestroy);
         }

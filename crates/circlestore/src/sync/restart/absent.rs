@@ -207,7 +207,9 @@ impl Absent {
         });
         let removal = |(circle, user): (CircleId, UserId)| {
             let decided_at = rosters.chain(circle.into())?.last();
-            is_concerned(rosters, circle, reader).then(|| Intent::Remove {
+            let is_due = is_concerned(rosters, circle, reader)
+                && !would_need_consent(rosters, circle, user, reader);
+            is_due.then(|| Intent::Remove {
                 circle,
                 users: vec![user],
                 decided_at,
@@ -272,6 +274,19 @@ fn is_concerned(rosters: &Rosters, circle: CircleId, device: DeviceId) -> bool {
     rosters.store().principal(device).is_some_and(|it| {
         rosters.store().is_admin(it.user)
             || rosters.role(it.user, circle.into(), Rosters::NOW).is_some()
+    })
+}
+
+/// Whether an admin who is not in a circle may not remove this member, since she has become its last. The
+/// admin writes nothing there, so she does not wait for that removal.
+fn would_need_consent(rosters: &Rosters, circle: CircleId, user: UserId, device: DeviceId) -> bool {
+    let (store, roster) = (rosters.store(), rosters.circle(circle));
+    store.principal(device).is_some_and(|admin| {
+        store.binds_to_consent(admin.user)
+            && rosters
+                .role(admin.user, circle.into(), Rosters::NOW)
+                .is_none()
+            && roster.is_some_and(|it| it.relies_on(store, &[user]))
     })
 }
 

@@ -190,6 +190,7 @@ impl KeyUpkeep {
         let mut list: Vec<_> = asks(sync_state, me)
             .into_iter()
             .chain(openings_for_codes(sync_state))
+            .chain(openings_after_a_restart(sync_state))
             .chain(expired_codes(sync_state, me, moment.relay_unix_ms))
             .map(|ask| (now_ms, ask))
             .collect();
@@ -249,6 +250,26 @@ fn openings_for_codes(sync_state: &SyncState) -> impl Iterator<Item = Intent> {
     let held = owed.filter(|(audience, epoch)| sync_state.keyring.get(*audience, *epoch).is_some());
     let audiences = BTreeSet::from_iter(held.map(|(audience, _)| *audience));
     audiences.into_iter().map(|audience| Intent::Open {
+        audience,
+        void: Vec::new(),
+    })
+}
+
+/// The openings that bring a circle's keys to members whose adds may have come back without them.
+fn openings_after_a_restart(sync_state: &SyncState) -> impl Iterator<Item = Intent> {
+    let (rosters, store) = (&sync_state.rosters, sync_state.rosters.store());
+    let is_due = move |audience: &Audience| {
+        let newest = rosters.epochs(*audience).and_then(|it| it.newest());
+        let roster = audience.circle().and_then(|it| rosters.circle(it));
+        rosters.restarts().latest().is_some()
+            && newest.is_some_and(|it| sync_state.keyring.get(*audience, it).is_some())
+            && roster.is_some_and(|it| {
+                (it.members(store, Rosters::NOW))
+                    .any(|user| it.may_have_come_without_keys(store, user))
+            })
+    };
+    let due = audiences(sync_state).filter(is_due);
+    due.map(|audience| Intent::Open {
         audience,
         void: Vec::new(),
     })

@@ -157,7 +157,6 @@ fn send_planned(syncer: &mut Syncer, now_ms: u64) -> Result<bool> {
             if session.sender.migrations.holds_a_write {
                 plans.extend(planner.removal_behind_writes(&session.sender.pipeline));
             }
-            planner.reject_ambiguous(plans)?;
         }
         has_unsigned = plans.iter().flatten().any(|(seq, _, plan)| {
             let item = database.outbox().item_at(*seq);

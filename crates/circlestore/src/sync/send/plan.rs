@@ -121,26 +121,16 @@ impl SendPlanner<'_> {
         Ok(plans)
     }
 
-    /// Ends the plans at the first whose item has used a name that has come to fit someone else, and rejects that.
-    pub fn reject_ambiguous(&self, plans: &mut Vec<(i64, WriteId, SendPlan)>) -> Result<()> {
-        for (index, &(seq, id, _)) in plans.iter().enumerate() {
-            if self.is_ambiguous(id)? {
-                plans.truncate(index);
-                plans.extend(
-                    self.reject(Rejection::AmbiguousName)
-                        .map(|it| (seq, id, it)),
-                );
-                break;
-            }
-        }
-        Ok(())
+    /// Whether an item is known to mean whom its author meant, and so may go ahead of its turn.
+    fn is_unambiguous(&self, item: &Item) -> bool {
+        matches!(self.is_ambiguous(item), Ok(false))
     }
 
-    fn is_ambiguous(&self, id: WriteId) -> Result<bool> {
-        let item = self.database.outbox().item(id);
-        let Some(item) = item.filter(|it| it.task.may_use_names()) else {
+    /// Whether an item has used a name that has come to fit someone else.
+    fn is_ambiguous(&self, item: &Item) -> Result<bool> {
+        if !item.task.may_use_names() {
             return Ok(false);
-        };
+        }
         let removed = match &item.task {
             Task::Change(Intent::Remove {
                 users,
@@ -169,7 +159,7 @@ impl SendPlanner<'_> {
         let mut unsaved = items.filter(|item| item.saved.is_none());
         let first_change = unsaved.find(|item| match &item.task {
             Task::Write(_) => false,
-            Task::Change(intent) => !self.finds_all_out(intent),
+            Task::Change(intent) => !self.finds_all_out(intent) && self.is_unambiguous(item),
             Task::Migrate(_) | Task::Code(_) => true,
         })?;
         let (id, removal) = self.waiting_removal(pipeline)?;
@@ -235,6 +225,7 @@ impl SendPlanner<'_> {
             Task::Change(intent)
                 if first.task.shuts_out_of().is_some()
                     && first.id != refused
+                    && self.is_unambiguous(first)
                     && !self.takes_last_keys(intent) =>
             {
                 (first.id, intent)
@@ -321,7 +312,8 @@ impl SendPlanner<'_> {
                 };
                 (users.iter().all(is_other_user)
                     && devices.iter().all(is_other_device)
-                    && !self.finds_all_out(intent))
+                    && !self.finds_all_out(intent)
+                    && self.is_unambiguous(item))
                 .then_some((item.id, intent))
             })
     }
@@ -353,7 +345,8 @@ impl SendPlanner<'_> {
             )),
             Task::Change(keeper @ Intent::Keeper { .. })
                 if matches!(overtaken::has(self.database, item), Ok(false))
-                    && !self.trusts_old_keys(item, keeper) =>
+                    && !self.trusts_old_keys(item, keeper)
+                    && self.is_unambiguous(item) =>
             {
                 Some((item.id, SendPlan::Change(keeper.clone())))
             }
@@ -472,6 +465,7 @@ impl SendPlanner<'_> {
 
     fn plan_task(&self, item: &Item, first: bool, pipeline: &Pipeline) -> Result<Option<SendPlan>> {
         Ok(match &item.task {
+            _ if self.is_ambiguous(item)? => self.reject(Rejection::AmbiguousName),
             Task::Change(Intent::Open { audience, void }) => {
                 Some(self.plan_reset(*audience, void, pipeline.must_spare(item.id)))
             }

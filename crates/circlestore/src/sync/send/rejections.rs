@@ -19,8 +19,12 @@ use crate::{
 /// Whether the rosters may one day no longer show why an item was rejected.
 pub(in crate::sync) fn may_be_forgotten(item: &Item, rejection: Rejection) -> bool {
     // A snapshot keeps that a member has left and that a circle was closed, but not who was read-only.
+    // And a roster keeps only a circle's latest name.
     match item.task {
-        Task::Write(_) => rejection == Rejection::NotPermitted,
+        Task::Write(_) => matches!(
+            rejection,
+            Rejection::NotPermitted | Rejection::AmbiguousName
+        ),
         Task::Migrate(_) | Task::Change(_) | Task::Code(_) => true,
     }
 }
@@ -108,6 +112,7 @@ fn items_named_by(
     let has_same_cause = |item: &&Item| {
         let written = item.task.written();
         !circles.is_empty()
+            && rejection != Rejection::AmbiguousName
             && item.saved.is_none()
             && item.rights_needed_after() == first.rights_needed_after()
             && circles.iter().all(|it| written.contains(it))

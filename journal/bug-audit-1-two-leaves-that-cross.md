@@ -1,0 +1,13 @@
+# audit-1: two leaves that crossed left a circle to someone who could not read it
+
+Status: fixed.
+
+**How it showed.** Ann had lost her phone, and a replacement code was out for her. The circle's other two members left at the same moment, with no `--destroy`. Both leaves applied.
+
+**Cause.** Only the author's device checked that a member with the keys would remain, and it had not read the other leave.
+
+**Fix.** A relay refuses such a removal as stale unless its author has read both rosters to their ends (`roster/before_logging.rs`). The device reads on, and rejects it as `WouldDestroy`.
+
+**Test.** `of_two_leaves_that_cross_the_second_is_rejected_if_only_someone_who_is_being_replaced_remains`, in `attacks/last_copies.rs`.
+
+**Cost.** None for a removal that leaves someone with the keys.

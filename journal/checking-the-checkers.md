@@ -1,0 +1,30 @@
+# Checking the checkers
+
+A fix often needs a change to a test or to the simulation's checker, and such a change can hide a bug. So someone who had written none of them read each one between e911abe3 and 1445309d.
+
+## Made stricter again
+
+| change | why it was too loose | now |
+| --- | --- | --- |
+| A copy's change of members may end `unknown` after a snapshot. | Any roster's snapshot counted. | Only one of the roster that it changes. |
+| In the story of a restore, the admin and the manager stay away from a relay whose folder was copied back. | No seed had them meet such a relay while others write. | They stay away in three of four such seeds. |
+
+## Looser, by a documented rule
+
+- A removal may be rejected as `WouldDestroy` if all who remain have a replacement code out, and the healing of a circle passes `destroy` for that reason.
+- An add may be rejected as `KeysChanged` once a snapshot has forgotten that its user's remover was a manager.
+- A change of members may end `unknown` on a copy of a device, where another id may yet send it. That falls short of "applied or visibly rejected", but `rejected` could be false there.
+- A read-only member may log a notice of a rejection, and the checker now finds the item and the cause of each. A custodian who is alone may remove a former member.
+- A removal may pass another whose users have all gone. A lone user may wait for a witness while another admin has a code.
+- A former read-only member's write may be refused as read-only while her device still shows the circle.
+- Tests of a backup that lacks nothing pass `--nothing-lost`, or sync the admin first.
+- A revoked device may be sent the proofs of its own writes.
+- A relay takes an admin's false claim of restated writes, and the test now checks that their author writes on. The tests of who can sign a circle's snapshot run in format 6 alone. Both bugs are listed as partly fixed.
+
+The other changes follow a format or a renamed function, turn an expected failure into a test, or check more. No limit, timing or seed was changed, and each mutant drops the rule that it did.
+
+## Random commands
+
+`attacks/random_members.rs` makes honest changes of members at random, never with `destroy`, and lets devices race. Odd seeds also restore the relay. It then checks that each circle has a reader, that nobody who is out has a key in use, and that every outbox is empty.
+
+Of the first 1,300 seeds, none of the 650 with no restore failed, and 20 of the others did. Those led to audit-2, audit-3, audit-4 and audit-7. Nobody who was out could read in any.
