@@ -7,6 +7,7 @@ use circlestore_protocol::{
 };
 
 use crate::{
+    mallory::Mallory,
     script::{Script, force},
     stage::{Stage, column, eager, run},
 };
@@ -68,6 +69,7 @@ fn load_past(
     let (mut receipts, mut may_trim) = (Some(receipts), route == Route::Reloaded);
     stage.lie = Box::new(move |message| match message {
         ToDevice::Own(own) => *own = receipts.take().unwrap_or_default(),
+        ToDevice::OwnProofs(proofs) => proofs.clear(),
         ToDevice::History(page) if std::mem::take(&mut may_trim) => {
             *message = ToDevice::Trimmed(page.circle)
         }
@@ -185,4 +187,34 @@ fn a_lost_write_does_not_pass_for_applied_by_a_false_position() {
         ),
         ["DuplicateKey".into()]
     );
+}
+
+// Known issue admitted-u.
+#[test]
+#[should_panic(expected = "a dropped write is applied")]
+fn a_dropped_write_does_not_pass_for_applied_if_another_copys_is_logged_in_its_place() {
+    let mut stage = Stage::new();
+    let (ada, copy) = (stage.ada.clone(), Mallory::hired(&mut stage));
+    let ben = copy.device.clone();
+    let circle = stage.circle(&ada, &[&ben]).to_string();
+    stage.sync(&[&ben]);
+    run(&ben, "INSERT INTO notice VALUES ('lunch', NULL)");
+    let (script, sent) = Script::begin(&stage, &ben, Vec::new());
+    let position = script.head.next();
+    drop(script);
+    // Another copy of the device has the same keys, and gives its own write the same numbers.
+    let mut other = sent[0].clone();
+    other.stamp.id.0[0] ^= 1;
+    copy.sign(&mut other);
+    force(&mut stage, other);
+
+    let _ = load_past(
+        &mut stage,
+        &ben,
+        &circle,
+        (&sent, position),
+        Route::BroughtAlong,
+    );
+    let state = column(&ben, "SELECT state FROM circlestore_outbox");
+    assert_ne!(state, ["applied".into()], "a dropped write is applied");
 }

@@ -470,3 +470,41 @@ fn a_device_that_has_loaded_false_rows_reloads_and_keeps_its_outbox() {
         assert_eq!(column(&ada, pulse), ["60".into()]);
     }
 }
+
+// Known issue admitted-v.
+#[test]
+#[should_panic(expected = "the loader has false rows")]
+fn a_relay_cannot_pass_off_a_checkpoint_from_when_its_publisher_was_alone_as_the_trim_point() {
+    let mut plot = Plot::new(false);
+    let (ada, mallory) = (plot.stage.ada.clone(), plot.mallory.device.clone());
+    let members = [ada.user().unwrap()];
+    mallory.remove_members(plot.circle, &members).unwrap();
+    plot.stage.sync(&[&mallory, &ada]);
+    drop(mallory);
+    plot.forge_the_note();
+    let (mallory, audience) = (plot.mallory.device.clone(), plot.audience);
+    plot.publish(&mallory);
+
+    // The relay keeps the offer that it makes to her own new device, while no vouch is needed.
+    let kept = Arc::new(Mutex::new(None));
+    let shared = kept.clone();
+    plot.stage.lie = Box::new(move |message| match message {
+        ToDevice::Offer(offer) if offer.audience == audience && !offer.load_plan.is_empty() => {
+            *shared.lock().unwrap() = Some(offer.clone());
+        }
+        _ => {}
+    });
+    let tablet = plot.stage.link(&mallory);
+    plot.stage.sync(&[&tablet]);
+    let mut old = kept.lock().unwrap().take().unwrap();
+    old.trimmed = old.through.position;
+
+    mallory.add_members(plot.circle, &members, false).unwrap();
+    plot.stage.sync(&[&mallory]);
+    plot.stage.lie = Box::new(move |message| match message {
+        ToDevice::Offer(offer) if offer.audience == audience => *offer = old.clone(),
+        _ => {}
+    });
+    let _ = plot.stage.sync_with(&ada, |_, _| {});
+    assert_ne!(dose(&ada), ["50 mg".into()], "the loader has false rows");
+}
