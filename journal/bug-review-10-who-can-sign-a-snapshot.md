@@ -7,13 +7,19 @@ Status: partly fixed.
 **The cause.** The line of signers proved only that the signer was once let in. It could prove no more, because a member can become the manager as the heir, and no entry shows that.
 
 **The fix.** A line now has only appointments of managers. An heir signs no snapshot, so a new device decides her changes itself. A circle's first entry says that this rule holds, so a relay cannot claim the older one.
-A snapshot now gives nobody more than she has without one.
+In such a circle a snapshot gives nobody more than she has without one.
+
+A link also says how far its maker had read each of her circles' rosters that has had a removal, and who managed it then. The new device refuses another change in that place, a shorter roster, and a later snapshot that does not go back to one of those managers.
 
 **What is left.**
 
-- A removed manager and a relay can still mislead a new device. They need no snapshot: the relay ends the roster before her removal, and she adds the newcomer there. The newcomer is then shown exactly what she would be shown if there had been no removal.
+- A removed manager and a relay can still mislead someone who is new to the circle, or who uses a paper key. They need no snapshot: the relay ends the roster before her removal, and she adds the newcomer there.
+  The newcomer is then shown exactly what she would be shown if there had been no removal, so no device can tell.
+- A link names at most 24 circles, none with over 8 managers, and nothing once the store has had a later restart. It does not name the store's admins, so a former admin and a relay can still misstate the store to a new device. That was not built.
 - A circle whose first entry lacks the rule keeps the older one, since its relay has dropped the appointments.
 
-**The tests.** `a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot`, in the protocol's `snapshot_attacks.rs`, failed without the fix. The one for a removed manager is expected to fail.
+**The tests.** `a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot`, in the protocol's `snapshot_attacks.rs`, failed without the fix. So did `a_removed_manager_and_a_relay_cannot_give_a_linked_device_a_roster_that_has_her` there,
+and `a_linked_device_does_not_seal_for_someone_whose_removal_its_links_maker_had_read` in `attacks/access.rs`. `a_removed_manager_and_a_relay_cannot_sign_for_a_new_device` is expected to fail.
 
 **The cost.** 17 bytes in a circle's first entry, in format 6. Once a circle has no appointed manager left, its roster forgets nothing more, and grows with each change.
+A link grows by about 20 characters for each circle that it names, and making one reads the rosters. A join is refused if a manager whose appointment was in flight when the link was made has signed a snapshot since. Another link then works.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use self::BadCode::Garbled;
 use crate::{
-    StoreId,
+    KnownCircles, StoreId,
     codec::{decode, digest, encode, prefix},
 };
 
@@ -75,7 +75,7 @@ impl fmt::Display for CodeKind {
 /// ```
 /// # use circlestore_protocol::*;
 /// let relays = vec!["wss://relay.example".into()];
-/// let code = Code { kind: CodeKind::Link, store: StoreId([1; 16]), seed: [2; 32], relays };
+/// let code = Code { kind: CodeKind::Link, store: StoreId([1; 16]), seed: [2; 32], relays, known: Default::default() };
 /// let text = code.to_string();
 /// assert!(text.starts_with("cs1_link_"));
 /// assert!(text.replace("cs1_link_", "cs1_invite_").parse::<Code>() == Err(BadCode::Garbled));
@@ -93,11 +93,21 @@ pub struct Code {
     pub seed: [u8; 32],
     /// Where the maker reaches the store.
     pub relays: Vec<String>,
+    /// What a link's maker knew of her circles. It follows the checksum, unless it says nothing.
+    #[serde(skip)]
+    pub known: KnownCircles,
 }
 
 impl Code {
     fn checksum(&self) -> [u8; 4] {
-        prefix(digest("code", self))
+        prefix(match self.known() {
+            Some(known) => digest("code", &(self, known)),
+            None => digest("code", self),
+        })
+    }
+
+    fn known(&self) -> Option<&KnownCircles> {
+        Some(&self.known).filter(|it| **it != KnownCircles::default())
     }
 }
 
@@ -110,7 +120,8 @@ impl Code {
 
 impl fmt::Display for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = encode(&(self, self.checksum()));
+        let mut bytes = encode(&(self, self.checksum()));
+        bytes.extend(self.known().into_iter().flat_map(encode));
         // The other kinds are copied, and often to an app that is older than their maker.
         if self.kind != CodeKind::PaperKey {
             return write!(f, "cs1_{}_{}", self.kind, BASE64URL_NOPAD.encode(&bytes));
@@ -144,7 +155,11 @@ impl FromStr for Code {
         };
         let (label, text) = text.split_once('_').ok_or(Garbled)?;
         let bytes = encoding.decode(text.as_bytes()).map_err(|_| Garbled)?;
-        let (code, checksum): (Self, [u8; 4]) = decode(&bytes).map_err(|_| Garbled)?;
+        let ((mut code, checksum), rest): ((Self, [u8; 4]), _) =
+            postcard::take_from_bytes(&bytes).map_err(|_| Garbled)?;
+        if !rest.is_empty() {
+            code.known = decode(rest).map_err(|_| Garbled)?;
+        }
         if checksum == code.checksum() && label == code.kind.name() {
             Ok(code)
         } else {

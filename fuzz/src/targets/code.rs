@@ -33,6 +33,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         store: StoreId([1; 16]),
         seed: [2; 32],
         relays: vec!["wss://relay.example".into()],
+        known: Default::default(),
     };
     let texts = [
         code.to_string(),

@@ -13,6 +13,7 @@ mod circle;
 mod consent;
 mod cost;
 mod epochs;
+mod known_circles;
 mod last_member;
 mod packed;
 mod passes;
@@ -40,6 +41,7 @@ pub use self::{
     consent::{Consent, Proposal},
     cost::{Cost, Necessity},
     epochs::{EpochRecord, Epochs},
+    known_circles::{ExpectedCircles, KnownCircles},
     principal::{CodeSignature, Endorsement, Origin, Principal, PrincipalKind},
     restarts::{Restart, Restarts},
     rows::{RosterLoader, RowKey},
@@ -201,6 +203,9 @@ pub struct Rosters {
     circles_of: BTreeMap<UserId, SortedSet<CircleId>>,
     /// On a device: how many changes it had seen of each circle whose roster it has let go of.
     owed_changes: BTreeMap<CircleId, u64>,
+    /// On a device that has joined by a link: what that said.
+    #[serde(skip)]
+    expected: ExpectedCircles,
 }
 
 impl Rosters {
@@ -215,6 +220,7 @@ impl Rosters {
             circles: BTreeMap::new(),
             circles_of: BTreeMap::new(),
             owed_changes: BTreeMap::new(),
+            expected: ExpectedCircles::default(),
         }
     }
 
@@ -521,7 +527,8 @@ impl Rosters {
         }
         // This also takes the place of the sequence numbers that a snapshot has forgotten.
         require(roster.seen.length >= must_have_seen, Denial::Stale)?;
-        record.chain.check_seen(roster.seen)
+        record.chain.check_seen(roster.seen)?;
+        self.check_expected_change(roster.audience, entry, position)
     }
 
     /// Decides a roster change and, if it may stand at `position`, applies it.

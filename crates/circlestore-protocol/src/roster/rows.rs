@@ -296,6 +296,7 @@ impl RosterLoader {
             circles_of,
             owed_changes,
             id: _,
+            expected: _,
         } = &mut self.rosters;
         match decode(key)? {
             Key::Store => {

@@ -38,11 +38,11 @@ const FORMATS: [Format; 7] = [
             "-rows/src/schema/mark", "-rows/src/schema/model.rs:KeyColumn", "-rows/src/schema/model.rs:Collation", "/src/storage/checkpoint_state.rs:Reach",
             "/src/storage/checkpoint_state.rs:Schedule", "/src/storage/checkpoint_state.rs:SealedManifest"],
     },
-    Format { name: "code", version: ("circlestore-protocol/src/code.rs", "const VERSION: u32 = "), places: &["-protocol/src/code"] },
+    Format { name: "code", version: ("circlestore-protocol/src/code.rs", "const VERSION: u32 = "), places: &["-protocol/src/code", "-protocol/src/roster/known_circles"] },
     Format {
         name: "folder",
         version: ("circlestore/src/storage/mod.rs", "const FORMAT: u32 = "),
-        places: &["/", "-rows/", "-protocol/src/compose", "-protocol/src/roster/rows"],
+        places: &["/", "-rows/", "-protocol/src/compose", "-protocol/src/roster/rows", "-protocol/src/roster/known_circles.rs:ExpectedCircles"],
     },
     Format { name: "page-file", version: ("circlestore-pages/src/format/header.rs", "b\"circlestore pg"), places: &["-pages/"] },
     Format {

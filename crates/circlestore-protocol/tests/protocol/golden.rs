@@ -201,6 +201,7 @@ fn vectors() -> String {
         store,
         seed: [5; 32],
         relays: vec!["wss://relay.example".into()],
+        known: Default::default(),
     };
     let messages = to_relay
         .map(line)
@@ -337,6 +338,7 @@ fn vectors_of_version_6() -> String {
         store: log.rosters.id(),
         seed: [5; 32],
         relays: vec!["wss://relay.example".into()],
+        known: Default::default(),
     };
     [
         line(Refusal::RelaysOutdated),

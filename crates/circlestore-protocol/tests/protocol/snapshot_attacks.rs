@@ -417,6 +417,72 @@ fn another_admin_and_a_relay_cannot_take_an_invited_persons_place_by_a_replaceme
     assert!(!readers.contains(&fork.id(impostor)));
 }
 
+/// The rosters of a device that has yet to read anything, and whose link `maker` has just made.
+fn linked_by(log: &Log, maker: usize) -> Rosters {
+    let code = Code {
+        kind: CodeKind::Link,
+        store: log.rosters.id(),
+        seed: [7; 32],
+        relays: Vec::new(),
+        known: log.rosters.known_circles(log.user(maker), &[7; 32]),
+    };
+    let code: Code = code.to_string().parse().unwrap();
+    let mut rosters = Rosters::new(code.store);
+    rosters.expect(code.known.expected_by(&code.seed));
+    rosters
+}
+
+/// She may be its creator. She makes no change at all, or too few, or more than a chain remembers.
+#[test]
+fn a_removed_manager_and_a_relay_cannot_give_a_linked_device_a_roster_that_has_her() {
+    for (is_creator, changes, signs) in [false, true]
+        .into_iter()
+        .flat_map(|creator| [0, 1, 2, 5, 140].map(|changes| (creator, changes)))
+        .flat_map(|(creator, changes)| [false, true].map(|signs| (creator, changes, signs)))
+    {
+        let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
+        log.change(bob, log.add(circle, dee, true)).unwrap();
+        let (forger, remover) = if is_creator { (bob, dee) } else { (dee, bob) };
+        let mut fork = log.clone();
+        log.change(remover, log.remove(circle, forger)).unwrap();
+        log.change(remover, open(circle)).unwrap();
+        for _ in 0..changes {
+            fork.change(forger, open(circle)).unwrap();
+        }
+        if signs {
+            fork.snapshot(forger, circle).unwrap();
+        }
+        let mut victim = linked_by(&log, cy);
+        let outcome = fork.catch_up(cy, &mut victim);
+        victim.drop_those_cut_short();
+        assert!(victim.circle(circle).is_none(), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_linked_device_takes_whatever_truly_follows_what_its_link_says() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
+    let nothing = log.rosters.known_circles(log.user(cy), &[7; 32]);
+    assert_eq!(nothing, KnownCircles::default());
+    let mut linked = Vec::new();
+    for step in 0..6 {
+        match step {
+            0 | 2 => churn(&mut log, circle, bob, cy),
+            1 => log.snapshot(bob, circle).unwrap(),
+            3 => log.change(bob, log.add(circle, dee, true)).unwrap(),
+            4 => log.change(dee, log.remove(circle, bob)).unwrap(),
+            _ => log.snapshot(dee, circle).unwrap(),
+        }
+        linked.push(linked_by(&log, cy));
+        for mut rosters in linked.clone() {
+            log.catch_up(cy, &mut rosters).unwrap();
+            rosters.drop_those_cut_short();
+            assert_eq!(encode(&rosters), encode(&log.rosters));
+        }
+    }
+}
+
+/// Nothing has told this device of the removal.
 // Known issue review-10.
 #[test]
 #[should_panic(expected = "the new device takes it")]

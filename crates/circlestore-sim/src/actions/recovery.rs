@@ -392,6 +392,7 @@ pub fn use_paper_keys(world: &mut World) -> Checked {
                     store: world.store,
                     seed,
                     relays: Vec::new(),
+                    known: Default::default(),
                 },
             )?;
         }

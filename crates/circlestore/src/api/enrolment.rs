@@ -264,6 +264,8 @@ impl Device {
                 }),
             };
             database.start_afresh(&settings)?;
+            let expected = code.known.clone().expected_by(&code.seed);
+            database.keys().keep_expected_circles(&expected)?;
             database.put(CODE, &invite).map(|()| settings)
         })?;
         Ok(Self::new(database, &settings, entropy))

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use circlestore_protocol::{
-    Audience, CircleId, Code, DeviceId, Identity, Intent, Position, Rejection, Role, Rosters,
-    UserId, WriteId, limits,
+    Audience, CircleId, Code, CodeKind, DeviceId, Identity, Intent, Position, Rejection, Role,
+    Rosters, UserId, WriteId, limits,
 };
 
 use super::destruction;
@@ -334,11 +334,19 @@ impl Device {
         };
         let valid_for_ms = valid_for.as_millis().try_into().unwrap_or(u64::MAX);
         let new = NewCode::new(identity.keys(), valid_for_ms, holder);
+        let known = match new.kind() {
+            CodeKind::Link => self.lock().read(|database| {
+                let rosters = database.keys().load_rosters(self.store())?;
+                Ok(rosters.known_circles(database.user()?, identity.seed()))
+            })?,
+            CodeKind::Invite | CodeKind::PaperKey | CodeKind::Replacement => Default::default(),
+        };
         let code = Code {
             kind: new.kind(),
             store: self.store(),
             seed: *identity.seed(),
             relays: self.relays()?,
+            known,
         };
         Ok(DraftCode { code, new })
     }

@@ -1,8 +1,8 @@
 //! The rosters and epoch keys that a device keeps between runs.
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Epoch, Hash, Keyring, RosterLoader, Rosters, RowKey, Sealed, StoreId,
-    UserId,
+    Audience, AudienceKey, Epoch, ExpectedCircles, Hash, Keyring, RosterLoader, Rosters, RowKey,
+    Sealed, StoreId, UserId,
 };
 use rusqlite::Connection;
 
@@ -10,6 +10,7 @@ use super::{Sql, parsed};
 use crate::Result;
 
 const FIRST_SCHEMA: &str = "first schema";
+const EXPECTED_CIRCLES: &str = "expected circles";
 const CUSTODIAN: &str = "custodian";
 const MIGRATIONS: &str = "firm migrations";
 
@@ -50,7 +51,18 @@ impl<'a> KeyTables<'a> {
         connection.pragma_update(None, "cache_size", cache)?;
         scanned?;
         outcome?;
-        Ok(loader.finish())
+        let mut rosters = loader.finish();
+        rosters.expect(self.expected_circles()?);
+        Ok(rosters)
+    }
+
+    /// What the link by which this device joined has said of its circles.
+    pub fn expected_circles(&self) -> Result<ExpectedCircles> {
+        Ok(self.0.get(EXPECTED_CIRCLES)?.unwrap_or_default())
+    }
+
+    pub fn keep_expected_circles(&self, expected: &ExpectedCircles) -> Result<()> {
+        self.0.put(EXPECTED_CIRCLES, expected)
     }
 
     /// Stores these rows as `rosters` now has them.

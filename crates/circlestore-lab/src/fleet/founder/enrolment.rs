@@ -63,6 +63,7 @@ impl Founder<'_> {
             store: self.rosters.id(),
             seed: *code.seed(),
             relays: relays.into(),
+            known: Default::default(),
         })
     }
 
@@ -81,6 +82,7 @@ impl Founder<'_> {
             store: self.rosters.id(),
             seed: *self.secret.code(device).seed(),
             relays: relays.into(),
+            known: Default::default(),
         };
         Ok(devices.map(code).collect())
     }
@@ -95,6 +97,7 @@ impl Founder<'_> {
             store: self.rosters.id(),
             seed: *self.secret.code(device).seed(),
             relays: Vec::new(),
+            known: Default::default(),
         })
     }
 

@@ -160,6 +160,12 @@ impl CircleRoster {
             .map(|(user, _)| *user)
     }
 
+    /// Whether anyone has been removed or made read-only, whether or not it still knows who.
+    pub(super) fn has_had_a_removal(&self) -> bool {
+        self.forgotten_removal > Position::START
+            || self.members.iter().any(|(_, it)| !it.removals.is_empty())
+    }
+
     /// Who has a place in it but is no member yet, with the role that she will have.
     pub fn waiting(&self, store: &StoreRoster) -> Vec<(UserId, Role, Waiting)> {
         let waiting = |user| {

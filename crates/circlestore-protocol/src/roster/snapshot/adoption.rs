@@ -43,6 +43,7 @@ impl Rosters {
         if is_past && !brings_history || copy.roster.is_none() && circle.is_none() {
             return Ok(None);
         }
+        self.check_expected_signer(audience, &copy.line)?;
         let people = |rosters: &Self| {
             audience
                 .circle()

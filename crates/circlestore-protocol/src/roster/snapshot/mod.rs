@@ -127,7 +127,12 @@ impl Rosters {
     }
 
     /// Whether a user may sign an audience's snapshot: whether she could add a member anyway.
-    fn may_sign_snapshot(&self, user: UserId, audience: Audience, position: Position) -> bool {
+    pub(super) fn may_sign_snapshot(
+        &self,
+        user: UserId,
+        audience: Audience,
+        position: Position,
+    ) -> bool {
         let role = self.role(user, audience, position);
         matches!(role, Some(Role::Admin | Role::Manager))
     }
@@ -335,6 +340,14 @@ fn lets_any_member_sign(roster: &RosterChange) -> bool {
 
 fn adds_managers(change: &Change) -> bool {
     matches!(change, Change::Circle(CircleChange::Add { role, .. }) if *role == Role::Manager)
+}
+
+/// Those whom a change makes managers.
+pub(super) fn appointed_by(change: &Change) -> &[UserId] {
+    match adds_managers(change) {
+        true => users_named(change),
+        false => &[],
+    }
 }
 
 /// The tags of the passes that a change makes.

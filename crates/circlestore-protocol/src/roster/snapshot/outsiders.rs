@@ -38,14 +38,15 @@ impl Rosters {
         self.rows_changed(id.into(), before)
     }
 
-    /// Drops the rosters that are shorter than this device has known them to be, once a relay has
+    /// Drops the rosters that are shorter than this device, or its link's maker, has known them to be, once a relay has
     /// said that it has sent everything. Returns each circle, with the rows to store again.
     pub fn drop_those_cut_short(&mut self) -> Vec<(CircleId, Vec<RowKey>)> {
-        let is_short = |(circle, owed): (&CircleId, &u64)| {
-            let chain = self.chain((*circle).into())?;
-            (chain.head().length < *owed).then_some(*circle)
+        let is_short = |(id, circle): (CircleId, &CircleRoster)| {
+            let owed = self.owed_changes.get(&id).copied();
+            (Some(circle.record.chain.head().length) < owed.max(self.expected_length(id)))
+                .then_some(id)
         };
-        let short: Vec<_> = self.owed_changes.iter().filter_map(is_short).collect();
+        let short: Vec<_> = self.circles().filter_map(is_short).collect();
         let drop = |circle: CircleId| {
             let before = self.rows_of(circle.into());
             self.drop_circle(circle);

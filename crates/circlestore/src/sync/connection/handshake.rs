@@ -136,7 +136,9 @@ pub(in crate::sync) fn take_leave(syncer: &mut Syncer, close_reason: CloseReason
             if syncer.greeting.take_code_ended() {
                 return Err(Rejection::InviteEnded.into());
             }
-            let invited = Invited::new(syncer.device.store(), Identity::from_seed(code_seed));
+            let mut invited = Invited::new(syncer.device.store(), Identity::from_seed(code_seed));
+            let expected = (syncer.device.lock()).read(|it| it.keys().expected_circles())?;
+            invited.rosters.expect(expected);
             syncer
                 .greeting
                 .reconnect_as(&mut syncer.session, ConnectionPurpose::Code(invited));

@@ -1,0 +1,168 @@
+//! What a link tells the new device of its user's circles.
+//!
+//! A relay can end a circle's roster before a removal, and a removed manager can go on from there. A device
+//! that has read the removal refuses both. So a link says how far its maker had read each roster that has
+//! had one, and who managed that circle then. The new device takes only a roster that leads through that point.
+//!
+//! A link must stay short, so it holds short hashes. They are salted with its seed, which leaves a forger one guess.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::{CircleRoster, Rosters, snapshot::appointed_by};
+use crate::{
+    Audience, CircleId, Denial, Hash, Position, SignerLink, StoreFormat, UserId, VerifiedEntry,
+    codec::{digest, prefix},
+    denial::require,
+};
+
+/// A link names the circles whose rosters have changed last, up to so many, and leaves out any with more managers.
+const MOST_CIRCLES: usize = 24;
+const MOST_MANAGERS: usize = 8;
+
+type ShortHash = [u8; 4];
+
+/// The rosters that a link's maker had. The default says nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownCircles {
+    /// After any other restart the log has another history, of which this says nothing.
+    restarts: Vec<ShortHash>,
+    circles: Vec<KnownCircle>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct KnownCircle {
+    /// It is longer than the others, since an admin's device compares it with every circle.
+    id: [u8; 6],
+    length: u64,
+    head: ShortHash,
+    managers: Vec<ShortHash>,
+}
+
+/// [`KnownCircles`] as the new device keeps them, without the link's seed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpectedCircles {
+    salt: Hash,
+    known: KnownCircles,
+}
+
+impl KnownCircles {
+    /// What the device that uses the code with this seed is to [expect](Rosters::expect).
+    pub fn expected_by(self, seed: &[u8; 32]) -> ExpectedCircles {
+        ExpectedCircles {
+            salt: digest("salt of known circles", seed),
+            known: self,
+        }
+    }
+}
+
+impl ExpectedCircles {
+    fn hash<const N: usize>(&self, value: &impl Serialize) -> [u8; N] {
+        prefix(digest("known circle", &(self.salt, value)))
+    }
+}
+
+impl Rosters {
+    /// What a user's link with this seed is to say.
+    pub fn known_circles(&self, user: UserId, seed: &[u8; 32]) -> KnownCircles {
+        let salted = KnownCircles::default().expected_by(seed);
+        let describe = |(id, circle): (CircleId, &CircleRoster)| {
+            let manages = |user: &UserId| {
+                circle.managing_since(*user, Self::NOW).is_some()
+                    || self.may_sign_snapshot(*user, id.into(), Self::NOW)
+            };
+            let managers = circle.listed(Self::NOW).filter(manages);
+            let head = circle.record.chain.head();
+            KnownCircle {
+                id: salted.hash(&id),
+                length: head.length,
+                head: salted.hash(&head),
+                managers: managers.map(|it| salted.hash(&it)).collect(),
+            }
+        };
+        let own = (self.circles_of(user, Self::NOW)).map(|id| (id, &*self.circles[&id]));
+        let mut own: Vec<_> = own.filter(|(_, it)| it.has_had_a_removal()).collect();
+        own.sort_by_key(|(_, it)| Reverse(it.record.chain.last()));
+        let short = (own.into_iter().map(describe)).filter(|it| it.managers.len() <= MOST_MANAGERS);
+        let circles: Vec<_> = short.take(MOST_CIRCLES).collect();
+        // An app that reads only format 5 could not parse the link.
+        if circles.is_empty() || self.store.format() < StoreFormat::SIX {
+            return KnownCircles::default();
+        }
+        let restarts = self.restarts().all().iter();
+        KnownCircles {
+            restarts: restarts.map(|it| salted.hash(&it.id)).collect(),
+            circles,
+        }
+    }
+
+    /// From now on these rosters take no history that contradicts the link. That is not in their rows.
+    pub fn expect(&mut self, expected: ExpectedCircles) {
+        self.expected = expected;
+    }
+
+    /// How many changes the link's maker had seen of a circle, if these rosters have never had as many.
+    pub(super) fn expected_length(&self, circle: CircleId) -> Option<u64> {
+        Some(self.still_expected(circle.into())?.length)
+    }
+
+    /// Passes unless a change takes the place of the last that the link's maker had seen.
+    pub(super) fn check_expected_change(
+        &self,
+        audience: Audience,
+        entry: &VerifiedEntry,
+        position: Position,
+    ) -> Result<(), Denial> {
+        let Some(known) = self.still_expected(audience) else {
+            return Ok(());
+        };
+        let mut chain = self.chain(audience).cloned().unwrap_or_default();
+        chain.extend(entry, position);
+        let head = chain.head();
+        let fits = head.length < known.length || self.expected.hash(&head) == known.head;
+        require(fits, Denial::Forked)
+    }
+
+    /// A snapshot that passes over that change must be by one of the managers whom the link names, or by someone
+    /// whom they have appointed since.
+    pub(super) fn check_expected_signer(
+        &self,
+        audience: Audience,
+        line: &[SignerLink],
+    ) -> Result<(), Denial> {
+        let (Some(known), Some(last)) = (self.still_expected(audience), line.last()) else {
+            return Ok(());
+        };
+        let seen = |link: &SignerLink| link.entry.roster().map_or(0, |it| it.seen.length);
+        if seen(last).saturating_add(1) < known.length {
+            return Ok(());
+        }
+        let mut managers = known.managers.clone();
+        let is_by_one_of = |managers: &[ShortHash], link: &SignerLink| {
+            let author = self.store.acting_user(link.entry.author, link.position);
+            author.is_ok_and(|user| managers.contains(&self.expected.hash(&user)))
+                && self.verify(link.entry.clone()).is_ok()
+        };
+        for link in line.iter().filter(|it| seen(it) >= known.length) {
+            let roster = link.entry.roster().filter(|it| it.audience == audience);
+            if let Some(roster) = roster.filter(|_| is_by_one_of(&managers, link)) {
+                let appointed = appointed_by(&roster.change).iter();
+                managers.extend(appointed.map(|it| -> ShortHash { self.expected.hash(it) }));
+            }
+        }
+        require(is_by_one_of(&managers, last), Denial::Forked)
+    }
+
+    fn still_expected(&self, audience: Audience) -> Option<&KnownCircle> {
+        let (expected, known) = (&self.expected, &self.expected.known);
+        let circle = audience.circle().filter(|_| !known.circles.is_empty())?;
+        let id = expected.hash(&circle);
+        let found = known.circles.iter().find(|it| it.id == id)?;
+        let has = self.chain(audience).map(|it| it.head().length);
+        let has_had = has.max(self.owed_changes.get(&circle).copied());
+        let mut restarts = self.restarts().all().iter();
+        let is_same_log = restarts.all(|it| known.restarts.contains(&expected.hash(&it.id)));
+        (is_same_log && has_had < Some(found.length)).then_some(found)
+    }
+}
