@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_relay_and_a_plain_user_cannot_give_a_new_device_a_trigger_that_copies_its_circles` and `a_relay_alone_cannot_have_a_new_device_do_without_a_stores_imported_rows`, in `attacks/access.rs`.
 
 **Cost.** None.
+
+**Attacked.** By the founder, with a second first entry in a snapshot's line. That leaked a circle: see [forgery-2](bug-forgery-2-a-second-founding-under-a-true-snapshot.md).

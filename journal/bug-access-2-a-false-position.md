@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_device_that_has_read_a_revocation_does_not_seal_with_the_revoked_devices_key` and `an_admin_and_a_relay_cannot_get_a_circles_key_without_a_confirmation`, in `attacks/access.rs`.
 
 **Cost.** One pass over the known circles for each message that changes the store's roster.
+
+**Attacked.** With a circle's snapshot in place of the opening. That worked: see [forgery-3](bug-forgery-3-a-revocation-numbered-before-a-snapshots-epoch.md).

@@ -12,3 +12,5 @@ and so are changes that are given back after a restart. A store in format 5 keep
 **Tests.** `a_relay_cannot_erase_a_device_by_playing_an_old_revocation_again` and `a_relay_cannot_remove_a_member_by_playing_an_old_removal_again`, in `attacks/access.rs`.
 
 **Cost.** A change of the store's format, of roster snapshots and of the stored rosters. Eight bytes of memory for each device that has changed a roster since its snapshot.
+
+**Attacked.** Only by reading: a spare entry that is played after a snapshot has not seen it, and is `Stale`. Nothing was found.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_false_receipt_under_a_snapshot_does_not_keep_a_removed_members_key_in_use`, in `attacks/access.rs`.
 
 **Cost.** None with an honest relay.
+
+**Attacked.** Only by reading: a receipt for too early a position does not help, since the check starts no earlier than the item was made. Nothing was found.

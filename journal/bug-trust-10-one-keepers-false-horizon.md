@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `one_keeper_of_two_cannot_stop_a_circle_from_being_joined`, in `attacks/access.rs`.
 
 **Cost.** In such a store devices keep the history for one full checkpoint longer, and until a second user has published. Relays wait for that too before they trim.
+
+**Attacked.** Only by reading. Any two users who publish count, so an admin with a second user of her own can still do it.

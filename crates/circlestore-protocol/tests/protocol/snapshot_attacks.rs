@@ -529,3 +529,34 @@ fn a_plain_member_and_a_relay_cannot_sign_a_circles_snapshot() {
         assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
     }
 }
+
+/// The revocation truly follows the opening and the snapshot, so the revoked device has that epoch's key.
+#[test]
+fn a_relay_cannot_number_a_revocation_before_an_epoch_that_a_circles_snapshot_has() {
+    let (mut log, [bob, cy, _], circle) = Log::with_circle();
+    let code = log.link(cy);
+    let stolen = log.join(code).unwrap();
+    let early = log.head().next();
+    for _ in 0..2 {
+        log.change(bob, open(circle)).unwrap();
+    }
+    log.snapshot(bob, circle).unwrap();
+    log.change(cy, log.revoke_device(stolen)).unwrap();
+    assert_eq!(log.epoch(circle), None);
+
+    for (revoked_at, is_honest) in [(log.head(), true), (early, false)] {
+        let mut victim = Rosters::new(log.rosters.id());
+        for (at, Submission { entry, .. }) in (1..).map(Position).zip(&log.entries) {
+            let at = if at == log.head() { revoked_at } else { at };
+            if entry.roster().unwrap().audience == STORE {
+                let entry = victim.verify(entry.clone()).unwrap();
+                victim.apply(&entry, at).unwrap();
+            }
+        }
+        let copy = log.archive.copy(circle.into()).unwrap();
+        let adopted = victim.adopt(&copy, log.id(cy), Position::START);
+        let epoch = victim.open_epoch(circle.into(), Rosters::NOW);
+        assert_eq!(epoch, None, "it seals with the stolen device's key");
+        assert_eq!(adopted.is_ok(), is_honest);
+    }
+}

@@ -60,7 +60,7 @@ impl Stage {
         Self::founded_by(Device::import_in(in_memory(), entropy, &new_store(""), existing).unwrap())
     }
 
-    fn founded_by(ada: Device) -> Self {
+    pub fn founded_by(ada: Device) -> Self {
         let engine = Memory::default();
         let rules = CheckpointRules {
             first_weight: u64::MAX,
@@ -214,7 +214,7 @@ pub fn founder(schema: &str) -> Device {
     Device::create_in(in_memory(), Arc::new(SystemEntropy), &new_store(schema)).unwrap()
 }
 
-fn new_store(schema: &str) -> NewStore {
+pub fn new_store(schema: &str) -> NewStore {
     NewStore {
         relays: Vec::new(),
         schema: schema.into(),

@@ -83,6 +83,13 @@ impl Rosters {
         }
         let entry = Signers::follow(self, &store, audience, known, &copy.line)?;
         let snapshot = check_stated(&entry, bytes, &store.record, position)?;
+        // A new device takes the first schema from there, and the founder can sign a second one at any time.
+        let founding = (copy.line.first()).and_then(|it| self.verify(it.entry.clone()).ok());
+        require(
+            !self.store.principals.is_empty()
+                || founding.is_some_and(|it| it.digest() == store.record.first_entry.1),
+            Denial::Forked,
+        )?;
         let length = store.record.chain.head().length;
         require(
             length >= self.store.record.chain.head().length,
@@ -119,6 +126,13 @@ impl Rosters {
         require(
             circle.tags(&self.store, audience, position) == snapshot.members,
             Denial::Invalid,
+        )?;
+        // Its signer had read the store's roster as far as the circle's. A revocation that she had not seen is
+        // therefore later than every epoch here, and must close it, whatever position a relay has given it.
+        let store_seen = entry.roster().ok_or(Denial::Invalid)?.store_seen;
+        require(
+            !circle.lost_a_device(&self.store, store_seen, circle.record.chain.last()),
+            Denial::OutOfOrder,
         )?;
         circle.confirm_heir(&self.store, entry.author, position);
         circle.touched.clear();
