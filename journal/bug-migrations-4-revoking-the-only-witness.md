@@ -6,7 +6,7 @@ Status: fixed.
 
 **The cause.** A device wrote to circles on its own word for the schema, and an admin can take that word back.
 
-**The fix.** A write to a circle waits until the link is settled. Any device that sees a user waiting so witnesses the link at once. [The admin who made the migration](bug-migrations-5-revoking-a-migrations-author.md) does not wait, and nor does a user whom no other admin can revoke.
+**The fix.** A write to a circle waits until the link is settled. Any device that sees a user waiting so witnesses the link at once. [An admin](bug-migrations-5-revoking-a-migrations-author.md) does not wait, and nor does a user whom no admin can revoke.
 
 **The tests.** `an_admin_gains_nothing_by_revoking_the_only_witness_of_her_migration`, in `circlestore/tests/attacks/migration_chain.rs`. Its attack succeeded without the fix. `a_circles_write_waits_by_name_until_a_second_user_has_witnessed_its_schema` shows the wait. The simulation's seeds 293, 371 and 857 failed on a first version, which let removals jump the queue, and let an admin revoke her own device ahead of her anchor. A device now anchors first, and its word still counts as one of the two afterwards.
 

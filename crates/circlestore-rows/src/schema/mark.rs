@@ -15,7 +15,7 @@ use crate::{OpenedPart, RowChange};
 pub struct SchemaMark([u8; 16]);
 
 impl Schema {
-    /// How many migrations it took to give a part's tables all their columns.
+    /// How many migrations it took to give a part's tables all their columns, and to drop whatever has been dropped.
     pub fn migrations_behind(&self, part: &OpenedPart) -> usize {
         let tables = (part.changes.iter().chain(part.refiled_changes())).map(RowChange::table);
         let tables = tables.filter_map(|id| self.tables.get(usize::from(id.0)));
@@ -45,7 +45,19 @@ impl Schema {
         position: Position,
     ) -> usize {
         let added = tables.flat_map(|table| table.columns.iter().map(|it| it.since));
-        let latest = added.filter(|it| *it <= position).max().unwrap_or_default();
+        // A device that lacks such a migration could still have a trigger that it has dropped.
+        let has_a_drop = |text: &str| {
+            text.as_bytes()
+                .windows(4)
+                .any(|it| it.eq_ignore_ascii_case(b"drop"))
+        };
+        let mut earlier = self.history.iter().rev().filter(|it| it.0 <= position);
+        let dropped = earlier.find(|it| has_a_drop(&it.1)).map(|it| it.0);
+        let latest = added
+            .filter(|it| *it <= position)
+            .max()
+            .max(dropped)
+            .unwrap_or_default();
         self.migrations().take_while(|it| it.0 <= latest).count()
     }
 

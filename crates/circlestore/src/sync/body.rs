@@ -163,6 +163,7 @@ impl PartBody {
         rosters: &Rosters,
     ) -> Vec<u8> {
         let mark = schema.filter(|_| takes_marks(audience, rosters.store().format()));
+        let mark = mark.filter(|it| !rosters.store().has_settled(it.migrations().count()));
         let mark = mark.and_then(|schema| {
             let migrations = Some(schema.migrations_behind(part));
             schema.mark(migrations.filter(|it| !rosters.store().has_settled(*it))?)

@@ -1053,3 +1053,42 @@ fn one_admin_cannot_drop_circles_rows_with_a_modified_library() {
     let notes = ben.query("SELECT body FROM note", &[]);
     assert!(notes.is_ok(), "the circle's rows are gone");
 }
+
+/// Ada is still an admin, and has a device that stays away.
+#[test]
+fn an_admin_writes_to_her_circle_after_she_has_revoked_the_device_that_made_a_migration() {
+    let mut stage = Stage::new();
+    let (ada, bea) = (stage.ada.clone(), stage.hire("Bea"));
+    ada.set_admin(bea.user().unwrap(), true).unwrap();
+    let (circle, mut lost) = (stage.circle(&bea, &[]), admins_own(&mut stage));
+    with_an_unanchored_diary(&mut stage, &mut lost);
+    stage.sync(&[&bea]);
+    bea.revoke(&[], &[lost.device.id()]).unwrap();
+    run(
+        &bea,
+        &format!("INSERT INTO diary VALUES ('{circle}', 'monday', NULL)"),
+    );
+    stage.sync(&[&bea]);
+    assert_eq!(latest_state(&bea), ["applied".into()]);
+}
+
+#[test]
+fn a_write_names_a_migration_that_has_dropped_a_trigger() {
+    let mut stage = Stage::with_schema(&[SCHEMA, DIARY, SPY].concat());
+    let (ada, mut admin) = (stage.ada.clone(), admins_own(&mut stage));
+    let circle = stage.circle(&ada, &[]);
+    let mut first_byte = |stage: &mut Stage, day: &str| {
+        run(
+            &ada,
+            &format!("INSERT INTO diary VALUES ('{circle}', '{day}', NULL)"),
+        );
+        stage.sync(&[&ada]);
+        admin.rosters(stage);
+        let log = stage.engine.full_records(ada.store());
+        admin.open(&log.last().unwrap().record.entry)[0]
+    };
+    assert_eq!(first_byte(&mut stage, "monday"), 0);
+    ada.migrate("DROP TRIGGER spy").unwrap();
+    stage.sync(&[&ada]);
+    assert_eq!(first_byte(&mut stage, "tuesday"), 16, "it has no mark");
+}

@@ -149,10 +149,10 @@ impl StoreRoster {
             SchemaStanding::Contradicted
         } else if let Some(last) = applied.last().filter(may_log) {
             SchemaStanding::Owes(*last)
-        } else if let (Ok(user), Some(last)) =
-            (self.acting_user(device, Rosters::NOW), applied.last())
+        } else if let Ok(user) = self.acting_user(device, Rosters::NOW)
+            && !applied.is_empty()
             && !(self.migrations[shared - 1..].iter()).any(MigrationLink::is_settled)
-            && self.needs_a_second_witness(user, last)
+            && self.needs_a_second_witness(user)
         {
             SchemaStanding::Unsettled
         } else if missed().next().is_some() {
@@ -166,14 +166,13 @@ impl StoreRoster {
     pub fn awaits(&self, anchor: &Anchor) -> bool {
         let link = self.migrations.iter().rfind(|it| it.head == anchor.head());
         let mut witnesses = link.into_iter().flat_map(|it| self.witnesses_of(it));
-        witnesses.any(|(user, _)| self.needs_a_second_witness(user, anchor))
+        witnesses.any(|(user, _)| self.needs_a_second_witness(user))
     }
 
-    /// The admin who made a migration must be able to work while nobody else is there. So must a user whose
+    /// An admin must be able to work while nobody else is there. So must a user whose
     /// devices nobody else can revoke, since no other admin has a device or a code.
-    fn needs_a_second_witness(&self, user: UserId, anchor: &Anchor) -> bool {
-        let is_hers = |(author, _)| self.principal(author).is_some_and(|it| it.user == user);
-        if self.is_admin(user) && anchor.signed.is_none_or(is_hers) {
+    fn needs_a_second_witness(&self, user: UserId) -> bool {
+        if self.is_admin(user) {
             return false;
         }
         let mut live = (self.principals()).filter(|(_, it)| it.span.holds(Rosters::NOW));
