@@ -23,3 +23,4 @@ A write that is made offline is rejected, with its content, if its circle is clo
 A dishonest relay can call a notice saved and drop it. In each of these cases a backup can still send the item.
 
 **Attacked.** The first part was attacked before the notice was built. That found the forgotten time as a read-only member.
+The encrypted id was attacked by reading, and no way to make one was found. A relay can still give a false receipt for a notice that it has been sent and has not logged, as it can for any entry.

@@ -13,3 +13,5 @@ Status: fixed.
 **The test.** `a_relay_cannot_number_a_revocation_before_an_epoch_that_a_circles_snapshot_has`, in the protocol's `snapshot_attacks.rs`, failed without the fix.
 
 **The cost.** A manager with a modified library can sign a snapshot that new devices refuse, until the next one.
+
+**Attacked.** Only by reading, for an honest snapshot that it would refuse. A signer reads the rosters in the log's order, so none was found.

@@ -19,3 +19,5 @@ The first failed without marks on writes, and the second without marks on manife
 `an_admin_writes_to_her_circle_after_she_has_revoked_the_device_that_made_a_migration` shows that she does not wait, and `a_write_names_a_migration_that_has_dropped_a_trigger` shows the second rule.
 
 **The cost.** A new tag in format 6. 17 bytes, and one hash of the schema's text on each device, for each such part. In a store with one user no migration is ever settled, so that goes on for good.
+
+**Attacked.** By reading, for honest histories that a mark would split. A circle's checkpoint is offered only once the store has reached it, and a part that is given back is not checked, so none was found.

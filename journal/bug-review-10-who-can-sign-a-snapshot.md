@@ -23,3 +23,8 @@ and `a_linked_device_does_not_seal_for_someone_whose_removal_its_links_maker_had
 
 **The cost.** 17 bytes in a circle's first entry, in format 6. Once a circle has no appointed manager left, its roster forgets nothing more, and grows with each change.
 A link grows by about 20 characters for each circle that it names, and making one reads the rosters. A join is refused if a manager whose appointment was in flight when the link was made has signed a snapshot since. Another link then works.
+In a circle with the older rule, so it is if any manager who was appointed after the link was made has signed one.
+
+**Attacked.** A circle's creator could sign its first entry a second time, without the rule. With a relay's help she could then sign a snapshot as a plain member, even for a device that had seen her removal.
+A device that has the roster now takes the older rule only from the entry that it has read. `a_creator_who_has_been_stood_down_cannot_sign_for_a_device_that_knows_it` failed without that.
+It cannot tell if that entry was given back after a restart, so the attack remains in a circle that was created after a backup and then restored. A device that lacks the roster cannot tell either, unless its link names the circle.

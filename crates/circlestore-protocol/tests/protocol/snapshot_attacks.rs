@@ -560,3 +560,49 @@ fn a_relay_cannot_number_a_revocation_before_an_epoch_that_a_circles_snapshot_ha
         assert_eq!(adopted.is_ok(), is_honest);
     }
 }
+
+/// The relay sends the second one as an ordinary entry, and then the true snapshot with its true line.
+#[test]
+fn a_device_that_has_read_a_second_first_entry_takes_no_snapshot_of_the_true_store() {
+    let (mut log, [bob, _, _], _) = Log::with_circle_in_format_6();
+    log.snapshot(ADA, STORE).unwrap();
+    let (store, first) = (log.rosters.id(), log.entries[0].entry.clone());
+    let mut second = first.clone();
+    second.stamp.id.0[0] ^= 1;
+    let founder = &log.parties[ADA].identity;
+    let second = Entry::sign(store, founder, second.stamp, second.body);
+    for (entry, is_true) in [(first, true), (second, false)] {
+        let mut victim = Rosters::new(store);
+        let entry = victim.verify(entry).unwrap();
+        victim.apply(&entry, Position(1)).unwrap();
+        let copy = log.archive.copy(STORE).unwrap();
+        let adopted = victim.adopt(&copy, log.id(bob), Position::START);
+        assert_eq!(adopted.is_ok(), is_true, "{adopted:?}");
+    }
+}
+
+/// She signs its first entry again, as one that lets any member sign.
+#[test]
+fn a_creator_who_has_been_stood_down_cannot_sign_for_a_device_that_knows_it() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
+    log.change(bob, log.add(circle, dee, true)).unwrap();
+    log.change(dee, log.remove(circle, bob)).unwrap();
+    log.change(dee, open(circle)).unwrap();
+    log.change(dee, log.add(circle, bob, false)).unwrap();
+    let since = log.head();
+    let mut fork = log.clone();
+    let promotion = fork.add(circle, bob, true);
+    in_the_name_of(&mut fork, dee, promotion);
+    fork.snapshot(bob, circle).unwrap();
+
+    let mut copy = fork.archive.copy(circle.into()).unwrap();
+    let (mut first, mut last) = (copy.line[0].clone(), copy.line.pop().unwrap());
+    let mut roster = first.entry.roster().unwrap().clone();
+    roster.first_keys.pop();
+    let (creator, body) = (&log.parties[bob].identity, Body::Roster(roster.into()));
+    first.entry = Entry::sign(log.rosters.id(), creator, first.entry.stamp, body);
+    last.since = since;
+    copy.line = vec![first, last];
+    let adopted = log.rosters.clone().adopt(&copy, log.id(cy), Position::START);
+    assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
+}

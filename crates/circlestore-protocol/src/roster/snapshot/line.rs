@@ -105,7 +105,16 @@ impl<'a> Signers<'a> {
         let is_for_any_member = line.first().is_some_and(|first| {
             let mut newcomer = Self::new(rosters, store, audience, followed, true);
             newcomer.known = None;
-            first.entry.roster().is_some_and(lets_any_member_sign) && newcomer.take(first).is_ok()
+            // Its creator can sign a second first entry at any time. Of one that was given back after a
+            // restart, a roster has only the digest of the entry that carried it.
+            let is_the_known_one = |entry: VerifiedEntry| {
+                let known = rosters.record(audience).map(|it| it.first_entry);
+                known.is_none_or(|(position, digest)| {
+                    digest == entry.digest() || rosters.restarts().open_at(position).is_some()
+                })
+            };
+            first.entry.roster().is_some_and(lets_any_member_sign)
+                && newcomer.take(first).is_ok_and(is_the_known_one)
         });
         let mut signers = Self::new(rosters, store, audience, followed, is_for_any_member);
         require(

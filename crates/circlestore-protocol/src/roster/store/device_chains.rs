@@ -179,7 +179,9 @@ impl StoreRoster {
         };
         let may_name_a_custodian = earlier.custodian.is_none() && earlier.users().nth(1).is_none();
         require(
-            earlier.users().all(keeps_user)
+            // The first entry has the first schema, and the founder can sign a second one at any time.
+            self.record.first_entry == earlier.record.first_entry
+                && earlier.users().all(keeps_user)
                 && self.users().all(is_new_user)
                 && self.principals().all(keeps_principal)
                 && earlier.principals().all(has_lost)
