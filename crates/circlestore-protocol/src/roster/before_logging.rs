@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{CircleRoster, PrincipalKind, Rosters};
+use super::{CircleRoster, PrincipalKind, Rosters, snapshot};
 use crate::{
     Change, CircleChange, Denial, DeviceId, Invitee, Motion, Rejection, Role, RosterChange,
     StoreChange, StoreFormat, UserId, denial::require,
@@ -20,6 +20,11 @@ impl Rosters {
         author: DeviceId,
         roster: &RosterChange,
     ) -> Result<(), Denial> {
+        // The other admins would believe that their circles' tables are safe.
+        let has_a_gap = self.store.format() >= StoreFormat::SIX
+            && snapshot::requires_consent(&roster.change)
+            && !snapshot::covers_migrations(roster);
+        require(!has_a_gap, Denial::Invalid)?;
         if roster.returned.is_some() {
             return Ok(());
         }

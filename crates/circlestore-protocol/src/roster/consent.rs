@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::Period;
 use crate::{DeviceId, Motion, Position, UserId};
 
 /// A change that one admin has asked another to consent to.
@@ -24,10 +25,20 @@ pub struct Proposal {
     pub motion: Motion,
 }
 
+/// The setting. The first two variants are encoded as an `Option` is, which format 5 has here.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Requirement {
+    #[default]
+    Off,
+    Above(u32),
+    /// With the periods in which it has covered migrations. A reader may fold those long afterwards.
+    WithHistory(Option<u32>, Vec<Period>),
+}
+
 /// What a store requires of its admins, and what is waiting for a second one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Consent {
-    threshold: Option<u32>,
+    requirement: Requirement,
     proposals: Vec<Proposal>,
     revoked_alone: BTreeMap<UserId, usize>,
     /// Whether the change in hand has altered any of this. It is false between changes.
@@ -38,7 +49,19 @@ pub struct Consent {
 impl Consent {
     /// How many users an admin may revoke between consents, if the store requires consent at all.
     pub fn threshold(&self) -> Option<u32> {
-        self.threshold
+        match self.requirement {
+            Requirement::Off => None,
+            Requirement::Above(threshold) => Some(threshold),
+            Requirement::WithHistory(threshold, _) => threshold,
+        }
+    }
+
+    /// The period around a position in which readers hold migrations to it.
+    pub(super) fn covering_migrations_at(&self, position: Position) -> Option<Period> {
+        let Requirement::WithHistory(_, periods) = &self.requirement else {
+            return None;
+        };
+        periods.iter().copied().rfind(|it| it.holds(position))
     }
 
     /// The open proposals, oldest first.
@@ -51,7 +74,7 @@ impl Consent {
         let used = self.revoked_alone.get(&admin).copied().unwrap_or(0);
         users == 0
             || self
-                .threshold
+                .threshold()
                 .is_none_or(|threshold| used + users <= threshold as usize)
     }
 
@@ -65,14 +88,34 @@ impl Consent {
         self.proposals.iter().filter(move |it| it.user == admin)
     }
 
-    pub(super) fn set_threshold(&mut self, threshold: Option<u32>) {
+    pub(super) fn set_threshold(&mut self, threshold: Option<u32>, position: Position) {
         // Changing only the number keeps the counts, since one admin may lower it by herself.
         if threshold.is_none() {
             self.revoked_alone.clear();
             self.proposals.clear();
         }
-        self.threshold = threshold;
+        if let Requirement::WithHistory(setting, periods) = &mut self.requirement {
+            *setting = threshold;
+            if let Some(last) = periods.last_mut().filter(|_| threshold.is_none()) {
+                last.until.get_or_insert(position);
+            }
+        } else {
+            self.requirement = threshold.map_or(Requirement::Off, Requirement::Above);
+        }
         self.is_touched = true;
+    }
+
+    /// From here on it covers migrations too, for as long as it is required.
+    pub(super) fn cover_migrations(&mut self, position: Position) {
+        let threshold = self.threshold();
+        let mut periods = match std::mem::take(&mut self.requirement) {
+            Requirement::WithHistory(_, periods) => periods,
+            Requirement::Off | Requirement::Above(_) => Vec::new(),
+        };
+        if periods.last().is_none_or(|it| it.until.is_some()) {
+            periods.push(Period::starting(position));
+        }
+        self.requirement = Requirement::WithHistory(threshold, periods);
     }
 
     pub(super) fn propose(&mut self, proposal: Proposal) {
@@ -88,7 +131,7 @@ impl Consent {
 
     /// Notes that an admin is making a change that takes devices from so many other users.
     pub(super) fn count(&mut self, admin: UserId, motion: Option<&Motion>, users: usize) {
-        if self.threshold.is_none() {
+        if self.threshold().is_none() {
             return;
         }
         match motion.and_then(|motion| self.seconder(admin, motion)) {

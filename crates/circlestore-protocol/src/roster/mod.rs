@@ -610,6 +610,9 @@ impl Rosters {
                 if let Change::Store(change) = change {
                     self.store.enact(author, change, position);
                 }
+                if snapshot::covers_migrations(roster) {
+                    self.store.consent.cover_migrations(position);
+                }
                 &mut self.store.record
             }
             Audience::Circle(id) => {

@@ -149,3 +149,33 @@ fn an_admin_has_room_for_only_so_many_proposals() {
         rejected(NeedsConsent)
     );
 }
+
+#[test]
+fn consent_that_dates_from_format_5_covers_migrations_once_it_is_set_again() {
+    let (mut log, _, _) = with_consent();
+    let forbids = |log: &Log, is_given_back| {
+        let store = log.rosters.store();
+        store.forbids_destroying(log.user(ADA), log.head().next(), is_given_back)
+    };
+    log.change(ADA, Intent::Set(Setting::Format(StoreFormat::SIX)))
+        .unwrap();
+    assert!(!forbids(&log, false));
+
+    let honest = log.compose(ADA, require(Some(2))).unwrap();
+    let without = log.forge(ADA, &honest, |it| it.first_keys.clear());
+    let checked = (log.rosters).check_before_logging(log.id(ADA), without.entry.roster().unwrap());
+    assert_eq!(checked, Err(Denial::Invalid));
+    log.change(ADA, require(Some(2))).unwrap();
+    assert_eq!(log.change(ADA, require(Some(2))), Err(Denial::Unchanged));
+    assert!(forbids(&log, false));
+
+    // Any admin can begin a restart, and then pass her migration off as a lost one.
+    log.change(ADA, Intent::Restart(RestartStep::Begin))
+        .unwrap();
+    assert!(forbids(&log, true));
+    log.snapshot(ADA, STORE).unwrap();
+    assert_eq!(
+        log.newcomer(ADA).unwrap().store().consent(),
+        log.rosters.store().consent()
+    );
+}

@@ -603,6 +603,9 @@ fn a_creator_who_has_been_stood_down_cannot_sign_for_a_device_that_knows_it() {
     first.entry = Entry::sign(log.rosters.id(), creator, first.entry.stamp, body);
     last.since = since;
     copy.line = vec![first, last];
-    let adopted = log.rosters.clone().adopt(&copy, log.id(cy), Position::START);
+    let adopted = log
+        .rosters
+        .clone()
+        .adopt(&copy, log.id(cy), Position::START);
     assert_eq!(adopted.map(drop), rejected(Rejection::NotPermitted));
 }

@@ -9,7 +9,7 @@
 
 use std::borrow::Cow;
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, Rejection};
 use rusqlite::Connection;
 
 use super::sql;
@@ -78,6 +78,6 @@ pub(super) fn hashed_conflict(row: &[Value]) -> Cow<'_, [Value]> {
 fn known(name: &str) -> Option<&'static str> {
     let rules = SchemaRule::ALL.map(SchemaRule::name).into_iter();
     rules
-        .chain([Loss::SchemaChanged.name()])
+        .chain([Loss::SchemaChanged.name(), Rejection::NeedsConsent.name()])
         .find(|it| *it == name)
 }

@@ -19,6 +19,8 @@ pub struct ModelConsent {
     pub above: Option<u32>,
     /// The position of the latest change to `above`.
     changed_at: u64,
+    /// Whether it has been set in format 6 since it was last off. Readers then hold migrations to it.
+    pub covers_migrations: bool,
     pub proposals: Vec<ModelProposal>,
     /// How many users each admin has taken devices from since another last consented to that.
     spent: BTreeMap<UserId, usize>,

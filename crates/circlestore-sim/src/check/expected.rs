@@ -33,6 +33,8 @@ pub struct Opened {
     pub author: DeviceId,
     pub id: WriteId,
     pub by_admin: bool,
+    /// If it is the log's latest entry: whether it may erase nothing in circles, for want of consent.
+    pub needs_consent: bool,
     /// Its user's id, and the audiences that she managed.
     pub user: String,
     pub manages: BTreeSet<Audience>,
@@ -201,6 +203,7 @@ impl Expected {
                         self.events.push("migration for another schema");
                         false
                     }
+                    _ if *destroy && write.needs_consent => false,
                     Some(rewrite) => self.rewrite(position, rewrite, *destroy)?,
                     None if ddl.contains("INTO endless") => {
                         self.events.push("migration that would never end");

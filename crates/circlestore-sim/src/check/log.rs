@@ -653,6 +653,7 @@ impl Checker {
             author: entry.author,
             id: entry.stamp.id,
             by_admin,
+            needs_consent: self.members.consent.covers_migrations && self.members.admins.len() > 1,
             withdrawn: write.kind == WriteKind::Withdrawn,
             parts,
             migration,

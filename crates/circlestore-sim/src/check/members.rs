@@ -418,6 +418,7 @@ impl Members {
                         .retain(|_, code| code.kind != CodeKind::Replacement);
                 }
                 self.consent.require(*above, position);
+                self.consent.covers_migrations = above.is_some() && !self.is_format_five;
             }
             StoreChange::Propose(motion) => {
                 self.consent

@@ -1026,9 +1026,7 @@ fn a_member_writes_to_his_circle_after_an_admin_has_migrated_and_revoked_her_own
     assert_eq!(latest_state(&ben), ["applied".into()]);
 }
 
-// Known issue admitted-11.
 #[test]
-#[should_panic(expected = "the circle's rows are gone")]
 fn one_admin_cannot_drop_circles_rows_with_a_modified_library() {
     let mut stage = Stage::new();
     let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
@@ -1042,16 +1040,54 @@ fn one_admin_cannot_drop_circles_rows_with_a_modified_library() {
         &format!("INSERT INTO note VALUES ('{circle}', 'n', 'warfarin')"),
     );
     stage.sync(&[&ben]);
-    let terms = circlestore_protocol::MigrationTerms::Chained {
-        destroy: true,
-        follows: Hash::default(),
-        salt: Default::default(),
-    };
+    let terms = circlestore_protocol::MigrationTerms::chained(true, Hash::default(), [0; 16]);
     let migration = thief.sign_migration_on("DROP TABLE note", terms);
     log_migration(&mut stage, &mut thief, &migration);
     stage.sync(&[&ben]);
     let notes = ben.query("SELECT body FROM note", &[]);
     assert!(notes.is_ok(), "the circle's rows are gone");
+    let error = "SELECT error FROM circlestore_conflicts";
+    assert_eq!(column(&ben, error), ["NeedsConsent".into()]);
+
+    // A device that folds it once consent is off must reach the same verdict.
+    for admin in [&ada, &ben] {
+        admin.require_consent(None).unwrap();
+        stage.sync(&[admin]);
+    }
+    let tablet = stage.link(&ben);
+    stage.sync(&[&tablet]);
+    let notes = column(&tablet, "SELECT body FROM note");
+    assert_eq!(notes, ["warfarin".into()]);
+
+    (ben.migrate_with("DROP TABLE note", circlestore::Allow::DESTROY)).unwrap();
+    stage.sync(&[&ben]);
+    assert_eq!(latest_state(&ben), ["applied".into()]);
+}
+
+/// The setting, or the second admin, comes back first.
+#[test]
+fn a_drop_that_came_before_the_need_for_consent_applies_again_after_a_restore() {
+    for is_alone in [false, true] {
+        let mut stage = Stage::new();
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        let step = |stage: &mut Stage, requires: bool| {
+            match requires {
+                true => ada.require_consent(Some(0)).unwrap(),
+                false => ada.set_admin(ben.user().unwrap(), true).unwrap(),
+            };
+            stage.sync(&[&ada, &ben]);
+        };
+        step(&mut stage, is_alone);
+        let backup = stage.engine.backup();
+        (ada.migrate_with("DROP TABLE note", circlestore::Allow::DESTROY)).unwrap();
+        stage.sync(&[&ada, &ben]);
+        step(&mut stage, !is_alone);
+        restore(&mut stage, &backup);
+        crate::restarts::restart(&mut stage);
+        stage.sync(&[&ben, &ada, &ben]);
+        let notes = ben.query("SELECT body FROM note", &[]);
+        assert_eq!(notes.unwrap_err().name(), "InvalidSql");
+    }
 }
 
 /// Ada is still an admin, and has a device that stays away.

@@ -20,7 +20,7 @@ pub use self::{adoption::Adopted, archive::SnapshotArchive};
 use super::{CircleRoster, Epochs, RosterCore, Rosters, StoreRoster};
 use crate::{
     Audience, Change, CircleChange, Denial, DeviceId, Fingerprint, Hash, KeyLink, MemberTag,
-    Position, Rejection, Right, Role, RosterChange, SignerLink, Snapshot, SnapshotTerms,
+    Position, Rejection, Right, Role, RosterChange, Setting, SignerLink, Snapshot, SnapshotTerms,
     StoreChange, StoreFormat, UserId, codec::encode, denial::require, limits,
 };
 
@@ -35,10 +35,12 @@ const HASH_CONTEXT: &str = "circlestore 1 roster snapshot";
 /// shown it.
 pub(super) const NO_KEYS: Fingerprint = Fingerprint([0; 16]);
 
-/// Ends the first keys of a circle's first entry, from format 6 on. By it the creator says that only an appointed
-/// manager signs this circle's snapshots. A circle that lacks it may have snapshots whose lines show no more than
-/// that the signer was a member.
-const ONLY_APPOINTED_SIGN: Option<Fingerprint> = Some(Fingerprint([0xff; 16]));
+/// Ends the first keys of a change that is under a stricter rule than the first ones of format 6 were.
+///
+/// - In a circle's first entry it says that only an appointed manager signs this circle's snapshots. A circle that
+///   lacks it may have snapshots whose lines show no more than that the signer was a member.
+/// - In a change that requires consent it says that readers hold migrations to that.
+const STRICTER_RULE: Option<Fingerprint> = Some(Fingerprint([0xff; 16]));
 
 /// A roster's latest snapshot.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,11 +163,12 @@ impl Rosters {
     ) -> Vec<Option<Fingerprint>> {
         let keys_of = |user: &UserId| self.store.user(*user)?.first_keys_at(position);
         let actor = self.store.acting_user(author, position).ok();
+        let rule = (self.store.format_at(position) >= StoreFormat::SIX).then_some(STRICTER_RULE);
         if let Change::Circle(CircleChange::Create { .. }) = change {
             let members = actor.map(|it| self.store.first_members(it, position));
-            let rule = self.store.format_at(position) >= StoreFormat::SIX;
-            let keys = members.iter().flatten().map(keys_of);
-            keys.chain(rule.then_some(ONLY_APPOINTED_SIGN)).collect()
+            members.iter().flatten().map(keys_of).chain(rule).collect()
+        } else if requires_consent(change) {
+            Vec::from_iter(rule)
         } else if let Change::Circle(CircleChange::Enter { .. }) = change {
             actor.iter().map(keys_of).collect()
         } else if let Change::Circle(CircleChange::Add { users, passes, .. }) = change {
@@ -192,7 +195,7 @@ impl Rosters {
         position: Position,
     ) -> bool {
         let keys = self.first_keys(author, roster.audience, &roster.change, position);
-        let without_rule = keys.strip_suffix(&[ONLY_APPOINTED_SIGN]);
+        let without_rule = keys.strip_suffix(&[STRICTER_RULE]);
         roster.first_keys == keys || Some(&roster.first_keys[..]) == without_rule
     }
 
@@ -335,7 +338,20 @@ fn users_named(change: &Change) -> &[UserId] {
 /// Whether it is the first entry of a circle in which any member can pass for a snapshot's signer.
 fn lets_any_member_sign(roster: &RosterChange) -> bool {
     matches!(roster.change, Change::Circle(CircleChange::Create { .. }))
-        && !roster.first_keys.ends_with(&[ONLY_APPOINTED_SIGN])
+        && !roster.first_keys.ends_with(&[STRICTER_RULE])
+}
+
+/// Whether a change turns the need for consent on, or sets its number.
+pub(super) fn requires_consent(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Store(StoreChange::Set(Setting::Consent(Some(_))))
+    )
+}
+
+/// Whether it does so for migrations too.
+pub(super) fn covers_migrations(roster: &RosterChange) -> bool {
+    requires_consent(&roster.change) && roster.first_keys == [STRICTER_RULE]
 }
 
 fn adds_managers(change: &Change) -> bool {

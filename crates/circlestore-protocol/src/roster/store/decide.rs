@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{StoreRoster, is_name};
 use crate::{
-    Change, CircleChange, Denial, DeviceId, Epoch, Invitee, KeyChange, Motion, Position,
+    Change, CircleChange, Denial, DeviceId, Epoch, Invitee, KeyChange, Motion, Period, Position,
     PublicKeys, Rejection, Right, Rosters, Setting, Start, StoreChange, StoreFormat, StoreId,
     UserId, denial::require, limits,
 };
@@ -201,7 +201,13 @@ impl StoreRoster {
                     Setting::LimitCreators(limited) => {
                         self.limits_creators(Rosters::NOW) == *limited
                     }
-                    Setting::Consent(threshold) => self.consent.threshold() == *threshold,
+                    // Where it dates from format 5, the same number makes it cover migrations.
+                    Setting::Consent(threshold) => {
+                        self.consent.threshold() == *threshold
+                            && (threshold.is_none()
+                                || self.format() < StoreFormat::SIX
+                                || self.consent.covering_migrations_at(Rosters::NOW).is_some())
+                    }
                     Setting::Format(format) => *format <= self.format(),
                 };
                 require(!is_so, Denial::Unchanged)
@@ -332,6 +338,30 @@ impl StoreRoster {
     /// Whether the store requires consent, and has another admin who could give it to this user.
     pub fn binds_to_consent(&self, admin: UserId) -> bool {
         self.requires_consent() && self.has_admin_beside(admin)
+    }
+
+    /// Whether an admin's migration at `position` loses if it may erase data in circles, because consent is
+    /// required and there is another admin.
+    ///
+    /// After a restart, roster changes come back ahead of the writes that they had followed. So a migration
+    /// that `is_given_back` loses only if all that has held since the restart began.
+    pub fn forbids_destroying(
+        &self,
+        admin: UserId,
+        position: Position,
+        is_given_back: bool,
+    ) -> bool {
+        let restarts = self.restarts.all().iter().rev();
+        let unfinished = (restarts.filter(|it| is_given_back && it.position < position))
+            .take_while(|it| it.until.is_none_or(|until| position < until));
+        let since = unfinished.last().map_or(position, |it| it.position);
+        let lasts = |period: Period| period.holds(since) && period.holds(position);
+        let mut others =
+            (self.admins.iter().filter(|it| **it != admin)).filter_map(|it| self.user(*it));
+        self.consent
+            .covering_migrations_at(position)
+            .is_some_and(lasts)
+            && others.any(|it| it.periods_of(Right::Admin).any(lasts))
     }
 
     /// Whether an admin's valid change needs another's consent. The only admin needs none.

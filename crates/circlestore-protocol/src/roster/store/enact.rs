@@ -119,7 +119,9 @@ impl StoreRoster {
                     period.until = Some(position);
                 }
             }
-            StoreChange::Set(Setting::Consent(threshold)) => self.consent.set_threshold(*threshold),
+            StoreChange::Set(Setting::Consent(threshold)) => {
+                self.consent.set_threshold(*threshold, position)
+            }
             StoreChange::Set(Setting::Format(format)) => self.formats.push((position, *format)),
             StoreChange::Propose(motion) => self.consent.propose(Proposal {
                 position,

@@ -2,8 +2,8 @@
 //! folded.
 
 use circlestore_protocol::{
-    Anchor, Audience, Denial, Epoch, Migration, Position, SealPurpose, VerifiedEntry, Write,
-    WriteKind,
+    Anchor, Audience, Denial, Epoch, Migration, Position, Rejection, SealPurpose, VerifiedEntry,
+    Write, WriteKind,
     message::{EntryReceipt, Mark},
 };
 use circlestore_rows::{Loss, Verdicts};
@@ -306,11 +306,19 @@ fn migrate(
             .store()
             .takes_terms(terms, position),
     };
-    let error = if fits {
+    let is_given_back = matches!(write.kind, WriteKind::Returned(_) | WriteKind::Restated(_));
+    let store = batch.sync_state.rosters.store();
+    let admin = batch
+        .sync_state
+        .user_of(migration.author)
+        .unwrap_or_default();
+    let error = if !fits {
+        Some(Loss::SchemaChanged.name())
+    } else if terms.destroys() && store.forbids_destroying(admin, position, is_given_back) {
+        Some(Rejection::NeedsConsent.name())
+    } else {
         let outcome = rows.migrate_with(position, &migration.ddl, terms.destroys())?;
         outcome.err().map(|errors| errors.name())
-    } else {
-        Some(Loss::SchemaChanged.name())
     };
     if let Some(error) = error {
         let malformed = vec![(Audience::Store, PartBody::Malformed)];
