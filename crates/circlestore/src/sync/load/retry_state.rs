@@ -21,8 +21,8 @@ pub(in crate::sync) struct RetryState {
     only_trim_point: bool,
     /// One of `refused` may be true: this device lacked a key or a chunk of it.
     has_refused_in_doubt: bool,
-    /// A publisher's checkpoint has failed, and this device has yet to ask for a new full
-    /// checkpoint.
+    /// A publisher's checkpoint has failed, or none is late enough for this device's reference history,
+    /// and it has yet to ask for a new full checkpoint.
     needs_full_checkpoint: bool,
     /// A refused manifest needs this key, which is waited for if no other route does without it.
     needs_key: Option<Epoch>,
@@ -80,6 +80,10 @@ impl RetryState {
 
     pub fn needs_full_checkpoint(&self) -> bool {
         self.needs_full_checkpoint
+    }
+
+    pub fn ask_for_a_full_checkpoint(&mut self) {
+        self.needs_full_checkpoint = true;
     }
 
     pub fn note_full_checkpoint_asked(&mut self) {

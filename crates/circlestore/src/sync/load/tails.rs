@@ -330,6 +330,10 @@ fn extend_tail(
     let start = load.start.or(first.map(|it| Position(it.0.0 - 1)));
     let reference_history_start = batch.database.rows().reference_history_start()?;
     if start.is_some_and(|start| start < reference_history_start) {
+        if load.is_surveyed {
+            let retry_state = batch.sync_state.retry_states.entry(audience).or_default();
+            retry_state.ask_for_a_full_checkpoint();
+        }
         batch.session.downloads.rest(audience);
         return circles::reload_from_checkpoint(batch, circle);
     }
