@@ -24,3 +24,5 @@ Keeping the old order would thus give honest apps wrong values, which SQLite doe
 `a_rebuild_does_not_change_what_a_star_shows_in_each_place` is expected to fail.
 
 **The cost.** After such a rebuild, a compound query that has a `*` and names that table must list its columns, even if its arms would still agree.
+
+**Attacked.** A subquery that starts with `WITH` was still paired with a row by its columns' places. It is now refused too, and the second test has it. By reading, `SELECT * … ORDER BY 2` still sorts by another column after such a rebuild.

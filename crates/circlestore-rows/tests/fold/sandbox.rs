@@ -526,6 +526,7 @@ fn a_statement_that_takes_a_stars_columns_by_their_places_is_refused_after_a_reb
         "SELECT c FROM (SELECT 1, 2, 3 AS c WHERE 0 UNION SELECT * FROM note)",
         "SELECT ($A, 'secret', 'open') IN (SELECT * FROM note)",
         "SELECT ($A, 'secret', 'open') IN note",
+        "SELECT ($A, 'secret', 'open') = (WITH one AS (SELECT 1) SELECT * FROM note)",
         "SELECT ($A, 'secret', 'open') = (SELECT n.* FROM note n)",
     ] {
         assert_keeps_its_meaning(query, SWAP);

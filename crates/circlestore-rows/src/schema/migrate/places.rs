@@ -63,7 +63,7 @@ fn pairs_columns_by_place(statement: Statement) -> bool {
             kind_before(index) == TK_RP
                 && matches!(statement.kind(index + 1), TK_LP | TK_MATERIALIZED | TK_NOT)
         }
-        TK_LP if statement.is(index + 1, TK_SELECT) => {
+        TK_LP if matches!(statement.kind(index + 1), TK_SELECT | TK_WITH) => {
             let is_a_table = matches!(
                 kind_before(index),
                 TK_FROM | TK_JOIN | TK_COMMA | TK_EXISTS | TK_AS | TK_MATERIALIZED
