@@ -1,14 +1,15 @@
-# A second purge in one day stays in a large encrypted folder for up to a day
+# A second purge in one day stayed in a large encrypted folder for up to a day
 
-Status: open.
+Status: fixed.
 
-**How it shows.** The circle's rows leave the view and the tables at once. Their old pages stay in the page file until a merge, where someone who has the folder's key could find them. At 366 MB, a second purge waits 20 hours for that.
+**How it showed.** The circle's rows left the view and the tables at once. Their old pages stayed in the page file until a merge, where someone who has the folder's key could find them. At 366 MB, a second purge waited 20 hours for that.
 
-**Cause.** A merge writes the whole database again, so merges for purges have a budget of 400 MB a day (`storage/merges.rs`).
+**Cause.** A merge writes the whole database again, so merges for purges had a budget of 400 MB a day (`storage/merges.rs`).
 
-**Why it is open.** Deleting the budget would fix it, and was not done. Each removal would then write the whole database to flash, and each `sync` would wait for that. Any manager could wear out a member's phone by adding and removing her.
-A key for each circle cannot be given to pages, since circles share them.
+**Fix.** The budget is gone. A key for each circle would have been cheaper, but it cannot be given to pages, since circles share them.
+
+**Cost.** Each sync that loses a circle writes the whole database to flash, and waits for that. A manager can wear a member's phone by adding and removing her, within the relay's budgets for roster changes. That was not measured.
 
 [Two other limits](../docs/internals/page-file.md#merging-and-purging) belong here, and were only read: a damaged live page stops every merge, and on Android a crash can leave the old file's salt.
 
-**Test.** `a_large_folder_merges_at_once_for_a_second_purge_in_one_day`, in `crates/circlestore/src/storage/merges.rs`, is expected to fail.
+**Test.** `a_large_folder_merges_at_once_for_a_second_purge_in_one_day`, in `crates/circlestore/src/storage/merges.rs`, starts from a budget that is used up.

@@ -1,9 +1,7 @@
 //! When files that overwrite nothing are to be merged.
 //!
 //! A merge writes the whole database again, compressed. One is due when the files have grown enough,
-//! and after a purge, since they keep what it has wiped. Merges for purges have a daily budget. A
-//! small database never uses that up. A large one merges at once for its first purge, and then
-//! gathers further purges for up to a day.
+//! and after a purge, since they keep what it has wiped. One merge serves all the purges before it.
 //!
 //! Only the syncer merges, since it alone scrubs and makes copies.
 
@@ -19,8 +17,6 @@ use crate::{Error, Result};
 
 const RECORD: &str = "merges";
 const DAY_MS: u64 = 24 * 3_600_000;
-/// What merges for purges may write in a day, on average. One a day is allowed whatever its size.
-const PURGE_BYTES_A_DAY: u64 = 400_000_000;
 /// A merge that has failed is not tried again for a millisecond for each so many of its bytes. That
 /// is an hour for 360 MB, so that a full disk is not filled anew at every sync.
 const BYTES_FOR_A_MS_OF_PAUSE: u64 = 100;
@@ -42,22 +38,9 @@ struct MergeRecord {
     /// How many times all tables have been scrubbed. A merge has this as its label, and ends the
     /// purges if it is still the same when it finishes.
     scrubs: u64,
-    /// The label of the last merge that the budget paid for.
-    charged: u64,
-    /// When the budget is whole again, by the wall clock.
-    refilled_at_ms: u64,
+    /// No longer used. Earlier versions rationed the merges for purges by these.
+    ration: (u64, u64),
     paused_until_ms: u64,
-}
-
-impl MergeRecord {
-    fn allows_purge(&self, now_ms: u64, bytes: u64) -> bool {
-        wait_until(self.refilled_at_ms, now_ms) + share_of_budget_ms(bytes) <= DAY_MS
-    }
-
-    fn charge(&mut self, now_ms: u64, bytes: u64) {
-        let wait_ms = wait_until(self.refilled_at_ms, now_ms) + share_of_budget_ms(bytes);
-        self.refilled_at_ms = now_ms + wait_ms.min(DAY_MS);
-    }
 }
 
 /// No wait is set to more than a day, so a longer one means that the clock has been put back.
@@ -65,10 +48,6 @@ fn wait_until(at_ms: u64, now_ms: u64) -> u64 {
     Some(at_ms.saturating_sub(now_ms))
         .filter(|wait| *wait <= DAY_MS)
         .unwrap_or(0)
-}
-
-fn share_of_budget_ms(bytes: u64) -> u64 {
-    bytes.min(PURGE_BYTES_A_DAY) * DAY_MS / PURGE_BYTES_A_DAY
 }
 
 pub(super) fn count_scrub(connection: &Connection) -> Result<()> {
@@ -101,8 +80,7 @@ pub(crate) fn merge_reason(shared: &SharedDatabase) -> Result<Option<MergeReason
         ))
     };
     let (record, is_owed) = shared.lock().read(read)?;
-    let is_for_purge =
-        is_owed && record.allows_purge(now_ms, need.bytes) && files.numbers()?.len() == 1;
+    let is_for_purge = is_owed && files.numbers()?.len() == 1;
     Ok(if wait_until(record.paused_until_ms, now_ms) > 0 {
         None
     } else if is_for_purge {
@@ -133,7 +111,7 @@ pub(crate) fn advance_merge(
         Ok(false) => *merge = Some(running),
         // The connection leaves the old file here, with the lock held. The merge closes that file
         // afterwards, which takes a while.
-        Ok(true) => note_merged(shared, &*files, running.label())?,
+        Ok(true) => note_merged(shared, running.label())?,
         Err(error) => {
             running.abandon();
             return Err(pause_merges(shared, &*files, error));
@@ -200,18 +178,12 @@ fn start_merge(shared: &SharedDatabase, files: &dyn DatabaseFiles) -> Result<Box
     append_only(files).resume_or_start_merge(label)
 }
 
-fn note_merged(shared: &SharedDatabase, files: &dyn DatabaseFiles, label: u64) -> Result<()> {
-    let (need, now_ms) = (append_only(files).merge_need()?, unix_ms(shared));
+fn note_merged(shared: &SharedDatabase, label: u64) -> Result<()> {
     shared.lock().write(Durability::Recomputable, |database| {
-        let mut record = merge_record(database.connection())?;
-        if label == record.scrubs {
+        if label == merge_record(database.connection())?.scrubs {
             traces::forget_old_versions_owed(database)?;
         }
-        if label != record.charged && label != COVERS_NO_PURGE {
-            record.charged = label;
-            record.charge(now_ms, need.bytes);
-        }
-        database.put(RECORD, &record)
+        Ok(())
     })
 }
 
@@ -241,41 +213,36 @@ fn unix_ms(shared: &SharedDatabase) -> u64 {
 mod tests {
     use super::*;
 
-    /// The minutes at which a device merges, if it loses a circle every minute for ten days.
-    fn merges_of(bytes: u64) -> Vec<u64> {
-        let mut record = MergeRecord::default();
-        let merges = |minute: &u64| {
-            let is_allowed = record.allows_purge(minute * 60_000, bytes);
-            is_allowed
-                .then(|| record.charge(minute * 60_000, bytes))
-                .is_some()
-        };
-        (0..10 * 24 * 60).filter(merges).collect()
-    }
-
+    /// The record is what a first purge of a large folder used to leave.
     #[test]
-    fn purges_wait_a_day_at_most_and_write_no_more_than_their_budget() {
-        for bytes in [1_000_000, 40_000_000, 366_000_000, 5_000_000_000] {
-            let minutes = merges_of(bytes);
-            assert_eq!(minutes[0], 0);
-            assert!(minutes.windows(2).all(|pair| pair[1] - pair[0] <= 24 * 60));
-            assert!(minutes.len() as u64 * bytes <= 11 * PURGE_BYTES_A_DAY.max(bytes));
-        }
-        assert_eq!(merges_of(40_000_000)[9], 9);
-    }
-
-    // Known issue admitted-j.
-    #[test]
-    #[should_panic(expected = "the second purge waits")]
+    #[cfg(feature = "native")]
     fn a_large_folder_merges_at_once_for_a_second_purge_in_one_day() {
-        assert_eq!(merges_of(366_000_000)[1], 1, "the second purge waits");
+        let folder = tempfile::tempdir().unwrap();
+        let store = crate::NewStore {
+            relays: vec!["wss://relay.example".into()],
+            schema: "CREATE TABLE note (id TEXT PRIMARY KEY)".into(),
+            user: "Ada".into(),
+            token: None,
+        };
+        let options = crate::Options {
+            key: Some([7; 32].into()),
+            ..Default::default()
+        };
+        let device =
+            crate::Device::prepare_create(&folder.path().join("ada"), &store, options).unwrap();
+        let shared = device.database();
+        let used_up = (1_u64, 1_u64, unix_ms(shared) + DAY_MS, 0_u64);
+        let purge = |database: &mut Database| {
+            database.put(RECORD, &used_up)?;
+            database.put(traces::OWED, &Vec::<String>::new())
+        };
+        shared.lock().write(Durability::Durable, purge).unwrap();
+        assert_eq!(merge_reason(shared).unwrap(), Some(MergeReason::Purge));
     }
 
     #[test]
-    fn a_clock_that_is_put_back_holds_up_no_purge() {
-        let mut record = MergeRecord::default();
-        record.charge(100 * DAY_MS, PURGE_BYTES_A_DAY);
-        assert!(!record.allows_purge(100 * DAY_MS + 1, PURGE_BYTES_A_DAY));
-        assert!(record.allows_purge(50 * DAY_MS, PURGE_BYTES_A_DAY));
+    fn a_clock_that_is_put_back_holds_up_no_merge() {
+        assert_eq!(wait_until(101 * DAY_MS, 100 * DAY_MS), DAY_MS);
+        assert_eq!(wait_until(101 * DAY_MS, 50 * DAY_MS), 0);
     }
 }

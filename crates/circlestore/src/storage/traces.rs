@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{Error, Result};
 
-const OWED: &str = "tables to scrub";
+pub(super) const OWED: &str = "tables to scrub";
 /// Stands among them for the pages that no table has. It sorts first, and so is done last.
 const FREE_PAGES: &str = "";
 
