@@ -16,6 +16,7 @@ parser.add_argument("--pace", type=float, default=1, help="multiplies the rate o
 parser.add_argument("--storm", action="store_true", help="far more migrations, churn, restores, copies and checkpoints, and a retention of 8 s")
 parser.add_argument("--restore", action="store_true", help="in the end, restore an embedded relay from an old backup, and restart the store")
 parser.add_argument("--reset", action="store_true", help="in the end, a manager gives up a key that the other members have, and they write its rows back")
+parser.add_argument("--keys", action="store_true", help="make only the migrations that change keys and referenced values")
 parser.add_argument("--sdk", action="store_true", help="five of the users have an app that uses the Python SDK; needs sdk/python/build")
 parser.add_argument("--strict", action="store_true", help="count the exceptions that the documents allow, and the requirements do not, as broken")
 parser.add_argument("--keep", type=Path, metavar="DIR", help="record into this new folder, and keep it")

@@ -455,7 +455,7 @@ def change_members(phone, dice):
 class Run:
     def __init__(self, root, binary, node_program, embedded, options):
         seed, seconds, control, pace, storm, restore = options.seed, options.seconds, options.control, options.pace, options.storm, options.restore
-        self.resets, self.has_apps = options.reset, options.sdk
+        self.resets, self.has_apps, self.only_keys = options.reset, options.sdk, options.keys
         self.root, self.binary, self.node_program, self.seed, self.seconds = root, binary, node_program, seed, seconds
         self.storm = {"migrations": 3, "churn": 5, "resolving": 3, "new lives": 2, "heavy": 4, "extra": 2, "delete patient": 2} if storm else {}
         self.is_embedded, self.control, self.pace, self.dice = embedded, control, pace, random.Random(seed)
@@ -699,7 +699,8 @@ class Run:
                 added = [(t, c) for t in ("patient", "task") for c in admin.view["columns"][t] if c.startswith("added")]
                 tables.update({it: definition(it) for it in extras})
                 kinds = ["convert", "convert", "rebuild", "delete"] + ["create"] * (0, 3, 9)[(len(extras) < 4) + (not extras)] + ["widen"] * (len(added) < 2) + ["narrow"] * bool(added)
-                kind = dice.choice(kinds + (["rename", "unique", "drop"] if extras else []) + ["recode", "recode", "rekey", "rekey", "recode half", "update key"])
+                kinds = [] if self.only_keys else kinds + (["rename", "unique", "drop"] if extras else [])
+                kind = dice.choice(kinds + ["recode", "recode", "rekey", "rekey", "recode half", "update key"])
                 if self.has_old_backup and kind not in ("create", "widen"):
                     # Rows cannot be restated across a migration that rewrites a table.
                     continue
