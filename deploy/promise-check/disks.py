@@ -14,13 +14,13 @@ class Disks:
         self.mounted, self.library = set(), root / "failing_calls.so"
         subprocess.run(["cc", "-w", "-shared", "-fPIC", FAILING_CALLS, "-ldl", "-o", self.library], check=True)
 
-    def environment(self, folder):
-        """In a process that has this, the folder's syncs fail during `failing`. What it had written stays in the system's cache."""
-        return {"LD_PRELOAD": str(self.library), "FAULT_CALL": "sync", "FAULT_PATH": str(folder), "FAULT_FLAG": f"{folder}.failing", "FAULT_STRUCK": f"{folder}.struck"}
+    def environment(self, folder, name):
+        """In a process that has this, the folder's syncs fail during `failing(name)`. What it had written stays in the system's cache."""
+        return {"LD_PRELOAD": str(self.library), "FAULT_CALL": "sync", "FAULT_PATH": str(folder), "FAULT_FLAG": f"{name}.failing", "FAULT_STRUCK": f"{name}.struck"}
 
     @contextmanager
-    def failing(self, folder):
-        flag = Path(f"{folder}.failing")
+    def failing(self, name):
+        flag = Path(f"{name}.failing")
         flag.touch()
         try:
             yield

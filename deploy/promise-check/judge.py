@@ -834,7 +834,7 @@ class Judge:
         self.exercised(15, sum(it["what"] in ("kill sync", "kill join", "kill follower", "kill sql", "full disk") for it in self.of["fault"]), (3, 16, 68))
         self.exercised(69, sum(it["t"] - before["t"] > 20 for its in self.progress.values() for syncs in [[it for it in its if it["kind"] == "sync"]] for before, it in zip(syncs, syncs[1:])), (45, 68))
         self.exercised(70, self.counts["roster rotate"], (1, 45, 68))
-        self.exercised(71, sum(it["what"] == "full disk" for it in faults), (1, 2, 68))
+        self.exercised(71, sum(it["what"] in ("full disk", "failing syncs") for it in faults), (1, 2, 68))
         self.exercised(85, self.counts["roster audits that a snapshot had cut short"], (43, 48, 51))
         self.exercised(87, self.counts["roster enter"], (48, 49))
         self.checked[96] += sum(it["shape"] == "reset" for it in self.of["order"])
@@ -898,6 +898,8 @@ class Judge:
         set_aside = lambda view: Counter((it[0], it[3], it[6], str(sorted(json.loads(it[8]).items()))) for it in view.conflicts if it[0] != "store" and it[5] == "ParentDeleted")
         for it in later["gate"]:
             self.check(101, (it["error"], it["state"]) == ("RelayRestored", [["pending"]]), lambda: f"a write to a restored relay, before the restart: {it}")
+        for it in later["late-backup"]:
+            self.check(81, not it["error"], lambda: f"after the restart had ended, a manager went back to a backup from before it: {it}")
         for it in later["rolled-back"]:
             self.check(84, it["error"] == "RelayRolledBack", lambda: f"{it['phone']} had read further than the restored log, and its sync said {it['error']}")
         for it in later["settled"]:

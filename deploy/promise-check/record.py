@@ -53,7 +53,7 @@ class Phone:
         self.view, self.looked, self.second = parent and parent.view, -99, None
         self.has_own_disk = user.startswith("u") and int(user[1:]) % 3 == 0 and run.disks.mount(self.folder)
         self.mode = None
-        self.environment = dict(os.environ, RUST_LOG="circlestore=info", RUST_BACKTRACE="1", **run.disks.environment(self.folder))
+        self.environment = dict(os.environ, RUST_LOG="circlestore=info", RUST_BACKTRACE="1", **run.disks.environment(self.folder, self.folder))
         self.note("born", user=user, keyed=keyed, parent=parent and parent.name)
 
     def note(self, kind, /, **fields):
@@ -1015,7 +1015,8 @@ class Run:
         """The relay is lost when all devices are current. An admin restarts the store, and they come back in any order, with a new write each."""
         phones = [it for it in self.phones.values() if not it.is_revoked]
         everyone = lambda work: [it.join() for it in [self.thread(f"{it.name} after the restore", work, it) for it in phones]]
-        self.begin_ending("restored", [*phones, self.sleeper])
+        old_boss = self.copy_of(self.boss, self.boss.wire)
+        self.begin_ending("restored", [*phones, self.sleeper, old_boss])
         self.servers.relay.kill()
         shutil.rmtree(self.servers.relay.data)
         assert self.servers.transfer("restore", self.root / "old-backup", "--data", self.servers.relay.data)
@@ -1052,3 +1053,7 @@ class Run:
             phone.look(final=True)
             phone.search()
         everyone(last_look)
+        # A manager goes back to a backup from before the restart. That must hold up no write.
+        old_boss.settle(30)
+        old_boss.call("sql", stdin=f"INSERT INTO tick (aud, label) VALUES ('{self.first_circles[0]}', 'from a backup')")
+        old_boss.note("late-backup", error=old_boss.sync(30).get("error"))

@@ -47,14 +47,14 @@ class Node:
 
     def __init__(self, run, name, line, data):
         self.run, self.name, self.line, self.data = run, name, list(map(str, line)), data
-        self.process, self.lock = None, threading.RLock()
+        self.process, self.lock, self.environment = None, threading.RLock(), {}
 
     def start(self):
         with self.lock, open(self.run.root / "logs" / f"{self.name}.log", "a") as log:
             if not self.process:
                 print(f"--- started at {self.run.now():.1f}", file=log, flush=True)
                 self.process = subprocess.Popen(self.line, stdout=log, stderr=log, stdin=subprocess.DEVNULL, cwd="/",
-                                                env=dict(os.environ, CIRCLESTORE=str(self.run.binary)))
+                                                env=dict(os.environ, CIRCLESTORE=str(self.run.binary), **self.environment))
 
     def supervise(self):
         with self.lock:
@@ -169,6 +169,7 @@ class Embedded(Servers):
         data = run.root / "data" / "relay"
         self.can_fill = run.disks.mount(data.parent)
         self.relay = self.nodes["relay"] = Node(run, "relay", [run.binary, "relay", "--data", data, "--listen", "%s:%d" % self.relays[0], *flags], data)
+        self.relay.environment = run.disks.environment(data, run.root / "relay")
         self.relay.start()
 
     def logs(self):
@@ -185,11 +186,19 @@ class Embedded(Servers):
 
     def torment(self, dice):
         while self.run.rest(dice.uniform(4, 16)):
-            how = dice.choice(["kill", "kill", "kill", "pause", "stop", "kill, and lose its snapshots", "move by a backup"] + ["full disk"] * 2 * self.can_fill)
+            how = dice.choice(["kill", "kill", "kill", "pause", "stop", "kill, and lose its snapshots", "move by a backup", "failing syncs", "failing syncs"] + ["full disk"] * 2 * self.can_fill)
             if how == "full disk":
                 self.run.note("fault", on="server", what=how, nodes=["relay"], disks=[])
                 with self.run.disks.full(self.relay.data.parent, dice.choice([0, 64])):
                     time.sleep(dice.choice([1, 4, 8]))
+                continue
+            if how == "failing syncs":
+                self.run.note("fault", on="server", what=how, nodes=["relay"], disks=[])
+                with self.run.disks.failing(self.run.root / "relay"):
+                    self.outage(dice.choice([0.3, 1, 4]))
+                    if dice.random() < 0.5:
+                        self.relay.kill()
+                self.relay.start()
                 continue
             if how.startswith("move"):
                 self.back_up()
