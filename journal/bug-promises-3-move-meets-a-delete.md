@@ -11,8 +11,12 @@ Status: partly fixed.
 Any other write that deletes a row which has already been set aside still applies, and the conflict stays. Each reader now notes that row, and those that would have gone with it, among the write's deletions (`state/deleted_since.rs`). A restore or an undo
 of the conflicts leaves such rows out, and undoing the later write brings them back. That record is no part of the state, so this changes no verdict and holds in format 5 too.
 
-Still open: the row comes back with its parent if its table has a write rule, if the record has expired, or if over 1 MiB of the circle's conflicts were newer. Taking the row out of the conflicts themselves needs a new record in delta checkpoints, and would shift the ordinals that pending restores name.
+The record is renewed past the retention for as long as a conflict has the row (`state/renewals.rs`). A row under a write rule is noted if the writer could have deleted it. Leaving it out then takes the same right, or a manager:
+anyone else's restore fails as `NotPermitted`, and her undo counts the rows as left.
 
-**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The last three tests in `crates/circlestore-rows/tests/fold/undeleting.rs` are for the other deletes, and the last of them shows what is open.
+Still open: the row comes back with its parent if over 1 MiB of the circle's conflicts were newer. One under a write rule also comes back on a device that loaded a checkpoint past its delete, since no vouch covers that record, and a forged one would
+have a manager discard a protected row. Both need the row taken out of the conflicts themselves. That needs an index of conflicts by key and a new record in delta checkpoints, would shift the ordinals that pending restores name, and has not been built.
 
-**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts. No format changes.
+**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. The one about a mebibyte of conflicts is expected to fail.
+
+**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts. When a circle's deletions expire, its set-aside rows are read once. No format changes.

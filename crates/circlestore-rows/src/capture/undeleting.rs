@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Entropy, Error, Result, RowChange, Value, WritePurpose,
     key::Key,
-    schema::{LATEST, OnDelete, Table},
+    schema::{ColumnId, LATEST, OnDelete, Table},
     state::{deletions, edit::RowEdit, sql, tables::Tables},
     value::Row,
 };
@@ -160,7 +160,7 @@ impl<'a> UndoPlanner<'a> {
         }
     }
 
-    /// The writes that set the audience's nulled references again, where they are still NULL and their
+    /// The writes that set the audience's nulled references again, where they are as the delete left them and their
     /// parents are back.
     pub fn plan_relinking(
         &self,
@@ -232,20 +232,11 @@ impl<'a> UndoPlanner<'a> {
             match (change, shown) {
                 (RowChange::Insert { .. }, None) => missing.rows.push(edit(None, row)),
                 (RowChange::Update { values, .. }, Some(old)) => {
-                    // Somebody may have chosen another parent meanwhile.
-                    let is_still_nulled = |id| {
-                        let references = table
-                            .references
-                            .iter()
-                            .filter(|it| it.columns.contains(&id));
-                        old[id].is_null()
-                            && references
-                                .flat_map(|it| &it.columns)
-                                .all(|&id| old[id].is_null())
-                    };
                     let mut new = old.clone();
-                    for (id, value) in values.into_iter().filter(|(id, _)| is_still_nulled(*id)) {
-                        new[id] = value;
+                    for (id, value) in values {
+                        if self.is_as_the_delete_left_it(table, &old, id)? {
+                            new[id] = value;
+                        }
                     }
                     missing
                         .references
@@ -257,6 +248,36 @@ impl<'a> UndoPlanner<'a> {
             }
         }
         Ok(missing)
+    }
+
+    /// Whether the references that have this column are still NULL, or still have their defaults after
+    /// SET DEFAULT. Somebody may have chosen another parent meanwhile.
+    fn is_as_the_delete_left_it(&self, table: &Table, row: &Row, column: ColumnId) -> Result<bool> {
+        let references = || {
+            table
+                .references
+                .iter()
+                .filter(|it| it.columns.contains(&column))
+        };
+        let sets_default = references().any(|it| it.sets_default);
+        for &id in references().flat_map(|it| &it.columns).chain([&column]) {
+            let is_left = match table.columns[id].default.as_ref().filter(|_| sets_default) {
+                // The column's affinity may have turned a number into text, or the reverse.
+                Some(default) => {
+                    let same = format!(
+                        "SELECT ?1 IS ({default}) OR CAST(?1 AS TEXT) IS CAST(({default}) AS TEXT)"
+                    );
+                    self.tables
+                        .connection()
+                        .query_one(&same, [&row[id]], |it| it.get(0))?
+                }
+                None => row[id].is_null(),
+            };
+            if !is_left {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether each parent that the edit needs is there, or `is_coming`. An inserted row can do without

@@ -477,7 +477,7 @@ const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_n
     FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, ordinal";
 const DELETIONS: &str = "SELECT position, ordinal, write, author, noted_at, table_name, change, content \
-    FROM {} WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";
+    FROM {} WHERE audience = ?1 AND ordinal >= 0 AND (position, ordinal) > (?2, ?3) AND position <= ?4 ORDER BY position, ordinal";
 const RESOLVED: &str = "SELECT position, resolved \
     FROM circlestore__resolved WHERE audience = ?1 AND (position, resolved) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, resolved";

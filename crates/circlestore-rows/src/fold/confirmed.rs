@@ -5,8 +5,13 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    Fold, FoldInput, Folding, LaterWrites, Undo, footprint::WriteFootprint, merge::Merged,
-    permission::Writer, undo::Effect, verdict,
+    Fold, FoldInput, Folding, LaterWrites, Undo,
+    footprint::WriteFootprint,
+    merge::{Merged, RowMerge},
+    permission::Writer,
+    reach::Reach,
+    undo::Effect,
+    verdict,
 };
 use crate::{
     Entropy, Error, LossDetail, OpenedPart, Result, RowChange, Verdicts,
@@ -256,12 +261,28 @@ impl Confirmed<'_> {
         if missed.is_empty() {
             return Ok(());
         }
-        let deletions = Deletions {
-            edits: &tables.deletes_of_set_aside(audience, self.origin.position, missed)?,
-            set_aside: &BTreeSet::new(),
-            has_nulled: false,
-        };
-        tables.note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())
+        let (position, reach) = (self.origin.position, Reach::of(part));
+        let mut judge = RowMerge::new(self.fold, audience, &part.terms, &reach)?;
+        let may_delete =
+            |table: &_, row: &_| Ok(verdict(judge.permit_delete(table, Some(row)))?.is_ok());
+        let (ruled, free): (Vec<_>, _) = (tables
+            .deletes_of_set_aside(audience, position, missed, may_delete)?
+            .into_iter())
+        .partition(|it| {
+            tables.catalog().schema()[it.table]
+                .rules_at(position)
+                .restricts()
+        });
+        for (edits, are_judged) in [(&ruled, true), (&free, false)] {
+            let deletions = Deletions {
+                edits,
+                set_aside: &BTreeSet::new(),
+                has_nulled: false,
+                are_judged,
+            };
+            tables.note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;
+        }
+        Ok(())
     }
 
     /// Follows the store's deaths in an audience where the write has no part, or its part lost.
@@ -393,6 +414,7 @@ impl Confirmed<'_> {
                 edits: &merged.edits,
                 set_aside: &merged.set_aside,
                 has_nulled: merged.has_nulled,
+                are_judged: false,
             };
             (self.fold.tables)
                 .note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;

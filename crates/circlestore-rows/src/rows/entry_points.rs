@@ -521,7 +521,7 @@ impl Rows {
 
     /// Forgets some of the deleted rows that are more than a week old, by this device's clock.
     pub fn forget_old_deletions(&self) -> Result<()> {
-        deletions::forget_old_deletions(&self.connection, &*self.entropy)
+        deletions::forget_old_deletions(self.tables(), &*self.entropy)
     }
 
     /// The digest of an audience's confirmed state. For a loading circle, of its state so far.

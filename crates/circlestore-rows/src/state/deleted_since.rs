@@ -2,15 +2,17 @@
 //!
 //! Such a write finds no row, and the conflict stays, since conflicts are state. So each reader notes the
 //! row among that write's [deletions](super::deletions), and a restore of the conflicts then leaves it out.
-//! No verdict depends on this. Tables with write rules are passed over: a delete that finds no row is
-//! not judged by them all, and a restorer may lack the right to leave a row out.
+//! No verdict depends on this.
+//!
+//! A delete that finds no row is not judged by all the write rules. So a row under one is noted only if the
+//! writer could have deleted it, and is left out only by a device that has judged that itself.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    deletions::{OF_CIRCLES, reversals},
+    deletions::{JUDGED, OF_CIRCLES, UNJUDGED, reversals_within},
     edit::RowEdit,
     kept::{Kept, Redoing},
     position_at, sql,
@@ -54,13 +56,14 @@ impl<'a> Tables<'a> {
         audience: Audience,
         position: Position,
         mut keys: BTreeSet<Key>,
+        mut may_delete: impl FnMut(&Table, &Row) -> Result<bool>,
     ) -> Result<Vec<RowEdit>> {
         let (mut due, mut children) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let rows = self.newest_set_aside(audience, position)?;
-        for it in rows
-            .iter()
-            .filter(|it| !it.table.rules_at(position).restricts())
-        {
+        for it in &rows {
+            if it.table.rules_at(position).restricts() && !may_delete(it.table, &it.row)? {
+                continue;
+            }
             due.extend(keys.remove(&it.key()).then_some(it));
             for parent in it.parents() {
                 children.entry((it.at, parent)).or_default().push(it);
@@ -101,7 +104,7 @@ impl<'a> Tables<'a> {
             let is_deleted = later
                 .get(&it.key())
                 .is_some_and(|rows| rows.contains(&it.row));
-            if is_deleted && !it.table.rules().restricts() {
+            if is_deleted {
                 let values = self.catalog().referenced_values(it.table.id, &it.row);
                 by_value.extend(values.map(|value| (value, index)));
                 left_out.insert(index, it);
@@ -124,6 +127,23 @@ impl<'a> Tables<'a> {
                 .is_some_and(|index| !left_out.contains_key(&index))
         });
         Ok(())
+    }
+
+    /// By key, the position of the first conflict that keeps each of a circle's rows.
+    pub(super) fn first_set_aside(&self, audience: Audience) -> Result<BTreeMap<Key, Position>> {
+        let mut select = self.connection().prepare_cached(
+            "SELECT position, ordinal FROM circlestore_conflicts WHERE audience = ? AND error = 'ParentDeleted' ORDER BY position",
+        )?;
+        let (mut conflicts, mut first) = (select.query([audience.to_string()])?, BTreeMap::new());
+        while let Some(conflict) = conflicts.next()? {
+            let ordinal: u32 = conflict.get(1)?;
+            for kept in self.kept(audience, position_at(conflict, 0)?, &(ordinal..ordinal + 1))? {
+                if let Some(it) = self.as_set_aside(&kept, LATEST, Redoing::Drafting)? {
+                    first.entry(it.key()).or_insert(it.at);
+                }
+            }
+        }
+        Ok(first)
     }
 
     fn newest_set_aside(&self, audience: Audience, before: Position) -> Result<Vec<SetAside<'a>>> {
@@ -182,18 +202,26 @@ impl<'a> Tables<'a> {
         for later in select.query_map((audience.to_string(), sql(position)), |row| {
             position_at(row, 0)
         })? {
-            let changes = reversals(*self, audience, later?)?.into_iter().flatten();
-            for (table, row) in changes.filter_map(|it| self.inserted(audience, LATEST, it)) {
-                deleted
-                    .entry(Key::primary(table, &row))
-                    .or_default()
-                    .push(row);
+            let later = later?;
+            for ordinals in [JUDGED, UNJUDGED] {
+                let is_judged = ordinals == JUDGED;
+                let changes = reversals_within(*self, audience, later, ordinals)?
+                    .into_iter()
+                    .flatten();
+                for (table, row) in changes.filter_map(|it| self.inserted(audience, LATEST, it)) {
+                    if is_judged || !table.rules().restricts() {
+                        deleted
+                            .entry(Key::primary(table, &row))
+                            .or_default()
+                            .push(row);
+                    }
+                }
             }
         }
         Ok(deleted)
     }
 
-    fn inserted(
+    pub(super) fn inserted(
         &self,
         audience: Audience,
         position: Position,

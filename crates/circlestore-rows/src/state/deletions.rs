@@ -5,8 +5,10 @@
 //!
 //! Rows that were set aside are not here. Conflicts keep those, until somebody dismisses them. The
 //! exception is one that a write has [deleted since](super::deleted_since).
+//!
+//! Two kinds of record in a circle are [renewed](super::renewals) instead of being forgotten.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use circlestore_protocol::{Audience, Position, WriteId};
 use rusqlite::Connection;
@@ -16,7 +18,7 @@ use super::{
     conflicts::{self, Origin},
     edit::RowEdit,
     kept::{Content, Redoing},
-    position_at, sql,
+    position_at, renewals, sql,
     tables::Tables,
 };
 use crate::{
@@ -31,7 +33,7 @@ const DEFAULT_RETENTION_S: i64 = 7 * 24 * 60 * 60;
 /// How far ahead of this device's clock that of a checkpoint's publisher may be.
 const CLOCK_ERROR_MS: i64 = 24 * 60 * 60 * 1000;
 /// How many records one transaction forgets at most, so that it stays short.
-const FORGOTTEN_AT_ONCE: i64 = 10_000;
+pub(super) const FORGOTTEN_AT_ONCE: i64 = 10_000;
 /// A larger row is not noted, since its JSON can be six times as long, and SQLite holds 10^9 bytes.
 /// No write leaves such a row from format 6 on.
 const LARGEST_ROW_BYTES: u64 = 128 << 20;
@@ -56,6 +58,9 @@ pub(crate) struct Deletions<'a> {
     pub(crate) set_aside: &'a BTreeSet<Key>,
     /// Whether SET NULL has changed a row.
     pub(crate) has_nulled: bool,
+    /// Whether the records say that a write rule has allowed the deletes. No other device may take that on
+    /// trust, so they get negative ordinals, which checkpoints leave out and loaders refuse.
+    pub(crate) are_judged: bool,
 }
 
 impl Tables<'_> {
@@ -95,13 +100,14 @@ impl Tables<'_> {
                     let insert = format!("INSERT INTO {name} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)");
                     // A circle follows the store's deletes in a second step, at the same position.
                     let next = format!(
-                        "SELECT coalesce(max(ordinal) + 1, 0) FROM {name} WHERE audience = ? AND position = ?"
+                        "SELECT coalesce(max(ordinal) + 1, 0) FROM {name} WHERE audience = ? AND position = ? AND ordinal >= 0"
                     );
                     let place = (audience.to_string(), sql(position));
-                    let next: i64 = self
-                        .connection()
-                        .prepare_cached(&next)?
-                        .query_one(place, |row| row.get(0))?;
+                    let next: i64 = match deletions.are_judged {
+                        true => -(deletions.edits.len() as i64),
+                        false => (self.connection().prepare_cached(&next)?)
+                            .query_one(place, |row| row.get(0))?,
+                    };
                     let insert = self.connection().prepare_cached(&insert)?;
                     prepared.insert((insert, unix_ms().cast_signed(), next))
                 }
@@ -201,12 +207,13 @@ fn reinsertion(table: &Table, old: &Row, position: Position) -> RowChange {
     }
 }
 
-/// The update that gives the row's nulled references their values again, if it has any.
+/// The update that gives the row's references their values again, if a delete's action may have changed any.
 fn relinking(table: &Table, old: &Row, new: &Row) -> Option<RowChange> {
     let nulled = table.references.iter().filter(|it| {
-        it.on_delete == OnDelete::SetNull
-            && it.values(old).is_some()
-            && it.columns.iter().all(|&id| new[id] == Value::Null)
+        let is_nulled = it.on_delete == OnDelete::SetNull
+            && it.columns.iter().all(|&id| new[id] == Value::Null);
+        let may_be_reset = it.sets_default && it.columns.iter().any(|&id| new[id] != old[id]);
+        (is_nulled || may_be_reset) && it.values(old).is_some()
     });
     let columns: BTreeSet<_> = nulled.flat_map(|it| it.columns.iter().copied()).collect();
     (!columns.is_empty()).then(|| RowChange::Update {
@@ -268,11 +275,30 @@ pub(crate) fn reversals(
     audience: Audience,
     position: Position,
 ) -> Result<Vec<Option<RowChange>>> {
+    reversals_within(tables, audience, position, i64::MIN..=i64::MAX)
+}
+
+/// The ordinals of the records that [are judged](Deletions::are_judged), and those of the others.
+pub(super) const JUDGED: RangeInclusive<i64> = i64::MIN..=-1;
+pub(super) const UNJUDGED: RangeInclusive<i64> = 0..=i64::MAX;
+
+/// The same, of the records that have these ordinals.
+pub(super) fn reversals_within(
+    tables: Tables<'_>,
+    audience: Audience,
+    position: Position,
+    ordinals: RangeInclusive<i64>,
+) -> Result<Vec<Option<RowChange>>> {
     let mut select = tables.connection().prepare_cached(&format!(
-        "SELECT table_name, change, content FROM {} WHERE position = ? AND audience = ?",
+        "SELECT table_name, change, content FROM {} WHERE position = ? AND audience = ? AND ordinal BETWEEN ? AND ?",
         table_for(audience)
     ))?;
-    let mut records = select.query((sql(position), audience.to_string()))?;
+    let mut records = select.query((
+        sql(position),
+        audience.to_string(),
+        ordinals.start(),
+        ordinals.end(),
+    ))?;
     let mut reversals = Vec::new();
     while let Some(record) = records.next()? {
         let (table, kind, columns): (String, String, String) = record.try_into()?;
@@ -293,7 +319,8 @@ pub(crate) fn reversals(
 }
 
 /// Forgets some of the deleted rows that are older than the retention, by this device's clock.
-pub(crate) fn forget_old_deletions(connection: &Connection, entropy: &dyn Entropy) -> Result<()> {
+pub(crate) fn forget_old_deletions(tables: Tables<'_>, entropy: &dyn Entropy) -> Result<()> {
+    let connection = tables.connection();
     for table in [OF_THE_STORE, OF_CIRCLES] {
         let first = format!("SELECT rowid, noted_at FROM {table} ORDER BY rowid LIMIT 1");
         let mut first = connection.prepare_cached(&first)?;
@@ -309,6 +336,17 @@ pub(crate) fn forget_old_deletions(connection: &Connection, entropy: &dyn Entrop
         let newest =
             entropy.unix_ms().cast_signed() + retention_ms(connection)?.max(CLOCK_ERROR_MS);
         if !(oldest..=newest).contains(&noted_at) {
+            if table == OF_CIRCLES {
+                if tables.catalog().installing() {
+                    continue;
+                }
+                renewals::renew(
+                    tables,
+                    rowid,
+                    oldest..=newest,
+                    entropy.unix_ms().cast_signed(),
+                )?;
+            }
             connection.execute(
                 &format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?"),
                 (rowid + FORGOTTEN_AT_ONCE, oldest, newest),

@@ -226,11 +226,15 @@ impl Entropy for Days {
 
 /// A device of the circle that has no rows yet, and goes by this clock.
 fn going_by(clock: Arc<Days>) -> Device {
+    going_by_with(SCHEMA, clock)
+}
+
+fn going_by_with(schema: &str, clock: Arc<Days>) -> Device {
     let mut device = Device::blank(&[A]);
     device.rows = Rows::open(Connection::open_in_memory().unwrap(), clock).unwrap();
     device.rows.set_staging_copy(true).unwrap();
     device.rows.begin().unwrap();
-    device.rows.install(SCHEMA).unwrap();
+    device.rows.install(schema).unwrap();
     device
 }
 
@@ -361,9 +365,7 @@ fn a_deleted_row_comes_back_if_a_row_that_was_set_aside_with_it_needs_it() {
     assert_eq!(device.read(IN_CARE).len(), 4);
 }
 
-// Known issue promises-3.
 #[test]
-#[should_panic(expected = "a deleted row has come back")]
 fn a_row_under_a_write_rule_whose_delete_applied_does_not_come_back_with_its_parent() {
     let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
     let mut device = Device::new(&schema, &[A]);
@@ -383,4 +385,128 @@ fn a_row_under_a_write_rule_whose_delete_applied_does_not_come_back_with_its_par
         [""; 0],
         "a deleted row has come back"
     );
+}
+
+#[test]
+fn a_row_under_a_write_rule_comes_back_unless_this_device_has_seen_a_rightful_delete_of_it() {
+    let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
+    for (author, loads, left) in [(MAY, false, 0), (BEN, false, 4), (MAY, true, 4)] {
+        let [mut device, mut joiner] = [&[A][..], &[]].map(|it| Device::new(&schema, it));
+        joiner.fold(&device.write(MEDICATIONS));
+        let stop = Entry::new(device.draft("DELETE FROM medication").unwrap().parts);
+        let delete = device.write("DELETE FROM patient");
+        joiner.fold(&delete);
+        let stop = Entry { author, ..stop };
+        assert_eq!(device.loss(&stop), None);
+        if loads {
+            joiner.fold(&stop);
+            joiner.circles.push(A);
+            joiner
+                .load(&device.publish(A, None), ImportMode::Install)
+                .unwrap();
+            device = joiner;
+        }
+        device.undo(&delete, MAY);
+        assert_eq!(device.read(IN_CARE).len(), left);
+    }
+}
+
+#[test]
+fn a_row_whose_delete_applied_stays_deleted_for_as_long_as_a_conflict_has_it() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by_with(CARE, clock.clone());
+    device.write(MEDICATIONS);
+    let stop = device.make("DELETE FROM medication WHERE id = 'warfarin'");
+    let delete = device.write("DELETE FROM patient");
+    device.fold(&stop);
+    for day in [20_008, 20_016] {
+        clock.0.store(day, Relaxed);
+        device.rows.forget_old_deletions().unwrap();
+    }
+    let restore = device.rows.resolver().draft_restoration(delete.id, None);
+    assert_eq!(device.loss(&Entry::new(restore.unwrap().parts)), None);
+    assert_eq!(device.read(IN_CARE), ["aspirin", "aspirin dose"]);
+
+    clock.0.store(20_024, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
+}
+
+// Known issue promises-3.
+#[test]
+#[should_panic(expected = "a deleted row has come back")]
+fn a_row_whose_delete_applied_does_not_come_back_from_behind_a_mebibyte_of_conflicts() {
+    let mut device = Device::new(CARE, &[A]);
+    device.write(MEDICATIONS);
+    device.write("INSERT INTO medication VALUES ($A, 'z' || hex(zeroblob(600000)), 'p')");
+    let stop = device.make("DELETE FROM medication WHERE id = 'warfarin'");
+    let delete = device.write("DELETE FROM patient");
+    device.fold(&stop);
+    device.undo(&delete, BEN);
+    let back = device.read("SELECT 1 FROM medication WHERE id = 'warfarin'");
+    assert_eq!(back, [""; 0], "a deleted row has come back");
+}
+
+#[test]
+fn a_circles_reference_that_a_delete_in_the_store_nulled_is_remembered_while_it_stays_null() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by(clock.clone());
+    device.write(ROWS);
+    device.write(
+        "DELETE FROM chart WHERE id = 'in'; INSERT INTO chart VALUES ($A, 'moved', NULL, 'w')",
+    );
+    let delete = device.write(DELETE);
+    device.write("UPDATE chart SET home = 'x' WHERE id = 'moved'");
+    for day in [20_008, 20_016] {
+        clock.0.store(day, Relaxed);
+        device.rows.forget_old_deletions().unwrap();
+        let kept = device.read("SELECT content FROM circlestore_deletions");
+        assert_eq!(kept, [r#"{"id":"out","home":"w"}"#]);
+    }
+    device.write("INSERT INTO ward VALUES ('w', 'East', NULL)");
+    assert_eq!(device.undo(&delete, BEN), (1, 0));
+    assert_eq!(
+        device.read("SELECT home FROM chart ORDER BY id"),
+        ["x", "w"]
+    );
+}
+
+#[test]
+fn an_undo_sets_the_references_that_still_have_the_default_which_the_delete_gave_them() {
+    let mut device = Device::new(
+        "CREATE TABLE ward (id TEXT PRIMARY KEY);
+         CREATE TABLE bed (id TEXT PRIMARY KEY, ward TEXT DEFAULT 0 REFERENCES ward ON DELETE SET DEFAULT)",
+        &[],
+    );
+    device.write("INSERT INTO ward VALUES (0), ('w'), ('x'); INSERT INTO bed VALUES ('a', 'w'), ('b', 'w'), ('c', 0)");
+    let delete = device.write(DELETE);
+    device.write("UPDATE bed SET ward = 'x' WHERE id = 'b'");
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    assert_eq!(
+        device.read("SELECT ward FROM bed ORDER BY id"),
+        ["w", "x", "0"]
+    );
+}
+
+/// A parent of this size takes more than 16 MiB as text.
+fn with_a_large_parent_deleted() -> (Device, Entry) {
+    let schema = CARE.replacen("PRIMARY KEY", "PRIMARY KEY, a, b", 1);
+    let mut device = Device::new(&schema, &[A]);
+    device.write(&MEDICATIONS.replace("('p')", "('p', NULL, NULL)"));
+    for column in ["a", "b"] {
+        device.write(&format!(
+            "UPDATE patient SET {column} = printf('%.*c', 1500000, char(1))"
+        ));
+    }
+    let delete = device.write("DELETE FROM patient");
+    (device, delete)
+}
+
+// Known issue admitted-f.
+#[test]
+#[should_panic(expected = "the parent is not kept")]
+fn a_restore_brings_back_a_parent_of_any_size() {
+    let (device, _) = with_a_large_parent_deleted();
+    let kept = device.read("SELECT count(parents) FROM circlestore_conflicts");
+    assert_eq!(kept, ["1"], "the parent is not kept");
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Rejection, WriteId};
-use circlestore_rows::{Draft, RestoreStep, ResultSet, Rows, Undeleting, Value};
+use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, Value};
 
 use super::transaction;
 use crate::{
@@ -188,7 +188,11 @@ impl UndoQueue<'_> {
             .rows()
             .undo_planner()
             .draft_return_of_set_aside(undo, audience)?;
-        draft.map_or(Ok(()), |draft| self.push(draft))
+        match draft.map_or(Ok(()), |draft| self.push(draft)) {
+            // It leaves out a row that has been deleted since, and this user has no right to that.
+            Err(error) if error.name() == Loss::NotPermitted.name() => Ok(()),
+            outcome => outcome,
+        }
     }
 
     fn push_all(&mut self, steps: Vec<RestoreStep>) -> Result<()> {
@@ -204,7 +208,8 @@ impl UndoQueue<'_> {
             [] => self.first,
             _ => self.device.next_id(self.database),
         };
+        transaction::queue_draft(self.database, self.device.id(), id, draft)?;
         self.writes.push(id);
-        transaction::queue_draft(self.database, self.device.id(), id, draft)
+        Ok(())
     }
 }

@@ -34,3 +34,39 @@ fn a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_ba
     let kept = column(&ann, "SELECT audience FROM circlestore_conflicts");
     assert_eq!(kept, [old.to_string().into()]);
 }
+
+#[test]
+fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_by_a_manager_and_restored_by_nobody()
+ {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE med ( /* delete: managers */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+             patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));",
+    );
+    let (ada, ann, ben) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Ben"));
+    let team = stage.circle(&ann, &[&ben]);
+    run(
+        &ann,
+        &format!(
+            "INSERT INTO patient VALUES ('p'); INSERT INTO med VALUES ('{team}', 'kept', 'p'), ('{team}', 'stopped', 'p')"
+        ),
+    );
+    stage.sync(&[&ann, &ada, &ben]);
+    let delete = ada
+        .execute("DELETE FROM patient", &[])
+        .unwrap()
+        .write
+        .unwrap();
+    run(&ann, "DELETE FROM med WHERE id = 'stopped'");
+    stage.sync(&[&ada, &ann, &ben]);
+
+    assert_eq!(
+        ben.restore_conflicts(delete, None).unwrap_err().name(),
+        "NotPermitted"
+    );
+    assert_eq!(ben.undo_delete(delete, None).unwrap().left, 2);
+    stage.sync(&[&ben, &ann]);
+    assert_eq!(ann.undo_delete(delete, None).unwrap().left, 0);
+    stage.sync(&[&ann, &ben]);
+    assert_eq!(column(&ben, "SELECT id FROM med"), ["kept".into()]);
+}
