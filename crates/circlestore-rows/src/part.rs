@@ -16,8 +16,8 @@ use crate::{
 pub struct OpenedPart {
     /// Net changes, at most one for each row.
     pub changes: Vec<RowChange>,
-    /// Undecided writes of the same device whose inserted rows this part edits or references. A restore
-    /// or an undo also names those that have changed what it passes over.
+    /// Undecided writes of the same device whose inserted rows this part edits or references. A delete also
+    /// names those that have taken children from its row. A restore or an undo names those that have changed what it passes over.
     pub after: Vec<WriteId>,
     /// How far back readers must remember, to know whether those lost. It is sent only if `after`
     /// names any.

@@ -3,6 +3,9 @@
 //! If the write that inserted a row loses, a later edit of that row must lose too, and not land on
 //! the winner's row of the same key.
 //!
+//! A delete builds on the writes that have given its row's children other parents. If one of those loses,
+//! the delete would take rows that its author had moved out of its way.
+//!
 //! A restore or an undo also builds on any write that has changed what it passes over. It is worked out
 //! from the rows in view, and would be incomplete if that write lost.
 
@@ -26,12 +29,23 @@ pub(super) struct Fingerprint([u8; 8]);
 
 impl Fingerprint {
     pub(super) fn of(table: &Table, row: &Row) -> Self {
-        let hash = blake3::hash(Key::primary(table, row).as_bytes());
+        Self::from(blake3::hash(Key::primary(table, row).as_bytes()))
+    }
+
+    /// Stands for the row's having lost a child, or a descendant, to another parent.
+    pub(super) fn of_emptied(table: &Table, row: &Row) -> Self {
+        Self::from(blake3::keyed_hash(
+            &[0; 32],
+            Key::primary(table, row).as_bytes(),
+        ))
+    }
+
+    fn from(hash: blake3::Hash) -> Self {
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 }
 
-/// The rows that one write inserts, each as a short hash.
+/// The rows that one write inserts, and those from which it takes children, each as a short hash.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InsertedRows(pub(super) Vec<Fingerprint>);
 
@@ -52,15 +66,17 @@ impl Assumptions {
     }
 }
 
-/// The shown rows that this device's undecided writes inserted.
+/// The shown rows that this device's undecided writes inserted or took children from, with those writes in order.
 #[derive(Debug, Clone, Default)]
-pub struct Dependencies(HashMap<Fingerprint, WriteId>);
+pub struct Dependencies(HashMap<Fingerprint, Vec<WriteId>>);
 
 impl Dependencies {
     /// Call this in outbox order, for the undecided writes that are applied. One that does not hold
     /// at the moment must be left out: the row that the app sees under its key is somebody else's.
     pub fn note(&mut self, id: WriteId, inserted: &InsertedRows) {
-        self.0.extend(inserted.0.iter().map(|&row| (row, id)));
+        for &row in &inserted.0 {
+            self.0.entry(row).or_default().push(id);
+        }
     }
 
     /// Sets each part's `after`. A store part uses only store rows, so it gives no circle's secret
@@ -68,9 +84,10 @@ impl Dependencies {
     pub fn fill(&self, draft: &mut Draft) {
         for (audience, part) in &mut draft.parts {
             let used = draft.used.iter().filter(|(user, _)| user == audience);
-            part.after = used
-                .filter_map(|(_, row)| self.0.get(row).copied())
-                .collect();
+            let inserters = used.filter_map(|(_, row)| self.0.get(row)?.last());
+            let deleted = draft.deleted.iter().filter(|(of, _)| of == audience);
+            let movers = deleted.filter_map(|(_, row)| self.0.get(row)).flatten();
+            part.after = inserters.chain(movers).copied().collect();
             part.after.sort();
             part.after.dedup();
         }

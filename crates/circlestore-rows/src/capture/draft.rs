@@ -14,7 +14,7 @@ use crate::{
     Error, Loss, OpenedPart, Read, Result, RowChange, Value,
     key::Key,
     part::brief,
-    schema::{ColumnId, LATEST, Table},
+    schema::{ColumnId, LATEST, OnDelete, Reference, Table},
     state::{catalog::Catalog, conflicts, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -30,6 +30,10 @@ pub struct Draft {
     pub inserted: InsertedRows,
     /// The existing rows that each part edits or references.
     pub(super) used: BTreeSet<(Audience, Fingerprint)>,
+    /// The rows that it deletes and that can have children, [as emptied](Fingerprint::of_emptied). Needed only
+    /// until it is queued.
+    #[serde(skip)]
+    pub(super) deleted: Vec<(Audience, Fingerprint)>,
     /// Needed only until it is queued.
     #[serde(skip)]
     pub(super) assumptions: Assumptions,
@@ -66,8 +70,9 @@ impl Draft {
             edits
         };
         let mut draft = Self::default();
-        let mut born = BTreeSet::new();
+        let (mut born, mut emptied) = (BTreeSet::new(), BTreeSet::new());
         for edit in &edits {
+            note_former_parents(tables, edit, &mut emptied)?;
             if let (None, Some(row)) = (&edit.old, &edit.new) {
                 born.extend(tables.catalog().referenced_values(edit.table, row));
                 draft.minted.extend(
@@ -77,6 +82,7 @@ impl Draft {
                 );
             }
         }
+        draft.inserted.0.extend(emptied);
         edits
             .into_iter()
             .try_for_each(|edit| draft.add(tables, edit, &born, strict))?;
@@ -100,6 +106,10 @@ impl Draft {
             self.used.insert((audience, fingerprint));
         } else {
             self.inserted.0.push(fingerprint);
+        }
+        if edit.new.is_none() && !tables.catalog().referenced_keys(table.id).is_empty() {
+            self.deleted
+                .push((audience, Fingerprint::of_emptied(table, row)));
         }
         let parents = existing_parents(tables, &edit, audience, born)?;
         self.used
@@ -197,6 +207,52 @@ fn existing_parents(
         }
     }
     Ok(parents)
+}
+
+/// Notes each row of the same audience whose delete would have taken the edited row before the edit, by a
+/// reference that the edit changes.
+fn note_former_parents(
+    tables: Tables<'_>,
+    edit: &RowEdit,
+    emptied: &mut BTreeSet<Fingerprint>,
+) -> Result<()> {
+    let schema = tables.catalog().schema();
+    let (Some(old), Some(_)) = (&edit.old, &edit.new) else {
+        return Ok(());
+    };
+    let Some(audience) = schema[edit.table].audience_of(old) else {
+        return Ok(());
+    };
+    let parent_by = |id, reference: &Reference, row: &Row| {
+        let is_followed = reference.holds_at(LATEST)
+            && reference.parent_audience(row, audience) == Some(audience);
+        match reference.values(row).filter(|_| is_followed) {
+            Some(values) => Ok::<_, Error>(
+                tables
+                    .parent(id, &values)?
+                    .map(|it| (&schema[reference.parent], it)),
+            ),
+            None => Ok(None),
+        }
+    };
+    let mut due = Vec::new();
+    for (id, reference) in schema[edit.table].references_with_ids() {
+        if reference.on_delete == OnDelete::Cascade && edit.changes_any(&reference.columns) {
+            due.extend(parent_by(id, reference, old)?);
+        }
+    }
+    while let Some((table, key)) = due.pop() {
+        if emptied.insert(Fingerprint::of_emptied(table, &key))
+            && let Some(row) = tables.row(table, &key)?
+        {
+            for (id, reference) in table.references_with_ids() {
+                if reference.on_delete == OnDelete::Cascade {
+                    due.extend(parent_by(id, reference, &row)?);
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The old values and versions that the fold will need in order to judge the edit.

@@ -372,3 +372,33 @@ fn a_backup_does_not_send_a_move_that_was_rejected_for_an_ambiguous_name() {
     assert_eq!(outcome(&backup, item), "rejected AmbiguousName");
     assert_eq!(outcome(&backup, later), "applied");
 }
+
+#[test]
+fn a_delete_loses_with_the_write_that_had_moved_its_rows_descendants_out_of_its_way() {
+    for delete in [
+        "DELETE FROM patient WHERE id = 'twin'",
+        "DELETE FROM ward WHERE id = 'old'",
+    ] {
+        let mut stage = Stage::with_schema(
+            "CREATE TABLE ward (id TEXT PRIMARY KEY);
+             CREATE TABLE patient (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward ON DELETE CASCADE);
+             CREATE TABLE visit (id TEXT PRIMARY KEY, patient TEXT REFERENCES patient ON DELETE CASCADE)",
+        );
+        let (ada, ben) = (stage.ada.clone(), stage.hire("Ben"));
+        run(&ada, "INSERT INTO ward VALUES ('old'); INSERT INTO patient VALUES ('twin', 'old'), ('rosa', NULL);
+             INSERT INTO visit VALUES ('a', 'twin'), ('b', 'twin')");
+        stage.sync(&[&ada, &ben]);
+
+        let claim = "INSERT INTO ward VALUES ('new')";
+        run(&ada, claim);
+        run(
+            &ben,
+            &format!("UPDATE visit SET patient = 'rosa' WHERE id = 'a'; {claim}"),
+        );
+        run(&ben, "UPDATE visit SET patient = 'rosa' WHERE id = 'b'");
+        run(&ben, delete);
+        stage.sync(&[&ada, &ben]);
+        let parents = column(&ben, "SELECT patient FROM visit ORDER BY id");
+        assert_eq!(parents, ["twin".into(), "rosa".into()], "{delete}");
+    }
+}
