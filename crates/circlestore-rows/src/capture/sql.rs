@@ -11,7 +11,7 @@ use super::{
     reads, recorder,
 };
 use crate::{
-    Error, Result, StatementRefusal, Value,
+    Error, Loss, Result, StatementRefusal, Value,
     nesting::screen,
     quoted_names::Respelled,
     schema::{DROPPED_PREFIX, HIDDEN_KEY},
@@ -34,6 +34,9 @@ pub(crate) const SHORT_QUERY_ROUNDS: u32 = 10;
 /// A statement that may run a trigger or a view stops after so many instructions, which take about ten
 /// seconds. An admin wrote those, and they must not hold the database for ever.
 const INSTRUCTIONS_WITH_SCHEMAS_CODE: u64 = 500_000_000;
+
+/// The most memory that one statement's rows may take. They are all held at once.
+const RESULT_BYTES: usize = 1 << 30;
 
 /// What some SQL returned.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -218,7 +221,7 @@ fn run_statements(
             let mut stepping = statement.query_and_then(params_from_iter(own), read_row)?;
             let (rows, Counted { changes, inserted }) =
                 counters::counting(tables.connection(), sandbox, writes, || {
-                    limited(&mut || stepping.by_ref().collect())
+                    limited(&mut || collect_within(RESULT_BYTES, &mut stepping))
                 })?;
             drop(stepping);
             // Under `OR FAIL`, a statement that fails keeps the changes that it has made.
@@ -245,6 +248,21 @@ fn run_statements(
     } else {
         Err(wrong_parameters())
     }
+}
+
+fn collect_within(
+    mut room: usize,
+    rows: impl Iterator<Item = Result<Vec<Value>>>,
+) -> Result<Vec<Vec<Value>>> {
+    let counted = |row: Result<Vec<Value>>| {
+        let row = row?;
+        let values = row.iter().map(|it| size_of::<Value>() + it.size());
+        room = (room.checked_sub(size_of::<Vec<Value>>() + values.sum::<usize>())).ok_or_else(|| {
+            Loss::TooCostly.because("the statement's result takes more than 1 GiB, so read it in pieces, with LIMIT")
+        })?;
+        Ok(row)
+    };
+    rows.map(counted).collect()
 }
 
 /// Tells `visit` also whether the statement is the only one, and what text it was compiled from.

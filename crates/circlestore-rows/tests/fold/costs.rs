@@ -458,3 +458,12 @@ fn take_steps(connection: &Connection) -> i32 {
         }
     }
 }
+
+#[test]
+fn a_query_whose_result_would_fill_the_memory_fails_by_name() {
+    let device = Device::new("CREATE TABLE t (id TEXT PRIMARY KEY)", &[]);
+    let large = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1100) SELECT zeroblob(1000000) FROM n";
+    let error = device.rows.query(large, &[]).map(drop).unwrap_err();
+    assert_eq!(error.name(), "TooCostly");
+    assert_eq!(device.read("SELECT 1"), ["1"]);
+}
