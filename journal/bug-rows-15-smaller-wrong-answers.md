@@ -14,13 +14,14 @@ The tests are in `plain_answers.rs` and `kept_writes.rs`, in `crates/circlestore
 | `REPLACE` removed both its new row and the row that this referenced. | The cascade took a row that was inserted after the delete. | It leaves that row, and the commit fails with `ParentMissing`. |
 | A trigger that a delete action fired fired itself for ever. | Each action is a new statement. | The transaction fails with `CheckFailed` after 1,000 such rounds. |
 | The same two, in a view, a trigger or a statement that writes. | Only queries had the subquery. | These have it too. |
+| The same two, in a statement that names a rowid, an index or a schema. | A subquery has none of those, so it was left out. | `*` is written as a list of columns (`schema/stars.rs`). Beside `USING`, `NATURAL` or a subquery with no alias, an app's statement is refused. |
 | The audit called a migration that lost `Malformed`. | See [check-1](bug-check-1-lost-migration-called-malformed.md). | It has its true name. |
 | An export lost hidden keys. | They were not copied. | They already are copied as rowids. |
 
 **Still open.**
 
-- An app that fills an FTS table itself with a device's own rowids finds other rows on other devices. Such a rowid is an ordinary integer once it is in a statement, so it cannot be refused. A test marked as a known issue shows it.
-- The subquery is not used in a statement that names a rowid, an index or a schema, since a subquery has none. `ORDER BY` a number and `DISTINCT *` still count hidden columns there. A test shows it.
+- An app that fills an FTS table itself with a device's own rowids finds other rows on other devices. Such a rowid is an ordinary integer once it is in a statement, so it cannot be refused. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if the app read it from a table's rowid. A test marked as a known issue shows it.
+- A view or a trigger whose `*` cannot be written out, or that then no longer compiles, still counts the hidden columns. Refusing it would make migrations lose that have applied. That has such a test too.
 
 **Cost.** In a store that has a dropped column or a hidden key, the text of a query with `*` is read once more.
 

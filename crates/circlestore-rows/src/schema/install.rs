@@ -9,6 +9,7 @@ use super::{
     Collation, KeyColumn, LATEST, Reference, Rowid, Table, Work,
     draft::{Alteration, ColumnStorage, DeclaredSchema, DraftIndex, DraftTable},
     quote, rewrite, search,
+    stars::Stars,
 };
 
 /// One step of an installation.
@@ -86,7 +87,7 @@ impl StepKind {
     }
 }
 
-pub(super) fn steps(draft: &DeclaredSchema) -> Vec<InstallStep> {
+pub(super) fn steps(draft: &DeclaredSchema, stars: Stars) -> Vec<InstallStep> {
     let mut steps: Vec<InstallStep> = storage_steps(draft, &draft.storage).collect();
     for table in &draft.tables {
         // Circles are replayed in a replaced table under its successor's references.
@@ -100,7 +101,7 @@ pub(super) fn steps(draft: &DeclaredSchema) -> Vec<InstallStep> {
         steps.extend(NamedTable::new(table, &table.table.name).lookups(references));
     }
     let tables = || draft.tables.iter().map(|it| &it.table);
-    let hiding = |sql: &str| rewrite::without_hidden_columns(sql, tables()).into_owned();
+    let hiding = |sql: &str| rewrite::without_hidden_columns(sql, tables(), stars).into_owned();
     let views = draft.views.iter().map(|view| {
         (
             view.at,

@@ -50,6 +50,7 @@ mod report;
 mod rewrite;
 mod scratch;
 pub(crate) mod search;
+mod stars;
 mod trigger;
 mod unique_constraints;
 mod write_rules;
@@ -174,7 +175,7 @@ impl Schema {
 
     /// The app's queries as a device runs them.
     pub(crate) fn hide_columns<'s>(&self, sql: &'s str) -> Cow<'s, str> {
-        rewrite::without_hidden_columns(sql, self.tables.iter())
+        rewrite::without_hidden_columns(sql, self.tables.iter(), stars::Stars::ListedOrRefused)
     }
 
     pub(crate) fn has_triggers(&self) -> bool {

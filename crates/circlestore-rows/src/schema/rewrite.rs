@@ -12,6 +12,7 @@ use super::{
     Rowid, Table,
     parse::{source::SchemaSource, statement::Statement},
     quote,
+    stars::{self, Stars},
 };
 use crate::schema::new_keys;
 
@@ -93,6 +94,7 @@ pub(super) fn with_new_keys<'s, 't>(
 pub(super) fn without_hidden_columns<'s, 't>(
     sql: &'s str,
     tables: impl Iterator<Item = &'t Table> + Clone,
+    stars: Stars,
 ) -> Cow<'s, str> {
     let hides_a_column = |table: &&Table| {
         let has_dropped = table
@@ -114,7 +116,10 @@ pub(super) fn without_hidden_columns<'s, 't>(
             let read = tables
                 .clone()
                 .filter(|it| !is_a_common_table(query, &it.name));
-            read_shown_columns(query, read, &mut replacements);
+            match needs_its_tables(query) {
+                true => stars::spell_out(query, read, stars, &mut replacements),
+                false => read_shown_columns(query, read, &mut replacements),
+            }
         }
     }
     replacements.apply(sql)
@@ -164,6 +169,15 @@ fn is_a_common_table(text: Statement, name: &str) -> bool {
     })
 }
 
+/// Whether no subquery can stand in for a table there. One has neither a rowid nor indexes, and is in no schema.
+fn needs_its_tables(query: Statement<'_>) -> bool {
+    (0..query.tokens.len()).any(|at| {
+        Rowid::is_name(&query.name(at))
+            || query.is(at, TK_INDEXED)
+            || query.is(at, TK_DOT) && query.is(at + 2, TK_DOT)
+    })
+}
+
 /// Has a query read each of these tables through a subquery that has only the app's columns, so that
 /// `*` gives as many as the app expects.
 fn read_shown_columns<'t>(
@@ -171,13 +185,7 @@ fn read_shown_columns<'t>(
     tables: impl Iterator<Item = &'t Table> + Clone,
     replacements: &mut Replacements,
 ) {
-    // A subquery has neither a rowid nor indexes, and is in no schema.
-    let needs_the_table = |at: usize| {
-        Rowid::is_name(&query.name(at))
-            || query.is(at, TK_INDEXED)
-            || query.is(at, TK_DOT) && query.is(at + 2, TK_DOT)
-    };
-    if (0..query.tokens.len()).any(needs_the_table) {
+    if needs_its_tables(query) {
         return;
     }
     // For each open parenthesis, whether a FROM clause is being read in it.
@@ -220,7 +228,7 @@ fn read_shown_columns<'t>(
 }
 
 /// Whether what follows a table's name there is no alias. Most keywords can be one.
-fn ends_a_source(query: Statement<'_>, at: usize) -> bool {
+pub(super) fn ends_a_source(query: Statement<'_>, at: usize) -> bool {
     match query.kind(at) {
         TK_WINDOW => query.is(at + 2, TK_AS),
         TK_SEMI | TK_RP | TK_COMMA | TK_JOIN | TK_JOIN_KW | TK_ON | TK_USING | TK_WHERE

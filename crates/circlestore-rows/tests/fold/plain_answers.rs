@@ -172,9 +172,7 @@ fn hiding_columns_takes_any_spelling_of_a_query_and_changes_no_columns_name() {
     );
 }
 
-// Known issue rows-15.
 #[test]
-#[should_panic(expected = "sorts by the dropped column")]
 fn a_number_in_order_by_does_not_count_a_dropped_column_in_a_query_that_names_a_rowid() {
     let sql = "SELECT * FROM player WHERE rowid NOT NULL ORDER BY 2 LIMIT 1";
     assert_eq!(
@@ -182,4 +180,90 @@ fn a_number_in_order_by_does_not_count_a_dropped_column_in_a_query_that_names_a_
         ["Bo|7"],
         "it sorts by the dropped column"
     );
+}
+
+#[test]
+fn a_star_beside_a_rowid_or_an_index_has_only_the_apps_columns_or_is_refused() {
+    let device = with_hidden_columns();
+    for (sql, expected) in [
+        ("SELECT DISTINCT * FROM tag WHERE rowid > 0", "store|x"),
+        (
+            "SELECT *, rowid > 0 FROM player NOT INDEXED ORDER BY 2 LIMIT 1",
+            "Bo|7|1",
+        ),
+        (
+            "SELECT p.*, main.t.name FROM main.player AS p, tag t ORDER BY 2 LIMIT 1",
+            "Bo|7|x",
+        ),
+        (
+            "SELECT * FROM (player p LEFT JOIN poke ON p.rowid = 0), json_each('[1]') WHERE 0 ORDER BY 2",
+            "",
+        ),
+        (
+            "SELECT * FROM player JOIN (SELECT 5) five ON player.rowid ORDER BY 2 LIMIT 1",
+            "Bo|7|5",
+        ),
+        (
+            "SELECT * FROM (SELECT * FROM player WHERE rowid) ORDER BY 2 LIMIT 1",
+            "Bo|7",
+        ),
+        (
+            "SELECT * FROM tag WHERE rowid UNION SELECT 'store', 'x'",
+            "store|x",
+        ),
+    ] {
+        assert_eq!(device.read(sql).concat(), expected, "{sql}");
+    }
+    let names = "SELECT * FROM player WHERE rowid ORDER BY 2";
+    assert_eq!(
+        device.rows.query(names, &[]).unwrap().columns,
+        ["name", "score"]
+    );
+    let merged = "SELECT * FROM player JOIN tag USING (name) WHERE player.rowid ORDER BY 2";
+    let error = device.rows.query(merged, &[]).unwrap_err();
+    assert_eq!(error.name(), "InvalidSql");
+    assert!(error.to_string().contains("list the columns"));
+}
+
+#[test]
+fn a_natural_join_beside_a_rowid_does_not_compare_hidden_keys() {
+    let sql = "SELECT count(*) FROM tag a NATURAL JOIN tag b WHERE a.rowid";
+    let error = with_hidden_columns().rows.query(sql, &[]).unwrap_err();
+    assert!(error.to_string().contains("a hidden column would count"));
+}
+
+/// `view` is created before the first column is dropped.
+fn with_a_view(view: &str) -> Device {
+    let mut device = Device::new(
+        &format!(
+            "CREATE TABLE player (team TEXT, name TEXT PRIMARY KEY, score INTEGER);
+             CREATE TABLE coach (name TEXT PRIMARY KEY); CREATE VIEW {view}"
+        ),
+        &[],
+    );
+    device.write("INSERT INTO player VALUES ('x', 'Al', 9), ('y', 'Bo', 7); INSERT INTO coach VALUES ('Al'), ('Bo')");
+    device.migrate("ALTER TABLE player DROP COLUMN team");
+    device
+}
+
+#[test]
+fn a_view_that_names_a_rowid_counts_no_hidden_column_and_makes_no_migration_lose() {
+    let device = with_a_view("v AS SELECT * FROM player WHERE rowid");
+    assert_eq!(device.read("SELECT * FROM v ORDER BY 2 LIMIT 1"), ["Bo|7"]);
+    for view in [
+        "v AS SELECT * FROM player JOIN coach USING (name) WHERE player.rowid",
+        "v (a, name, c) AS SELECT * FROM player WHERE rowid",
+    ] {
+        assert_eq!(with_a_view(view).read("SELECT name FROM v").len(), 2);
+    }
+}
+
+// Known issue rows-15.
+#[test]
+#[should_panic(expected = "counts the dropped column")]
+fn a_view_that_names_a_rowid_and_merges_columns_counts_no_hidden_column() {
+    let device =
+        with_a_view("v AS SELECT * FROM player JOIN coach USING (name) WHERE player.rowid");
+    let first = device.read("SELECT * FROM v ORDER BY 2 LIMIT 1");
+    assert_eq!(first, ["Bo|7"], "it counts the dropped column");
 }

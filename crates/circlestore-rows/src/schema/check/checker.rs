@@ -18,7 +18,9 @@ use crate::schema::{
     loss_window,
     parse::{annotation, reader::StatementReader, source::SchemaSource},
     problem::Problem,
+    report::ProblemReport,
     search::feeds,
+    stars::Stars,
 };
 
 /// What is worth keeping between one migration and the next.
@@ -64,10 +66,10 @@ impl SchemaChecker {
         if report.is_clean() {
             row_costs::check(&draft, &mut report);
         }
-        let (mut steps, mut taken) = (Vec::new(), 0);
+        let (mut steps, mut taken) = (Vec::<InstallStep>::new(), 0);
         let mut confinement = Confinement::default();
         if report.is_clean() {
-            steps = install::steps(&draft);
+            steps = install::steps(&draft, Stars::Kept);
             taken = install::storage_steps(&draft, &draft.storage[..settled]).count();
             let footprints = progress.rehearsal.run(&draft, &steps, taken, &mut report);
             confinement =
@@ -77,6 +79,15 @@ impl SchemaChecker {
         }
         // A refused text may have declared functions, which no rollback takes back.
         report.conclude(sql)?;
+        // A definition may compile only while its `*` counts a hidden column. Then they all stay as they are.
+        let listed = install::steps(&draft, Stars::Listed);
+        if listed.iter().zip(&steps).any(|(a, b)| a.sql != b.sql) {
+            let mut report = ProblemReport::default();
+            progress.rehearsal.run(&draft, &listed, taken, &mut report);
+            if report.is_clean() {
+                steps = listed;
+            }
+        }
         self.0 = Some(progress);
 
         let history = [
