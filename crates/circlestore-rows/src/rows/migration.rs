@@ -102,6 +102,7 @@ impl Rows {
         }
         let (migrated, _) = schema.migrate_with(checker, ddl, position, format)?;
         migrated.check_continuity(&schema, ddl)?;
+        migrated.check_skips_no_trigger(&schema, ddl)?;
         if !self
             .format_at(position)
             .is_ok_and(|it| it >= StoreFormat::SIX)

@@ -222,6 +222,11 @@ impl Problem {
                 "anyone could then write it, and apps would not notice",
                 "state its rules in its CREATE TABLE or by a later SET RULES, or say `write: anyone`",
             ),
+            Self::SkipsTrigger(name) => unsupported(
+                &format!("in SQLite this statement would fire the trigger `{name}`"),
+                "a migration fires no trigger, so what that writes or checks would be passed over",
+                "make the trigger's changes by statements of their own if they are needed, and add the comment `/* triggers: skip */`",
+            ),
             Self::MergeRuleLeftBehind => unsupported(
                 &format!(
                     "`{subject}` takes the name of something with a merge rule, and cannot inherit it"

@@ -57,6 +57,8 @@ pub(super) enum Problem {
     NoRulesToSet,
     RulesLeftBehind,
     MergeRuleLeftBehind,
+    /// The trigger's name.
+    SkipsTrigger(String),
     ChangesKeyOfCircles,
     RepeatedKeyColumn,
     /// What an audience column must be.

@@ -59,7 +59,7 @@ pub(super) fn condition_and_body(
 }
 
 /// The index of the BEGIN that opens the body, at or after `from`.
-fn body_start(trigger: Statement, from: usize) -> Option<usize> {
+pub(super) fn body_start(trigger: Statement, from: usize) -> Option<usize> {
     // BEGIN can also be a column's name, but is then not followed by the start of a statement.
     let opens_body = |&index: &usize| {
         let next = trigger.kind(index + 1);

@@ -1,7 +1,7 @@
 //! Writes and readers on either side of a migration.
 
-use circlestore_protocol::Audience;
-use circlestore_rows::Loss;
+use circlestore_protocol::{Audience, Position};
+use circlestore_rows::{Loss, schema::Schema};
 
 use crate::{
     device::{A, Device, LARKSPUR, larkspur},
@@ -146,4 +146,79 @@ fn a_delete_is_guarded_because_a_migration_can_give_its_row_a_child_on_the_way()
         (device.loss(&entry), guarded),
         (Some(Loss::RowStillReferenced), true)
     );
+}
+
+#[test]
+fn a_statement_that_would_fire_a_trigger_is_not_queued_unless_a_comment_accepts_that() {
+    let count = "CREATE TRIGGER count AFTER UPDATE OF done, title ON task BEGIN SELECT 1; UPDATE tally SET n = n + 1; END";
+    let mut device = Device::new(
+        &format!(
+            "CREATE TABLE task (id TEXT PRIMARY KEY, title TEXT, done INTEGER, edits INTEGER);
+             CREATE TABLE tally (id TEXT PRIMARY KEY, n INTEGER); {count};
+             CREATE VIRTUAL TABLE found USING fts5(title, content = task);
+             CREATE TRIGGER feed AFTER INSERT ON task BEGIN INSERT INTO found (rowid, title) VALUES (new.rowid, new.title); END;
+             CREATE TRIGGER guard BEFORE INSERT ON tally BEGIN SELECT RAISE(ABORT, 'no') WHERE new.n < 0; END"
+        ),
+        &[],
+    );
+    let log =
+        "CREATE TRIGGER log AFTER DELETE ON task BEGIN INSERT INTO tally VALUES (old.id, 0); END";
+    for (ddl, is_refused) in [
+        ("UPDATE task SET title = ''", true),
+        ("UPDATE task SET title = 'triggers: skip'", true),
+        ("UPDATE task SET title = '' /* triggers: skip */", false),
+        ("-- triggers: skip\nUPDATE task SET title = ''", false),
+        ("INSERT INTO tally VALUES ('a', -1)", true),
+        (
+            "CREATE TRIGGER unfeed AFTER DELETE ON task BEGIN DELETE FROM found WHERE rowid = old.rowid; END;
+             DELETE FROM task",
+            false,
+        ),
+        (
+            "INSERT INTO task (id) VALUES ('a') ON CONFLICT DO UPDATE SET done = 1",
+            true,
+        ),
+        (
+            "ALTER TABLE task RENAME TO job; UPDATE job SET done = 1",
+            true,
+        ),
+        (&format!("{log}; DELETE FROM task"), true),
+        (&format!("DELETE FROM task; {log}"), false),
+        (
+            "UPDATE task SET edits = 0; INSERT INTO task (id) VALUES ('a')",
+            false,
+        ),
+        (
+            &format!("DROP TRIGGER count; UPDATE task SET done = 1; {count}"),
+            false,
+        ),
+    ] {
+        let ddl = &Schema::prepare_migration(ddl, 0);
+        let error = device.rows.preview_migration(&[], ddl, Position(1)).err();
+        let reason = error.map(|it| it.to_string().contains("would fire"));
+        assert_eq!(reason, is_refused.then_some(true), "{ddl}");
+    }
+}
+
+#[test]
+fn a_backfill_fires_the_trigger_that_writes_its_own_table_or_is_refused() {
+    let mut device = Device::new(
+        "CREATE TABLE task (id TEXT PRIMARY KEY, title TEXT, edits INTEGER);
+         CREATE TRIGGER touch AFTER UPDATE OF title ON task BEGIN UPDATE task SET edits = 1 WHERE id = new.id; END",
+        &[],
+    );
+    device.write("INSERT INTO task VALUES ('a', 'old', 0)");
+    let backfill = "UPDATE task SET title = 'new'";
+    if device
+        .rows
+        .preview_migration(&[], backfill, Position(2))
+        .is_ok()
+    {
+        device.migrate(backfill);
+        assert_eq!(
+            device.read("SELECT edits FROM task"),
+            ["1"],
+            "the trigger was skipped"
+        );
+    }
 }

@@ -6,7 +6,8 @@
 //! `lineage` follows where each table's values come from. At the end, `succession` finds the new
 //! tables that are copies of dropped ones, and gives each the identity of the table that it replaces.
 //! What is left for the fold to do is a list of `rewrite`s, and of the `side_effects` that a late write
-//! must not ignore. `continuity` refuses what the fold could not follow.
+//! must not ignore. `continuity` refuses what the fold could not follow, and `skipped_triggers` what would
+//! pass over a trigger.
 
 pub(super) mod added_column;
 pub(crate) mod clock;
@@ -24,5 +25,6 @@ pub(super) mod rewrite;
 mod row_statement;
 mod rule_changes;
 pub(super) mod side_effects;
+mod skipped_triggers;
 mod spelling;
 mod succession;
