@@ -12,4 +12,5 @@ Status: partly fixed.
 
 **Cost.** The folder has one more table, and a commit runs one more small statement.
 
-**What is left.** The fold of one write still holds all the rows that it reaches in memory, on every reader, and a queued write's undo is encoded in memory before it is cut. No test shows that, since it fails only where memory runs out.
+**What is left.** The fold of one write still holds all the rows that it reaches in memory, on every reader, and a queued write's undo is encoded in memory before it is cut. Ending that needs a fold that works in slices, and it has not been built.
+`a_small_delete_does_not_hold_all_the_rows_that_it_reaches_in_memory`, in `crates/circlestore-rows/tests/fold/costs.rs`, is expected to fail.

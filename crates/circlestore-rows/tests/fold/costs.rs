@@ -467,3 +467,25 @@ fn a_query_whose_result_would_fill_the_memory_fails_by_name() {
     assert_eq!(error.name(), "TooCostly");
     assert_eq!(device.read("SELECT 1"), ["1"]);
 }
+
+// Known issue outbox-2.
+#[test]
+#[should_panic(expected = "holds every row in memory")]
+fn a_small_delete_does_not_hold_all_the_rows_that_it_reaches_in_memory() {
+    let mut device = Device::new(
+        "CREATE TABLE album (id TEXT PRIMARY KEY);
+         CREATE TABLE photo (id INTEGER PRIMARY KEY, album TEXT REFERENCES album ON DELETE CASCADE, pixels BLOB)",
+        &[],
+    );
+    device.write("INSERT INTO album VALUES ('a')");
+    for _ in 0..32 {
+        device.write("INSERT INTO photo (album, pixels) VALUES ('a', zeroblob(1 << 20))");
+    }
+    let delete = Entry::new(device.draft("DELETE FROM album").unwrap().parts);
+    let (_, undo) = device.show(&delete);
+    let held = postcard::to_stdvec(&undo).unwrap().len();
+    assert!(
+        held < 16 << 20,
+        "the fold's outcome holds every row in memory"
+    );
+}

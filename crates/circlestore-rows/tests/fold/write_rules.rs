@@ -367,3 +367,25 @@ fn rules_that_cannot_hold_are_refused() {
         assert_eq!(errors.name(), "UnsupportedSchema");
     }
 }
+
+// Known issue admitted-y.
+#[test]
+#[should_panic(expected = "the row has left its table")]
+fn a_member_cannot_have_a_protected_row_set_aside_by_naming_a_parent_that_never_existed() {
+    let schema = "CREATE TABLE patient (id TEXT PRIMARY KEY);
+        CREATE TABLE note ( /* delete: managers */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+            patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id))";
+    let (mut reader, mut liar) = (Device::new(schema, &[A]), Device::new(schema, &[A]));
+    liar.fold(
+        &reader.write("INSERT INTO patient VALUES ('p'); INSERT INTO note VALUES ($A, 'n', 'p')"),
+    );
+    liar.write("INSERT INTO patient VALUES ('made up')");
+    reader.fold(
+        &liar.make("UPDATE note SET patient = 'made up'; INSERT INTO patient VALUES ('other')"),
+    );
+    assert_eq!(
+        reader.read("SELECT id FROM note"),
+        ["n"],
+        "the row has left its table"
+    );
+}
