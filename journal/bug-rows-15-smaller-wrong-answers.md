@@ -15,14 +15,15 @@ The tests are in `plain_answers.rs` and `kept_writes.rs`, in `crates/circlestore
 | A trigger that a delete action fired fired itself for ever. | Each action is a new statement. | The transaction fails with `CheckFailed` after 1,000 such rounds. |
 | The same two, in a view, a trigger or a statement that writes. | Only queries had the subquery. | These have it too. |
 | The same two, in a statement that names a rowid, an index or a schema. | A subquery has none of those, so it was left out. | `*` is written as a list of columns (`schema/stars.rs`). Beside `USING`, `NATURAL` or a subquery with no alias, an app's statement is refused. |
+| An FTS table that the app filled by a table's `rowid` found other rows on other devices. | A rowid beside a table's own key is one device's, and the FTS table's rows are synced. | A statement that uses both rowids, to write or to read, fails as `SqlNotAllowed` (`schema/search/rowids.rs`). |
 | The audit called a migration that lost `Malformed`. | See [check-1](bug-check-1-lost-migration-called-malformed.md). | It has its true name. |
 | An export lost hidden keys. | They were not copied. | They already are copied as rowids. |
 
 **Still open.**
 
-- An app that fills an FTS table itself with a device's own rowids finds other rows on other devices. Such a rowid is an ordinary integer once it is in a statement, so it cannot be refused. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if the app read it from a table's rowid. A test marked as a known issue shows it.
+- An app still finds other rows on other devices if it carries such a rowid from one statement to the next, both when it fills the FTS table and when it searches. The number is then an ordinary integer. `INSERT INTO page_search (rowid, body) VALUES (?, ?)` with 1 is right if 1 is the app's own number, and wrong if it came from a rowid, and the library sees the same in both. A test marked as a known issue shows it.
 - A view or a trigger whose `*` cannot be written out, or that then no longer compiles, still counts the hidden columns. Refusing it would make migrations lose that have applied. That has such a test too.
 
-**Cost.** In a store that has a dropped column or a hidden key, the text of a query with `*` is read once more.
+**Cost.** In a store that has a dropped column or a hidden key, the text of a query with `*` is read once more. So is a statement that names an FTS table which the app fills. It is refused even if it only sorts by the device's rowid.
 
 **Attacked.** The subquery missed `ORDER BY (2)` and `ORDER BY +2`. It also took a keyword that was an alias for a clause, and showed in the names of result columns. These are fixed, with a test in `plain_answers.rs`.

@@ -45,6 +45,12 @@ pub enum StatementRefusal {
          put the table's name before it, as in TABLE.{0}, or rename the alias"
     )]
     CapturedName(String),
+    /// It uses the rowid of this FTS table, whose rows are synced, and also one that only this device has.
+    #[error(
+        "the statement uses the rowid of {0}, and one that other devices number otherwise; \
+         keep the row's key in a column of {0}, or give the other table an INTEGER PRIMARY KEY"
+    )]
+    LocalRowid(String),
     /// It is DDL, ATTACH, VACUUM or the like.
     #[error(
         "only SELECT, INSERT, UPDATE, DELETE and savepoints are allowed; change the schema by a migration"

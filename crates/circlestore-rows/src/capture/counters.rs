@@ -15,6 +15,8 @@ use crate::{Result, schema::Schema};
 pub(crate) struct Counters {
     sqlite: Handle,
     last_insert_rowid: i64,
+    /// Whether that is a rowid beside a table's own key, which other devices number otherwise.
+    is_last_rowid_local: bool,
     changes: i64,
     total_changes: i64,
     /// Whether the schema mentions `changes`, so that a trigger may call it.
@@ -45,6 +47,7 @@ impl Counters {
         Self {
             sqlite: Handle::of(connection),
             last_insert_rowid: 0,
+            is_last_rowid_local: false,
             changes: 0,
             total_changes: 0,
             schema_reads_changes: false,
@@ -62,10 +65,15 @@ impl Counters {
     }
 
     /// The app's statement, or a trigger `depth` levels below it, is inserting a row that has a rowid.
-    pub(super) fn note_insert(&mut self, rowid: i64, depth: i32) {
+    pub(super) fn note_insert(&mut self, rowid: i64, is_local: bool, depth: i32) {
         if let Some(running) = self.running.as_mut().filter(|_| depth == 0) {
             running.inserted = Some(rowid);
+            self.is_last_rowid_local = is_local;
         }
+    }
+
+    pub(super) fn is_last_rowid_local(&self) -> bool {
+        self.is_last_rowid_local
     }
 
     /// As in SQLite, the rows that delete actions change are in the total alone.

@@ -79,7 +79,7 @@ impl Recording {
         if let PreUpdateCase::Insert(new) = case
             && self.local.has_rowids(table)
         {
-            counters.note_insert(new.get_new_row_id(), new.get_query_depth());
+            counters.note_insert(new.get_new_row_id(), true, new.get_query_depth());
         }
         let catalog = self.catalog.clone();
         let Some(table) = catalog.schema().table_named(table) else {
@@ -101,7 +101,8 @@ impl Recording {
         if let PreUpdateCase::Insert(new) = case
             && table.rowid != Rowid::Without
         {
-            counters.note_insert(new.get_new_row_id(), new.get_query_depth());
+            let is_local = table.rowid == Rowid::Local;
+            counters.note_insert(new.get_new_row_id(), is_local, new.get_query_depth());
         }
         let old_row = || {
             old.map(|old| {

@@ -105,6 +105,7 @@ pub(crate) fn query(
     sql: &str,
     params: &[Value],
 ) -> Result<ResultSet> {
+    check_rowids(tables, sandbox, sql)?;
     let may_be_several = sql.trim_end().trim_end_matches(';').contains(';');
     if state::in_transaction(tables.connection()) || !may_be_several {
         return run_app_sql(tables, sandbox, StatementOrigin::AppQuery, sql, params);
@@ -148,6 +149,7 @@ pub(crate) fn check_query(
     if tables.catalog().installing() {
         return Ok(());
     }
+    check_rowids(tables, sandbox, sql)?;
     reads::tables_read_by(tables.connection(), sandbox, sql)?;
     each_statement(
         tables,
@@ -159,6 +161,15 @@ pub(crate) fn check_query(
             given => Err(Error::WrongParameters { given }),
         },
     )
+}
+
+/// Refuses statements that would take one of this device's own rowids for a synced search index's.
+pub(crate) fn check_rowids(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> Result<()> {
+    let is_last_local = || sandbox.state().counters.is_last_rowid_local();
+    match (tables.catalog().schema()).index_beside_a_local_rowid(sql, is_last_local) {
+        Some(index) => Err(StatementRefusal::LocalRowid(index).into()),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn run_app_sql(

@@ -326,6 +326,7 @@ impl Rows {
         if !recorder::is_capturing(&self.connection, &self.sandbox) {
             return Err(Error::RolledBack);
         }
+        sql::check_rowids(self.tables(), &self.sandbox, sql)?;
         let sql = self.catalog.schema().rewrite(sql);
         self.level_searches_for(&sql)?;
         sql::run_app_sql(

@@ -85,17 +85,62 @@ fn from_format_6_the_rest_of_a_late_write_to_a_table_that_was_retyped_and_droppe
 fn a_search_index_that_the_app_fills_by_a_devices_own_rowids_finds_the_same_row_on_every_device() {
     let schema = "CREATE TABLE page (slug TEXT PRIMARY KEY); CREATE VIRTUAL TABLE page_search USING fts5(body)";
     let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
-    let add = |slug| {
-        format!(
-            "INSERT INTO page VALUES ('{slug}'); INSERT INTO page_search (rowid, body) VALUES (last_insert_rowid(), '{slug}');"
-        )
-    };
-    reader.fold(&writer.write(&(add("warfarin") + &add("aspirin"))));
+    writer.rows.start_capture().unwrap();
+    for slug in ["warfarin", "aspirin"] {
+        let page = (writer.rows).execute("INSERT INTO page VALUES (?)", &[slug.into()]);
+        let row = [page.unwrap().last_insert_rowid.unwrap().into(), slug.into()];
+        let index = "INSERT INTO page_search (rowid, body) VALUES (?, ?)";
+        writer.rows.execute(index, &row).unwrap();
+    }
+    let parts = writer.rows.finish_capture().unwrap().parts;
+    reader.fold(&crate::device::Entry::new(parts));
     reader.commit();
-    let found = reader.read(
-        "SELECT slug FROM page_search('warfarin') JOIN page ON page.rowid = page_search.rowid",
-    );
+    let rowid = reader
+        .read("SELECT rowid FROM page_search('warfarin')")
+        .concat();
+    let found = reader.read(&format!("SELECT slug FROM page WHERE rowid = {rowid}"));
     assert_eq!(found, ["warfarin"], "the reader finds another row");
+}
+
+#[test]
+fn a_statement_that_takes_one_of_the_devices_own_rowids_for_a_search_indexs_is_refused() {
+    let mut device = Device::new(
+        "CREATE TABLE page (slug TEXT PRIMARY KEY, number INTEGER); CREATE TABLE post (id INTEGER PRIMARY KEY);
+         CREATE VIRTUAL TABLE found USING fts5(body)",
+        &[],
+    );
+    let by_the_last = "INSERT INTO found (rowid, body) VALUES (last_insert_rowid(), 'x')";
+    device.write("INSERT INTO page VALUES ('a', 7)");
+    for sql in [
+        by_the_last,
+        &format!(
+            "INSERT INTO post DEFAULT VALUES; INSERT INTO page VALUES ('b', 8); {by_the_last}"
+        ),
+        "INSERT INTO found (body, rowid) SELECT slug, p.rowid FROM page p",
+        "INSERT INTO found (rowid, body) VALUES ((SELECT max(rowid) FROM page), 'x')",
+        "DELETE FROM found WHERE rowid = (SELECT oid FROM page WHERE slug = 'a')",
+    ] {
+        assert_eq!(device.refusal(sql), "SqlNotAllowed", "{sql}");
+    }
+    for sql in [
+        "SELECT slug FROM found('x') JOIN page ON page.rowid = found.rowid",
+        "SELECT slug FROM found('x') f, page AS p WHERE p.rowid = f.rowid",
+        "SELECT slug FROM page WHERE rowid IN (SELECT rowid FROM found WHERE found MATCH 'x')",
+    ] {
+        let error = device.rows.query(sql, &[]).unwrap_err();
+        assert_eq!(error.name(), "SqlNotAllowed", "{sql}");
+    }
+    device.write(&format!("INSERT INTO post DEFAULT VALUES; {by_the_last}"));
+    device.write("INSERT INTO found (body) SELECT 'y' FROM page ORDER BY rowid");
+    device.write("INSERT INTO found (rowid, body) SELECT number, slug FROM page");
+    device.commit();
+    for sql in [
+        "SELECT slug FROM page WHERE number IN (SELECT rowid FROM found('a'))",
+        "SELECT slug FROM found('a') JOIN page ON slug = body ORDER BY page.rowid",
+        "SELECT 'a' FROM found('x') JOIN post ON post.rowid = found.rowid",
+    ] {
+        assert_eq!(device.read(sql), ["a"], "{sql}");
+    }
 }
 
 /// `player` has a dropped column, and `tag` a hidden key.
