@@ -8,9 +8,12 @@ Status: partly fixed.
 
 **Fix.** A write that deletes now also has its changes to such references noted. An undo sets those that still have their default.
 
-**Test.** `an_undo_sets_the_references_that_still_have_the_default_which_the_delete_gave_them`, in `crates/circlestore-rows/tests/fold/undeleting.rs`.
+A circle's conflicts do not keep a deleted store row whose JSON is over 16 MiB. A device now keeps that write's deletions past the retention, for as long as it has those conflicts (`state/renewals.rs`), and an undo brings everything back.
+Checkpoints leave such renewed records out, since they would show outsiders that a circle has a conflict.
 
-**Cost.** One more record for each such child, for the retention. No format changes.
+**Tests.** `an_undo_sets_the_references_that_still_have_the_default_which_the_delete_gave_them` and `a_parent_too_large_for_the_conflicts_can_be_undeleted_for_as_long_as_they_are_there`, in `crates/circlestore-rows/tests/fold/undeleting.rs`.
 
-**Still open.** A circle's conflicts do not keep a deleted store row whose JSON is over 16 MiB. The circle's own rows are all kept. The parent is among the store's deletions for the retention, like any row that someone who could see it has deleted,
-and after that it must be typed in again. Keeping it would change conflicts, which are in the digest, for deletes that logs already hold, and no mark on a new write was built for that. `a_restore_brings_back_a_parent_of_any_size` is expected to fail.
+**Cost.** One more record for each such child, for the retention. Members keep what such a write deleted for longer. No format changes.
+
+**Still open.** A restore does not bring such a parent back, and a device that joins after the retention cannot undo its delete. The circle's own rows are all kept.
+Keeping the parent in the conflicts would change the digest for deletes that logs already hold, and no mark on a new write was built for that. `a_restore_brings_back_a_parent_of_any_size` is expected to fail.

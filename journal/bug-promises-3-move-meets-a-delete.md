@@ -14,9 +14,12 @@ of the conflicts leaves such rows out, and undoing the later write brings them b
 The record is renewed past the retention for as long as a conflict has the row (`state/renewals.rs`). A row under a write rule is noted if the writer could have deleted it. Leaving it out then takes the same right, or a manager:
 anyone else's restore fails as `NotPermitted`, and her undo counts the rows as left.
 
-Still open: the row comes back with its parent if over 1 MiB of the circle's conflicts were newer. One under a write rule also comes back on a device that loaded a checkpoint past its delete, since no vouch covers that record, and a forged one would
-have a manager discard a protected row. Both need the row taken out of the conflicts themselves. That needs an index of conflicts by key and a new record in delta checkpoints, would shift the ordinals that pending restores name, and has not been built.
+The fold looks through 1 MiB of conflicts at most. Where there are more, it notes the bare key, and the search is completed when a restore or an undo is drafted, or when that record expires.
 
-**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. The one about a mebibyte of conflicts is expected to fail.
+Still open: a row under a write rule comes back with its parent in two cases. On a device that loaded a checkpoint past its delete, no vouch covers the record, and a forged one would have a manager discard a protected row.
+Behind 1 MiB of newer conflicts, the completed search no longer knows the deleter's role. Ending both needs the row taken out of the conflicts themselves. That needs an index of conflicts by key, a new record in delta checkpoints
+and a mark on new writes, would shift the ordinals that pending restores name, and has not been built.
 
-**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts. When a circle's deletions expire, its set-aside rows are read once. No format changes.
+**Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. `a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflicts` is expected to fail.
+
+**Cost.** A move is sent again if any delete from those tables overtakes it. The relay sees those tables' numbers, as it does for a write that goes early. A circle's delete that finds no row makes readers look through up to 1 MiB of conflicts, and 4 MiB of deletions if it finds one there. Behind more conflicts, once they are resolved, such a delete can be undone only on a device that had completed its search. When a circle's deletions expire, its set-aside rows are read once. No format changes.

@@ -116,6 +116,7 @@ impl<'a> ConflictResolver<'a> {
         }
         let (tables, mut kept) = (self.tables, Vec::new());
         for &audience in &audiences {
+            tables.complete_searches(audience)?;
             kept.extend(tables.kept(audience, position, &ALL)?);
         }
         if kept.iter().any(|conflict| conflict.parts > audiences.len()) {

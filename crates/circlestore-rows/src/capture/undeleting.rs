@@ -96,6 +96,9 @@ impl<'a> UndoPlanner<'a> {
             deletions::find_deletions(self.tables.connection(), self.entropy, write)?
                 .ok_or(unknown)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
+        for &audience in &audiences {
+            self.tables.complete_searches(audience)?;
+        }
         Ok(Undeleting {
             write,
             position,

@@ -1,6 +1,6 @@
 //! Folding the log's entries: verdicts that are final, and the state that every reader shares.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position};
 
@@ -246,11 +246,12 @@ impl Confirmed<'_> {
         {
             return Ok(());
         }
-        let (tables, mut missed) = (self.fold.tables, BTreeSet::new());
+        let (tables, mut missed) = (self.fold.tables, BTreeMap::new());
         if let Ok(part) = verdict(self.fold.translated(audience, part))? {
             for change in part.changes.iter().filter(is_a_delete) {
                 let named = verdict(self.fold.check_shape(audience, change))?;
-                missed.extend(named.map(|(table, row)| Key::primary(table, &row)));
+                missed
+                    .extend(named.map(|(table, row)| (Key::primary(table, &row), change.clone())));
             }
         }
         for edit in &merged.edits {
@@ -261,28 +262,13 @@ impl Confirmed<'_> {
         if missed.is_empty() {
             return Ok(());
         }
-        let (position, reach) = (self.origin.position, Reach::of(part));
+        let reach = Reach::of(part);
         let mut judge = RowMerge::new(self.fold, audience, &part.terms, &reach)?;
         let may_delete =
             |table: &_, row: &_| Ok(verdict(judge.permit_delete(table, Some(row)))?.is_ok());
-        let (ruled, free): (Vec<_>, _) = (tables
-            .deletes_of_set_aside(audience, position, missed, may_delete)?
-            .into_iter())
-        .partition(|it| {
-            tables.catalog().schema()[it.table]
-                .rules_at(position)
-                .restricts()
-        });
-        for (edits, are_judged) in [(&ruled, true), (&free, false)] {
-            let deletions = Deletions {
-                edits,
-                set_aside: &BTreeSet::new(),
-                has_nulled: false,
-                are_judged,
-            };
-            tables.note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;
-        }
-        Ok(())
+        tables.note_missed(audience, self.origin, missed, may_delete, || {
+            self.clock.unix_ms()
+        })
     }
 
     /// Follows the store's deaths in an audience where the write has no part, or its part lost.
@@ -414,7 +400,6 @@ impl Confirmed<'_> {
                 edits: &merged.edits,
                 set_aside: &merged.set_aside,
                 has_nulled: merged.has_nulled,
-                are_judged: false,
             };
             (self.fold.tables)
                 .note_deletions(audience, self.origin, deletions, || self.clock.unix_ms())?;

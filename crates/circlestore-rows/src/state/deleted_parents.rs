@@ -22,7 +22,7 @@ use crate::{
 
 /// The most bytes of parents that one conflict keeps. A checkpoint can carry a record of several
 /// times that.
-const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
+pub(super) const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct DeletedParents {

@@ -4,6 +4,9 @@
 //! row among that write's [deletions](super::deletions), and a restore of the conflicts then leaves it out.
 //! No verdict depends on this.
 //!
+//! A small write must not make its readers look through all the conflicts. So where there are many, the fold
+//! also notes the bare keys. The search is completed when a restore or an undo needs it, or the keys expire.
+//!
 //! A delete that finds no row is not judged by all the write rules. So a row under one is noted only if the
 //! writer could have deleted it, and is left out only by a device that has judged that itself.
 
@@ -12,9 +15,12 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    deletions::{JUDGED, OF_CIRCLES, UNJUDGED, reversals_within},
-    edit::RowEdit,
-    kept::{Kept, Redoing},
+    conflicts::Origin,
+    deletions::{
+        JUDGED, MISSED, OF_CIRCLES, Record, UNJUDGED, reinsertion, reversals_within, text_of,
+    },
+    in_transaction,
+    kept::{Content, Kept, Redoing},
     position_at, sql,
     tables::Tables,
 };
@@ -27,7 +33,9 @@ use crate::{
 
 /// How much of a circle's newest conflicts one write can make its readers look through.
 const SEARCHED_BYTES: i64 = 1 << 20;
-/// What each conflict counts for besides its content.
+/// And of its newest deletions, so as not to note a row again. It holds several times what one search can add.
+const COMPARED_BYTES: i64 = 4 * SEARCHED_BYTES;
+/// What each conflict or record counts for besides its content.
 const BYTES_FOR_A_CONFLICT: i64 = 100;
 
 /// A row that a conflict keeps.
@@ -49,42 +57,228 @@ impl SetAside<'_> {
     }
 }
 
-impl<'a> Tables<'a> {
-    /// The deletes of the rows that were set aside under these keys, and of those that went with them.
-    pub(crate) fn deletes_of_set_aside(
-        &self,
-        audience: Audience,
+/// The newest of a circle's rows that conflicts keep.
+#[derive(Default)]
+pub(super) struct SetAsideRows<'a> {
+    rows: Vec<SetAside<'a>>,
+    /// Indexes into `rows`, newest first.
+    by_key: BTreeMap<Key, Vec<usize>>,
+    /// By the position at which they were set aside, and by a value that they need.
+    children: BTreeMap<(Position, Key), Vec<usize>>,
+    has_older: bool,
+}
+
+/// The last position at which each deleted row was noted: by table, content and whether it [is judged](JUDGED).
+type Noted = BTreeMap<(String, String, bool), Position>;
+
+impl<'a> SetAsideRows<'a> {
+    fn push(&mut self, it: SetAside<'a>) {
+        let index = self.rows.len();
+        self.by_key.entry(it.key()).or_default().push(index);
+        for parent in it.parents() {
+            self.children
+                .entry((it.at, parent))
+                .or_default()
+                .push(index);
+        }
+        self.rows.push(it);
+    }
+
+    fn before(&self, key: &Key, position: Position) -> impl Iterator<Item = usize> {
+        let all = self.by_key.get(key).into_iter().flatten().copied();
+        all.filter(move |&index| self.rows[index].at < position)
+    }
+
+    /// Whether this very row was set aside before `position`.
+    pub(super) fn had(&self, table: &Table, row: &Row, position: Position) -> bool {
+        (self.before(&Key::primary(table, row), position)).any(|it| self.rows[it].row == *row)
+    }
+
+    /// The rows that a delete of these keys at `position` would have taken. No child is found twice.
+    fn take(
+        &mut self,
+        tables: Tables<'_>,
         position: Position,
-        mut keys: BTreeSet<Key>,
+        keys: &[Key],
         mut may_delete: impl FnMut(&Table, &Row) -> Result<bool>,
-    ) -> Result<Vec<RowEdit>> {
-        let (mut due, mut children) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        let rows = self.newest_set_aside(audience, position)?;
-        for it in &rows {
-            if it.table.rules_at(position).restricts() && !may_delete(it.table, &it.row)? {
+    ) -> Result<BTreeSet<usize>> {
+        let newest = keys
+            .iter()
+            .filter_map(|it| self.before(it, position).next());
+        let (mut due, mut taken) = (Vec::from_iter(newest), BTreeSet::new());
+        while let Some(index) = due.pop() {
+            let SetAside { at, table, row } = &self.rows[index];
+            if table.rules_at(position).restricts() && !may_delete(table, row)? {
                 continue;
             }
-            due.extend(keys.remove(&it.key()).then_some(it));
-            for parent in it.parents() {
-                children.entry((it.at, parent)).or_default().push(it);
+            for value in tables.catalog().referenced_values(table.id, row) {
+                due.extend(self.children.remove(&(*at, value)).into_iter().flatten());
+            }
+            taken.insert(index);
+        }
+        Ok(taken)
+    }
+
+    /// The records of those rows that are not `noted` yet: first of those under no write rule, then of the others.
+    fn records(
+        &self,
+        taken: BTreeSet<usize>,
+        position: Position,
+        noted: &mut Noted,
+    ) -> Result<[Vec<Record>; 2]> {
+        let mut records = [Vec::new(), Vec::new()];
+        for SetAside { at, table, row } in taken.into_iter().map(|it| &self.rows[it]) {
+            let change = reinsertion(table, row, position);
+            let Some(text) = text_of(table, position, &change)? else {
+                continue;
+            };
+            let is_judged = table.rules_at(position).restricts();
+            let name = table.name_at(position).to_string();
+            let last = noted.entry((name, text, is_judged)).or_default();
+            if *last <= *at {
+                *last = position;
+                records[usize::from(is_judged)].push((change, "delete"));
             }
         }
-        let mut deletes = BTreeMap::new();
-        while let Some(it) = due.pop() {
-            for value in self.catalog().referenced_values(it.table.id, &it.row) {
-                due.extend(children.remove(&(it.at, value)).into_iter().flatten());
-            }
-            let (table, old) = (it.table.id, Some(it.row.clone()));
-            deletes.insert(
-                it.key(),
-                RowEdit {
-                    table,
-                    old,
-                    new: None,
-                },
-            );
+        Ok(records)
+    }
+}
+
+/// One write's deletes whose search is not complete.
+struct Unsearched {
+    origin: Origin,
+    noted_at: i64,
+    keys: Vec<Key>,
+}
+
+impl<'a> Tables<'a> {
+    /// Notes the rows that were set aside under the keys of these deletes, and those that went with them.
+    pub(crate) fn note_missed(
+        &self,
+        audience: Audience,
+        origin: Origin,
+        deletes: BTreeMap<Key, RowChange>,
+        may_delete: impl FnMut(&Table, &Row) -> Result<bool>,
+        unix_ms: impl Fn() -> u64,
+    ) -> Result<()> {
+        let (position, (keys, deletes)): (_, (Vec<_>, Vec<_>)) =
+            (origin.position, deletes.into_iter().unzip());
+        let mut rows = self.newest_set_aside(audience, position, SEARCHED_BYTES)?;
+        let taken = rows.take(*self, position, &keys, may_delete)?;
+        let mut noted = match taken.is_empty() {
+            true => Noted::new(),
+            false => self.newest_noted(audience, COMPARED_BYTES)?,
+        };
+        let [mut free, judged] = rows.records(taken, position, &mut noted)?;
+        if rows.has_older {
+            free.extend(deletes.into_iter().map(|it| (it, MISSED)));
         }
-        Ok(deletes.into_values().collect())
+        let first = -(judged.len() as i64);
+        self.note_records(audience, origin, judged, Some(first), &unix_ms)?;
+        self.note_records(audience, origin, free, None, &unix_ms)
+    }
+
+    /// Notes the rows that the fold did not get to. Nobody knows the writer's role any more, so it passes over
+    /// those under a write rule.
+    pub(crate) fn complete_searches(&self, audience: Audience) -> Result<()> {
+        if audience == Audience::Store || !in_transaction(self.connection()) {
+            return Ok(());
+        }
+        let writes = self.unsearched(audience)?;
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let mut noted = self.newest_noted(audience, i64::MAX)?;
+        let history = self.catalog().schema().history();
+        let schema_of =
+            |it: &Unsearched| history.partition_point(|(at, _)| *at <= it.origin.position);
+        // The conflicts are read once for all the writes that had the same schema.
+        for alike in writes.chunk_by(|a, b| schema_of(a) == schema_of(b)) {
+            let last = alike[alike.len() - 1].origin.position;
+            let tables = Tables::new(self.connection(), self.catalog().at(last));
+            let mut rows = tables.newest_set_aside(audience, last, i64::MAX)?;
+            for Unsearched {
+                origin,
+                noted_at,
+                keys,
+            } in alike
+            {
+                let taken = rows.take(tables, origin.position, keys, |_, _| Ok(false))?;
+                let [free, _] = rows.records(taken, origin.position, &mut noted)?;
+                tables.note_records(audience, *origin, free, None, || noted_at.cast_unsigned())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In the order of the log. A record from a checkpoint may hold anything, and is then passed over.
+    fn unsearched(&self, audience: Audience) -> Result<Vec<Unsearched>> {
+        let mut select = self.connection().prepare_cached(&format!(
+            "SELECT position, write, author, noted_at, table_name, content FROM {OF_CIRCLES} \
+             WHERE audience = ? AND change = '{MISSED}' ORDER BY position"
+        ))?;
+        let (mut records, mut writes) = (
+            select.query([audience.to_string()])?,
+            Vec::<Unsearched>::new(),
+        );
+        while let Some(record) = records.next()? {
+            let (position, text) = (position_at(record, 0)?, |at: usize| {
+                record.get::<_, String>(at)
+            });
+            let (Ok(write), Ok(author), Ok(columns)) = (
+                text(1)?.parse(),
+                text(2)?.parse(),
+                serde_json::from_str(&text(5)?),
+            ) else {
+                continue;
+            };
+            let tables = Tables::new(self.connection(), self.catalog().at(position));
+            let content = Content {
+                audience,
+                position,
+                table: &text(4)?,
+                columns: &columns,
+                is_a_whole_row: false,
+            };
+            let by = Redoing::Folding(position, self.format_at(position)?);
+            let redo = content.redo("delete", tables, by)?.ok().flatten();
+            let key = redo.and_then(|it| tables.key_named_by(audience, &it.change));
+            match writes
+                .last_mut()
+                .filter(|it| it.origin.position == position)
+            {
+                Some(same) => same.keys.extend(key),
+                None => writes.push(Unsearched {
+                    origin: Origin {
+                        position,
+                        write,
+                        author,
+                    },
+                    noted_at: record.get(3)?,
+                    keys: Vec::from_iter(key),
+                }),
+            }
+        }
+        Ok(writes)
+    }
+
+    fn newest_noted(&self, audience: Audience, mut room: i64) -> Result<Noted> {
+        let mut select = self.connection().prepare_cached(&format!(
+            "SELECT position, ordinal < 0, table_name, content, change = 'delete' FROM {OF_CIRCLES} \
+             WHERE audience = ? ORDER BY position DESC, ordinal DESC"
+        ))?;
+        let (mut records, mut noted) = (select.query([audience.to_string()])?, Noted::new());
+        while room > 0
+            && let Some(record) = records.next()?
+        {
+            let content: String = record.get(3)?;
+            room -= BYTES_FOR_A_CONFLICT + content.len() as i64;
+            if record.get(4)? {
+                let row = (record.get(2)?, content, record.get(1)?);
+                noted.entry(row).or_insert(position_at(record, 0)?);
+            }
+        }
+        Ok(noted)
     }
 
     /// Takes the rows that have been deleted since out of one write's conflicts, unless another needs them.
@@ -129,41 +323,36 @@ impl<'a> Tables<'a> {
         Ok(())
     }
 
-    /// By key, the position of the first conflict that keeps each of a circle's rows.
-    pub(super) fn first_set_aside(&self, audience: Audience) -> Result<BTreeMap<Key, Position>> {
-        let mut select = self.connection().prepare_cached(
-            "SELECT position, ordinal FROM circlestore_conflicts WHERE audience = ? AND error = 'ParentDeleted' ORDER BY position",
-        )?;
-        let (mut conflicts, mut first) = (select.query([audience.to_string()])?, BTreeMap::new());
-        while let Some(conflict) = conflicts.next()? {
-            let ordinal: u32 = conflict.get(1)?;
-            for kept in self.kept(audience, position_at(conflict, 0)?, &(ordinal..ordinal + 1))? {
-                if let Some(it) = self.as_set_aside(&kept, LATEST, Redoing::Drafting)? {
-                    first.entry(it.key()).or_insert(it.at);
-                }
-            }
-        }
-        Ok(first)
-    }
-
-    fn newest_set_aside(&self, audience: Audience, before: Position) -> Result<Vec<SetAside<'a>>> {
+    /// Those of the conflicts before a position that fit in `room` bytes, as they would be there.
+    pub(super) fn newest_set_aside(
+        &self,
+        audience: Audience,
+        before: Position,
+        mut room: i64,
+    ) -> Result<SetAsideRows<'a>> {
         let mut select = self.connection().prepare_cached(
             "SELECT position, ordinal, error = 'ParentDeleted', octet_length(content) FROM circlestore_conflicts \
              WHERE audience = ? AND position < ? ORDER BY position DESC, ordinal DESC",
         )?;
         let mut conflicts = select.query((audience.to_string(), sql(before)))?;
-        let (mut found, mut searched) = (Vec::new(), 0);
-        let by = Redoing::Folding(before, self.format_at(before)?);
+        let mut found = SetAsideRows::default();
+        let by = match before {
+            LATEST => Redoing::Drafting,
+            _ => Redoing::Folding(before, self.format_at(before)?),
+        };
         while let Some(conflict) = conflicts.next()? {
             let (ordinal, is_set_aside): (u32, bool) = (conflict.get(1)?, conflict.get(2)?);
-            searched += BYTES_FOR_A_CONFLICT + conflict.get::<_, i64>(3)?;
-            if searched > SEARCHED_BYTES {
+            room -= BYTES_FOR_A_CONFLICT + conflict.get::<_, i64>(3)?;
+            if room < 0 {
+                found.has_older = true;
                 break;
             } else if is_set_aside {
                 for kept in
                     self.kept(audience, position_at(conflict, 0)?, &(ordinal..ordinal + 1))?
                 {
-                    found.extend(self.as_set_aside(&kept, before, by)?);
+                    if let Some(it) = self.as_set_aside(&kept, before, by)? {
+                        found.push(it);
+                    }
                 }
             }
         }

@@ -6,7 +6,7 @@
 //! Rows that were set aside are not here. Conflicts keep those, until somebody dismisses them. The
 //! exception is one that a write has [deleted since](super::deleted_since).
 //!
-//! Two kinds of record in a circle are [renewed](super::renewals) instead of being forgotten.
+//! Some records are [renewed](super::renewals) instead of being forgotten.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -51,6 +51,12 @@ pub(crate) fn table_for(audience: Audience) -> &'static str {
     }
 }
 
+/// The kind of record that has only the key of a delete which found no row. See [`super::deleted_since`].
+pub(super) const MISSED: &str = "missed";
+
+/// One change to be noted, and its kind.
+pub(super) type Record = (RowChange, &'static str);
+
 /// What one write has done in one audience.
 pub(crate) struct Deletions<'a> {
     pub(crate) edits: &'a [RowEdit],
@@ -58,9 +64,6 @@ pub(crate) struct Deletions<'a> {
     pub(crate) set_aside: &'a BTreeSet<Key>,
     /// Whether SET NULL has changed a row.
     pub(crate) has_nulled: bool,
-    /// Whether the records say that a write rule has allowed the deletes. No other device may take that on
-    /// trust, so they get negative ordinals, which checkpoints leave out and loaders refuse.
-    pub(crate) are_judged: bool,
 }
 
 impl Tables<'_> {
@@ -72,26 +75,43 @@ impl Tables<'_> {
         deletions: Deletions<'_>,
         unix_ms: impl Fn() -> u64,
     ) -> Result<()> {
-        let (position, mut prepared) = (origin.position, None);
         // A write carries the actions for a parent that it has deleted and inserted again, and ORMs
         // null references themselves before a delete. Those are undone with the rest.
         let notes_nulls = deletions.has_nulled || deletions.edits.iter().any(|it| it.new.is_none());
-        for edit in deletions.edits {
+        let records = deletions.edits.iter().filter_map(|edit| {
             let table = &self.catalog().schema()[edit.table];
             let is_set_aside = |row| {
                 !deletions.set_aside.is_empty()
                     && deletions.set_aside.contains(&Key::primary(table, row))
             };
-            let (change, kind) = match (&edit.old, &edit.new) {
-                (Some(old), None) if bytes_in(old) > LARGEST_ROW_BYTES => continue,
+            match (&edit.old, &edit.new) {
+                (Some(old), None) if bytes_in(old) > LARGEST_ROW_BYTES => None,
                 (Some(old), None) if !is_set_aside(old) => {
-                    (reinsertion(table, old, position), "delete")
+                    Some((reinsertion(table, old, origin.position), "delete"))
                 }
-                (Some(old), Some(new)) if notes_nulls => match relinking(table, old, new) {
-                    Some(update) => (update, "update"),
-                    None => continue,
-                },
-                _ => continue,
+                (Some(old), Some(new)) if notes_nulls => {
+                    Some((relinking(table, old, new)?, "update"))
+                }
+                _ => None,
+            }
+        });
+        self.note_records(audience, origin, records, None, unix_ms)
+    }
+
+    /// Their ordinals start at `first`, or else after those that the write has.
+    pub(super) fn note_records(
+        &self,
+        audience: Audience,
+        origin: Origin,
+        records: impl IntoIterator<Item = Record>,
+        first: Option<i64>,
+        unix_ms: impl Fn() -> u64,
+    ) -> Result<()> {
+        let (position, mut prepared) = (origin.position, None);
+        for (change, kind) in records {
+            let table = &self.catalog().schema()[change.table()];
+            let Some(content) = text_of(table, position, &change)? else {
+                continue;
             };
             let (insert, now, ordinal) = match &mut prepared {
                 Some(prepared) => prepared,
@@ -103,26 +123,15 @@ impl Tables<'_> {
                         "SELECT coalesce(max(ordinal) + 1, 0) FROM {name} WHERE audience = ? AND position = ? AND ordinal >= 0"
                     );
                     let place = (audience.to_string(), sql(position));
-                    let next: i64 = match deletions.are_judged {
-                        true => -(deletions.edits.len() as i64),
-                        false => (self.connection().prepare_cached(&next)?)
+                    let next: i64 = match first {
+                        Some(first) => first,
+                        None => (self.connection().prepare_cached(&next)?)
                             .query_one(place, |row| row.get(0))?,
                     };
                     let insert = self.connection().prepare_cached(&insert)?;
                     prepared.insert((insert, unix_ms().cast_signed(), next))
                 }
             };
-            let mut content = conflicts::content(Some(table), position, &change, &Read::new());
-            // A circle that is replayed still has the values that a later migration erases.
-            if table.past.dropped.is_some() {
-                continue;
-            } else if table
-                .columns
-                .iter()
-                .any(|it| it.past.dropped > Some(position))
-            {
-                content = without_dropped_columns(table, position, &content)?;
-            }
             insert.execute((
                 audience.to_string(),
                 sql(position),
@@ -137,6 +146,23 @@ impl Tables<'_> {
             *ordinal += 1;
         }
         Ok(())
+    }
+}
+
+/// A record's content. A circle that is replayed still has the values that a later migration erases, and
+/// those are left out.
+pub(super) fn text_of(
+    table: &Table,
+    position: Position,
+    change: &RowChange,
+) -> Result<Option<String>> {
+    let content = conflicts::content(Some(table), position, change, &Read::new());
+    if table.past.dropped.is_some() {
+        Ok(None)
+    } else if (table.columns.iter()).any(|it| it.past.dropped > Some(position)) {
+        without_dropped_columns(table, position, &content).map(Some)
+    } else {
+        Ok(Some(content))
     }
 }
 
@@ -199,7 +225,7 @@ pub(crate) fn load_deletion(
     Ok(())
 }
 
-fn reinsertion(table: &Table, old: &Row, position: Position) -> RowChange {
+pub(super) fn reinsertion(table: &Table, old: &Row, position: Position) -> RowChange {
     let columns = table.sent_columns(position);
     RowChange::Insert {
         table: table.id,
@@ -278,7 +304,8 @@ pub(crate) fn reversals(
     reversals_within(tables, audience, position, i64::MIN..=i64::MAX)
 }
 
-/// The ordinals of the records that [are judged](Deletions::are_judged), and those of the others.
+/// The ordinals of the records which say that a write rule has allowed the delete, and those of the others. No
+/// other device may take that on trust: checkpoints leave negative ordinals out, and loaders refuse them.
 pub(super) const JUDGED: RangeInclusive<i64> = i64::MIN..=-1;
 pub(super) const UNJUDGED: RangeInclusive<i64> = 0..=i64::MAX;
 
@@ -336,17 +363,11 @@ pub(crate) fn forget_old_deletions(tables: Tables<'_>, entropy: &dyn Entropy) ->
         let newest =
             entropy.unix_ms().cast_signed() + retention_ms(connection)?.max(CLOCK_ERROR_MS);
         if !(oldest..=newest).contains(&noted_at) {
-            if table == OF_CIRCLES {
-                if tables.catalog().installing() {
-                    continue;
-                }
-                renewals::renew(
-                    tables,
-                    rowid,
-                    oldest..=newest,
-                    entropy.unix_ms().cast_signed(),
-                )?;
+            if tables.catalog().installing() {
+                continue;
             }
+            let now = entropy.unix_ms().cast_signed();
+            renewals::renew(tables, table, rowid, oldest..=newest, now)?;
             connection.execute(
                 &format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?"),
                 (rowid + FORGOTTEN_AT_ONCE, oldest, newest),

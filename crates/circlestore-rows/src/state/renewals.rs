@@ -1,11 +1,11 @@
-//! The records of a circle's [deletions](super::deletions) that outlast the retention.
+//! The records of [deletions](super::deletions) that outlast the retention.
 //!
-//! - A reference that a delete in the store has nulled is kept while it stays NULL. The deleter may not have
-//!   seen it, and nothing else has its value.
+//! - A circle's reference that a delete in the store has nulled is kept while it stays NULL. The deleter may not
+//!   have seen it, and nothing else has its value.
 //! - A row that was [deleted after it was set aside](super::deleted_since) is kept while a conflict has it, or
 //!   it would come back with that conflict.
-//!
-//! So there is at most one for each conflict, and one each time that a row's reference is nulled.
+//! - What a write deleted in the store is kept while it has rows set aside, if one of those deleted rows may have
+//!   been too large for [their conflicts](super::deleted_parents).
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -15,66 +15,115 @@ use std::{
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    deletions::{FORGOTTEN_AT_ONCE, OF_CIRCLES, reversals_within},
+    deleted_parents::LIST_BYTES,
+    deletions::{FORGOTTEN_AT_ONCE, MISSED, OF_CIRCLES, OF_THE_STORE, reversals_within},
     position_at,
     tables::Tables,
 };
-use crate::{Error, Result, RowChange, Value, key::Key, schema::TableId};
+use crate::{
+    Error, Result, RowChange, Value,
+    schema::{LATEST, TableId},
+};
 
-/// Of the records from the rowid `first` that are about to be forgotten for a time outside `kept`, notes
-/// those that are still needed again, at the end of their table.
+/// The records that are about to be forgotten, given [`Due`] as parameters.
+const DUE: &str = "rowid < ?1 AND noted_at NOT BETWEEN ?2 AND ?3";
+type Due = (i64, i64, i64);
+
+/// Of a table's records from the rowid `first` that are about to be forgotten for a time outside `kept`, notes
+/// those that are still needed again, at its end.
 pub(super) fn renew(
     tables: Tables<'_>,
+    name: &str,
     first: i64,
     kept: RangeInclusive<i64>,
     now: i64,
 ) -> Result<()> {
+    let due = (first + FORGOTTEN_AT_ONCE, *kept.start(), *kept.end());
+    // The store's get negative ordinals, which checkpoints leave out. Outsiders would learn of a circle's conflict.
+    let (needed, ordinal) = match name {
+        OF_THE_STORE => (needed_in_the_store(tables, due)?, "min(ordinal, ~ordinal)"),
+        _ => (needed_in_circles(tables, due)?, "ordinal"),
+    };
+    let renew = format!(
+        "UPDATE OR REPLACE {name} SET noted_at = ?, ordinal = {ordinal}, rowid = (SELECT max(rowid) + 1 FROM {name}) WHERE rowid = ?"
+    );
+    for rowid in needed {
+        (tables.connection().prepare_cached(&renew)?).execute((now, rowid))?;
+    }
+    Ok(())
+}
+
+fn needed_in_the_store(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {
+    let (store, large) = (Audience::Store, LIST_BYTES / 2);
+    let select = format!(
+        "WITH large AS MATERIALIZED (
+           SELECT position FROM (SELECT DISTINCT position FROM {OF_THE_STORE} WHERE {DUE}) AS due
+           WHERE EXISTS (SELECT 1 FROM {OF_THE_STORE}
+             WHERE audience = '{store}' AND position = due.position AND octet_length(content) > {large})),
+         needed AS MATERIALIZED (
+           SELECT position FROM large WHERE EXISTS
+             (SELECT 1 FROM circlestore_conflicts WHERE position = large.position AND error = 'ParentDeleted'))
+         SELECT rowid FROM {OF_THE_STORE} WHERE {DUE} AND position IN needed"
+    );
+    let mut select = tables.connection().prepare_cached(&select)?;
+    Ok(select
+        .query_map(due, |row| row.get(0))?
+        .collect::<Result<_, _>>()?)
+}
+
+fn needed_in_circles(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {
+    let audience_at = |row: &rusqlite::Row<'_>, index: usize| -> Result<Audience> {
+        let audience = row.get::<_, String>(index)?.parse();
+        audience.map_err(|_| Error::Damaged("record of deleted rows"))
+    };
+    let select = format!(
+        "SELECT DISTINCT audience FROM {OF_CIRCLES} NOT INDEXED WHERE {DUE} AND change = '{MISSED}'"
+    );
+    let unsearched: Vec<_> = (tables.connection().prepare_cached(&select)?)
+        .query_and_then(due, |row| audience_at(row, 0))?
+        .collect::<Result<_>>()?;
+    (unsearched.into_iter()).try_for_each(|it| tables.complete_searches(it))?;
+
     // Most deleted rows are in a circle with no earlier conflict, and need not be read.
     let select = format!(
-        "SELECT rowid, audience, position, ordinal FROM {OF_CIRCLES} AS d WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ? \
+        "SELECT rowid, audience, position, ordinal FROM {OF_CIRCLES} AS d WHERE {DUE} \
          AND (change = 'update' OR EXISTS \
            (SELECT 1 FROM circlestore_conflicts AS c WHERE c.audience = d.audience AND c.position < d.position))"
     );
     let read = |row: &rusqlite::Row<'_>| -> Result<_> {
-        let audience = row.get::<_, String>(1)?.parse();
-        let audience = audience.map_err(|_| Error::Damaged("record of deleted rows"))?;
-        Ok((row.get(0)?, audience, position_at(row, 2)?, row.get(3)?))
+        Ok((
+            row.get(0)?,
+            audience_at(row, 1)?,
+            position_at(row, 2)?,
+            row.get(3)?,
+        ))
     };
     let due: Vec<(i64, Audience, Position, i64)> = (tables.connection().prepare_cached(&select)?)
-        .query_and_then((first + FORGOTTEN_AT_ONCE, kept.start(), kept.end()), read)?
+        .query_and_then(due, read)?
         .collect::<Result<_>>()?;
 
-    let mut set_aside = BTreeMap::new();
+    let (mut set_aside, mut needed) = (BTreeMap::new(), Vec::new());
     for (rowid, audience, position, ordinal) in due {
-        let is_needed = match reversals_within(tables, audience, position, ordinal..=ordinal)?
-            .pop()
-            .flatten()
-        {
+        let mut changes = reversals_within(tables, audience, position, ordinal..=ordinal)?;
+        let is_needed = match changes.pop().flatten() {
             Some(RowChange::Update { table, key, values }) => {
                 is_still_nulled(tables, audience, (table, key), &values)?
             }
             Some(change) => {
                 let set_aside = match set_aside.entry(audience) {
                     Entry::Occupied(known) => known.into_mut(),
-                    Entry::Vacant(new) => new.insert(tables.first_set_aside(audience)?),
+                    Entry::Vacant(new) => {
+                        new.insert(tables.newest_set_aside(audience, LATEST, i64::MAX)?)
+                    }
                 };
-                let row = tables.inserted(audience, crate::schema::LATEST, change);
-                let since = row.and_then(|(table, row)| set_aside.get(&Key::primary(table, &row)));
-                since.is_some_and(|it| *it < position)
+                let row = tables.inserted(audience, LATEST, change);
+                row.is_some_and(|(table, row)| set_aside.had(table, &row, position))
             }
             None => false,
         };
-        if is_needed {
-            let renew = format!(
-                "UPDATE {OF_CIRCLES} SET noted_at = ?, rowid = (SELECT max(rowid) + 1 FROM {OF_CIRCLES}) WHERE rowid = ?"
-            );
-            tables
-                .connection()
-                .prepare_cached(&renew)?
-                .execute((now, rowid))?;
-        }
+        needed.extend(is_needed.then_some(rowid));
     }
-    Ok(())
+    Ok(needed)
 }
 
 /// Whether the row is there, and has NULL where these values would make it reference the store.

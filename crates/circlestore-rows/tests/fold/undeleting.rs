@@ -432,19 +432,78 @@ fn a_row_whose_delete_applied_stays_deleted_for_as_long_as_a_conflict_has_it() {
     assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
 }
 
-// Known issue promises-3.
-#[test]
-#[should_panic(expected = "a deleted row has come back")]
-fn a_row_whose_delete_applied_does_not_come_back_from_behind_a_mebibyte_of_conflicts() {
-    let mut device = Device::new(CARE, &[A]);
+/// As `stopped_beside_a_delete`, where the delete also sets aside a row that fills the fold's search.
+fn stopped_behind_a_mebibyte(mut device: Device) -> (Device, Entry, Entry) {
     device.write(MEDICATIONS);
     device.write("INSERT INTO medication VALUES ($A, 'z' || hex(zeroblob(600000)), 'p')");
     let stop = device.make("DELETE FROM medication WHERE id = 'warfarin'");
     let delete = device.write("DELETE FROM patient");
     device.fold(&stop);
+    (device, stop, delete)
+}
+
+fn short_rows_in_care(device: &Device) -> Vec<String> {
+    let rows = device.read(IN_CARE).into_iter();
+    rows.filter(|it| it.len() < 100).collect()
+}
+
+#[test]
+fn a_row_whose_delete_applied_does_not_come_back_from_behind_a_mebibyte_of_conflicts() {
+    let (mut device, stop, delete) = stopped_behind_a_mebibyte(Device::new(CARE, &[A]));
+    device.migrate("ALTER TABLE medication RENAME COLUMN patient TO taker");
     device.undo(&delete, BEN);
-    let back = device.read("SELECT 1 FROM medication WHERE id = 'warfarin'");
+    assert_eq!(short_rows_in_care(&device), ["aspirin", "aspirin dose"]);
+    assert_eq!(device.undo(&stop, BEN).1, 0);
+    assert_eq!(short_rows_in_care(&device).len(), 4);
+}
+
+#[test]
+fn a_delete_from_behind_a_mebibyte_of_conflicts_outlasts_the_retention() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, _, delete) = stopped_behind_a_mebibyte(going_by_with(CARE, clock.clone()));
+    for day in [20_008, 20_016] {
+        clock.0.store(day, Relaxed);
+        device.rows.forget_old_deletions().unwrap();
+    }
+    let restore = device.rows.resolver().draft_restoration(delete.id, None);
+    assert_eq!(device.loss(&Entry::new(restore.unwrap().parts)), None);
+    assert_eq!(short_rows_in_care(&device), ["aspirin", "aspirin dose"]);
+}
+
+// Known issue promises-3.
+#[test]
+#[should_panic(expected = "a deleted row has come back")]
+fn a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflicts() {
+    let schema = CARE.replace("dose (", "dose ( /* delete: managers */ ");
+    let mut device = Device::new(&schema, &[A]);
+    device.write(MEDICATIONS);
+    device.write("INSERT INTO medication VALUES ($A, 'z' || hex(zeroblob(600000)), 'p')");
+    let stop = Entry::new(device.draft("DELETE FROM dose").unwrap().parts);
+    let delete = device.write("DELETE FROM patient");
+    assert_eq!(
+        device.loss(&Entry {
+            author: MAY,
+            ..stop
+        }),
+        None
+    );
+    device.undo(&delete, MAY);
+    let back = device.read("SELECT 1 FROM dose");
     assert_eq!(back, [""; 0], "a deleted row has come back");
+}
+
+#[test]
+fn deleting_a_row_that_was_set_aside_again_and_again_takes_no_more_room() {
+    let mut device = Device::new(CARE, &[A]);
+    device.write(MEDICATIONS);
+    let stop = device.draft("DELETE FROM medication WHERE id = 'warfarin'");
+    let stop = stop.unwrap().parts;
+    device.write("DELETE FROM patient");
+    for _ in 0..3 {
+        assert_eq!(device.loss(&Entry::new(stop.clone())), None);
+    }
+    let noted = "SELECT table_name FROM circlestore_deletions WHERE audience <> 'store' ORDER BY 1";
+    assert_eq!(device.read(noted), ["dose", "medication"]);
 }
 
 #[test]
@@ -489,9 +548,9 @@ fn an_undo_sets_the_references_that_still_have_the_default_which_the_delete_gave
 }
 
 /// A parent of this size takes more than 16 MiB as text.
-fn with_a_large_parent_deleted() -> (Device, Entry) {
+fn with_a_large_parent_deleted(clock: Arc<Days>) -> (Device, Entry) {
     let schema = CARE.replacen("PRIMARY KEY", "PRIMARY KEY, a, b", 1);
-    let mut device = Device::new(&schema, &[A]);
+    let mut device = going_by_with(&schema, clock);
     device.write(&MEDICATIONS.replace("('p')", "('p', NULL, NULL)"));
     for column in ["a", "b"] {
         device.write(&format!(
@@ -502,11 +561,38 @@ fn with_a_large_parent_deleted() -> (Device, Entry) {
     (device, delete)
 }
 
+#[test]
+fn a_parent_too_large_for_the_conflicts_can_be_undeleted_for_as_long_as_they_are_there() {
+    let clock = Arc::new(Days(20_000.into()));
+    let (mut device, delete) = with_a_large_parent_deleted(clock.clone());
+    for day in [20_008, 20_016] {
+        clock.0.store(day, Relaxed);
+        device.rows.forget_old_deletions().unwrap();
+    }
+    let mut outsider = going_by_with(CARE, clock.clone());
+    let checkpoint = device.publish(Audience::Store, None);
+    outsider.load(&checkpoint, ImportMode::Install).unwrap();
+    assert_eq!(
+        outsider.read("SELECT 1 FROM circlestore_deletions"),
+        [""; 0]
+    );
+
+    assert_eq!(device.undo(&delete, BEN).1, 0);
+    assert_eq!(
+        device.read("SELECT length(a || b) FROM patient"),
+        ["3000000"]
+    );
+    assert_eq!(device.read(IN_CARE).len(), 4);
+    clock.0.store(20_024, Relaxed);
+    device.rows.forget_old_deletions().unwrap();
+    assert_eq!(device.read("SELECT 1 FROM circlestore_deletions"), [""; 0]);
+}
+
 // Known issue admitted-f.
 #[test]
 #[should_panic(expected = "the parent is not kept")]
 fn a_restore_brings_back_a_parent_of_any_size() {
-    let (device, _) = with_a_large_parent_deleted();
+    let (device, _) = with_a_large_parent_deleted(Arc::new(Days(20_000.into())));
     let kept = device.read("SELECT count(parents) FROM circlestore_conflicts");
     assert_eq!(kept, ["1"], "the parent is not kept");
 }
