@@ -299,6 +299,9 @@ impl SectionLoader {
         } else {
             self.indexes.row(tables, table, &row)?
         };
+        if old.is_none() && self.full_checkpoint.is_none() {
+            tables.forget_displaced(table, &row)?;
+        }
         // SQLite finds the row 1 by the key '1' too. That sorts elsewhere, so a row could come twice.
         let key = |row: &Row| SortKey::new(table.sort_columns(), row);
         if deleted && old.as_ref().is_some_and(|old| key(old) != key(&row)) {
@@ -358,8 +361,11 @@ impl SectionLoader {
     }
 
     /// Puts back up to `limit` lifted rows. True once there are none.
-    pub(super) fn put_back(&self, rows: &Rows, limit: usize) -> Result<bool> {
-        let mut pop = rows.connection().prepare_cached(
+    pub(super) fn put_back(&self, rows: &mut Rows, limit: usize) -> Result<bool> {
+        let mut target = rows.load_target();
+        let (connection, latest) = (target.tables().connection(), target.tables().catalog());
+        let tables = Tables::new(connection, self.catalog_in(latest));
+        let mut pop = connection.prepare_cached(
             "DELETE FROM circlestore__lifted WHERE rowid = (SELECT min(rowid) FROM circlestore__lifted) RETURNING edit",
         )?;
         for _ in 0..limit {
@@ -369,10 +375,16 @@ impl SectionLoader {
             else {
                 return Ok(true);
             };
-            let edit =
+            let edit: RowEdit =
                 postcard::from_bytes(&edit).map_err(|_| Error::Damaged("record of an import"))?;
-            let tables = Tables::new(rows.connection(), self.catalog_in(rows.catalog()));
-            tables.write_one(&edit).map_err(blame)?;
+            let Some(displaced) = edit.old else {
+                tables.write_one(&edit).map_err(blame)?;
+                continue;
+            };
+            let table = &tables.catalog().schema()[edit.table];
+            if let Some(insert) = tables.put_back_displaced(table, displaced)? {
+                (target.digest(self.audience)).follow(tables.catalog(), &insert);
+            }
         }
         Ok(false)
     }

@@ -12,16 +12,17 @@ use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::{FoldSavepoint, check_value},
     schema::{
-        Column, MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, edition,
+        MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, edition,
         new_keys, quote, sorting,
     },
     state::{
+        displaced::as_stored,
         earlier_rows::EarlierRows,
         edit::{RowEdit, refusal},
         reference_history::Gone,
         tables::{Tables, in_audience},
     },
-    value::{Row, pack},
+    value::pack,
 };
 
 const CREATE_UNIQUE: &str = "CREATE UNIQUE INDEX ";
@@ -351,13 +352,6 @@ impl Rows {
             old,
             new,
         };
-        let stored = |old: &Row| -> Row {
-            let value = |(value, column): (&Value, &Column)| match column.is_stored() {
-                true => value.clone(),
-                false => Value::Null,
-            };
-            old.iter().zip(&table.columns).map(value).collect()
-        };
         // Of two rows with one unique value, either may be the one that is to stay.
         recreate_indexes(tables.connection(), &table.name, |_, sql| {
             match sql.strip_prefix(CREATE_UNIQUE) {
@@ -367,7 +361,7 @@ impl Rows {
         })?;
         let digest = self.digests.of(Audience::Store);
         earlier.scan(tables, |old| {
-            let new = stored(&old);
+            let new = as_stored(table, &old);
             let insert = || {
                 let mut values = new.iter().enumerate();
                 values.try_for_each(|(id, value)| check_value(tables, table, id, value))?;
@@ -376,7 +370,13 @@ impl Rows {
             match insert() {
                 Ok(()) if new == old => {}
                 Ok(()) => digest.follow(&catalog, &edit(Some(old), Some(new))),
-                Err(Error::Rule(_)) => digest.follow(&catalog, &edit(Some(old), None)),
+                Err(Error::Rule(failure)) => {
+                    digest.follow(&catalog, &edit(Some(old), None));
+                    // A constraint with a conflict clause is no index, and could not be made plain.
+                    if failure.loss == Loss::UniqueTaken {
+                        tables.keep_displaced(table, new)?;
+                    }
+                }
                 Err(error) => return Err(error),
             }
             Ok(())

@@ -8,6 +8,7 @@ pub(crate) mod deleted_parents;
 mod deleted_since;
 pub(crate) mod deletions;
 pub(crate) mod digest;
+pub(crate) mod displaced;
 pub(crate) mod earlier_rows;
 pub(crate) mod edit;
 pub(crate) mod formats;

@@ -304,20 +304,37 @@ fn a_migration_that_breaks_two_rules_loses_by_the_same_whatever_order_a_device_h
     assert_eq!(names, ["UniqueTaken"; 2]);
 }
 
-// Known issue undo-2.
 #[test]
-#[should_panic(expected = "the honest checkpoint does not load")]
 fn a_delta_checkpoint_loads_across_a_rebuild_that_adds_a_unique_constraint_with_a_conflict_clause()
 {
-    let schema = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)";
-    let (mut keeper, mut away) = (Device::new(schema, &[]), Device::new(schema, &[]));
-    away.fold(&keeper.write("INSERT INTO t VALUES ('a', 1), ('b', 1)"));
-    keeper.rows.track(STORE, away.position).unwrap();
-    keeper.write("DELETE FROM t WHERE id = 'a'");
     let unique = "id TEXT PRIMARY KEY, n INTEGER UNIQUE ON CONFLICT IGNORE";
-    keeper.migrate(&crate::replays::rebuilt("t", unique, "*"));
-    let plan = keeper.publish(STORE, Some(away.position));
-    let loaded = away.load(&plan, ImportMode::Advance(away.position));
-    loaded.expect("the honest checkpoint does not load");
-    away.assert_agrees(&keeper, STORE);
+    let rebuild = crate::replays::rebuilt("t", unique, "*");
+    for change in [
+        "DELETE FROM t WHERE id = 'a'",
+        "DELETE FROM t WHERE id = 'b'",
+        "UPDATE t SET n = 2 WHERE id = 'a'",
+        "UPDATE t SET n = 2 WHERE id = 'b'",
+        "DELETE FROM t",
+    ] {
+        for later in [
+            "CREATE TABLE other (id PRIMARY KEY)",
+            "ALTER TABLE t ADD m DEFAULT 5",
+            "UPDATE t SET n = n + 10",
+            "DROP TABLE t; CREATE TABLE other (id PRIMARY KEY)",
+            &crate::replays::rebuilt("t", "id TEXT PRIMARY KEY", "id"),
+            &rebuild,
+        ] {
+            let schema = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)";
+            let (mut keeper, mut away) = (Device::new(schema, &[]), Device::new(schema, &[]));
+            away.fold(&keeper.write("INSERT INTO t VALUES ('a', 1), ('b', 1)"));
+            keeper.rows.track(STORE, away.position).unwrap();
+            keeper.write(change);
+            keeper.migrate(&rebuild);
+            keeper.migrate(later);
+            let plan = keeper.publish(STORE, Some(away.position));
+            let loaded = away.load(&plan, ImportMode::Advance(away.position));
+            loaded.unwrap_or_else(|error| panic!("{change}; {later}: {error}"));
+            away.assert_agrees(&keeper, STORE);
+        }
+    }
 }
