@@ -16,19 +16,19 @@ class Undecodable(Exception):
 
 
 def read_grammar():
-    """Each type's expression, or a list of (name, expression) for one with variants."""
+    """Each type's expression, or each variant's (name, expression) by its number."""
     types = {}
     for page in PAGES:
         for block in re.findall(r"```types\n(.*?)```", page.read_text(), re.DOTALL):
             for line in block.splitlines():
                 if variant := re.fullmatch(r"  (\d+) (\w+) ?(.*)", line):
                     variants = types[next(reversed(types))]
-                    assert int(variant[1]) == len(variants), line
-                    variants.append((variant[2], variant[3] or "()"))
+                    assert int(variant[1]) > max(variants, default=-1), line
+                    variants[int(variant[1])] = variant[2], variant[3] or "()"
                 else:
                     name, expression = line.split(" =")
                     assert name not in types, name
-                    types[name] = expression.strip() or []
+                    types[name] = expression.strip() or {}
     return types
 
 
@@ -51,8 +51,8 @@ def uint(number):
 
 
 def encode(kind, value):
-    if isinstance(kind, list):
-        number = [name for name, _ in kind].index(value[0])
+    if isinstance(kind, dict):
+        (number,) = [number for number, (name, _) in kind.items() if name == value[0]]
         return uint(number) + encode(kind[number][1], value[1])
     if kind in TYPES:
         return encode(TYPES[kind], value)
@@ -108,8 +108,11 @@ class Cursor:
                 return number
 
     def read(self, kind):
-        if isinstance(kind, list):
-            name, content = kind[self.below(len(kind))]
+        if isinstance(kind, dict):
+            number = self.read("uint32")
+            if number not in kind:
+                raise Undecodable(f"no variant has the number {number}")
+            name, content = kind[number]
             return name, self.read(content)
         if kind in TYPES:
             return self.read(TYPES[kind])
