@@ -1,13 +1,18 @@
-# After a reset of the store, a device has no rows until it has read the log again
+# After a reset of the store, a device had no rows until it had read the log again
 
-Status: open.
+Status: fixed.
 
-**How it shows.** An admin gives up one of the store's keys. A device that had the key erases its synced rows and starts again from the log's first entry. In the test a query then returns no rows, and no error.
-By reading, the app then sees the store's earlier states until the replay ends, and a write is judged by those. If the device loads a checkpoint instead, SQL fails as `StoreReloading` meanwhile. Only a circle is promised to be out of use like that.
+**How it showed.** An admin gave up one of the store's keys. A device that had the key erased its synced rows and started again from the log's first entry. A query then returned no rows, and no error.
+The app saw the store's earlier states until the replay ended, and a write was judged by those. If the device loaded a checkpoint instead, SQL failed as `StoreReloading` meanwhile. Only a circle is promised to be out of use like that.
 
-**Cause.** `replay_store` (`sync/receive/writes.rs`) works in the database in use. A staging copy can import the store's checkpoints and fold circles' writes, but the store's own writes come only in blocks, which are folded in place.
+**Cause.** The replay worked in the tables that the app was reading.
 
-**Why it is open.** No fix has been built. One must download the store's writes as it does a circle's tail, which needs a new message, and fold them in a staging copy. Refusing SQL until the replay has ended would
-replace the wrong answer by the broken promise.
+**Fix.** Only the cursors go back to the start (`sync/load/rereading.rs`). The device downloads checkpoints and blocks as a new one does, and keeps them on disk. Once they reach as far as the rows in view, one transaction
+replaces those rows. Until then the app reads them and writes on top of them, as on a device that has yet to hear of the reset. That needs no new message. `reload` works in the same way, but still refuses writes.
 
-**Test.** `a_device_can_be_used_while_it_reads_the_store_again_after_a_reset`, in `crates/circlestore/tests/attacks/last_copies.rs`, is expected to fail.
+**Tests.** Those in `crates/circlestore/tests/attacks/rereading.rs`, with and without a checkpoint. All but the one with a revocation fail without the fix.
+
+**Cost.** The downloads take room beside the rows. The last step is one transaction in the database in use, so queries and commits wait for it, and a kill makes it start again. It takes as long as a first load, which is seconds for a large store.
+A staging copy cannot take it, since folding the store's writes also changes the outbox.
+
+**What this does not change.** The circles are `reloading` from the reset on. After a relay is [restored from a backup](../docs/operating/restoring.md#limits) a device still replays in view, reports the store as `reloading` and refuses writes.

@@ -32,7 +32,7 @@ impl Device {
         let copy = plain.transaction()?;
         let position = self.lock().read(|database| {
             database.rows().copy_plainly(&SYSTEM_TABLES, &copy)?;
-            let (position, undecided) = (database.progress().data.position, database.outbox().items().len());
+            let (position, undecided) = (database.rows_position()?, database.outbox().items().len());
             copy.execute(
                 "CREATE TABLE circlestore_export AS
                  SELECT ? AS store, ? AS device, ? AS position, ? AS undecided, datetime() AS exported_at",

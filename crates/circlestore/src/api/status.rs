@@ -44,7 +44,7 @@ impl Device {
             self.refresh_identity(database)?;
             let progress = database.progress();
             let mut status = Status {
-                position: progress.data.position,
+                position: database.rows_position()?,
                 pending: database.outbox().items().len(),
                 over_budget: outbox::is_over_budget(database)?,
                 revoked: progress.revoked,

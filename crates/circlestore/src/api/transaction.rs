@@ -135,7 +135,7 @@ impl Device {
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
             database.rows().schema().ok_or(Error::NotJoined)?;
-            let position = database.progress().data.position.next();
+            let position = database.rows_position()?.next();
             let mut earlier = Vec::new();
             for item in database.outbox().items() {
                 if let Task::Migrate(queued) = &item.task {

@@ -84,6 +84,8 @@ pub(crate) const FORMAT: u32 = 6;
 pub(crate) const IMPORT_REQUEST: &str = "import request";
 /// The name of the record that says where a restored log ended when the device began to read it.
 const RESTORED_HEAD: &str = "restored head";
+/// While the store is read again from its start, the position of the rows that stay in view.
+pub(crate) const FORMER_ROWS_AT: &str = "former rows at";
 /// The record by which the app asks the syncer to read the log again.
 pub(crate) const RELOAD_ASKED: &str = "reload asked";
 
@@ -495,6 +497,14 @@ impl Database {
     pub fn is_reading_again(&self) -> Result<bool> {
         let head: Option<Position> = self.get(RESTORED_HEAD)?;
         Ok(!self.progress.revoked && head.is_some_and(|it| self.progress.data.position < it))
+    }
+
+    /// Where the rows in view stand. That is the data cursor, unless the store is being read again behind them.
+    pub fn rows_position(&self) -> Result<Position> {
+        match self.progress.data.position {
+            Position::START => Ok(self.get(FORMER_ROWS_AT)?.unwrap_or_default()),
+            cursor => Ok(cursor),
+        }
     }
 
     pub fn user(&self) -> Result<UserId> {

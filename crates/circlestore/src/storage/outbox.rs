@@ -341,7 +341,7 @@ fn push_item(
     columns: WriteColumns,
     content: &str,
 ) -> Result<()> {
-    let (seq, made_at) = (database.outbox.next_seq(), database.progress.data.position);
+    let (seq, made_at) = (database.outbox.next_seq(), database.rows_position()?);
     // A copy of the device tells by these times which of its writes no other copy has. With one out
     // of order it could send a write twice.
     if !database.is_latest(id) {

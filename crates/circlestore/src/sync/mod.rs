@@ -50,7 +50,7 @@ use self::{
         pocket::{self, Pocket, Waking},
         session::Session,
     },
-    load::{continuation, loader::Loader, size::SizeRule, tails},
+    load::{continuation, loader::Loader, rereading, size::SizeRule, tails},
     merger::Merger,
     publish::export,
     receive::{
@@ -311,6 +311,9 @@ impl Syncer {
             reloading::poll(self)?;
         }
         if self.session.is_open() {
+            rereading::poll(self)?;
+        }
+        if self.session.is_open() {
             outbound::send_entries(self, now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {
@@ -456,6 +459,8 @@ impl Syncer {
             }
         } else if let Some(epoch) = sync_state.store_missing {
             SyncStatus::BadKey(Audience::Store, epoch)
+        } else if sync_state.rereading.is_some() {
+            SyncStatus::Working
         } else if sync_state.is_changing_identity && session.has_work() {
             // A copy's outbox waits for its new id, which needs no circle.
             SyncStatus::Working
@@ -788,8 +793,8 @@ impl Syncer {
             .terms(Audience::Store, &progress.chain, Position::START);
         Ok(Cursors {
             roster: progress.roster,
-            data: progress.data,
-            terms: self.to_state(terms),
+            data: (self.sync_state.rereading).map_or(progress.data, |it| it.downloaded),
+            terms: (self.to_state(terms)).filter(|_| !self.sync_state.has_begun_rereading()),
             own_after: if self.session.sender.pipeline.lacks_receipts() {
                 Some(Position::START)
             } else {

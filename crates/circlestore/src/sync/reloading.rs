@@ -3,12 +3,10 @@
 //! The device keeps its keys, its rosters and its outbox. Until it is current again it loads a checkpoint only
 //! where the log has been trimmed, since the relay would otherwise offer it the false one again.
 
-use circlestore_protocol::Audience;
-
-use super::{Syncer, receive::writes};
+use super::{Syncer, load::rereading};
 use crate::{
     Result,
-    storage::{Durability, RELOAD_ASKED, Sql, held_over},
+    storage::{Durability, RELOAD_ASKED, Sql},
 };
 
 /// The record that is there from when a reload begins until the device is current again.
@@ -40,10 +38,8 @@ pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
     }
     tracing::warn!("the device reads the log again, as its user has asked");
     syncer.transact_with(Durability::Durable, |batch| {
-        batch.take_writes_off()?;
-        let position = batch.database.progress().data.position;
-        held_over::keep(batch.database, Audience::Store, position)?;
-        writes::replay_store(batch)?;
+        let position = batch.database.rows_position()?;
+        rereading::begin(batch)?;
         batch.database.begin_reading_again(position)?;
         batch.sync_state.is_replaying = true;
         batch.database.put(REPLAYING, &())?;

@@ -14,7 +14,7 @@ use circlestore_protocol::{Audience, Identity, Position, Rejection};
 
 use super::{
     copies,
-    load::transfer,
+    load::{rereading, transfer},
     receive::{batch::ReceiveBatch, circles},
     sync_state::SyncState,
 };
@@ -95,6 +95,7 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
         }
     }
     transfer::take_transfer(batch, Audience::Store)?;
+    rereading::forget(batch)?;
     batch.database.rows_mut().purge_all()?;
     held_over::forget(batch.database, Audience::Store)?;
     batch.database.directory().clear()?;

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{
     body::PartBody,
     load::{
-        loader::staged_audiences, progress::Applied, retry_state::RetryState, tails::TailSize,
-        transfer::Transfer,
+        loader::staged_audiences, progress::Applied, rereading::Rereading, retry_state::RetryState,
+        tails::TailSize, transfer::Transfer,
     },
     receive::writes::OpenedWrite,
     restart::recovery::Recovery,
@@ -81,6 +81,7 @@ pub(super) struct SyncState {
     /// For telling the app of progress. It is not on disk either.
     pub applied: BTreeMap<Audience, Applied>,
     pub recovery: Recovery,
+    pub rereading: Option<Rereading>,
     /// It is reading the log again at its user's wish, and takes no checkpoint that it can do without.
     pub is_replaying: bool,
     /// The circles' keys that this device was given on asking, and that its user's unused codes lack.
@@ -110,6 +111,7 @@ impl SyncState {
             staged: staged_audiences(database)?,
             applied: BTreeMap::new(),
             recovery: Recovery::load(database)?,
+            rereading: Rereading::load(database)?,
             is_replaying: database.get::<()>(super::reloading::REPLAYING)?.is_some(),
             owed_to_codes: database.get(OWED_TO_CODES)?.unwrap_or_default(),
             rosters,
@@ -138,6 +140,10 @@ impl SyncState {
             let held = self.held.get(circle)?;
             Some((*circle, held, held.load.as_ref()?))
         })
+    }
+
+    pub fn has_begun_rereading(&self) -> bool {
+        self.rereading.is_some_and(Rereading::has_begun)
     }
 
     /// Whether a circle is loading that can go on.

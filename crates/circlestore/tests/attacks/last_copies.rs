@@ -396,28 +396,6 @@ fn a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circl
     assert_eq!(state, ["applied".into()], "it has no verdict");
 }
 
-// Known issue admitted-i.
-#[test]
-#[should_panic(expected = "the store is out of view")]
-fn a_device_can_be_used_while_it_reads_the_store_again_after_a_reset() {
-    let mut stage = Stage::new();
-    let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));
-    ada.set_admin(mallory.device.user().unwrap(), true).unwrap();
-    run(&ada, "INSERT INTO notice VALUES ('early', '1')");
-    stage.sync(&[&ada]);
-    let audience = Audience::Store;
-    let open = |void| Intent::Open { audience, void };
-    mallory.make(&mut stage, &open(Vec::new()));
-    stage.sync(&[&ada]);
-    mallory.make(&mut stage, &open(vec![Epoch(1)]));
-    let look = |_: &mut Stage, _: &mut Vec<ToRelay>| {
-        let seen = ada.query("SELECT id FROM notice", &[]);
-        let has_row = seen.as_ref().is_ok_and(|it| it.rows.len() == 1);
-        assert!(has_row, "the store is out of view: {seen:?}");
-    };
-    stage.sync_with(&ada, look).unwrap();
-}
-
 /// Ann and Bea are in a circle that has a note, and Ada has made a replacement code for Ann.
 fn with_a_replacement_code_out() -> (Stage, [Device; 2], CircleId, Code) {
     let mut stage = Stage::new();

@@ -232,10 +232,12 @@ impl Session {
         self.has_reached_head()
     }
 
-    /// Whether the writes in blocks are ignored, because of a load, or because the store is waiting for a
-    /// key.
+    /// Whether the writes in blocks are not folded: because of a load, because the store is waiting for a
+    /// key, or because it is being read again.
     pub fn is_passing_over(&self, sync_state: &SyncState) -> bool {
-        self.passes_over_for_a_load() || sync_state.store_missing.is_some()
+        self.passes_over_for_a_load()
+            || sync_state.store_missing.is_some()
+            || sync_state.rereading.is_some()
     }
 
     pub fn wake_by(&mut self, at_ms: u64) {

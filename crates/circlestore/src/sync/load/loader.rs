@@ -229,7 +229,8 @@ impl Loader {
     }
 
     fn begin_store(&mut self, syncer: &mut Syncer, now_ms: u64) -> Result<()> {
-        let Some(transfer) = syncer.sync_state.transfers.get(&Audience::Store) else {
+        let transfer = syncer.sync_state.transfers.get(&Audience::Store);
+        let Some(transfer) = transfer.filter(|_| syncer.sync_state.rereading.is_none()) else {
             return Ok(());
         };
         let (cursor, limit) = cursor_and_limit(syncer)?;
@@ -633,7 +634,7 @@ fn cursor_and_limit(syncer: &Syncer) -> Result<(Position, u64)> {
 }
 
 /// Follows a load that has failed, and drops the downloads that are at fault, if any are.
-fn blame(
+pub(super) fn blame(
     syncer: &mut Syncer,
     audiences: &BTreeSet<Audience>,
     importing: Option<Audience>,

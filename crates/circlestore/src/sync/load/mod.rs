@@ -15,6 +15,7 @@
 //! | `size` | the rule |
 //! | `loader` | the states that a staging copy goes through |
 //! | `continuation` | going on afterwards without a new connection |
+//! | `rereading` | reading the store again from its start, behind the rows in view |
 //! | `retry_state` | what to do when a load plan fails |
 //! | `progress` | what the app is told meanwhile |
 
@@ -24,6 +25,7 @@ pub(super) mod download;
 pub(super) mod loader;
 pub(super) mod offer;
 pub(super) mod progress;
+pub(super) mod rereading;
 pub(super) mod retry_state;
 pub(super) mod size;
 pub(super) mod tails;

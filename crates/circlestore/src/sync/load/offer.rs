@@ -3,7 +3,7 @@
 use circlestore_protocol::{Audience, Epoch, Identity, Offer, Position};
 
 use super::{
-    retry_state,
+    rereading, retry_state,
     tails::{self, Gaps},
     transfer::{self, ManifestRun, Transfer},
 };
@@ -51,6 +51,7 @@ pub(in crate::sync) fn read_offer(
         load_plan => (load_plan, None),
     };
     let start = match audience.circle() {
+        None if rereading::is_overtaken(batch)? => return Ok(()),
         None => batch.database.progress().data.position,
         Some(circle) => {
             batch.session.fetching.remove(&circle);
@@ -159,6 +160,7 @@ fn begin_transfer(
                 };
             });
         }
+        Audience::Store if batch.sync_state.rereading.is_some() => {}
         Audience::Store if transfer.as_ref().is_some_and(Transfer::is_from_nothing) => {
             batch.take_writes_off()?;
             batch

@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, Chain, Chunk, Hash, Position, codec::encode
 use circlestore_rows::{Import, ImportMode};
 use serde::{Deserialize, Serialize};
 
-use super::{loader, size::ROWS_IN_ORDER_FOR_A_CHANGE, tails::Gaps};
+use super::{loader, rereading, size::ROWS_IN_ORDER_FOR_A_CHANGE, tails::Gaps};
 use crate::{
     Result,
     storage::{CheckpointState, Database, Schedule, Sql, staging},
@@ -125,7 +125,9 @@ pub(in crate::sync) fn drop_transfer(
     audience: Audience,
 ) -> Result<()> {
     let transfer = take_transfer(batch, audience)?;
-    if audience == Audience::Store && transfer.is_some_and(|it| it.is_from_nothing()) {
+    if audience == Audience::Store && batch.sync_state.rereading.is_some() {
+        rereading::drop_blocks(batch)?;
+    } else if audience == Audience::Store && transfer.is_some_and(|it| it.is_from_nothing()) {
         batch.take_writes_off()?;
         batch.database.rows_mut().purge_all()?;
     }

@@ -394,7 +394,9 @@ impl<'a> ReceiveBatch<'a> {
                 .entry(Audience::Store)
                 .or_default()
                 .note_route();
-            transfer::drop_transfer(self, Audience::Store)?;
+            if !self.sync_state.has_begun_rereading() {
+                transfer::drop_transfer(self, Audience::Store)?;
+            }
             copies::finish_identity_change(self)?;
         }
         circles::settle_circles(self)

@@ -9,13 +9,17 @@ use circlestore_protocol::{
     message::{EntryReceipt, Mark, ToDevice},
 };
 
-use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots, writes};
+use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
     storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase},
     sync::{
-        connection::phase::EndReason, copies, load::retry_state, publish::witness, restart,
+        connection::phase::EndReason,
+        copies,
+        load::{rereading, retry_state},
+        publish::witness,
+        restart,
         sync_state::OWED_TO_CODES,
     },
 };
@@ -594,12 +598,7 @@ pub(super) fn give_up_epochs(
         .any(|epoch| batch.sync_state.keyring.get(audience, *epoch).is_some());
     if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
         match audience {
-            Audience::Store => {
-                batch.take_writes_off()?;
-                let position = batch.database.progress().data.position;
-                held_over::keep(batch.database, audience, position)?;
-                writes::replay_store(batch)?
-            }
+            Audience::Store => rereading::begin(batch)?,
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,
         }
     }

@@ -2,8 +2,8 @@
 //! folded.
 
 use circlestore_protocol::{
-    Anchor, Audience, Denial, Epoch, Migration, Position, Rejection, SealPurpose, VerifiedEntry,
-    Write, WriteKind,
+    Anchor, Audience, Denial, Epoch, Migration, Position, Rejection, Rosters, SealPurpose,
+    VerifiedEntry, Write, WriteKind,
     message::{EntryReceipt, Mark},
 };
 use circlestore_rows::{Loss, Verdicts};
@@ -16,7 +16,7 @@ use crate::{
         body::PartBody,
         connection::phase::EndReason,
         copies,
-        load::{loader, transfer},
+        load::{loader, rereading, transfer},
         publish::witness,
         restart::keeping,
         revocation,
@@ -70,22 +70,52 @@ pub(in crate::sync) fn read_block(
         pass_over(batch, through.position);
         return Ok(());
     }
-    if loader::hold_block_for_purge(batch, through.position)? {
-        return Ok(());
+    if batch.sync_state.rereading.is_some() {
+        // A revoked device is sent only part of the log, and has no use for the old rows.
+        if revocation::is_revoked_by(batch.sync_state, &batch.identity, Rosters::NOW) {
+            return replay_store(batch);
+        }
+        if has_keys_for(batch, through.position, &writes)? {
+            rereading::keep_block(batch, through, entries)?;
+        }
+    } else if !loader::hold_block_for_purge(batch, through.position)?
+        && has_keys_for(batch, through.position, &writes)?
+    {
+        fold_block(batch, after, through, writes)?;
+    }
+    Ok(())
+}
+
+/// Whether the store's keys for a block are here. If not, the store waits for the first that is missing.
+pub(in crate::sync) fn has_keys_for(
+    batch: &mut ReceiveBatch<'_>,
+    through: Position,
+    writes: &[(Position, &VerifiedEntry, &Write)],
+) -> Result<bool> {
+    if batch.database.progress().missing.is_none() {
+        batch.database.progress_mut().missing = store_key_missing_for(batch.sync_state, writes)?;
     }
     if batch.database.progress().missing.is_none() {
-        batch.database.progress_mut().missing = store_key_missing_for(batch.sync_state, &writes)?;
+        return Ok(true);
     }
-    if batch.database.progress().missing.is_some() {
-        batch.session.sender.key_upkeep.review();
-        return revocation::purge_if_revoked(batch, through.position);
-    }
+    batch.session.sender.key_upkeep.review();
+    revocation::purge_if_revoked(batch, through).map(|()| false)
+}
+
+/// Folds a block's writes, and moves the data cursor to its end.
+pub(in crate::sync) fn fold_block(
+    batch: &mut ReceiveBatch<'_>,
+    after: Position,
+    through: Mark,
+    writes: Vec<(Position, &VerifiedEntry, &Write)>,
+) -> Result<()> {
+    let was_over = batch.session.is_over();
     if after == Position::START {
         install_first_schema(batch)?;
     }
     for (position, entry, write) in writes {
         fold(batch, position, entry, write)?;
-        if batch.session.is_over() {
+        if batch.session.is_over() && !was_over {
             return Ok(());
         }
     }
@@ -407,15 +437,21 @@ fn conclude(
     }
 }
 
-/// Starts again from the log's first entry, keeping the outbox.
+/// Starts again from the log's first entry, with no rows. It keeps the outbox.
 pub(in crate::sync) fn replay_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    rewind_cursors(batch)?;
+    Ok(batch.database.rows_mut().purge_all()?)
+}
+
+/// Takes the circles out of view, and the store's cursors back to the log's first entry.
+pub(in crate::sync) fn rewind_cursors(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.take_writes_off()?;
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     circles
         .into_iter()
         .try_for_each(|circle| circles::reload(batch, circle, None))?;
     loader::abandon_staging(batch)?;
-    batch.database.rows_mut().purge_all()?;
+    rereading::forget(batch)?;
     batch.database.clear(&["_authors"])?;
     transfer::take_transfer(batch, Audience::Store)?;
     let progress = batch.database.progress_mut();

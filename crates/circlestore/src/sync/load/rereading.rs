@@ -1,0 +1,209 @@
+//! Reading the store again from its start, while the app goes on using the rows that it had.
+//!
+//! The cursors go back to the start, but the rows stay. Checkpoints and blocks are downloaded as for a new device,
+//! and are only kept on disk. Once they reach as far as the rows in view, one transaction replaces those rows.
+//! So the app never sees an empty store, nor one of its earlier states.
+
+use circlestore_protocol::{
+    Audience, Position,
+    codec::{decode, encode},
+    message::{Mark, PositionedEntry},
+};
+
+use super::{
+    arrival, loader, transfer,
+    work::{Load, Place, Step},
+};
+use crate::{
+    Error, Result,
+    storage::{Database, FORMER_ROWS_AT, Sql, held_over},
+    sync::{
+        Syncer,
+        connection::phase::EndReason,
+        receive::{batch::ReceiveBatch, inbound::Verified, writes},
+    },
+};
+
+const DOWNLOADED: &str = "store downloaded again";
+/// Stands for the audience in the table of tails. The blocks are apart from the downloads of the store's load plan.
+const BLOCKS: &str = "blocks";
+
+/// How far a device has come with reading the store again.
+#[derive(Clone, Copy)]
+pub(in crate::sync) struct Rereading {
+    /// Where the rows in view stand.
+    shown: Position,
+    /// The end of the last block on disk, or else of a load plan that is all there.
+    pub downloaded: Mark,
+}
+
+impl Rereading {
+    pub fn load(database: &Database) -> Result<Option<Self>> {
+        let Some(shown) = database.get(FORMER_ROWS_AT)? else {
+            return Ok(None);
+        };
+        let downloaded = database.get(DOWNLOADED)?.unwrap_or_default();
+        Ok(Some(Self { shown, downloaded }))
+    }
+
+    /// Whether only blocks can add to what has been downloaded.
+    pub fn has_begun(self) -> bool {
+        self.downloaded.position > Position::START
+    }
+}
+
+/// Takes the cursors back to the log's first entry, and leaves the store's rows in view.
+pub(in crate::sync) fn begin(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let shown = batch.database.rows_position()?;
+    if batch.sync_state.rereading.is_none() {
+        batch.take_writes_off()?;
+        held_over::keep(batch.database, Audience::Store, shown)?;
+    }
+    if shown == Position::START {
+        return writes::replay_store(batch);
+    }
+    writes::rewind_cursors(batch)?;
+    batch.database.put(FORMER_ROWS_AT, &shown)?;
+    batch.sync_state.rereading = Rereading::load(batch.database)?;
+    Ok(())
+}
+
+/// Ends it, with or without success. The caller sees to the rows.
+pub(in crate::sync) fn forget(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    drop_blocks(batch)?;
+    batch.sync_state.rereading = None;
+    batch.database.forget(FORMER_ROWS_AT)
+}
+
+/// Drops the blocks on disk, since what they were to follow is gone.
+pub(in crate::sync) fn drop_blocks(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    if let Some(rereading) = &mut batch.sync_state.rereading {
+        if rereading.has_begun() {
+            batch.session.end(EndReason::ReplayingStore);
+        }
+        rereading.downloaded = Mark::default();
+        let delete = "DELETE FROM circlestore__tails WHERE audience = ?";
+        batch.database.run(delete, [BLOCKS])?;
+        batch.database.forget(DOWNLOADED)?;
+    }
+    Ok(())
+}
+
+pub(in crate::sync) fn keep_block(
+    batch: &mut ReceiveBatch<'_>,
+    through: Mark,
+    entries: &[Verified],
+) -> Result<()> {
+    let positioned = |(position, entry): &Verified| PositionedEntry {
+        position: *position,
+        entry: entry.clone().into_entry(),
+    };
+    let block = encode(&(through, Vec::from_iter(entries.iter().map(positioned))));
+    let row = (BLOCKS, through.position.0.to_be_bytes(), block);
+    let insert = "INSERT INTO circlestore__tails VALUES (?, '', ?, ?)";
+    batch.database.run(insert, row)?;
+    note_downloaded(batch, through)
+}
+
+fn note_downloaded(batch: &mut ReceiveBatch<'_>, through: Mark) -> Result<()> {
+    if let Some(rereading) = &mut batch.sync_state.rereading {
+        rereading.downloaded = through;
+    }
+    batch.report_progress(Audience::Store, through.position);
+    batch.database.put(DOWNLOADED, &through)
+}
+
+/// Goes on from a load plan to the blocks after it, and replaces the rows once enough is on disk.
+pub(in crate::sync) fn poll(syncer: &mut Syncer) -> Result<()> {
+    let Some(rereading) = syncer.sync_state.rereading else {
+        return Ok(());
+    };
+    if syncer.session.are_rosters_incomplete() {
+        return Ok(());
+    }
+    if rereading.downloaded.position >= rereading.shown {
+        return replace_rows(syncer, rereading.shown);
+    }
+    match syncer.sync_state.transfers.get(&Audience::Store) {
+        Some(it) if !rereading.has_begun() && it.is_downloaded() && it.gaps.are_filled() => {
+            let through = it.through;
+            syncer.session.end(EndReason::ReplayingStore);
+            syncer.transact(|batch| note_downloaded(batch, through))
+        }
+        Some(_) | None => Ok(()),
+    }
+}
+
+fn replace_rows(syncer: &mut Syncer, shown: Position) -> Result<()> {
+    let mut importing = None;
+    syncer.device.lock().set_loading(true)?;
+    let outcome = syncer.transact(|batch| {
+        batch.take_writes_off()?;
+        batch.database.rows_mut().purge_all()?;
+        let rereading = batch.sync_state.rereading.take();
+        if let Some(transfer) = batch.sync_state.transfers.get(&Audience::Store) {
+            let mut load = Load::of_store(batch.sync_state, transfer, Position::START);
+            (batch.database.rows_mut()).begin_install(transfer.through.position)?;
+            loop {
+                importing = load.importing();
+                match load.step(batch, Place::InPlace)? {
+                    Step::More => {}
+                    Step::Waiting => {
+                        return Err(circlestore_rows::Error::Damaged("download").into());
+                    }
+                    Step::Done => break,
+                }
+            }
+            arrival::arrive(batch, load.into_outcome())?;
+        }
+        fold_blocks(batch, shown)?;
+        batch.sync_state.rereading = rereading;
+        forget(batch)
+    });
+    syncer.device.lock().set_loading(false)?;
+    syncer.session.end(EndReason::StoreLoaded);
+    match outcome {
+        Ok(()) => Ok(()),
+        // The next try does not run the migration, which then loses.
+        Err(Error::Rows(circlestore_rows::Error::MigrationAbandoned)) => syncer.recover(),
+        Err(error) => loader::blame(syncer, &[Audience::Store].into(), importing, error),
+    }
+}
+
+/// The blocks after `shown` are sent again, and are folded as usual.
+fn fold_blocks(batch: &mut ReceiveBatch<'_>, shown: Position) -> Result<()> {
+    let sql = "SELECT page FROM circlestore__tails
+               WHERE audience = ? AND circle = '' AND last > ? ORDER BY last LIMIT 1";
+    loop {
+        let progress = batch.database.progress();
+        let after = progress.data.position;
+        if after >= shown || progress.missing.is_some() {
+            return Ok(());
+        }
+        let mut blocks = (batch.database).select(sql, (BLOCKS, after.0.to_be_bytes()), |row| {
+            Ok(decode(row.get_ref(0)?.as_blob()?))
+        })?;
+        let block = blocks.pop();
+        let (through, entries): (Mark, Vec<PositionedEntry>) =
+            block.ok_or(circlestore_rows::Error::Damaged("download"))??;
+        // The signatures were checked before the block was kept.
+        let trust = |PositionedEntry { position, entry }| {
+            Ok((position, batch.sync_state.trusting(position, entry)?))
+        };
+        let entries = (entries.into_iter().map(trust)).collect::<Result<Vec<_>>>()?;
+        let writes = writes::writes_between(after, through.position, &entries)?;
+        if writes::has_keys_for(batch, through.position, &writes)? {
+            writes::fold_block(batch, after, through, writes)?;
+        }
+    }
+}
+
+/// Follows an offer of the store. Returns whether it starts from what has been downloaded, and so is of no use:
+/// the log has been trimmed past that, and the device must ask again from the start.
+pub(super) fn is_overtaken(batch: &mut ReceiveBatch<'_>) -> Result<bool> {
+    let has_begun = batch.sync_state.has_begun_rereading();
+    if has_begun {
+        transfer::drop_transfer(batch, Audience::Store)?;
+    }
+    Ok(has_begun)
+}
