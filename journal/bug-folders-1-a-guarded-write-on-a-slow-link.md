@@ -13,5 +13,6 @@ a connection on which an answer takes 10 s, so no slower link works at all.
 
 **Cost.** Others' writes to a circle wait for one round trip of a slow device. A member who fails on purpose, and paces her tries, can hold her circle for 16 s at a time, where it was 2 s. That is still at most a quarter of the time.
 
-**What this does not change.** A backlog of guarded writes to a busy circle drains slowly, since each needs the verdict on the one before and then a reservation. No reservation holds up writes to the store. So a guard that
-looks at the store, as a move's does, can fail for as long as the writes that it guards against keep coming.
+**What this does not change.** A backlog of guarded writes to a busy circle drains slowly, since each needs the verdict on the one before and then a reservation. Each gets its turn, so the wait has a bound.
+
+**Attacked.** A move of a row that references the store got no reservation at all, on any link: see [device-14](bug-device-14-a-move-gets-no-turn.md). By reading, paced tries still hold a circle for a quarter of the time at most.

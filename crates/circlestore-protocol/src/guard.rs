@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Audience, AudienceKey, Epoch, Part, Position};
+use crate::{Audience, AudienceKey, Epoch, Part, Position, limits};
 
 /// How many tags a chain of writes remembers.
 const WINDOW: usize = 128;
@@ -106,7 +106,19 @@ impl StoreGuard {
 
     /// One that names no table, by an author who is current.
     pub fn against_migrations(after: Position) -> Self {
-        let tables = vec![Self::OF_A_CURRENT_AUTHOR];
+        Self::of_a_current_author(after, Vec::new())
+    }
+
+    /// The tags of the tables that it names.
+    pub fn named_tables(&self) -> impl Iterator<Item = Tag> {
+        (self.tables.iter().copied()).filter(|it| *it != Self::OF_A_CURRENT_AUTHOR)
+    }
+
+    /// One by an author who is current. It says so if the list has room.
+    pub fn of_a_current_author(after: Position, mut tables: Vec<Tag>) -> Self {
+        if tables.len() < limits::TAGS {
+            tables.push(Self::OF_A_CURRENT_AUTHOR);
+        }
         Self { after, tables }
     }
 }
@@ -114,7 +126,7 @@ impl StoreGuard {
 impl<T> Guard<T> {
     /// Whether its author says that it is current, and so can try again at once.
     pub fn is_prompt(&self) -> bool {
-        (self.store.as_ref()).is_none_or(|it| it.tables == [StoreGuard::OF_A_CURRENT_AUTHOR])
+        (self.store.as_ref()).is_none_or(|it| it.tables.contains(&StoreGuard::OF_A_CURRENT_AUTHOR))
     }
 
     /// A guard that fails on any write to the circle after this position.

@@ -10,8 +10,10 @@ use circlestore_protocol::{
 };
 
 use super::{
-    Holding, RelayLoad, Request, SequencerAnswer, ended_proposals::EndedProposals,
-    guard_reservations::GuardReservations, opening_reservation::OpeningReservation,
+    Holding, RelayLoad, Request, SequencerAnswer,
+    ended_proposals::EndedProposals,
+    guard_reservations::{GuardReservations, Reserved},
+    opening_reservation::OpeningReservation,
     recent_tags::RecentTags,
 };
 use crate::{
@@ -264,7 +266,10 @@ impl Admission {
             }
         }
         let circles = write.parts().filter_map(|part| part.audience.circle());
-        if let Some(wait) = self.guard_reservations.wait(entry.author, circles, now) {
+        let summary = (write.part(Audience::Store)).and_then(|part| part.summary.as_ref());
+        let deletes = summary.into_iter().flat_map(|it| it.tags.iter().copied());
+        let done = (circles.map(Reserved::Circle)).chain(deletes.map(Reserved::Deletes));
+        if let Some(wait) = self.guard_reservations.wait(entry.author, done, now) {
             return Err(Refusal::Busy {
                 retry_ms: millis(wait),
             });
@@ -273,17 +278,31 @@ impl Admission {
         match verdict {
             Ok(()) => self.guard_reservations.admitted(entry.author, now),
             Err(Denial::GuardFailed) => {
-                // An author who is behind would not be back within its reservation.
-                let is_prompt = |part: &&Part| part.guard.as_ref().is_some_and(|it| it.is_prompt());
-                let circles = write.parts().filter(is_prompt);
-                let circles: Vec<_> = circles.filter_map(|it| it.audience.circle()).collect();
-                if !circles.is_empty() {
-                    self.guard_reservations.failed(entry.author, circles, now);
+                let reserved = self.to_reserve(write.parts());
+                if !reserved.is_empty() {
+                    self.guard_reservations.failed(entry.author, reserved, now);
                 }
             }
             Err(_) => {}
         }
         Ok(verdict?)
+    }
+
+    /// What must wait for the next try of a write whose guard has failed, in order.
+    fn to_reserve<'p>(&self, parts: impl Iterator<Item = &'p Part>) -> Vec<Reserved> {
+        let mut reserved = std::collections::BTreeSet::new();
+        let guards = parts.filter_map(|part| part.audience.circle().zip(part.guard.as_ref()));
+        // An author who is behind would not be back within its reservation.
+        for (circle, guard) in guards.filter(|(_, guard)| guard.is_prompt()) {
+            reserved.insert(Reserved::Circle(circle));
+            if let Some((guard, chain)) =
+                guard.store.as_ref().zip(self.state.chain(Audience::Store))
+                && chain.check_store_guard(guard).is_err()
+            {
+                reserved.extend(guard.named_tables().map(Reserved::Deletes));
+            }
+        }
+        reserved.into_iter().collect()
     }
 
     /// What every reader checks of a part's head and guard, and then what only a relay can.

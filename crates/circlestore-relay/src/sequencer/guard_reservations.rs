@@ -10,7 +10,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use circlestore_protocol::{CircleId, DeviceId};
+use circlestore_protocol::{CircleId, DeviceId, Tag};
+
+/// What a reservation holds up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reserved {
+    /// Every write to a circle.
+    Circle(CircleId),
+    /// The writes that delete from a table in the store.
+    Deletes(Tag),
+}
 
 /// A first turn. It doubles with each that lapses, for devices on slow links.
 const SHORTEST: Duration = Duration::from_millis(250);
@@ -30,7 +39,7 @@ const MOST_WAITING: usize = 1024;
 #[derive(Debug)]
 struct Contender {
     device: DeviceId,
-    circles: Vec<CircleId>,
+    reserved: Vec<Reserved>,
     next_length: Duration,
     tried: Duration,
     /// The time between its last two tries.
@@ -65,20 +74,20 @@ impl GuardReservation {
 pub(super) struct GuardReservations {
     /// Whoever has waited longest is first.
     queue: Vec<Contender>,
-    /// The latest turn on each circle, and of each device, until it has rested.
-    circles: BTreeMap<CircleId, GuardReservation>,
+    /// The latest turn on each thing, and of each device, until it has rested.
+    reserved: BTreeMap<Reserved, GuardReservation>,
     devices: BTreeMap<DeviceId, GuardReservation>,
 }
 
 impl GuardReservations {
-    /// How long a device's write to these circles must wait for another device's turn.
+    /// How long a device's write that does these things must wait for another device's turn.
     pub fn wait(
         &mut self,
         device: DeviceId,
-        circles: impl Iterator<Item = CircleId>,
+        reserved: impl Iterator<Item = Reserved>,
         now: Duration,
     ) -> Option<Duration> {
-        let reservations = circles.filter_map(|circle| self.circles.get(&circle));
+        let reservations = reserved.filter_map(|it| self.reserved.get(&it));
         let reservations = reservations
             .filter(|reservation| reservation.principal != device && now < reservation.until);
         let GuardReservation { from, until, .. } =
@@ -104,7 +113,7 @@ impl GuardReservations {
             .filter(|reservation| now < reservation.until)
         {
             for reservation in self
-                .circles
+                .reserved
                 .values_mut()
                 .chain([own])
                 .filter(|reservation| reservation.principal == device)
@@ -114,27 +123,27 @@ impl GuardReservations {
         }
     }
 
-    /// A device's guard on these circles, which are in order, failed.
-    pub fn failed(&mut self, device: DeviceId, circles: Vec<CircleId>, now: Duration) {
+    /// A device's guard against these things, which are in order, failed.
+    pub fn failed(&mut self, device: DeviceId, reserved: Vec<Reserved>, now: Duration) {
         self.forget(now);
         let Some(place) = self.place_of(device).or_else(|| self.enqueue(device, now)) else {
             return;
         };
         let contender = &mut self.queue[place];
-        contender.circles = circles;
+        contender.reserved = reserved;
         contender.note_try(now);
 
         let (ahead, contender) = (&self.queue[..place], &self.queue[place]);
         let overlaps = |other: &Contender| {
             other
-                .circles
+                .reserved
                 .iter()
-                .any(|it| contender.circles.binary_search(it).is_ok())
+                .any(|it| contender.reserved.binary_search(it).is_ok())
         };
         let is_free = !contender
-            .circles
+            .reserved
             .iter()
-            .any(|circle| self.circles.contains_key(circle));
+            .any(|it| self.reserved.contains_key(it));
         if is_free
             && self.is_due(contender)
             && !ahead
@@ -157,12 +166,8 @@ impl GuardReservations {
             from: now,
             until: now + length,
         };
-        self.circles.extend(
-            contender
-                .circles
-                .iter()
-                .map(|circle| (*circle, reservation)),
-        );
+        self.reserved
+            .extend(contender.reserved.iter().map(|it| (*it, reservation)));
         self.devices.insert(reservation.principal, reservation);
         contender.next_length = length * 2;
         self.queue.push(contender);
@@ -175,7 +180,7 @@ impl GuardReservations {
         let place = Some(self.queue.len()).filter(|length| *length < MOST_WAITING)?;
         self.queue.push(Contender {
             device,
-            circles: Vec::new(),
+            reserved: Vec::new(),
             next_length: SHORTEST,
             tried: now,
             pause: Duration::ZERO,
@@ -192,7 +197,7 @@ impl GuardReservations {
     fn forget(&mut self, now: Duration) {
         self.queue
             .retain(|contender| now < contender.tried + LONGEST);
-        self.circles
+        self.reserved
             .retain(|_, reservation| now < reservation.rested(1));
         self.devices
             .retain(|_, reservation| now < reservation.rested(3));

@@ -193,3 +193,42 @@ fn a_guard_from_behind_is_checked_beyond_what_the_chain_remembers_and_earns_no_t
     let write = taking(&mut world, cy, circle, 301, after);
     world.submit(cy, &write).unwrap();
 }
+
+/// A write to the store that deletes from a table.
+fn deleting(world: &mut World, who: usize, table: u16) -> Submission {
+    let part = UnsealedPart {
+        summary: Some(Summary {
+            keys_since: Position::START,
+            tags: vec![Subject::Table(table)],
+        }),
+        ..UnsealedPart::new(STORE, vec![1; 20])
+    };
+    let parts = [part];
+    let built =
+        world[who].build(|composer, stamp| composer.write(stamp, stamp.number, false, &parts));
+    built.unwrap()
+}
+
+#[test]
+fn a_guard_against_the_stores_deletes_gets_a_turn_which_holds_up_no_other_table() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    let rounds = [(); 2].map(|()| {
+        world.read_all();
+        let after = world[cy].data.position;
+        let mut part = UnsealedPart::new(circle.into(), vec![1; 20]);
+        let store = StoreGuard::of_a_current_author(after, vec![Tag::of_table(1)]);
+        part.guard = Some(Guard {
+            store: Some(store),
+            ..Guard::against_any_write(after)
+        });
+        let parts = [UnsealedPart::new(STORE, vec![1; 20]), part];
+        let guarded =
+            world[cy].build(|composer, stamp| composer.write(stamp, stamp.number, false, &parts));
+        let elsewhere = deleting(&mut world, ADA, 2);
+        world.submit(ADA, &elsewhere).unwrap();
+        let rival = deleting(&mut world, bob, 1);
+        let rival = world.submit(bob, &rival).is_ok();
+        (world.submit(cy, &guarded.unwrap()).is_ok(), rival)
+    });
+    assert_eq!(rounds, [(false, true), (true, false)]);
+}

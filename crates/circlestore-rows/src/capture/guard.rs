@@ -116,7 +116,7 @@ impl<'a> GuardRules<'a> {
                 .and_then(|it| self.store_tables_needed((audience, it), true, &BTreeSet::new()));
             if let Some(tables) = tables.filter(|it| (1..=limits::TAGS).contains(&it.len())) {
                 let tables = tables.iter().map(|it| Tag::of_table(it.0)).collect();
-                guard.store = Some(StoreGuard { after, tables });
+                guard.store = Some(StoreGuard::of_a_current_author(after, tables));
             }
         }
     }

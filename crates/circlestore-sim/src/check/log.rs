@@ -480,7 +480,8 @@ impl Checker {
         let is_spared = expected.spared > spared;
         let in_circles = || write.parts().filter(|it| it.audience.circle().is_some());
         let guards = || in_circles().filter_map(|part| part.guard.as_ref());
-        let guards_the_store = guards().any(|guard| !guard.is_prompt());
+        let guards_the_store = (guards().flat_map(|guard| &guard.store))
+            .any(|it| *it != circlestore_protocol::StoreGuard::against_migrations(it.after));
         let needs_rows = opened
             .parts
             .values()

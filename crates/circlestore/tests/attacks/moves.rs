@@ -70,3 +70,38 @@ fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_by_a_mana
     stage.sync(&[&ann, &ben]);
     assert_eq!(column(&ben, "SELECT id FROM med"), ["kept".into()]);
 }
+
+#[test]
+fn a_move_gets_out_of_a_circle_in_which_another_member_keeps_writing() {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+         CREATE TABLE med (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+             patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));",
+    );
+    let (ada, ann) = (stage.ada.clone(), stage.hire("Ann"));
+    let [old, new] = [(); 2].map(|()| stage.circle(&ann, &[&ada]));
+    run(
+        &ann,
+        &format!("INSERT INTO patient VALUES ('p'); INSERT INTO med VALUES ('{old}', 'm', 'p')"),
+    );
+    stage.sync(&[&ann, &ada]);
+
+    ann.move_row("med", &["m".into()], old.into(), new.into())
+        .unwrap();
+    let mut tries = 0;
+    let overtake = |stage: &mut Stage, messages: &mut Vec<ToRelay>| {
+        if (messages.iter()).any(|it| matches!(it, ToRelay::Submit { .. })) {
+            tries += 1;
+            assert!(tries < 20, "the move never gets a turn");
+            run(
+                &ada,
+                &format!("INSERT INTO med VALUES ('{old}', '{tries}', 'p')"),
+            );
+            stage.follow(&ada, 8, |_, _| {});
+        }
+    };
+    stage.sync_with(&ann, overtake).unwrap();
+    assert!(tries > 1);
+    let moved = column(&ann, "SELECT circle FROM med WHERE id = 'm'");
+    assert_eq!(moved, [new.to_string().into()]);
+}
