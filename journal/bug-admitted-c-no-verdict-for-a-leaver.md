@@ -1,12 +1,17 @@
-# A saved write has no verdict if its author is removed while the circle loads
+# A saved write had no verdict if its author was removed while the circle loaded
 
-Status: open.
+Status: fixed.
 
-**How it shows.** A device sends a write while its circle is reloading. Its user is removed before the load has ended. The write stays `saved` with `NoVerdict`, although each write is promised a verdict. It is in the log, its readers have decided it, and nothing is lost.
+**How it showed.** A device sent a write while its circle was reloading. Its user was removed before the load had ended. The write stayed `saved` with `NoVerdict`, although each write is promised a verdict.
 
-**Cause.** Only a fold of the circle gives the verdict. A device fetches no history for a circle from which it has been removed (`fetch_joined_circles` in `sync/load/tails.rs`), and erases the circle's keys when it reaches the removal.
+**Cause.** Only a fold of the circle gives the verdict. A device fetched no history for a circle from which it had been removed, and erased the circle's keys when it reached the removal.
 
-**Why it is open.** No fix has been built. One would keep the keys past the removal, load the circle out of view as far as the write, and purge it then. A slow link or a dishonest relay could then put the purge off.
-Two neighbouring cases have no fix: the device never got a key that the fold needs, or it was revoked and the writes have been trimmed. It then lacks what decides the write, and must not be given it.
+**Fix.** If such a verdict is awaited, the store waits before the removal, whether a block or a load would pass it. The device loads the circle that far, which a relay has always allowed a former member, and then goes on and purges it
+(`sync/load/last_verdicts.rs`). So a device that has passed a removal still holds nothing of the circle.
 
-**Test.** `a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circle_loads`, in `crates/circlestore/tests/attacks/last_copies.rs`, is expected to fail.
+**Tests.** `a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circle_loads`, which fails without the fix, and `a_purge_does_not_wait_for_a_verdict_whose_writes_the_relay_no_longer_gives`. Both are in `crates/circlestore/tests/attacks/last_copies.rs`.
+
+**Cost.** The store, and with it this purge and later ones, waits for one load of the circle, which is in view for a moment. A dishonest relay can draw that out, as it can by withholding the block with the removal.
+
+**Limits.** The verdict cannot be had if the device never got a key that the fold needs, or has been revoked. Nor can it if the circle's writes have been trimmed and the device has not downloaded a checkpoint, since a former member is offered none.
+The device then lacks what decides the write, and must not be given it. It purges at once, and the write ends with `NoVerdict`.

@@ -71,6 +71,16 @@ impl World {
         Ok(())
     }
 
+    /// It does so once the key has come.
+    fn check_that_the_nurses_last_write_applies(&mut self) -> Checked {
+        self.stop_faults();
+        self.settle()?;
+        let sql = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+        let state = crate::catalog::select::<1>(self.phones[NURSE].device(), sql, &[]);
+        assert_eq!(state.unwrap().concat().concat(), "applied");
+        Ok(())
+    }
+
     /// Both are back, and honest, when the faults stop.
     fn send_the_liar_away(&mut self) {
         self.take_offline(LIAR);
@@ -377,14 +387,61 @@ fn a_member_who_was_given_a_withheld_key_keeps_the_rows_that_its_reset_takes_awa
     });
 }
 
-// Known issue seeds-3.
 #[test]
-#[should_panic(expected = "which no other copy had")]
 fn a_restored_backups_new_write_applies_although_its_circle_waits_for_a_key() {
     stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.back_up(NURSE);
         world.insert(NURSE, &[circle.into()])?;
         world.settle()?;
+        world.open_an_epoch_for_all(circle)?;
+        let guest = world.user(GUEST);
+        world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
+        world.settle()?;
+        world.take_offline(NURSE);
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        faults::restore(world)?;
+        world.insert(NURSE, &[circle.into()])?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.check_that_the_nurses_last_write_applies()
+    });
+}
+
+#[test]
+fn a_restored_backups_new_write_applies_although_the_original_has_written_behind_a_withheld_key() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        world.back_up(NURSE);
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        world.let_the_liar_publish(circle)?;
+        world.send_the_liar_away();
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.take_offline(NURSE);
+        faults::restore(world)?;
+        world.insert(NURSE, &[circle.into()])?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        world.check_that_the_nurses_last_write_applies()
+    });
+}
+
+// Known issue seeds-3.
+#[test]
+#[should_panic(expected = "which no other copy had")]
+fn a_restored_backups_new_write_applies_although_the_log_of_its_unreadable_circle_has_been_trimmed()
+{
+    stage_with_a_closed_epoch(SOON, |world, circle| {
+        world.back_up(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        for phone in [FOUNDER, NURSE, LIAR, ACCOMPLICE] {
+            world.set_rules(phone, |rules| rules.delta_weight = u64::MAX);
+        }
+        for _ in 0..8 {
+            world.fill(circle.into())?;
+            world.fill(Store)?;
+        }
         world.open_an_epoch_for_all(circle)?;
         let guest = world.user(GUEST);
         world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;

@@ -50,7 +50,7 @@ use self::{
         pocket::{self, Pocket, Waking},
         session::Session,
     },
-    load::{continuation, loader::Loader, rereading, size::SizeRule, tails},
+    load::{continuation, last_verdicts, loader::Loader, rereading, size::SizeRule, tails},
     merger::Merger,
     publish::export,
     receive::{
@@ -58,7 +58,7 @@ use self::{
         inbound::{InboundAction, InboundMessage, Verified, verify},
         rosters::repeats_a_circles_change,
     },
-    send::outbound,
+    send::{hidden_circles, outbound},
     shrinker::Shrinker,
     sync_state::SyncState,
 };
@@ -314,6 +314,10 @@ impl Syncer {
             rereading::poll(self)?;
         }
         if self.session.is_open() {
+            last_verdicts::poll(self)?;
+        }
+        if self.session.is_open() {
+            hidden_circles::fetch(self)?;
             outbound::send_entries(self, now_ms)?;
             // What is to be sent goes first, and the longer work waits for the next poll.
             if self.session.outgoing.is_empty() {

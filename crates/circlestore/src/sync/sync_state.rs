@@ -17,6 +17,7 @@ use super::{
     },
     receive::writes::OpenedWrite,
     restart::recovery::Recovery,
+    send::hidden_circles::Tally,
 };
 use crate::{
     Event, Result, Tampering,
@@ -80,6 +81,8 @@ pub(super) struct SyncState {
     pub staged: Option<BTreeSet<Audience>>,
     /// For telling the app of progress. It is not on disk either.
     pub applied: BTreeMap<Audience, Applied>,
+    /// For the circles that cannot be loaded. They are brought up to date again in each run.
+    pub tallies: BTreeMap<CircleId, Tally>,
     pub recovery: Recovery,
     pub rereading: Option<Rereading>,
     /// It is reading the log again at its user's wish, and takes no checkpoint that it can do without.
@@ -110,6 +113,7 @@ impl SyncState {
             retry_states: BTreeMap::new(),
             staged: staged_audiences(database)?,
             applied: BTreeMap::new(),
+            tallies: BTreeMap::new(),
             recovery: Recovery::load(database)?,
             rereading: Rereading::load(database)?,
             is_replaying: database.get::<()>(super::reloading::REPLAYING)?.is_some(),

@@ -375,10 +375,11 @@ fn a_name_that_fits_a_user_and_an_invited_or_former_one_is_refused() {
     assert_eq!(found, [Err("AmbiguousName"); 2]);
 }
 
-// Known issue admitted-c.
-#[test]
-#[should_panic(expected = "it has no verdict")]
-fn a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circle_loads() {
+const LATEST: &str =
+    "SELECT concat_ws(' ', state, error) FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+
+/// Ben has had a write saved while its circle was loading, and has since been removed.
+fn with_a_removed_author() -> (Stage, Device) {
     let (mut stage, [ben, _], mut mallory, circle) = with_two_epochs();
     note(&ben, circle, "late");
     mallory.make(&mut stage, &opening(circle, &[Epoch(1)]));
@@ -386,14 +387,51 @@ fn a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circl
     stage.follow(&ben, 50, |_, sent| {
         sent.retain(|it| !matches!(it, ToRelay::Survey { .. } | ToRelay::Fetch { .. }))
     });
-    let latest = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
-    assert_eq!(column(&ben, latest), ["saved".into()]);
+    assert_eq!(column(&ben, LATEST), ["saved".into()]);
     let manager = mallory.device.clone();
     stage.sync(&[&manager]);
     (manager.remove_members(circle, &[ben.user().unwrap()])).unwrap();
-    stage.sync(&[&manager, &ben]);
-    let state = column(&ben, latest);
-    assert_eq!(state, ["applied".into()], "it has no verdict");
+    stage.sync(&[&manager]);
+    (stage, ben)
+}
+
+#[test]
+fn a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_circle_loads() {
+    for loads_the_store in [false, true] {
+        let (mut stage, ben) = with_a_removed_author();
+        if loads_the_store {
+            let (ada, rules) = (stage.ada.clone(), stage.rules);
+            run(&ada, "INSERT INTO notice VALUES ('a', '1')");
+            stage.rules = crate::stage::eager();
+            stage.rules.keeper = true;
+            stage.sync(&[&ada, &ada]);
+            stage.rules = rules;
+        }
+        let mut has_loaded = false;
+        let look = |_: &mut Stage, sent: &mut Vec<ToRelay>| {
+            has_loaded |= sent.iter().any(|it| matches!(it, ToRelay::GetChunk { .. }));
+        };
+        stage.sync_with(&ben, look).unwrap();
+        assert_eq!(has_loaded, loads_the_store);
+        assert_eq!(column(&ben, LATEST), ["applied".into()]);
+        assert_eq!(column(&ben, NOTES), []);
+        assert_eq!(column(&ben, "SELECT id FROM circlestore_circles"), []);
+    }
+}
+
+#[test]
+fn a_purge_does_not_wait_for_a_verdict_whose_writes_the_relay_no_longer_gives() {
+    for is_trimmed in [false, true] {
+        let (mut stage, ben) = with_a_removed_author();
+        stage.lie = Box::new(move |message| match message {
+            ToDevice::History(page) if is_trimmed => *message = ToDevice::Trimmed(page.circle),
+            ToDevice::History(page) => (page.through, page.entries) = (page.after, Vec::new()),
+            _ => {}
+        });
+        stage.sync(&[&ben]);
+        assert_eq!(column(&ben, LATEST), ["saved NoVerdict".into()]);
+        assert_eq!(column(&ben, "SELECT id FROM circlestore_circles"), []);
+    }
 }
 
 /// Ann and Bea are in a circle that has a note, and Ada has made a replacement code for Ann.

@@ -39,7 +39,7 @@ pub(in crate::sync) enum EndReason {
     StagingCopySwitched,
     /// The same, although the copy for which they were passed over has been given up.
     StagingCopyAbandoned,
-    /// A block was held back for a purge that has turned out to need no staging copy.
+    /// A block was held back for a purge that has turned out to need no staging copy, or for a circle's last verdicts.
     BlockHeldBack,
     /// The store's missing key has come, or a reset has given it up.
     KeyNoLongerMissing,

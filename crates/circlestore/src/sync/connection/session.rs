@@ -40,6 +40,10 @@ pub(in crate::sync) struct Session {
     pub due: DueCircles,
     /// The circles for which a request is on its way.
     pub fetching: BTreeSet<CircleId>,
+    /// Those of them whose answer is for a [tally](crate::sync::send::hidden_circles), and not for their load.
+    pub tallying: BTreeSet<CircleId>,
+    /// The circles that the store waits for: see [`crate::sync::load::last_verdicts`].
+    pub last_verdicts: BTreeSet<CircleId>,
     /// The time of day by the relay's clock, when its latest messages came.
     pub relay_unix_ms: u64,
 

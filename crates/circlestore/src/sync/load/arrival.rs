@@ -14,6 +14,7 @@ use crate::{
         connection::phase::EndReason,
         publish::witness,
         receive::{batch::ReceiveBatch, circles, verdicts},
+        send::hidden_circles,
         sync_state::CircleState,
     },
 };
@@ -41,6 +42,8 @@ pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<(
     }
     for circle in outcome.too_old {
         circles::reload(batch, circle, None)?;
+        // Its numbers have gone with its rows.
+        hidden_circles::forget_tally(batch, circle)?;
     }
     for &circle in &outcome.purged {
         circles::purge(batch, circle)?;
@@ -82,6 +85,7 @@ fn hold_as_loaded(batch: &mut ReceiveBatch<'_>, circle: CircleId, loaded: Circle
 fn show(batch: &mut ReceiveBatch<'_>, circle: CircleId, cursor: Position) -> Result<()> {
     let audience = circle.into();
     batch.sync_state.loading.remove(&circle);
+    hidden_circles::forget_tally(batch, circle)?;
     batch.sync_state.retry_states.remove(&audience);
     batch
         .sync_state

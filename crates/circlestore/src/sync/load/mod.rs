@@ -16,12 +16,14 @@
 //! | `loader` | the states that a staging copy goes through |
 //! | `continuation` | going on afterwards without a new connection |
 //! | `rereading` | reading the store again from its start, behind the rows in view |
+//! | `last_verdicts` | finishing the load of a circle that the user has been removed from |
 //! | `retry_state` | what to do when a load plan fails |
 //! | `progress` | what the app is told meanwhile |
 
 mod arrival;
 pub(super) mod continuation;
 pub(super) mod download;
+pub(super) mod last_verdicts;
 pub(super) mod loader;
 pub(super) mod offer;
 pub(super) mod progress;

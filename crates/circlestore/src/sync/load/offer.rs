@@ -3,7 +3,7 @@
 use circlestore_protocol::{Audience, Epoch, Identity, Offer, Position};
 
 use super::{
-    rereading, retry_state,
+    last_verdicts, rereading, retry_state,
     tails::{self, Gaps},
     transfer::{self, ManifestRun, Transfer},
 };
@@ -65,6 +65,9 @@ pub(in crate::sync) fn read_offer(
         }
     };
     if batch.sync_state.transfers.contains_key(&audience) || batch.sync_state.staged.is_some() {
+        return Ok(());
+    }
+    if audience == Audience::Store && last_verdicts::hold_store(batch, offer.through.position)? {
         return Ok(());
     }
     batch

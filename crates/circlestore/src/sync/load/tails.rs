@@ -225,7 +225,13 @@ pub(in crate::sync) fn read_history(
     through: Position,
     entries: Vec<Verified>,
 ) -> Result<()> {
-    if batch.session.passes_over_for_a_load() {
+    if batch.session.last_verdicts.contains(&circle) {
+        match through == after && after < batch.database.progress().data.position {
+            // The relay has forgotten the membership.
+            true => circles::reload_from_checkpoint(batch, circle),
+            false => extend_tail(batch, circle, after, through, entries),
+        }
+    } else if batch.session.passes_over_for_a_load() {
         fill_gap(batch, circle, after, through, entries)
     } else {
         extend_tail(batch, circle, after, through, entries)

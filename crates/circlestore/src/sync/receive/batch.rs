@@ -23,7 +23,7 @@ use crate::{
         copies,
         load::{download, loader, offer, size::SizeRule, tails, transfer},
         revocation,
-        send::rejections,
+        send::{hidden_circles, rejections},
         sync_state::SyncState,
     },
 };
@@ -119,14 +119,23 @@ impl<'a> ReceiveBatch<'a> {
                 through,
                 is_continued,
             } => {
+                let is_for_a_tally = self.session.tallying.contains(&circle);
                 if !is_continued {
                     self.session.fetching.remove(&circle);
+                    self.session.tallying.remove(&circle);
+                }
+                if is_for_a_tally {
+                    return hidden_circles::read_page(self, circle, (after, through), &entries);
                 }
                 tails::read_history(self, circle, after, through, entries)
             }
             InboundAction::Offer(offer) => offer::read_offer(self, &offer, &entries),
             InboundAction::Chunk(hash, sealed) => {
                 download::read_chunk(self, hash, sealed.as_deref())
+            }
+            InboundAction::Trimmed(circle) if self.session.tallying.remove(&circle) => {
+                hidden_circles::note_trimmed(self, circle);
+                Ok(())
             }
             // Nobody signs this, so it counts only as the answer to a fetch.
             InboundAction::Trimmed(circle) => match self.session.fetching.remove(&circle) {

@@ -17,6 +17,7 @@ use crate::{
         load::{loader, retry_state, tails, transfer},
         restart::keeping,
         revocation,
+        send::hidden_circles,
         sync_state::{CircleLoad, CircleState, SyncState},
     },
 };
@@ -152,6 +153,7 @@ fn reload_from(
         loader::abandon_staging(batch)?;
         batch.take_writes_off()?;
         held_over::keep(batch.database, circle.into(), folded)?;
+        hidden_circles::keep_tally(batch, circle, folded)?;
         batch.database.rows_mut().purge(circle)?;
     }
     drop_work_on(batch, circle)?;
@@ -313,6 +315,7 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     batch.database.rows_mut().purge(circle)?;
     batch.database.rows_mut().purge_local(circle)?;
     held_over::forget(batch.database, circle.into())?;
+    hidden_circles::forget_tally(batch, circle)?;
     keeping::forget_circle(batch, circle)?;
     batch.database.directory().hide_circle(circle)?;
     drop_work_on(batch, circle)?;

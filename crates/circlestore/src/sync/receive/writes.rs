@@ -16,7 +16,7 @@ use crate::{
         body::PartBody,
         connection::phase::EndReason,
         copies,
-        load::{loader, rereading, transfer},
+        load::{last_verdicts, loader, rereading, transfer},
         publish::witness,
         restart::keeping,
         revocation,
@@ -78,7 +78,8 @@ pub(in crate::sync) fn read_block(
         if has_keys_for(batch, through.position, &writes)? {
             rereading::keep_block(batch, through, entries)?;
         }
-    } else if !loader::hold_block_for_purge(batch, through.position)?
+    } else if !last_verdicts::hold_store(batch, through.position)?
+        && !loader::hold_block_for_purge(batch, through.position)?
         && has_keys_for(batch, through.position, &writes)?
     {
         fold_block(batch, after, through, writes)?;

@@ -4,6 +4,7 @@
 
 pub(super) mod anchoring;
 pub(super) mod backlog;
+pub(super) mod hidden_circles;
 pub(super) mod key_upkeep;
 pub(super) mod outbound;
 pub(super) mod pipeline;

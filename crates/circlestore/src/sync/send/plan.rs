@@ -10,7 +10,9 @@ use circlestore_protocol::{
 };
 use circlestore_rows::{Draft, Loss, OpenedPart, schema::Schema};
 
-use super::{key_upkeep::PROMPT_ASKS, pipeline::Pipeline, rejections, shared_writes};
+use super::{
+    hidden_circles, key_upkeep::PROMPT_ASKS, pipeline::Pipeline, rejections, shared_writes,
+};
 use crate::{
     Result,
     storage::{
@@ -449,10 +451,17 @@ impl SendPlanner<'_> {
         if !self.is_level_with(&audiences) {
             return Ok(None);
         }
-        if !shared_writes::may_be_logged(self.database, self.sync_state, &others, item, &audiences)?
-        {
-            shared_writes::name_their_writes(self.database, &others, parts)?;
-            return Ok(plan);
+        let scope = (
+            &audiences[..],
+            hidden_circles::needed(rosters, me, pipeline),
+        );
+        match shared_writes::may_be_logged(self.database, self.sync_state, &others, item, scope)? {
+            None => return Ok(None),
+            Some(false) => {
+                shared_writes::name_their_writes(self.database, self.sync_state, &others, parts)?;
+                return Ok(plan);
+            }
+            Some(true) => {}
         }
         // A migration cannot be withdrawn.
         if matches!(item.task, Task::Migrate(_)) {

@@ -6,24 +6,36 @@
 use circlestore_protocol::{Audience, DeviceId, OtherCopies, Position, Rosters, UnsealedPart};
 use circlestore_rows::Loss;
 
+use super::hidden_circles::{self, Knowledge};
 use crate::{
     Result,
     storage::{Database, Item, Task, identity, outbox},
     sync::sync_state::SyncState,
 };
 
-/// Whether the log, as far as this device has read it, may hold the item under another id.
+/// Whether the log, as far as this device has read it, may hold the item under another id. `None` while the
+/// device is finding that out. The tallies of hidden circles must reach `needed`.
 pub(super) fn may_be_logged(
     database: &Database,
     sync_state: &SyncState,
     others: &OtherCopies,
     item: &Item,
-    audiences: &[Audience],
-) -> Result<bool> {
-    // Of a circle that cannot be loaded, the device can name nothing.
-    let is_hidden = |it| sync_state.loading.contains(&it) || !sync_state.held.contains_key(&it);
-    let mut circles = audiences.iter().filter_map(|it| it.circle());
-    Ok(circles.any(is_hidden) || may_be_in_the_rows(database, others, item, audiences)?)
+    (audiences, needed): (&[Audience], Position),
+) -> Result<Option<bool>> {
+    for circle in audiences.iter().filter_map(|it| it.circle()) {
+        if !sync_state.held.contains_key(&circle) {
+            return Ok(Some(true));
+        }
+        if sync_state.loading.contains(&circle) {
+            let tally = sync_state.tallies.get(&circle);
+            match hidden_circles::knowledge(tally, &sync_state.rosters, needed) {
+                Knowledge::Enough(tally) if !tally.logged.contains(&item.id) => {}
+                Knowledge::Enough(_) | Knowledge::Never => return Ok(Some(true)),
+                Knowledge::NotYet => return Ok(None),
+            }
+        }
+    }
+    may_be_in_the_rows(database, others, item, audiences).map(Some)
 }
 
 /// The same, as far as the audiences that are in view tell.
@@ -73,19 +85,26 @@ pub(in crate::sync) fn is_migration_in_doubt(
     others.is_some_and(|others| {
         // Another copy with this id passes such a migration when it gives it up.
         outbox::is_passed(database, item)
-            || may_be_logged(database, sync_state, &others, item, &[Audience::Store])
-                .unwrap_or(true)
+            || may_be_in_the_rows(database, &others, item, &[Audience::Store]).unwrap_or(true)
     })
 }
 
 /// Has each part name what the other ids have written to its audience.
 pub(super) fn name_their_writes(
     database: &Database,
+    sync_state: &SyncState,
     others: &OtherCopies,
     parts: &mut [UnsealedPart],
 ) -> Result<()> {
     for part in parts {
-        let hashes = identity::hashes_of(database, others, part.audience)?;
+        let hidden = (part.audience.circle()).filter(|it| sync_state.loading.contains(it));
+        let hashes = match hidden.and_then(|it| sync_state.tallies.get(&it)) {
+            Some(tally) => {
+                let hash = |author: &Position| tally.numbers.of(*author).writes_hash;
+                others.enrolments().iter().map(hash).collect()
+            }
+            None => identity::hashes_of(database, others, part.audience)?,
+        };
         part.other_copies = OtherCopies::to_name(hashes).or(part.other_copies);
     }
     Ok(())

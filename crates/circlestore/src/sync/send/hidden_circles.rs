@@ -1,0 +1,218 @@
+//! What a device's other ids have written to a circle that it cannot load, as when a key is missing.
+//!
+//! A write that a copy has taken along must name that: see [`OtherCopies`]. It takes no key, since an entry's
+//! author, id and sequence number are in the clear. So the device keeps its ids' numbers when the circle leaves
+//! the view, and adds the entries that have come since.
+//!
+//! Numbers that lack an entry do no harm. The write then names too little, and is refused.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+
+use circlestore_protocol::{
+    AuthorSequences, CircleId, DeviceId, OtherCopies, Position, Rosters, SequenceNumbers, WriteId,
+    message::ToRelay,
+};
+use circlestore_rows::Loss;
+
+use super::pipeline::Pipeline;
+use crate::{
+    Result,
+    storage::{Database, Item, Sql},
+    sync::{
+        Syncer,
+        receive::{batch::ReceiveBatch, inbound::Verified, writes::writes_between},
+    },
+};
+
+/// Each [`Tally`] as it was when its circle left the view.
+const RECORD: &str = "own ids in hidden circles";
+/// A write that is refused so often must not hold up the outbox for as long as a key is missing.
+const MOST_ROUNDS: u8 = 8;
+
+type Kept = BTreeMap<CircleId, (Position, AuthorSequences, BTreeSet<WriteId>)>;
+
+/// The writes of this device's ids to one circle.
+pub(in crate::sync) struct Tally {
+    through: Position,
+    pub numbers: AuthorSequences,
+    /// The queued writes that may be among them.
+    pub logged: BTreeSet<WriteId>,
+    /// The relay no longer has what follows.
+    is_cut_off: bool,
+    /// How often it has been brought up to date.
+    rounds: u8,
+}
+
+/// How much a device can name in a circle that is out of view.
+pub(super) enum Knowledge<'a> {
+    Enough(&'a Tally),
+    /// It is being fetched.
+    NotYet,
+    Never,
+}
+
+/// How far a tally must reach: past the other ids' writes from before this one, and those that a relay has
+/// since refused a write for.
+pub(super) fn needed(rosters: &Rosters, me: DeviceId, pipeline: &Pipeline) -> Position {
+    pipeline.guard_failed_at().max(rosters.enrolment(me))
+}
+
+pub(super) fn knowledge<'a>(
+    tally: Option<&'a Tally>,
+    rosters: &Rosters,
+    needed: Position,
+) -> Knowledge<'a> {
+    match tally {
+        // After a restart, other authors' entries add to an id's numbers.
+        _ if rosters.restarts().latest().is_some() => Knowledge::Never,
+        Some(tally) if tally.is_cut_off => Knowledge::Never,
+        Some(tally) if tally.through >= needed => Knowledge::Enough(tally),
+        Some(tally) if tally.rounds >= MOST_ROUNDS => Knowledge::Never,
+        Some(_) | None => Knowledge::NotYet,
+    }
+}
+
+/// The ids that the device and its copies have had.
+fn own_ids(rosters: &Rosters, me: DeviceId) -> Vec<DeviceId> {
+    let store = rosters.store();
+    let mut ids = store.siblings(me);
+    ids.retain(|id| store.first_id(*id) == store.first_id(me));
+    ids
+}
+
+fn kept(database: &Database) -> Result<Kept> {
+    Ok(database.get(RECORD)?.unwrap_or_default())
+}
+
+/// Comes before a circle's rows, which stand at `folded`, are taken out of view.
+pub(in crate::sync) fn keep_tally(
+    batch: &ReceiveBatch<'_>,
+    circle: CircleId,
+    folded: Position,
+) -> Result<()> {
+    let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
+    let (sequences, losses) = (database.rows().sequences(), database.rows().losses());
+    let (audience, mut numbers, mut logged) = (circle.into(), Vec::new(), BTreeSet::new());
+    for id in own_ids(rosters, batch.identity.id()) {
+        let author = rosters.enrolment(id);
+        numbers.push((author, sequences.sequence_numbers(audience, author)?));
+        for item in writes_to(database, circle) {
+            let (sequence, time) = (item.write_sequence.unwrap_or(0), database.time_of(item));
+            let loss = losses.loss_of(audience, id, item.id, Position::START..=Rosters::NOW)?;
+            if sequences.may_have(audience, author, sequence, time)?
+                || loss.is_some_and(|it| it != Loss::DeviceCopied)
+            {
+                logged.insert(item.id);
+            }
+        }
+    }
+    let mut kept = kept(database)?;
+    kept.insert(circle, (folded, numbers.into_iter().collect(), logged));
+    database.put(RECORD, &kept)
+}
+
+/// The circle is back in view, or has been purged.
+pub(in crate::sync) fn forget_tally(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
+    batch.sync_state.tallies.remove(&circle);
+    let mut kept = kept(batch.database)?;
+    match kept.remove(&circle) {
+        None => Ok(()),
+        Some(_) if kept.is_empty() => batch.database.forget(RECORD),
+        Some(_) => batch.database.put(RECORD, &kept),
+    }
+}
+
+fn writes_to(database: &Database, circle: CircleId) -> impl Iterator<Item = &Item> {
+    let items = database.outbox().items().iter();
+    items.filter(move |item| item.saved.is_none() && item.task.written().contains(&circle.into()))
+}
+
+/// Asks for the entries that queued writes are waiting for.
+pub(in crate::sync) fn fetch(syncer: &mut Syncer) -> Result<()> {
+    let (session, sync_state) = (&mut syncer.session, &mut syncer.sync_state);
+    let me = syncer.identity.id();
+    let hidden = (sync_state.loads()).filter(|(circle, _, load)| {
+        load.missing.is_some() || sync_state.is_stuck((*circle).into())
+    });
+    let hidden = Vec::from_iter(hidden.map(|(circle, ..)| circle));
+    if hidden.is_empty() || sync_state.is_changing_identity {
+        return Ok(());
+    }
+    let rosters = &sync_state.rosters;
+    let needed = needed(rosters, me, &session.sender.pipeline);
+    let is_shared = |item: &Item| {
+        let others = |sequence| OtherCopies::of(rosters, me, sequence, Rosters::NOW);
+        item.write_sequence.and_then(others).is_some()
+    };
+    syncer.device.lock().read(|database| {
+        let through = database.progress().data.position;
+        for circle in hidden {
+            if !writes_to(database, circle).any(is_shared) {
+                continue;
+            }
+            let tally = match sync_state.tallies.entry(circle) {
+                Entry::Occupied(tally) => tally.into_mut(),
+                Entry::Vacant(place) => {
+                    let kept = kept(database)?.remove(&circle);
+                    let (through, numbers, logged) = kept.unwrap_or_default();
+                    place.insert(Tally {
+                        through,
+                        numbers,
+                        logged,
+                        is_cut_off: false,
+                        rounds: 0,
+                    })
+                }
+            };
+            if through >= needed
+                && matches!(knowledge(Some(tally), rosters, needed), Knowledge::NotYet)
+                && session.fetching.insert(circle)
+            {
+                session.tallying.insert(circle);
+                session.outgoing.push(ToRelay::FetchBetween {
+                    circle,
+                    after: tally.through,
+                    through,
+                });
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Takes in a page of the circle's writes.
+pub(in crate::sync) fn read_page(
+    batch: &mut ReceiveBatch<'_>,
+    circle: CircleId,
+    (after, through): (Position, Position),
+    entries: &[Verified],
+) -> Result<()> {
+    let writes = writes_between(after, through, entries)?;
+    let (rosters, tallies) = (&batch.sync_state.rosters, &mut batch.sync_state.tallies);
+    let Some(tally) = tallies.get_mut(&circle).filter(|it| it.through == after) else {
+        return Ok(());
+    };
+    let ids = own_ids(rosters, batch.identity.id());
+    for (_, entry, _) in writes.iter().filter(|it| ids.contains(&it.1.author)) {
+        let (author, next) = (rosters.enrolment(entry.author), SequenceNumbers::of(entry));
+        // The kept numbers may reach into the block in which the circle left the view.
+        if tally.numbers.of(author).advance(next).is_ok() {
+            tally.numbers.note(author, next);
+        }
+        let id = entry.stamp.id;
+        (tally.logged).extend(batch.database.outbox().item(id).map(|_| id));
+    }
+    tally.is_cut_off = through <= after;
+    let needed = needed(rosters, batch.identity.id(), &batch.session.sender.pipeline);
+    tally.rounds += u8::from(after < needed && needed <= through);
+    tally.through = through;
+    Ok(())
+}
+
+/// The relay has trimmed what was asked for.
+pub(in crate::sync) fn note_trimmed(batch: &mut ReceiveBatch<'_>, circle: CircleId) {
+    batch.session.fetching.remove(&circle);
+    if let Some(tally) = batch.sync_state.tallies.get_mut(&circle) {
+        tally.is_cut_off = true;
+    }
+}
