@@ -12,3 +12,6 @@ This holds within one audience. A delete in the store cannot name a circle's wri
 **Test.** `a_delete_loses_with_the_write_that_had_moved_its_rows_descendants_out_of_its_way`, in `crates/circlestore/tests/attacks/outbox.rs`.
 
 **Cost.** A commit that changes such a reference looks up the former parent and its ancestors. No format changes. A write that an earlier library queued is not named.
+
+**Attacked.** A child whose key holds the reference gets its new parent by a delete and an insert, and so does one that is moved to another audience. Neither was noted. A deleted row now counts if its write also inserts into that table.
+`a_delete_depends_on_the_write_that_took_its_rows_child_to_another_key_or_circle`, in `crates/circlestore-rows/tests/fold/capture.rs`, failed before.

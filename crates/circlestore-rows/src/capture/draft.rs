@@ -71,8 +71,13 @@ impl Draft {
         };
         let mut draft = Self::default();
         let (mut born, mut emptied) = (BTreeSet::new(), BTreeSet::new());
+        // A row that gets another key or audience is deleted, and inserted into the same table.
+        let inserts = edits.iter().filter(|it| it.old.is_none());
+        let gaining = BTreeSet::from_iter(inserts.map(|it| it.table));
         for edit in &edits {
-            note_former_parents(tables, edit, &mut emptied)?;
+            if edit.new.is_some() || gaining.contains(&edit.table) {
+                note_former_parents(tables, edit, &mut emptied)?;
+            }
             if let (None, Some(row)) = (&edit.old, &edit.new) {
                 born.extend(tables.catalog().referenced_values(edit.table, row));
                 draft.minted.extend(
@@ -217,7 +222,7 @@ fn note_former_parents(
     emptied: &mut BTreeSet<Fingerprint>,
 ) -> Result<()> {
     let schema = tables.catalog().schema();
-    let (Some(old), Some(_)) = (&edit.old, &edit.new) else {
+    let Some(old) = &edit.old else {
         return Ok(());
     };
     let Some(audience) = schema[edit.table].audience_of(old) else {
