@@ -13,7 +13,7 @@ use circlestore_rows::OpenedPart;
 
 use super::{
     Checker,
-    expected::{Expected, Opened},
+    expected::{Expected, ExpectedVerdicts, Opened},
 };
 use crate::{
     marker,
@@ -386,10 +386,18 @@ impl Checker {
         self.start_expecting()
     }
 
+    fn note_verdicts(&mut self, position: u64, verdicts: &ExpectedVerdicts) {
+        for &applied in verdicts.values() {
+            self.verdicts.insert((position, applied));
+            self.standing_verdicts.insert((position, applied));
+        }
+    }
+
     fn start_expecting(&mut self) -> Checked {
         let mut expected =
             Expected::new(&self.schema, self.first_rows.as_deref().unwrap_or_default())?;
         expected.format_6_from = self.format_6_from;
+        self.standing_verdicts.clear();
         self.members
             .users_ever()
             .try_for_each(|user| expected.add_user(user))?;
@@ -397,13 +405,11 @@ impl Checker {
             .circles
             .keys()
             .try_for_each(|circle| expected.add_circle((*circle).into()))?;
-        for (position, entry) in
-            (1..).zip(self.log.iter().map(|full_record| &full_record.record.entry))
-        {
+        for (position, full_record) in (1..).zip(self.log.clone()) {
+            let entry = &full_record.record.entry;
             if let Some(write) = entry.write().filter(|write| write.has_changes()) {
                 let verdicts = expected.decide(position, &self.open(entry, write))?;
-                self.verdicts
-                    .extend(verdicts.into_values().map(|applied| (position, applied)));
+                self.note_verdicts(position, &verdicts);
             }
         }
         self.expected = Some(expected);
@@ -534,8 +540,7 @@ impl Checker {
             .migration
             .iter()
             .for_each(|_| self.count_in_mid_load("migration", Audience::Store));
-        self.verdicts
-            .extend(verdicts.values().map(|applied| (position, *applied)));
+        self.note_verdicts(position, &verdicts);
         if self
             .index_of(entry.author)
             .is_some_and(|author| self.watched[author].is_honest)

@@ -138,6 +138,8 @@ pub struct Checker {
     /// Whether a part at a position applied. Only a reset or a dishonest writer gives a position
     /// both.
     verdicts: BTreeSet<(u64, bool)>,
+    /// The same, since the latest reset rewrote history.
+    standing_verdicts: BTreeSet<(u64, bool)>,
     void: BTreeSet<(Audience, Epoch)>,
     pub last_reset: u64,
     agreed: readers::Agreed,
@@ -280,6 +282,7 @@ impl Checker {
             "d{phone} is a copy, and keeps its id"
         );
         self.check_drained(phone, device)?;
+        self.check_standing_verdicts(phone, device)?;
         self.watched[phone]
             .user
             .map_or(Ok(()), |_| self.check_arrived(phone, device))

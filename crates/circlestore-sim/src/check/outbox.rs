@@ -439,6 +439,36 @@ impl Checker {
             .any(|listed| listed.kind == "write" && listed.is_undecided()))
     }
 
+    /// While it hears of a reset a device may show either verdict, but it must end with the one that stands.
+    pub(super) fn check_standing_verdicts(&self, phone: usize, device: &Device) -> Checked {
+        let own = self.watched[phone].id;
+        for Listed { id, state, .. } in list(device)? {
+            let is_write = self.watched[phone]
+                .items
+                .get(&id)
+                .is_some_and(|it| it.kind == "write");
+            if !is_write || !matches!(&*state, "applied" | "lost") {
+                continue;
+            }
+            // It learns nothing more of an audience once it has lost it.
+            let is_read = |at: u64| {
+                self.audiences_of(phone, id).all(|it| {
+                    !self.members.lost_since(own, it, at)
+                        && self.members.reads(own, it)
+                        && !self.beyond_repair.contains(&it)
+                })
+            };
+            let stands = |at| self.standing_verdicts.contains(&(at, state == "applied"));
+            ensure!(
+                !self.position_of(phone, id).is_some_and(is_read)
+                    || self.positions_of(phone, id).any(stands),
+                Outcome,
+                "d{phone} ends with {id} {state}, which a reset has turned round"
+            );
+        }
+        Ok(())
+    }
+
     /// Only the outbox has what an item said that is in no log.
     pub(super) fn check_content_kept(&self, phone: usize, device: &Device) -> Checked {
         let watched = &self.watched[phone];
