@@ -429,10 +429,12 @@ fn table_for(world: &mut World, phone: usize, audience: Audience) -> Checked<Mod
     Ok(table.expect("each schema has both kinds of table").clone())
 }
 
-/// The entry so many places before the log's last.
+/// The write so many writes before the log's last. Devices add other entries of their own accord.
 fn positioned(world: &World, back: usize) -> PositionedEntry {
     let log = world.relays.engine.full_records(world.store);
-    let record = &log[log.len() - 1 - back].record;
+    let records = log.iter().rev().map(|it| &it.record);
+    let mut writes = records.filter(|it| it.entry.write().is_some_and(|it| it.has_changes()));
+    let record = writes.nth(back).expect("the plot has made it");
     PositionedEntry {
         position: record.position(),
         entry: record.entry.clone(),
