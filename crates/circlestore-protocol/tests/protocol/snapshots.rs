@@ -391,6 +391,39 @@ fn a_line_of_appointments_leads_from_every_earlier_state_to_each_appointed_manag
 }
 
 #[test]
+fn someone_who_enters_with_a_pass_signs_only_if_every_reader_can_follow_her_line() {
+    let all = [Role::Member, Role::Manager, Role::ReadOnly];
+    let mut signers = 0;
+    for draw in 0..3 * 27 {
+        let roles = [1, 3, 9].map(|place| all[draw / place % 3]);
+        let (mut log, [bob, ..], circle) = Log::with_circle_in_format_6();
+        let mut earlier = vec![Rosters::new(log.rosters.id())];
+        // She joins the store after so many of the adds, and those that follow have no pass.
+        let (mut eve, joins_after) = (log.invite(ADA, false).unwrap(), draw / 27);
+        for (index, role) in roles.into_iter().enumerate() {
+            if log.change(bob, log.add_as(circle, eve, role)).is_ok() {
+                log.snapshot(bob, circle).unwrap();
+                earlier.push(log.rosters.clone());
+            }
+            if index == joins_after {
+                eve = log.join(eve).unwrap();
+            }
+        }
+        log.change(eve, enter(&log, circle, bob, eve)).unwrap();
+        if !has_line(&log, eve, circle) {
+            continue;
+        }
+        signers += 1;
+        log.snapshot(eve, circle).unwrap();
+        for mut rosters in earlier {
+            let followed = log.catch_up(eve, &mut rosters);
+            assert_eq!(followed, Ok(()), "{roles:?}, joining after {joins_after}");
+        }
+    }
+    assert!(signers > 20, "{signers}");
+}
+
+#[test]
 fn no_line_leads_to_an_heir_so_a_newcomer_follows_the_changes_since_the_last_appointed_manager() {
     let (mut log, [bob, cy, dee], circle) = Log::with_circle_in_format_6();
     // She was a manager once, which a device that saw her removed would not count.

@@ -235,3 +235,31 @@ fn a_newcomer_lists_a_member_whose_add_came_long_after_she_had_used_her_invite()
         world.settle()
     });
 }
+
+#[test]
+fn a_manager_who_entered_with_a_plain_members_pass_signs_no_snapshot_that_a_newcomer_would_refuse()
+{
+    stage_with_checkpoints(3, SOON, |world, _| {
+        world.snapshot_after_every_change();
+        let (outsider, code) = (world.user(2), world.code()?);
+        let invited = UserId(Identity::from_seed(code.seed).id().0);
+        let circle = world.phones[NURSE].device().create_circle("Own")?;
+        world.change(NURSE, |it| it.add_members(circle, &[invited], false))?;
+        world.settle()?;
+        join_with(world, &code)?;
+        world.settle()?;
+        world.change(NURSE, |it| it.add_members(circle, &[invited], true))?;
+        world.let_pass(1_000)?;
+        assert!(world.checker.latest_snapshot(circle.into()).0 > 0);
+
+        world.take_offline(NURSE);
+        let (manager, pass) = (3, world.phones[NURSE].device().pass_for(invited));
+        world.change(manager, |it| Ok(it.enter_with(&pass)?[0].1))?;
+        world.let_pass(1_000)?;
+        world.change(manager, |it| it.add_members(circle, &[outsider], false))?;
+        world.settle()?;
+        let audiences = world.phones[2].device().status()?.audiences;
+        assert!(audiences.contains_key(&circle.into()));
+        Ok(())
+    });
+}

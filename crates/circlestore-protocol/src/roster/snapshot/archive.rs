@@ -221,7 +221,12 @@ impl Archived {
         match (&link.pass, rosters.store.principal(link.author)) {
             (Some(pass), _) => {
                 let tag = MemberTag::of_pass(audience, pass.0, &pass.1);
-                self.links.iter().any(|it| it.names(tag))
+                let circle = audience.circle().and_then(|it| rosters.circle(it));
+                // As with any appointment, one from before she was last stood down would not do.
+                let since = circle.and_then(|it| it.managing_since(pass.0, Rosters::NOW));
+                let is_made =
+                    |since| (self.links.iter()).any(|it| it.position >= since && it.makes(tag));
+                since.is_some_and(is_made)
             }
             (None, author) => {
                 let appointment =
@@ -246,12 +251,17 @@ impl Archived {
 
     /// Keeps the circle's first entry, its managers' appointments, those of their authors, and so on.
     fn keep_only_lines_to_managers(&mut self, rosters: &Rosters, audience: Audience) {
-        let making_of = |pass: MemberTag| self.links.iter().position(|it| it.names(pass));
+        let making_of =
+            |pass: MemberTag, end: usize| self.links[..end].iter().rposition(|it| it.makes(pass));
         let mut needed = vec![0];
         if let Some(circle) = audience.circle().and_then(|it| rosters.circle(it)) {
             for user in circle.listed(Rosters::NOW) {
                 needed.extend(self.present_appointment(rosters, audience, user));
-                needed.extend(circle.pass_tag(audience, user).and_then(making_of));
+                needed.extend(
+                    circle
+                        .pass_tag(audience, user)
+                        .and_then(|it| making_of(it, self.links.len())),
+                );
             }
         }
         let mut kept = BTreeSet::new();
@@ -261,7 +271,7 @@ impl Archived {
                 continue;
             }
             needed.extend(match &link.pass {
-                Some(pass) => making_of(MemberTag::of_pass(audience, pass.0, &pass.1)),
+                Some(pass) => making_of(MemberTag::of_pass(audience, pass.0, &pass.1), index),
                 None => rosters.store.principal(link.author).and_then(|author| {
                     (self.links[..index].iter()).rposition(|it| it.appoints(rosters, author.user))
                 }),
@@ -359,6 +369,12 @@ impl KeptLink {
             matches!(&roster.change, Change::Snapshot(it) if it.members.contains(&pass))
                 || passes_in(&roster).any(|tag| tag == pass)
         })
+    }
+
+    /// In a line of appointments: whether it makes a pass. A snapshot lists plain members' passes too, so
+    /// a reader takes none from it.
+    fn makes(&self, pass: MemberTag) -> bool {
+        !self.is_snapshot && self.names(pass)
     }
 
     /// In a line of appointments: whether it makes a user a manager. A circle's first entry does that for its
