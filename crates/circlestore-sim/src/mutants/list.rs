@@ -343,7 +343,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/trimming/sweep.rs", "&& !trim_points.stands_on(audience, position)", ""),
     ]},
     Mutant { name: "load-takes-own-writes-as-applied", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/verdicts.rs", "match losses.into_iter().flatten()", "match losses.into_iter().flatten().take(0)"),
+        edit("circlestore/src/sync/receive/verdicts.rs", "audiences.iter().map(|it| it.0))?", "audiences.iter().map(|it| it.0).take(0))?"),
     ]},
     Mutant { name: "a-user-seconds-her-own-full_checkpoint", breaks: Saved, edits: &[
         edit("circlestore-relay/src/trimming/trim_basis.rs", "full_checkpoint.user != second.user", "full_checkpoint.position != second.position"),
