@@ -6,6 +6,9 @@
 //! So the gate waits for the devices that would know. An admin's holds up the whole store, and a manager's
 //! her circles. A device is waited for until it shows that it had read no further than this log goes. If it
 //! had, it is waited for until an admin has restarted the store and given back what she has.
+//!
+//! The admin may not have read a removal that a manager has. So a manager's device that has shown that it had read
+//! further holds up her circles for longer: until it has followed the restart, or that has ended.
 
 use std::collections::BTreeSet;
 
@@ -26,6 +29,8 @@ pub(crate) struct RestoreGate {
     unheard: BTreeSet<DeviceId>,
     /// Only a restart ends the wait for these.
     until_restart: BTreeSet<DeviceId>,
+    /// Those that have said that they had read further, and have yet to follow the restart.
+    ahead: BTreeSet<DeviceId>,
 }
 
 impl RestoreGate {
@@ -33,11 +38,12 @@ impl RestoreGate {
     pub fn after_restore(state: &LogState, earlier: Option<&Self>) -> Self {
         let rosters = state.rosters();
         let devices = rosters.store().principals().map(|(id, _)| id);
-        let earlier = earlier.filter(|it| it.is_closed(rosters));
+        let earlier = earlier.filter(|it| it.awaits_restart(rosters));
         Self {
             since: state.tip().position,
             unheard: devices.filter(|it| runs_any(rosters, *it)).collect(),
             until_restart: earlier.map_or_else(BTreeSet::new, |it| it.until_restart.clone()),
+            ahead: earlier.map_or_else(BTreeSet::new, |it| it.ahead.clone()),
         }
     }
 
@@ -47,10 +53,14 @@ impl RestoreGate {
         state: &LogState,
         device: DeviceId,
     ) -> Option<Self> {
-        let gate = gate.filter(|it| it.is_closed(state.rosters()) && it.unheard.contains(&device));
-        let mut next = gate?.clone();
-        next.unheard.remove(&device);
-        Some(next)
+        let gate = gate.filter(|it| it.is_closed(state.rosters()))?;
+        let has_followed = gate.restart(state.rosters()).is_some() && gate.ahead.contains(&device);
+        (has_followed || gate.unheard.contains(&device)).then(|| {
+            let mut next = gate.clone();
+            next.unheard.remove(&device);
+            next.ahead.remove(&device);
+            next
+        })
     }
 
     /// The gate once a device has said that it followed another log, if that changes it.
@@ -63,12 +73,16 @@ impl RestoreGate {
         device: DeviceId,
     ) -> Option<Self> {
         let rosters = state.rosters();
-        let gate = gate.filter(|it| it.is_closed(rosters));
+        let gate = gate.filter(|it| it.awaits_restart(rosters));
         let mut next = gate.cloned().unwrap_or(Self {
             since: state.tip().position,
             unheard: BTreeSet::new(),
             until_restart: BTreeSet::new(),
+            ahead: BTreeSet::new(),
         });
+        if next.unheard.contains(&device) || next.until_restart.contains(&device) {
+            next.ahead.insert(device);
+        }
         next.until_restart.append(&mut next.unheard);
         // Otherwise it may only be late for the latest restart, and is about to follow that.
         let has_followed = |restart: &Restart| {
@@ -76,12 +90,27 @@ impl RestoreGate {
         };
         if runs_any(rosters, device) && rosters.restarts().latest().is_none_or(has_followed) {
             next.until_restart.insert(device);
+            next.ahead.insert(device);
         }
         Some(next).filter(|next| next.is_closed(rosters) && Some(next) != gate)
     }
 
     /// Whether anything may be waiting.
     pub fn is_closed(&self, rosters: &Rosters) -> bool {
+        self.awaits_restart(rosters) || self.yet_to_follow(rosters).next().is_some()
+    }
+
+    /// The devices that are known to have more to give back. They count during the first restart alone, so
+    /// that another ends the wait for one that is lost.
+    fn yet_to_follow(&self, rosters: &Rosters) -> impl Iterator<Item = DeviceId> {
+        let restarts = rosters.restarts();
+        let first = restarts.all().iter().find(|it| it.position > self.since);
+        let open = first.filter(|it| restarts.open_at(Rosters::NOW) == Some(it));
+        let others = |author| self.ahead.iter().copied().filter(move |it| *it != author);
+        open.map(|it| it.author).into_iter().flat_map(others)
+    }
+
+    fn awaits_restart(&self, rosters: &Rosters) -> bool {
         let waits = !self.unheard.is_empty() || !self.until_restart.is_empty();
         waits && self.restart(rosters).is_none_or(|it| !it.has_resumed)
     }
@@ -89,7 +118,9 @@ impl RestoreGate {
     /// Whether an entry must wait. Those that seal something new do. Removals, keys, checkpoints and new
     /// devices do not, since the restart may need them.
     pub fn holds_back(&self, rosters: &Rosters, entry: &Entry) -> bool {
-        if (self.restart(rosters)).is_some_and(|it| it.author == entry.author) {
+        // The restarting device gives back what is lost. Its new writes wait like any others.
+        let is_new = entry.write().is_some_and(|it| it.has_sequence());
+        if !is_new && (self.restart(rosters)).is_some_and(|it| it.author == entry.author) {
             return false;
         }
         let is_shut = |audience| self.shuts(rosters, audience);
@@ -124,7 +155,11 @@ impl RestoreGate {
                         || rosters.runs(*device, audience, at)
                 })
         };
-        self.is_closed(rosters) && self.unheard.iter().chain(&self.until_restart).any(runs)
+        if self.awaits_restart(rosters) {
+            return self.unheard.iter().chain(&self.until_restart).any(runs);
+        }
+        let manages = |device| rosters.runs(device, audience, Rosters::NOW);
+        audience != Audience::Store && self.yet_to_follow(rosters).any(manages)
     }
 
     fn restart<'a>(&self, rosters: &'a Rosters) -> Option<&'a Restart> {

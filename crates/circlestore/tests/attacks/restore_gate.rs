@@ -76,6 +76,50 @@ fn an_admin_who_had_not_read_a_removal_does_not_open_its_circle_by_connecting() 
 }
 
 #[test]
+fn a_circle_waits_beyond_the_restart_for_a_manager_who_is_known_to_have_read_further() {
+    let (mut stage, [_, ben, cleo, dan], _, backup) = with_a_lost_removal();
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    restart(&mut stage);
+    run(&cleo, TAKE);
+    stage.sync(&[&cleo]);
+    assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+    stage.sync(&[&ben, &dan, &cleo, &ben]);
+    assert_eq!(column(&cleo, NOTES), []);
+    assert_eq!(column(&ben, NOTES), [Value::from("about Cleo")]);
+}
+
+#[test]
+fn the_restarting_admins_own_new_write_waits_for_that_manager_too() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    ben.add_members(circle, &[ada.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben, &ada, &cleo]);
+    let backup = stage.engine.backup();
+    ben.remove_members(circle, &[cleo.user().unwrap()]).unwrap();
+    stage.sync(&[&ben]);
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    run(&ada, &note(circle, "about Cleo"));
+    ada.restart_store().unwrap();
+    assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+    stage.sync(&[&cleo, &ben, &ada, &cleo]);
+    assert_eq!(column(&cleo, NOTES), []);
+}
+
+#[test]
+fn the_end_of_the_restart_or_another_restart_ends_the_wait_for_a_manager() {
+    for step in [Device::end_restart, Device::restart_store] {
+        let (mut stage, [ada, ben, _, dan], _, backup) = with_a_lost_removal();
+        restore_by_command(&mut stage, &backup);
+        assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+        restart(&mut stage);
+        step(&ada).unwrap();
+        stage.sync(&[&ada, &dan]);
+    }
+}
+
+#[test]
 fn a_removed_manager_does_not_open_her_circle_by_removing_the_one_who_knows() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     ben.add_members(circle, &[cleo.user().unwrap()], true)
