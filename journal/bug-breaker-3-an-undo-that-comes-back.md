@@ -22,3 +22,5 @@ The tests whose names begin with `an_undo` in `tests/attacks/restart_order.rs` s
 
 A new tag in the store's format, beside the costs and limits of check-3. Where no correction follows, an undo can count as applied while some of its rows are still set aside. They can be restored.
 A dishonest giver can choose which of the conflicts come back, as far as the first write's padding goes. The write rules judge that as its first author's doing.
+
+**Attacked.** With the same histories as check-3. A member who had not read the undo could [set its rows aside again](bug-restart-3-a-correction-repeats-an-undone-delete.md), which is fixed.

@@ -26,7 +26,7 @@ Any member may send a correction, since the manager may never return. Only a man
 Taking the store's deletes back in the fold was not built. A nulled reference and a set-aside row's version are in no state, readers have pruned different amounts of history, and conflicts can only be removed a whole write at a time.
 
 `tests/attacks/restart_histories.rs` plays generated histories with and without a restore, and compares rows, conflicts with their parents, and the number of lost writes. They have both delete actions, reused and updated keys, moves, `first` and `sum`
-columns, undos, restores and dismissals. Its ten tests vary who had read how far and who returns, and add a restated store, new deletes and a second restore. `RESTART_SEEDS` sets how many seeds each runs.
+columns, undos, restores and dismissals. Its tests vary who had read how far and who returns, and add a restated store, new deletes and a second restore. `RESTART_SEEDS` sets how many seeds each runs.
 `restart_corrections.rs` has what a correction must leave alone, and `restart_order.rs` the first cases.
 
 ## What it cost
@@ -43,3 +43,5 @@ a migration has rewritten a table meanwhile, or the log has been trimmed past th
 
 A write that is still in its author's outbox names its parent by key, like any write that is made offline.
 A device whose own reference history had been pruned into the lost part tells old deletes from new ones by their order. No test has that case.
+
+**Attacked.** With generated histories in which devices and the relay crash, devices give back at the same time, the lost part has a migration, and a second backup is made in the middle of the restart. They found [restart-3](bug-restart-3-a-correction-repeats-an-undone-delete.md), [restart-4](bug-restart-4-restated-rows-hide-a-delete.md) and [restart-5](bug-restart-5-a-lost-write-meets-a-row-that-should-be-gone.md), which are fixed.

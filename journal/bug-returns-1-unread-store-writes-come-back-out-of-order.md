@@ -1,17 +1,17 @@
 # returns-1: the store's writes that the admin had not read come back in another order
 
-Status: open.
+Status: partly fixed.
 
-## How it showed
+**How it showed.** Ben renames a row. Dan, who shares no circle with him, reads that and renames it again. The admin has read neither, and after her restart Dan returns first. The row ends with Ben's name.
+An insert that came back ahead of the delete before it lost as `DuplicateKey`.
 
-The generated histories of `tests/attacks/restart_histories.rs` ended with other store rows in 7 of 30 seeds, if the admin had read less than the members and Cleo returned before Ben.
-Members of one circle have since come to keep each other's writes to a quiet store. In the case that is left Ben renames a row, and Dan, who shares no circle with him, reads that and renames it again. After the restart it has Ben's name. An insert that comes back ahead of the delete before it loses as `DuplicateKey`.
+**Cause.** A plain device kept few of the store's writes beside its user's. It gave those back as soon as the restarting device was done, although the ones that they built on were still missing.
 
-## The cause
+**Fix.** Every device keeps the latest 512 KiB of the store's other writes as context (`storage/kept_entries.rs`), and gives them back in their order with its own. They have room of their own, so they crowd out nothing.
+This replaces the two rules by which managers and fellow members kept some of them in a quiet store.
 
-A device that is no admin's or keeper's keeps few of the store's writes beside its user's. It gives those back as soon as the restarting device is done, although an earlier write of another author is still missing.
+**What remains.** The order is still wrong if more than that has followed the earlier write, or if Dan's device passed over it with a checkpoint. Restarting on the admin's device that had read furthest, or having a keeper connect first, avoids it.
 
-## What is known of a fix
+**Tests.** `a_write_to_the_store_stays_behind_one_that_its_author_had_read`, in `attacks/restart_order.rs`, failed without the fix. `a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read` is expected to fail.
 
-None was built. Dan's device cannot tell whether Ben will return in a minute or never, so waiting for him would hold up Dan's writes for good. Ben's device could send its write without what Dan's has overwritten, but only if it had read that.
-The expected failure `a_write_to_the_store_stays_behind_one_that_its_author_had_read` in `restart_order.rs` shows it. Restarting on the admin's device that had read furthest, or having a keeper connect first, avoids it.
+**Cost.** Every device stores each write to the store that it reads, as an admin's did already. That is half a megabyte, or the latest write if that is larger, and more wear on the flash of a busy store's phones. It was not timed.

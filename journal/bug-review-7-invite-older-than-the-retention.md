@@ -18,3 +18,5 @@ Keeping every change would grow without bound, by about a gigabyte a year at 500
 `a_device_goes_on_although_hundreds_of_changes_have_followed_its_lost_invite` is expected to fail.
 
 **Cost.** That much room on each device. A device has the signed entries about a former member for longer. No format changes.
+
+**Attacked.** By reading only, for an old join or add that outlasts its removal. Nothing was found.

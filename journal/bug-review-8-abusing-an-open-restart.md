@@ -23,6 +23,8 @@ Only the writes that were queued before the device read the claim are still hit.
 Leaving these to admins and managers would lose those honest entries, in order to stop an attack that needs a modified program and an open restart. Receipts that relays sign would tell the two apart. They were not built:
 every entry would carry one to every reader, and the entries that devices have kept so far have none. Ending the restart ends all five.
 
-**Tests.** `an_admin_cannot_silence_a_device_by_claiming_to_restate_writes_that_it_has_yet_to_make`, in `attacks/restart_gaps.rs`, failed without the fix. Two there are expected to fail, for the revoked device and the closed circle. The other three ways have none.
+**Tests.** `an_admin_cannot_silence_a_device_by_claiming_to_restate_writes_that_it_has_yet_to_make`, in `attacks/restart_gaps.rs`, failed without the fix. Five there are expected to fail, one for each of the other ways.
 
 **Cost.** None. The bound is a rule of relays alone, so old logs replay as before.
+
+**Attacked.** The fix by reading only, which found nothing. Each of the five other ways was made to happen. An expired code works only until an admin's device has connected and cancelled it.

@@ -12,3 +12,5 @@ and a checkpoint took her past its end. Her note of it outlived the second resto
 **Test.** `a_device_does_not_wait_after_a_second_restore_for_a_restating_from_the_first` plays that seed, which was seen to fail without the fix. It is not staged by hand, so a change to the story can blunt it.
 
 **Cost.** None. By reading, a device whose checkpoint passes over the end of a restating can still wait out the five minutes in that same restart, if it has writes to give back there.
+
+**Attacked.** With generated histories that restore twice, with crashes and a restated store. No device was left waiting.

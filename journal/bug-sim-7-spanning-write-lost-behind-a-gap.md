@@ -9,17 +9,17 @@ The relay was restored and the phone never returned. Both writes were gone.
 it.
 
 **Fix.** A manager also keeps the writes that her circles' members make to the store, and gives them back. With that alone, six of about 3,000 restores in which the admin
-was often away still lost a write. In the five that were traced, the earlier one was from before its author was a member. So a manager keeps anyone's writes while she has
-less than 256 KiB of the store's. A plain member keeps her fellow members' on the same condition.
+was often away still lost a write. In the five that were traced, the earlier one was from before its author was a member. So every device keeps
+[the latest 512 KiB of anyone's writes](bug-returns-1-unread-store-writes-come-back-out-of-order.md).
 
 **Test.** `a_lost_phones_spanning_write_comes_back_although_no_admin_had_read_its_write_before_that` and
 `in_a_quiet_store_a_spanning_write_comes_back_behind_one_from_before_its_author_was_a_member`, in `crates/circlestore-sim/src/restoring/scenes.rs`.
 `in_a_quiet_store_a_spanning_write_comes_back_although_only_a_plain_member_had_read_it`, in `attacks/restart_gaps.rs`, failed without the last part.
 For what remains, `a_spanning_write_comes_back_although_nobody_has_kept_its_authors_write_before_it` is expected to fail, and `the_rows_of_a_spanning_write_that_cannot_come_back_can_be_restored` shows that the rows are kept.
 
-**Cost.** A manager's device stores more, within the same bound in bytes, so her oldest kept writes go sooner. A plain member's stores up to 256 KiB more.
+**Cost.** A manager's device stores more, within the same bound in bytes, so her oldest kept writes go sooner. Every device stores half a megabyte more.
 
-**What remains.** The write does not come back by itself if nobody has kept the earlier one: that was made before its author joined the circle, a checkpoint took the manager past it, or only plain members of a busy store read it.
+**What remains.** The write does not come back by itself if nobody has kept the earlier one: that was made before its author joined the circle, a checkpoint took the manager past it, or only plain members read it. In each case half a megabyte of other writes has followed it too, unless they all passed over it.
 Giving the later write back across the gap would lose the earlier one for good if the phone did return, and no device knows whether it will. So the rows of both are listed as voided when the restart ends, and can be restored.
 
-**Attacked.** By reading only: a manager keeps and gives back only signed writes to the store, which she could read anyway. Any member can use up her spare room, which leads to the loss above. Nothing else was found.
+**Attacked.** By reading only: a manager keeps and gives back only signed writes to the store, which she could read anyway. Any member can crowd out what others keep as context, which leads to the loss above. Nothing else was found.

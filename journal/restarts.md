@@ -24,7 +24,7 @@ next change skips past those of its own that have come back.
 ## Where entries are missing
 
 A phone cannot keep the store's writes: at a million a day they are 220 MB. It keeps its user's and its circles', and admins and keepers the store's too. Keeping a week of them made
-the folder 1.8 times the size of plain SQLite after a burst of inserts, which two tests of size caught. So all but keepers have a bound in bytes. A device that loaded a
+the folder 1.8 times the size of plain SQLite after a burst of inserts, which two tests of size caught. So all but keepers have a bound in bytes. Every device also keeps [the store's latest writes](bug-returns-1-unread-store-writes-come-back-out-of-order.md), whoever made them. A device that loaded a
 checkpoint still has gaps, and then sends the difference between its former rows and the present ones. Comparing the two directly would undo what the restored relay had
 accepted. The state at the backup would be a base to merge from, but no device knows where that was. So the former rows follow each write that they lack, by the same sequence numbers.
 

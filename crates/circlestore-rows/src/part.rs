@@ -74,7 +74,8 @@ pub struct PartConditions {
 pub enum Undisputed {
     /// Its rows. What its author had read is not checked, and a row that has one of its keys should be gone.
     Rows,
-    /// Their whole tables. A row that has one of its unique values should be gone too.
+    /// Also the other rows of the tables that could be in its way. One that has one of its unique values, or that
+    /// references a row which it deletes, should be gone too.
     Tables,
 }
 

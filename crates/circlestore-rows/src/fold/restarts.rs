@@ -61,8 +61,14 @@ impl Fold<'_> {
             return Ok((Cow::Owned(less), merged));
         }
         // A row can be in the way whose parent's delete has not come back as one.
-        let is_in_the_way = failure.loss == Loss::DuplicateKey
-            || (failure.loss == Loss::UniqueTaken && undisputed == Undisputed::Tables);
+        let is_in_the_way = match failure.loss {
+            Loss::DuplicateKey => true,
+            // Its reads are not checked, so the last two are for a child of a row that it deletes.
+            Loss::UniqueTaken | Loss::ChangedSinceRead | Loss::RowStillReferenced => {
+                undisputed == Undisputed::Tables
+            }
+            _ => false,
+        };
         if !is_in_the_way {
             return Err(failure.into());
         }
@@ -222,6 +228,7 @@ impl Confirmed<'_> {
                 false => RowMark::Contested,
             };
             former.mark_row(&Key::primary(table, row), mark)?;
+            (edit.new.iter()).try_for_each(|new| former.mark_values(table, new))?;
         }
         Ok(())
     }

@@ -59,6 +59,11 @@ impl Rows {
         crate::FormerCircle::new(self.tables(), audience)
     }
 
+    /// The store's deletes that restated rows stand for.
+    pub fn lost_deletes(&self) -> crate::LostDeletes<'_> {
+        crate::LostDeletes::new(self.tables())
+    }
+
     /// Compares a circle, which stands at `now`, with its former state. `None` if the device cannot tell what
     /// the circle should hold.
     pub fn corrector(

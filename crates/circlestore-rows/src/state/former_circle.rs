@@ -16,25 +16,30 @@ use super::{
     former_deaths::{FormerDeaths, Link, deaths_in},
     former_state::{DAMAGED, FormerState},
     kept::Redoing,
+    lost_deletes::LostDelete,
     orphans::{Filed, Orphan, insert_of},
     tables::Tables,
 };
 use crate::{
     OpenedPart, ReadThrough, Result, RowChange, Undisputed, Value,
     key::Key,
-    schema::{LATEST, OnDelete, Table},
+    schema::{LATEST, OnDelete, Table, Unique},
     value::{Row, pack},
 };
 
 /// These records are filed with the former rows, under ids that no table has.
 #[derive(Clone, Copy)]
-enum Shelf {
+pub(super) enum Shelf {
     Standing = -2,
     Orphans = -3,
     RowMarks = -4,
     WriteMarks = -5,
     /// There is one for all circles, under the name [`ALL_CIRCLES`].
     Deaths = -6,
+    /// These two are for the [lost deletes](crate::LostDeletes): their pages, and the key of the last one told.
+    Pages = -7,
+    Told = -8,
+    TakenValues = -9,
 }
 
 pub(super) const ALL_CIRCLES: &str = "circles";
@@ -42,6 +47,8 @@ pub(super) const ALL_CIRCLES: &str = "circles";
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub(crate) read: ReadThrough,
+    /// How far the device had read when it copied the rows.
+    copied_at: ReadThrough,
     /// The rows have followed the store's deletes up to here.
     followed: Position,
     /// Whether this device can no longer tell what the circle should hold.
@@ -70,6 +77,8 @@ pub(crate) struct FormerOrphan {
     pub(crate) orphan: Orphan,
     /// Whether it was still a row when the device left its log.
     pub(crate) was_a_row: bool,
+    /// Its position, if it is from the log that the device has left last.
+    position: Option<Position>,
 }
 
 /// Those records, for one circle.
@@ -91,24 +100,90 @@ impl<'a> FormerCircle<'a> {
 
     /// How far new writes have kept away from what a lost part writes.
     pub fn undisputed(&self, part: &OpenedPart) -> Result<Option<Undisputed>> {
-        let mut tables = BTreeSet::new();
+        let mut found = Undisputed::Tables;
         for change in &part.changes {
-            match self.tables.key_named_by(self.audience, change) {
-                Some(key) if self.row_mark(&key)?.is_none() => tables.insert(change.table()),
-                Some(_) | None => return Ok(None),
+            let Some((table, row)) = self.tables.row_named_by(self.audience, change) else {
+                return Ok(None);
             };
-        }
-        let select = "SELECT 1 FROM circlestore__former_rows \
-                      WHERE audience = ?1 AND table_id = ?2 AND key > ?3 AND substr(key, 1, length(?3)) = ?3";
-        let mut select = self.tables.connection().prepare_cached(select)?;
-        for table in tables {
-            // A key begins with its table's id.
-            let start = pack(Vec::new(), &table);
-            if select.exists((self.audience.to_string(), Shelf::RowMarks as i64, start))? {
-                return Ok(Some(Undisputed::Rows));
+            if self.row_mark(&Key::primary(table, &row))?.is_some() {
+                return Ok(None);
+            }
+            if found == Undisputed::Tables && self.may_meet_news(table, change, row)? {
+                found = Undisputed::Rows;
             }
         }
-        Ok(Some(Undisputed::Tables))
+        Ok(Some(found))
+    }
+
+    /// Whether a row that a new write has reached could be in the way of a change to another. `row` has its key.
+    fn may_meet_news(&self, table: &Table, change: &RowChange, mut row: Row) -> Result<bool> {
+        if let RowChange::Delete { .. } = change {
+            let schema = self.tables.catalog().schema();
+            let (mut below, mut next) = (BTreeSet::new(), vec![table]);
+            while let Some(parent) = next.pop() {
+                let children = parent.referenced_by.iter().map(|it| it.child);
+                next.extend(
+                    children
+                        .filter(|it| below.insert(*it))
+                        .map(|it| &schema[it]),
+                );
+            }
+            for child in below {
+                if self.highest_mark(&schema[child])?.is_some() {
+                    return Ok(true);
+                }
+            }
+            return Ok(false);
+        }
+        if table.uniques.is_empty() {
+            return Ok(false);
+        }
+        let is_stored =
+            |it: &Unique| it.plain && it.columns.iter().all(|key| it.inputs.contains(&key.column));
+        match self.highest_mark(table)? {
+            None => return Ok(false),
+            Some(RowMark::Followed) if table.uniques.iter().all(is_stored) => {}
+            Some(_) => return Ok(true),
+        }
+        if let RowChange::Update { values, .. } = change {
+            row = self.tables.row(table, &row)?.unwrap_or(row);
+            for (id, value) in values {
+                row.get_mut(*id)
+                    .into_iter()
+                    .for_each(|it| *it = value.clone());
+            }
+        }
+        for value in unique_values(table, &row) {
+            if self
+                .get::<()>(Shelf::TakenValues, value.as_bytes())?
+                .is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn highest_mark(&self, table: &Table) -> Result<Option<RowMark>> {
+        let select = "SELECT row FROM circlestore__former_rows \
+                      WHERE audience = ?1 AND table_id = ?2 AND key > ?3 AND substr(key, 1, length(?3)) = ?3";
+        let mut select = self.tables.connection().prepare_cached(select)?;
+        // A key begins with its table's id.
+        let start = pack(Vec::new(), &table.id);
+        let place = (self.audience.to_string(), Shelf::RowMarks as i64, start);
+        let (mut rows, mut highest) = (select.query(place)?, None);
+        while let Some(row) = rows.next()? {
+            let (_, mark): (Key, RowMark) =
+                postcard::from_bytes(&row.get::<_, Vec<u8>>(0)?).or(Err(DAMAGED))?;
+            highest = highest.max(Some(mark));
+        }
+        Ok(highest)
+    }
+
+    /// Notes the unique values that a new write has given a row.
+    pub(crate) fn mark_values(&self, table: &Table, row: &Row) -> Result<()> {
+        unique_values(table, row)
+            .try_for_each(|it| self.put(Shelf::TakenValues, it.as_bytes(), &()))
     }
 
     /// Copies the circle's conflicts, along with its rows.
@@ -120,7 +195,7 @@ impl<'a> FormerCircle<'a> {
         }
         for filed in self.tables.filed(self.audience)? {
             match filed.orphan {
-                Some(orphan) => self.add_orphan(orphan, false)?,
+                Some(orphan) => self.add_orphan(orphan, Some(filed.kept.position))?,
                 None if filed.kept.is_an_orphan() => {
                     self.mark_write(filed.write, WriteMark::KeepsConflicts)?
                 }
@@ -130,6 +205,7 @@ impl<'a> FormerCircle<'a> {
         }
         self.set_standing(&Standing {
             read,
+            copied_at: read,
             followed: Position::START,
             is_outdated: false,
         })
@@ -141,6 +217,10 @@ impl<'a> FormerCircle<'a> {
         let Some(standing) = self.standing()? else {
             return Ok(());
         };
+        for (place, mut orphan) in self.all::<FormerOrphan>(Shelf::Orphans)? {
+            orphan.position = None;
+            self.put(Shelf::Orphans, &place, &orphan)?;
+        }
         self.set_standing(&Standing {
             read,
             followed: Position::START,
@@ -151,7 +231,11 @@ impl<'a> FormerCircle<'a> {
     pub(super) fn keep_deaths(tables: Tables<'_>, head: Position) -> Result<()> {
         let mut deaths = Self::deaths(tables)?;
         deaths.extend(tables, head)?;
-        put(tables, (ALL_CIRCLES, Shelf::Deaths, &[]), &deaths)
+        Self::set_deaths(tables, &deaths)
+    }
+
+    pub(super) fn set_deaths(tables: Tables<'_>, deaths: &FormerDeaths) -> Result<()> {
+        put(tables, (ALL_CIRCLES, Shelf::Deaths, &[]), deaths)
     }
 
     pub(crate) fn deaths(tables: Tables<'_>) -> Result<FormerDeaths> {
@@ -225,6 +309,19 @@ impl<'a> FormerCircle<'a> {
         Ok(())
     }
 
+    /// Follows a write at `now` that this device had not read, and that had restored or dismissed the conflicts at these
+    /// positions of the lost log. It may find none this time, so their rows are left to whoever has given it back.
+    pub fn leave_resolved(&self, positions: &[Position], now: Position) -> Result<()> {
+        if positions.is_empty() {
+            return Ok(());
+        }
+        self.follow_deaths(Position(now.0 - 1))?;
+        let mut orphans = self.orphans()?;
+        orphans.retain(|it| it.position.is_none_or(|at| positions.contains(&at)));
+        let key = |it: &FormerOrphan| self.tables.key_named_by(self.audience, &it.orphan.change);
+        self.contest(orphans.iter().filter_map(key))
+    }
+
     /// Takes the former rows through the store's deletes up to `through` that are new to them.
     pub fn follow_deaths(&self, through: Position) -> Result<()> {
         let Some(standing) = self.standing()?.filter(|it| it.followed < through) else {
@@ -242,7 +339,7 @@ impl<'a> FormerCircle<'a> {
         if !deaths.is_empty() {
             let mut rows = LinkedRows::of(self.tables, self.audience)?;
             for (origin, links) in deaths {
-                self.follow_death(&mut rows, origin, links)?;
+                self.follow_death(&mut rows, origin, links, None)?;
             }
         }
         self.set_standing(&Standing {
@@ -251,12 +348,27 @@ impl<'a> FormerCircle<'a> {
         })
     }
 
+    /// Takes the former rows through those of these deletes that came after they were copied.
+    pub(super) fn follow_lost(&self, deletes: &[LostDelete], now: Position) -> Result<()> {
+        let Some(standing) = self.standing()? else {
+            return Ok(());
+        };
+        self.follow_deaths(Position(now.0 - 1))?;
+        let mut rows = LinkedRows::of(self.tables, self.audience)?;
+        for it in deletes.iter().filter(|it| it.at > standing.copied_at) {
+            self.follow_death(&mut rows, it.origin, it.links.clone(), Some(&it.remains))?;
+        }
+        Ok(())
+    }
+
     /// As in the fold, all cascades run to their end, and then surviving children are nulled.
+    /// `remains` are the rows that were deleted, if the reference history does not have them.
     fn follow_death(
         &self,
         rows: &mut LinkedRows<'a>,
         origin: Origin,
         mut links: Vec<Link>,
+        remains: Option<&DeletedParents>,
     ) -> Result<()> {
         let (former, catalog) = (FormerState::new(self.tables), self.tables.catalog());
         let (mut set_aside, mut to_null) = (Vec::new(), Vec::new());
@@ -280,10 +392,15 @@ impl<'a> FormerCircle<'a> {
                 former.put(self.audience, table, row)?;
             }
         }
-        self.set_aside(origin, &set_aside)
+        self.set_aside(origin, &set_aside, remains)
     }
 
-    fn set_aside(&self, origin: Origin, rows: &[(&Table, Row)]) -> Result<()> {
+    fn set_aside(
+        &self,
+        origin: Origin,
+        rows: &[(&Table, Row)],
+        remains: Option<&DeletedParents>,
+    ) -> Result<()> {
         let Origin {
             position,
             write,
@@ -295,8 +412,12 @@ impl<'a> FormerCircle<'a> {
         }
         let tables = Tables::new(self.tables.connection(), self.tables.catalog().at(position));
         let wanted = (rows.iter()).flat_map(|(table, row)| parent_keys(table, row, position));
-        let lists =
-            DeletedParents::at(tables, position)?.parents(tables, position, wanted.collect());
+        let lists = match remains {
+            Some(it) => it.parents(tables, position, wanted.collect()),
+            None => {
+                DeletedParents::at(tables, position)?.parents(tables, position, wanted.collect())
+            }
+        };
         let lists = lists.iter().map(String::as_str);
         let mut parents = (self.tables).read_parents(lists, position, Redoing::Drafting)?;
         for (table, row) in rows {
@@ -307,16 +428,22 @@ impl<'a> FormerCircle<'a> {
                 read: Vec::new(),
                 parents: std::mem::take(&mut parents),
             };
-            self.add_orphan(orphan, true)?;
+            self.add_orphan(orphan, None)?;
         }
         Ok(())
     }
 
-    fn add_orphan(&self, orphan: Orphan, was_a_row: bool) -> Result<()> {
+    /// It has no `position` if the former log had it as a row.
+    fn add_orphan(&self, orphan: Orphan, position: Option<Position>) -> Result<()> {
         let key = self.tables.key_named_by(self.audience, &orphan.change);
         let is_an_update = matches!(orphan.change, RowChange::Update { .. });
         let place = pack(Vec::new(), &(orphan.write, is_an_update, key));
-        self.put(Shelf::Orphans, &place, &FormerOrphan { orphan, was_a_row })
+        let former = FormerOrphan {
+            orphan,
+            was_a_row: position.is_none(),
+            position,
+        };
+        self.put(Shelf::Orphans, &place, &former)
     }
 
     fn row_mark(&self, key: &Key) -> Result<Option<RowMark>> {
@@ -351,7 +478,10 @@ impl<'a> FormerCircle<'a> {
 
 type Place<'a> = (&'a str, Shelf, &'a [u8]);
 
-fn get<T: DeserializeOwned>(tables: Tables<'_>, (of, shelf, key): Place<'_>) -> Result<Option<T>> {
+pub(super) fn get<T: DeserializeOwned>(
+    tables: Tables<'_>,
+    (of, shelf, key): Place<'_>,
+) -> Result<Option<T>> {
     let select =
         "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
     let bytes: Option<Vec<u8>> = (tables.connection().prepare_cached(select)?)
@@ -360,7 +490,11 @@ fn get<T: DeserializeOwned>(tables: Tables<'_>, (of, shelf, key): Place<'_>) -> 
     (bytes.map(|it| postcard::from_bytes(&it).or(Err(DAMAGED)))).transpose()
 }
 
-fn put(tables: Tables<'_>, (of, shelf, key): Place<'_>, value: &impl Serialize) -> Result<()> {
+pub(super) fn put(
+    tables: Tables<'_>,
+    (of, shelf, key): Place<'_>,
+    value: &impl Serialize,
+) -> Result<()> {
     let insert = "REPLACE INTO circlestore__former_rows VALUES (?, ?, ?, ?)";
     let row = (of, shelf as i64, key, pack(Vec::new(), value));
     tables.connection().prepare_cached(insert)?.execute(row)?;
@@ -400,6 +534,13 @@ impl<'a> LinkedRows<'a> {
         let children = self.children.remove(link).unwrap_or_default();
         children.into_iter().filter(has_it).collect()
     }
+}
+
+/// What a row claims in each of its table's unique indexes.
+fn unique_values(table: &Table, row: &Row) -> impl Iterator<Item = Key> {
+    let claiming =
+        (table.uniques.iter()).filter(|it| it.columns.iter().all(|key| !row[key.column].is_null()));
+    claiming.map(|it| Key::of(table.id, &it.columns, row))
 }
 
 /// What a row references, in the newest schema.

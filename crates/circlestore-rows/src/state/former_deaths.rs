@@ -30,6 +30,8 @@ pub(crate) struct FormerDeaths {
     head: Position,
     /// Each delete's position in the log that was left, and the values that died by it.
     by_write: BTreeMap<WriteId, (Position, BTreeSet<Key>)>,
+    /// Where restated rows have come to stand for the deletes that the present log lacks.
+    pub(super) restated_at: Option<Position>,
 }
 
 impl FormerDeaths {
@@ -41,7 +43,15 @@ impl FormerDeaths {
         }
         let PageChain { position, hash } = ReferenceHistory(tables.connection()).start()?;
         (self.pruned, self.head) = ((position, hash), head);
+        self.restated_at = None;
         Ok(())
+    }
+
+    /// Lists a lost delete's deaths, and leaves in `links` those that were not listed yet.
+    pub(super) fn add_unless_had(&mut self, write: WriteId, at: Position, links: &mut Vec<Link>) {
+        let (_, keys) = self.by_write.entry(write).or_insert((at, BTreeSet::new()));
+        links.retain(|(_, key)| !keys.contains(key));
+        keys.extend(links.iter().map(|it| it.1.clone()));
     }
 
     /// Tells the deaths in the present log from those that are listed here.
@@ -85,10 +95,12 @@ pub(crate) struct NewDeaths<'a> {
 
 impl NewDeaths<'_> {
     /// Another write can stand for a delete that the log lacks, as when an admin restates the store's rows.
+    /// Once she has, a delete of the same key is that of a later row.
     pub(crate) fn is_new(&self, origin: Origin, key: &Key) -> bool {
         origin.position > self.pruned_through
             && !self.former.by_write.contains_key(&origin.write)
-            && !self.unreturned.contains_key(key)
+            && (!self.unreturned.contains_key(key)
+                || (self.former.restated_at).is_some_and(|it| it < origin.position))
     }
 }
 

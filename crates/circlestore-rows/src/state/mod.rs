@@ -19,6 +19,7 @@ pub(crate) mod imposters;
 pub(crate) mod index_edits;
 pub(crate) mod kept;
 pub(crate) mod lost;
+pub(crate) mod lost_deletes;
 mod lost_migrations;
 pub(crate) mod originals;
 pub(crate) mod orphans;

@@ -8,6 +8,7 @@ use super::{ADMIN, MANAGER, Story, ledger};
 use crate::{diary::Diary, stage::Stage, violation::Checked};
 
 const AUTHOR: usize = 2;
+const OUTSIDER: usize = 3;
 
 /// Runs `act` in a store with no checkpoints, where the author is in no circle, with one that has only its manager.
 fn stage(act: impl FnOnce(&mut Story, CircleId) -> Checked) {
@@ -52,12 +53,18 @@ impl Story {
         Ok(found.rows.len())
     }
 
-    /// Leaves the manager no room for writes that do not concern her, as in a busy store.
-    fn use_up_spare_room(&mut self) -> Checked {
+    /// Leaves no device room for the earlier writes that do not concern it, as in a busy store.
+    fn crowd_out_context(&mut self) -> Checked {
+        for &circle in self.circles.keys() {
+            (self.stage.device(MANAGER)).remove_members(circle, &[self.users[OUTSIDER].0])?;
+        }
+        self.stage.settle()?;
         let sql = "INSERT INTO latest VALUES (?, 0)";
-        let id = String::from_iter((0..400_000).map(|_| self.stage.rng.alphanumeric()));
-        self.stage.device(ADMIN).execute(sql, &[id.into()])?;
-        self.stage.settle()
+        let id = String::from_iter((0..600_000).map(|_| self.stage.rng.alphanumeric()));
+        self.stage.device(OUTSIDER).execute(sql, &[id.into()])?;
+        self.stage.settle()?;
+        self.stage.set_online(OUTSIDER, false);
+        Ok(())
     }
 
     fn restart(&mut self) -> Checked {
@@ -70,11 +77,11 @@ impl Story {
 #[test]
 fn a_lost_phones_spanning_write_comes_back_although_no_admin_had_read_its_write_before_that() {
     stage(|story, circle| {
-        story.use_up_spare_room()?;
         story.add_author(circle)?;
         let backup = story.stage.backup();
         story.stage.set_online(ADMIN, false);
         story.note(AUTHOR, 1000, &[Audience::Store])?;
+        story.crowd_out_context()?;
         story.note(AUTHOR, 1001, &[Audience::Store, circle.into()])?;
         story.stage.settle()?;
         story.stage.set_online(AUTHOR, false);
@@ -111,11 +118,10 @@ fn in_a_quiet_store_a_spanning_write_comes_back_behind_one_from_before_its_autho
 #[test]
 fn a_member_who_stays_connected_gives_back_a_circles_part_once_the_stores_has_come_back() {
     stage(|story, circle| {
-        story.use_up_spare_room()?;
         let backup = story.stage.backup();
         story.stage.set_online(ADMIN, false);
         story.note(AUTHOR, 1000, &[Audience::Store])?;
-        story.stage.settle()?;
+        story.crowd_out_context()?;
         story.add_author(circle)?;
         story.note(AUTHOR, 1001, &[Audience::Store, circle.into()])?;
         story.stage.settle()?;

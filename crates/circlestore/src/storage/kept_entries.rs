@@ -4,9 +4,13 @@
 //! Roster changes stay for longer while they take little room, since no restated rows can stand in for them.
 //!
 //! Every device keeps roster changes, its user's writes, and the writes to its circles. A manager also
-//! keeps her members' writes to the store, and anyone's while the store is quiet. Only keepers and admins
-//! keep all of a busy store's, which would wear out a phone, and only a keeper has room for any number of
-//! writes. When a device leaves its history for a restored log, what it has kept becomes **owed**.
+//! keeps her members' writes to the store, and keepers and admins all of the store's. Only a keeper has room for
+//! any number of writes.
+//!
+//! A device also keeps the latest of the store's other writes, as **context**. Its own may build on them, and
+//! must not come back ahead of them. They have room of their own, so a busy store crowds out nothing else.
+//!
+//! When a device leaves its history for a restored log, what it has kept becomes **owed**.
 
 use circlestore_protocol::{
     Audience, AudienceKey, Entry, Epoch, FirstSigned, Position, Sealed, WriteId,
@@ -28,6 +32,9 @@ const KEPT_CHANGES: &str = "circlestore__kept_changes";
 const OWED_WRITES: &str = "circlestore__owed_writes";
 const OWED_CHANGES: &str = "circlestore__owed_changes";
 const FORMER_KEYS: &str = "circlestore__former_keys";
+/// The context shares the table of the store's writes. Its count of bytes starts here, and so stays below 0.
+const CONTEXT_START: i64 = -(1 << 62);
+const CONTEXT_BYTES: i64 = 512 << 10;
 /// How many bytes of old entries one transaction forgets at most, so that it stays short.
 const FORGOTTEN_AT_ONCE: i64 = 4 << 20;
 /// Each table of writes may take this share of the database, or else so many bytes. That is about a week of
@@ -112,6 +119,23 @@ impl<'a> KeptEntries<'a> {
         self.keep(table, (audience, position, unix_ms), write)
     }
 
+    /// Keeps a write to the store as context, in the place of the oldest.
+    pub fn keep_context(&self, position: Position, unix_ms: u64, write: &KeptWrite) -> Result<()> {
+        let (table, body) = (KEPT_WRITES[0], encode(write));
+        let last = format!("SELECT max(reached) FROM {table} WHERE reached < 0");
+        let last: Option<i64> = self.0.select(&last, [], |row| row.get(0))?.pop().flatten();
+        let (last, step) = (last.unwrap_or(CONTEXT_START), CONTEXT_BYTES / 8);
+        let reached = last + body.len() as i64;
+        // Many go at a time, so that few commits pay for this.
+        if reached / step != last / step {
+            let delete = format!("DELETE FROM {table} WHERE reached <= ?");
+            self.0.run(&delete, [reached - CONTEXT_BYTES])?;
+        }
+        let insert = format!("INSERT INTO {table} VALUES (?, 'store', ?, ?, ?)");
+        let (position, unix_ms) = (position.0.cast_signed(), unix_ms.cast_signed());
+        (self.0.run(&insert, (reached, position, unix_ms, body))).map(drop)
+    }
+
     pub fn keep_change(
         &self,
         audience: Audience,
@@ -129,7 +153,7 @@ impl<'a> KeptEntries<'a> {
         body: &impl Serialize,
     ) -> Result<()> {
         let insert = format!(
-            "INSERT INTO {table} VALUES ((SELECT coalesce(max(reached), 0) FROM {table}) + length(?4), ?1, ?2, ?3, ?4)"
+            "INSERT INTO {table} VALUES ((SELECT coalesce(max(reached), 0) FROM {table} WHERE reached > 0) + length(?4), ?1, ?2, ?3, ?4)"
         );
         let row = (
             audience.to_string(),
@@ -193,11 +217,14 @@ impl<'a> KeptEntries<'a> {
         let now = unix_ms.cast_signed();
         // An entry from a day on which the clock was far ahead must not hold up the others.
         let (oldest, newest) = (now - retention_ms, now + retention_ms);
-        for table in KEPT_WRITES.into_iter().chain([KEPT_CHANGES]) {
-            let first = format!("SELECT rowid, noted_at FROM {table} ORDER BY rowid LIMIT 1");
+        let tables = KEPT_WRITES.into_iter().chain([KEPT_CHANGES]);
+        for (table, start) in (tables.map(|it| (it, 0))).chain([(KEPT_WRITES[0], CONTEXT_START)]) {
+            let first = format!(
+                "SELECT rowid, noted_at FROM {table} WHERE rowid > ? ORDER BY rowid LIMIT 1"
+            );
             let first = self
                 .0
-                .select(&first, [], |row| <(i64, i64)>::try_from(row))?
+                .select(&first, [start], |row| <(i64, i64)>::try_from(row))?
                 .pop();
             let is_due =
                 |it: &(i64, i64)| !(oldest - retention_ms / GRACE_SHARE..=newest).contains(&it.1);
@@ -229,21 +256,14 @@ impl<'a> KeptEntries<'a> {
         self.0.run(&delete, row).map(drop)
     }
 
-    /// How many bytes had been added to a table with its first row, and with its last.
+    /// How many bytes had been added to a table with its first row, and with its last. Context does not count.
     fn ends_of(&self, table: &str) -> Result<Option<(i64, i64)>> {
         let select = format!(
-            "SELECT (SELECT min(reached) FROM {table}), (SELECT max(reached) FROM {table})"
+            "SELECT (SELECT min(reached) FROM {table} WHERE reached > 0), (SELECT max(reached) FROM {table})"
         );
         let read = |row: &rusqlite::Row<'_>| <(Option<i64>, Option<i64>)>::try_from(row);
         let ends = self.0.select(&select, [], read)?.pop();
         Ok(ends.and_then(|(first, last)| first.zip(last)))
-    }
-
-    /// Whether the store's kept writes take less than half of the least room. In a busy store they soon
-    /// take more, so what is kept only on this condition costs little flash.
-    pub fn has_room_to_spare(&self) -> Result<bool> {
-        let ends = self.ends_of(KEPT_WRITES[0])?;
-        Ok(ends.is_none_or(|(first, last)| last - first < LEAST_ROOM_BYTES / 2))
     }
 
     /// Forgets the oldest writes where they take more than their room. The rows that they made can still
@@ -251,7 +271,7 @@ impl<'a> KeptEntries<'a> {
     pub fn forget_excess(&self) -> Result<()> {
         for table in KEPT_WRITES {
             if let Some(through) = self.excess_of(table, LEAST_ROOM_BYTES)? {
-                let delete = format!("DELETE FROM {table} WHERE reached <= ?");
+                let delete = format!("DELETE FROM {table} WHERE reached BETWEEN 0 AND ?");
                 self.0.run(&delete, [through])?;
             }
         }

@@ -159,7 +159,7 @@ CREATE INDEX circlestore__tails_by_circle ON circlestore__tails (audience, circl
 
 -- Signed entries that this device keeps for the store's retention, in case a relay is restored from a backup that lacks
 -- them. See kept_entries.rs. Writes are in two tables, so that the purge of a circle need not write the store's again.
--- `reached` is how many bytes a table has been given, up to and with the row.
+-- `reached` is how many bytes a table has been given, up to and with the row. Those kept as context count from below 0.
 CREATE TABLE circlestore__kept_store_writes (
   reached  INTEGER PRIMARY KEY,
   audience TEXT NOT NULL,

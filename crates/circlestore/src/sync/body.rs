@@ -8,7 +8,7 @@ use circlestore_protocol::{
     codec::{decode_canonical, encode},
 };
 use circlestore_rows::{
-    Correction, Loss, OpenedPart, ReplacedParents, Undisputed,
+    Correction, Loss, LostPage, OpenedPart, ReplacedParents, Undisputed,
     schema::{Schema, SchemaMark},
 };
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ const RETURNED_TO_CIRCLE: u8 = 4;
 const RETURNED_RESTORE: u8 = 5;
 const RETURNED_UNDISPUTED: u8 = 6;
 const CORRECTION: u8 = 7;
+const LOST_DELETES: u8 = 8;
 /// It leaves room for further kinds of body.
 const MARKED: u8 = 16;
 
@@ -98,7 +99,7 @@ impl ReturnedPart {
 
     /// What its first author wrote to the audience, if this is the write that `header` names. The
     /// header's signature has been checked, and covers all the rest.
-    pub fn open(
+    pub fn open_as_written(
         &self,
         store: StoreId,
         audience: Audience,
@@ -120,8 +121,18 @@ impl ReturnedPart {
         let bytes =
             AudienceKey::from_slice(key)?.open_part((entry.author, entry.stamp.id), sealed)?;
         // Migrations come back at other positions. The device that gives a part back has compared the schemas.
-        let mut body =
-            PartBody::open(&write.format.unpad(bytes)?, store, audience, write).unmarked();
+        Some(PartBody::open(&write.format.unpad(bytes)?, store, audience, write).unmarked())
+    }
+
+    /// The same, as it is to be folded now.
+    pub fn open(
+        &self,
+        store: StoreId,
+        audience: Audience,
+        header: &ReturnedWrite,
+        format: StoreFormat,
+    ) -> Option<PartBody> {
+        let mut body = self.open_as_written(store, audience, header, format)?;
         if let PartBody::Changes(part) = &mut body {
             part.terms.purpose.move_conflicts(&self.resolves);
             if let Some(named) = &self.renumbered {
@@ -175,6 +186,15 @@ impl PartBody {
         encode(&(MIGRATION, migration))
     }
 
+    pub fn of_lost_deletes(pages: &[LostPage]) -> Vec<u8> {
+        encode(&(LOST_DELETES, pages))
+    }
+
+    /// The pages that a part tells of. To the fold such a part has no changes.
+    pub fn lost_deletes_in(bytes: &[u8]) -> Option<Vec<LostPage>> {
+        decode_canonical(bytes.strip_prefix(&[LOST_DELETES])?).ok()
+    }
+
     pub fn of_contents(contents: &SealedManifest) -> Vec<u8> {
         encode(&(CONTENTS, contents))
     }
@@ -223,6 +243,12 @@ impl PartBody {
             let body = ReturnedPart::decode(bytes)
                 .and_then(|it| it.open(store, audience, header, write.format));
             return body.unwrap_or(Self::Malformed);
+        }
+        if matches!((bytes, kind), ([LOST_DELETES, ..], WriteKind::Restated(_)))
+            && write.format >= StoreFormat::SIX
+            && audience == Audience::Store
+        {
+            return Self::Changes(OpenedPart::default());
         }
         if let [CORRECTION, rest @ ..] = bytes {
             let may_be_one = matches!(kind, WriteKind::Restated(_))

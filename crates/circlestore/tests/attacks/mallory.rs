@@ -8,8 +8,8 @@ use std::{
 
 use circlestore::{Audience, Device, Entropy, Position, SystemEntropy, WriteId};
 use circlestore_protocol::{
-    Body, Composer, Entry, Identity, Intent, Keyring, Migration, MigrationTerms, PartSlot, Rosters,
-    Stamp, Submission, UnsealedPart, Write, WriteKind,
+    Body, Composer, Entry, FirstSigned, Identity, Intent, Keyring, LostChange, Migration,
+    MigrationTerms, PartSlot, Rosters, Stamp, Submission, UnsealedPart, Write, WriteKind,
     codec::{decode, encode},
     message::{Hello, Mark, Refusal, ToDevice, ToRelay},
 };
@@ -110,6 +110,19 @@ impl Mallory {
                 &mut rng(),
             )
             .unwrap()
+    }
+
+    /// Her entry that gives back another's change to the store's roster.
+    pub fn give_back(&mut self, stage: &Stage, entry: &Entry) -> Submission {
+        self.rosters(stage);
+        let lost = LostChange {
+            audience: Audience::Store,
+            first: &FirstSigned::of(entry).unwrap(),
+            name: None,
+            follows_a_removal: false,
+        };
+        let stamp = self.last.followed_by(WriteId(rand::random()));
+        self.composer().give_back(stamp, lost, &mut rng()).unwrap()
     }
 
     /// A write with an id and parts of her choosing.

@@ -970,6 +970,56 @@ fn a_pending_write_loses_if_another_migration_has_taken_the_place_of_the_one_it_
 }
 
 #[test]
+fn a_write_loses_if_it_goes_without_the_lost_migration_that_had_converted_its_column() {
+    for is_saved in [false, true] {
+        let (mut stage, [ada, laptop]) = two_admins();
+        let ben = stage.hire("Ben");
+        let backup = stage.engine.backup();
+        laptop.migrate(LOST).unwrap();
+        stage.sync(&[&laptop, &ben]);
+        run(&ben, "UPDATE price SET amount = 600");
+        if is_saved {
+            stage.sync(&[&ben]);
+        }
+
+        restore(&mut stage, &backup);
+        ada.restart_store().unwrap();
+        ada.end_restart().unwrap();
+        stage.sync(&[&ada, &ben, &ada]);
+        assert_eq!(column(&ada, "SELECT amount FROM price"), [5.into()]);
+        let kept = "SELECT error FROM circlestore_conflicts WHERE table_name = 'price'";
+        assert_eq!(column(&ada, kept), ["SchemaChanged".into()]);
+    }
+}
+
+#[test]
+fn a_spanning_write_loses_whole_if_another_migration_has_displaced_the_one_that_its_circle_needs() {
+    use crate::restarts::{LEFT, NOTES, TAKE, note, restart, with_team};
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let laptop = stage.link(&ada);
+    stage.sync(&[&laptop, &ada]);
+    let backup = stage.engine.backup();
+    run(&ben, &(note(circle, "before") + TAKE));
+    stage.sync(&[&ben]);
+    ada.migrate("ALTER TABLE note ADD dose").unwrap();
+    stage.sync(&[&ada, &cleo, &ben]);
+    run(&ben, &format!("UPDATE note SET dose = 2; {TAKE}"));
+    stage.sync(&[&ben, &ada]);
+
+    restore(&mut stage, &backup);
+    laptop.migrate("ALTER TABLE stock ADD shelf").unwrap();
+    stage.sync(&[&laptop]);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
+    assert_eq!(column(&ben, NOTES), ["before".into()]);
+    assert_eq!(
+        column(&ben, LEFT),
+        [9.into()],
+        "the store's part applies alone"
+    );
+}
+
+#[test]
 fn a_restored_relay_takes_no_migration_in_the_place_of_a_lost_one() {
     let (mut stage, [ada, laptop]) = two_admins();
     let backup = stage.engine.backup();

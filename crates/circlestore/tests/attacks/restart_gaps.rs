@@ -34,6 +34,15 @@ pub fn crowd_out_old_changes(stage: &mut Stage, device: &Device) {
     }
 }
 
+/// Writes more to the store than other devices keep as context, and leaves the rows as they were.
+pub fn crowd_out_context(stage: &mut Stage, writer: &Device) {
+    let large = "INSERT INTO stock (id, name) VALUES ('large', hex(randomblob(300000)))";
+    stage.sync(&[writer]);
+    run(writer, large);
+    run(writer, "DELETE FROM stock WHERE id = 'large'");
+    stage.sync(&[writer]);
+}
+
 /// Makes a device forget the writes that it has kept, as it does once the retention has passed.
 pub fn let_the_retention_pass(stage: &mut Stage, device: &Device) {
     std::thread::sleep(std::time::Duration::from_millis(2));
@@ -53,7 +62,8 @@ fn a_row_that_nobody_gives_back_stays_on_the_device_that_had_read_it() {
     let gone = stage.hire("Dan");
     let backup = stage.engine.backup();
     run(&gone, MASKS);
-    stage.sync(&[&gone, &cleo]);
+    crowd_out_context(&mut stage, &gone);
+    stage.sync(&[&cleo]);
     restore(&mut stage, &backup);
     restart(&mut stage);
     stage.sync(&[&cleo]);
@@ -81,10 +91,12 @@ fn a_row_that_nobody_gives_back_stays_on_the_device_that_had_read_it() {
 #[test]
 fn no_row_is_listed_if_its_author_returns_before_the_restart_ends() {
     let (mut stage, [_, _, cleo], _) = with_team();
-    let dan = stage.hire("Dan");
+    let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
     let backup = stage.engine.backup();
     run(&dan, MASKS);
-    stage.sync(&[&dan, &cleo]);
+    stage.sync(&[&dan]);
+    crowd_out_context(&mut stage, &eve);
+    stage.sync(&[&cleo]);
     restore(&mut stage, &backup);
     restart(&mut stage);
     stage.sync(&[&cleo]);
@@ -480,6 +492,74 @@ fn a_member_cannot_write_to_a_closed_circle_during_a_restart() {
     assert!(outcome.is_err(), "the relay takes it");
 }
 
+// Known issue review-8.
+#[test]
+#[should_panic(expected = "the earlier write is shut out")]
+fn a_member_cannot_shut_out_anothers_lost_write_by_giving_back_a_later_one_first() {
+    let (mut stage, ..) = with_team();
+    let [mut author, mut carrier] = [(); 2].map(|()| Mallory::hired(&mut stage));
+    let backup = stage.engine.backup();
+    let [earlier, later] = [(); 2].map(|()| {
+        let body = [(Audience::Store, vec![])].into();
+        let signed = author.write(&stage, WriteId(rand::random()), body);
+        author.submit(&mut stage, signed.clone()).unwrap();
+        signed
+    });
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+    let [_, outcome] = [later, earlier].map(|signed| {
+        let returned = as_if_lost(&stage, &mut carrier, &signed, Audience::Store);
+        carrier.submit(&mut stage, returned)
+    });
+    assert!(outcome.is_ok(), "the earlier write is shut out");
+}
+
+// Known issue review-8.
+#[test]
+#[should_panic(expected = "the relay takes it")]
+fn a_member_cannot_enrol_a_device_with_an_expired_code_during_a_restart() {
+    let (mut stage, [ada, ..], _) = with_team();
+    let mut carrier = Mallory::hired(&mut stage);
+    let hour = std::time::Duration::from_secs(3600);
+    let code = ada.invite("Dan", false, hour).unwrap().code;
+    stage.sync(&[&ada]);
+    let mut join = None;
+    stage.crash_after(&with_code(&code), 50, |_, sent| {
+        if let Some(ToRelay::Enrol { submission, .. }) = sent.last() {
+            join = Some(submission.entry.clone());
+            sent.clear();
+        }
+    });
+    restart(&mut stage);
+    stage.relay.advance(2 * hour);
+    assert_eq!(failure(&mut stage, &with_code(&code)), "InviteEnded");
+    let returned = carrier.give_back(&stage, &join.unwrap());
+    let outcome = carrier.submit(&mut stage, returned);
+    assert!(outcome.is_err(), "the relay takes it");
+}
+
+// Known issue review-8.
+#[test]
+#[should_panic(expected = "the relay takes it")]
+fn a_member_cannot_give_back_a_write_that_a_relay_has_refused() {
+    let (mut stage, [_, ben, _], circle) = with_team();
+    let [mut author, mut carrier] = [(); 2].map(|()| Mallory::hired(&mut stage));
+    let users = [&author, &carrier].map(|it| it.device.user().unwrap());
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &users, false).unwrap();
+    stage.sync(&[&ben]);
+    let audience = circle.into();
+    let signed = author.write(&stage, WriteId(rand::random()), [(audience, vec![])].into());
+    ben.remove_members(circle, &users[..1]).unwrap();
+    run(&ben, &note(circle, "under the next key"));
+    stage.sync(&[&ben]);
+    author.submit(&mut stage, signed.clone()).unwrap_err();
+    restart(&mut stage);
+    let returned = as_if_lost(&stage, &mut carrier, &signed, audience);
+    let outcome = carrier.submit(&mut stage, returned);
+    assert!(outcome.is_err(), "the relay takes it");
+}
+
 #[test]
 fn an_admin_cannot_silence_a_device_by_claiming_to_restate_writes_that_it_has_yet_to_make() {
     let (mut stage, [ada, _, cleo], _) = with_team();
@@ -529,15 +609,11 @@ fn lose_a_spanning_write(is_member_throughout: bool) -> (Stage, Device, CircleId
     ben.add_members(circle, &user, false).unwrap();
     if is_member_throughout {
         stage.sync(&[&ben]);
-    } else {
-        // Ben has no room to spare for it either.
-        run(&cleo, TAKE);
-        run(&cleo, "UPDATE stock SET name = hex(randomblob(200000))");
-        stage.sync(&[&cleo]);
     }
     run(&gone, TAKE);
     stage.sync(&[&gone]);
     if !is_member_throughout {
+        crowd_out_context(&mut stage, &gone);
         stage.sync(&[&ben, &gone]);
     }
     run(&gone, &(note(circle, "dose") + MASKS));

@@ -2,11 +2,13 @@
 //! and the other never is. Once the store has been restarted, both must have the same rows and conflicts.
 
 use circlestore::{Audience, CircleId, Device, Value, WriteId};
+use circlestore_relay::testing::Memory;
 use fastrand::Rng;
 
 use crate::{
     restart_gaps::let_the_retention_pass,
-    restarts::{restart, restore},
+    restarts::restore,
+    restore_gate::restore_by_command,
     stage::{Stage, column, run},
 };
 
@@ -38,12 +40,14 @@ const SCHEMA: &str = "
         PRIMARY KEY (aud, id),
         FOREIGN KEY (aud, med) REFERENCES med ON DELETE CASCADE ON UPDATE CASCADE);";
 
-/// Ada, the admin, is in neither circle. Ben manages both, and Cleo is in both.
+/// Ada, the admin, is in neither circle. Ben manages both, and Cleo and Eve are in both.
 struct Ward {
     stage: Stage,
-    people: [Device; 3],
+    people: [Device; 4],
     circles: [CircleId; 2],
     dice: Rng,
+    /// The accidents have dice of their own, since only one of the two plays has them.
+    accidents: Rng,
     deletes: Vec<WriteId>,
 }
 
@@ -51,25 +55,65 @@ impl Ward {
     fn new(seed: u64) -> Self {
         let mut stage = Stage::with_schema(SCHEMA);
         let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+        let eve = stage.hire("Eve");
         run(
             &ada,
             "INSERT INTO stock VALUES ('gloves', 'Gloves'); INSERT INTO bed VALUES ('0', 0), ('1', 0), ('2', 0);
              INSERT INTO visit VALUES ('0', '0'), ('1', '1')",
         );
         stage.sync(&[&ada, &ben]);
-        let circles = [(); 2].map(|()| stage.circle(&ben, &[&cleo]));
-        stage.sync(&[&cleo, &ada]);
+        let circles = [(); 2].map(|()| stage.circle(&ben, &[&cleo, &eve]));
+        stage.sync(&[&cleo, &eve, &ada]);
         Self {
             stage,
-            people: [ada, ben, cleo],
+            people: [ada, ben, cleo, eve],
             circles,
             dice: Rng::with_seed(seed),
+            accidents: Rng::with_seed(!seed),
             deletes: Vec::new(),
         }
     }
 
     fn sync(&mut self, people: &[usize]) {
         (people.iter()).for_each(|&it| self.stage.sync(&[&self.people[it]]));
+    }
+
+    /// These people connect at the same time. Their devices crash, the relay does, and messages are cut off.
+    fn sync_with_accidents(&mut self, people: &[usize]) {
+        let (devices, dice) = (&self.people, &mut self.accidents);
+        for _ in 0..dice.usize(..10) {
+            let (who, steps) = (people[dice.usize(..people.len())], dice.u64(3..60));
+            let mut is_cut_off = false;
+            (self.stage).crash_after(&devices[who], steps, |stage, sent| {
+                let other = people[dice.usize(..people.len())];
+                if !sent.is_empty() && other != who && dice.u8(..4) == 0 {
+                    stage.crash_after(&devices[other], dice.u64(3..30), |_, _| {});
+                }
+                if is_cut_off || (!sent.is_empty() && dice.u8(..30) == 0) {
+                    sent.truncate(if is_cut_off { 0 } else { sent.len() / 2 });
+                    is_cut_off = true;
+                }
+            });
+            if dice.u8(..4) == 0 {
+                self.stage.restart_relay();
+            }
+        }
+    }
+
+    fn restore_and_restart(&mut self, backup: &Memory, story: Story) {
+        match story.has_accidents && self.accidents.bool() {
+            true => restore_by_command(&mut self.stage, backup),
+            false => restore(&mut self.stage, backup),
+        }
+        let everyone = [&[0], story.back].concat();
+        if story.has_accidents && !story.has_news {
+            self.sync_with_accidents(&everyone);
+        }
+        self.people[0].restart_store().unwrap();
+        if story.has_accidents {
+            self.sync_with_accidents(if story.has_news { &[0] } else { &everyone });
+        }
+        self.sync(&[0]);
     }
 
     /// One of these people makes a write, if it fits her rows. Now and then she has not read the latest.
@@ -143,15 +187,33 @@ impl Ward {
         drop(device.execute(&sql, &[]));
     }
 
+    /// Eve writes to rows that nobody else knows of, so that she does the same in both plays.
+    fn write_own_rows(&mut self) {
+        self.sync(&[3]);
+        let (aud, [id, parent]) = (self.circles[0], [2, 3].map(|most| self.dice.u8(..most)));
+        let bed = format!("(SELECT id FROM bed WHERE id = '{parent}')");
+        let visit = format!("(SELECT id FROM visit WHERE id = '{parent}')");
+        let sql = match self.dice.u8(..6) {
+            0..3 => format!(
+                "INSERT INTO med (aud, id, bed, visit) VALUES ('{aud}', 'eve{id}', {bed}, {visit})"
+            ),
+            3 => format!("INSERT INTO intake VALUES ('{aud}', 'eve{parent}', 'eve{id}', {visit})"),
+            4 => format!("UPDATE med SET bed = {bed}, given = given + 1 WHERE id = 'eve{id}'"),
+            _ => format!("DELETE FROM med WHERE id = 'eve{id}'"),
+        };
+        drop(self.people[3].execute(&sql, &[]));
+        self.sync(&[3]);
+    }
+
     /// A person's rows, her conflicts write by write, and how many of her writes have lost.
     fn view(&self, who: usize) -> Vec<String> {
         let lines = |sql: &str| {
             let rows = self.people[who].query(sql, &[]).unwrap().rows;
             Vec::from_iter(rows.iter().map(|row| {
                 let names = self.circles.iter().zip(["A", "B"]);
-                names.fold(format!("{row:?}"), |line, (id, name)| {
-                    line.replace(&id.to_string(), name)
-                })
+                // A row that is set aside again has the default of a column that came back ahead of it.
+                let line = format!("{row:?}").replace(r#",\"dose\":1"#, "");
+                names.fold(line, |line, (id, name)| line.replace(&id.to_string(), name))
             }))
         };
         let mut view = lines(
@@ -170,16 +232,24 @@ impl Ward {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default)]
 struct Story {
     /// Who reads the last part of the lost log, if not all do. Only these write it.
     read_on: Option<&'static [usize]>,
     /// The admin lacks the store's entries, and restates its rows.
     is_restated: bool,
-    /// The admin writes to the store after the restart, before any member is back.
+    /// So it is with Ben and the circles.
+    are_circles_restated: bool,
+    /// The admin and Eve, who had not read the lost part, write after the restart and before the others are back.
     has_news: bool,
     /// The restored relay is lost in its turn, and restored from the same backup.
     is_restored_twice: bool,
+    /// That second backup is made while the first restart is under way.
+    has_later_backup: bool,
+    /// The lost part has a migration that adds columns.
+    has_migration: bool,
+    /// Devices and the relay crash during the restart, and half of the restores close the gate.
+    has_accidents: bool,
     /// In this order the members come back.
     back: &'static [usize],
 }
@@ -191,7 +261,15 @@ fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
     let backup = ward.stage.engine.backup();
     run(&ward.people[0], "UPDATE stock SET name = 'Lost'");
     ward.sync(&[0]);
-    (0..40).for_each(|_| ward.write(&[0, 1, 2]));
+    (0..20).for_each(|_| ward.write(&[0, 1, 2]));
+    if story.has_migration {
+        let ddl = "ALTER TABLE med ADD dose DEFAULT 1; ALTER TABLE stock ADD shelf";
+        ward.people[0].migrate(ddl).unwrap();
+        ward.sync(&[0, 1, 2, 1]);
+        run(&ward.people[1], "UPDATE med SET dose = 2");
+        ward.sync(&[1]);
+    }
+    (0..20).for_each(|_| ward.write(&[0, 1, 2]));
     ward.sync(&[0, 1, 2]);
     if let Some(people) = story.read_on {
         (0..20).for_each(|_| ward.write(people));
@@ -200,23 +278,42 @@ fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
     if story.is_restated {
         let_the_retention_pass(&mut ward.stage, &ward.people[0]);
     }
+    if story.are_circles_restated {
+        let_the_retention_pass(&mut ward.stage, &ward.people[1]);
+        ward.sync(&[0]);
+    }
     if is_restored {
-        restore(&mut ward.stage, &backup);
-        restart(&mut ward.stage);
+        ward.restore_and_restart(&backup, story);
     }
     if story.has_news {
         ward.sync(&[0]);
-        (0..4).for_each(|_| ward.write_to_store(0));
-        ward.sync(&[0]);
+        for _ in 0..8 {
+            ward.write_own_rows();
+            ward.write(&[0]);
+        }
     }
     if is_restored && story.is_restored_twice {
-        ward.sync(&story.back[..1]);
-        restore(&mut ward.stage, &backup);
-        restart(&mut ward.stage);
+        let later = story.has_later_backup.then(|| ward.stage.engine.backup());
+        match story.has_accidents {
+            true => ward.sync_with_accidents(story.back),
+            false => ward.sync(&story.back[..1]),
+        }
+        ward.restore_and_restart(later.as_ref().unwrap_or(&backup), story);
+    }
+    if is_restored && story.has_accidents {
+        ward.sync_with_accidents(story.back);
+        // One of them may be waiting for another.
+        for &who in story.back.iter().chain(&[3]) {
+            ward.stage.crash_after(&ward.people[who], 200, |_, _| {});
+        }
     }
     (0..3).for_each(|_| ward.sync(story.back));
-    // The conflicts of the store's restated part do not come back.
-    let is_compared = |line: &String| !(story.is_restated && line.starts_with("[Text(\"store\")"));
+    // Where rows are restated, the conflicts of the writes that had lost do not come back.
+    let is_compared = |line: &String| match line.split('"').nth(1) {
+        Some("store") => !story.is_restated,
+        Some("A" | "B") => !story.are_circles_restated || line.contains("Deleted"),
+        _ => true,
+    };
     let mut views = Vec::from_iter(story.back.iter().map(|&it| ward.view(it)));
     if story.back.contains(&1) {
         // Dan replays the circles behind the store.
@@ -234,9 +331,18 @@ fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
 }
 
 fn check(story: Story) {
-    let seeds = std::env::var("RESTART_SEEDS").map_or(8, |it| it.parse().unwrap());
+    check_each(|_| story);
+}
+
+fn check_each(story_of: impl Fn(u64) -> Story) {
+    let seeds = std::env::var("RESTART_SEEDS").map_or(0..8, |it| {
+        let (first, end) = it.split_once("..").unwrap_or(("0", &it));
+        first.parse().unwrap()..end.parse().unwrap()
+    });
     let mut faults = Vec::new();
-    for seed in 0..seeds {
+    for seed in seeds {
+        let story = story_of(seed);
+        println!("seed {seed}: {story:?}");
         let (wanted, got) = (play(seed, story, false), play(seed, story, true));
         if let Some((wanted, got)) = wanted.iter().zip(&got).find(|(a, b)| a != b) {
             let only = |of: &[String], other: &[String]| {
@@ -310,7 +416,7 @@ fn circles_are_as_they_were_although_the_admin_had_read_less() {
 }
 
 #[test]
-fn circles_follow_the_deletes_that_are_made_before_a_member_is_back() {
+fn circles_follow_what_is_written_before_a_member_is_back() {
     check(Story {
         has_news: true,
         back: &[1, 2],
@@ -343,5 +449,45 @@ fn circles_are_as_they_were_although_the_admin_restates_less_than_members_had_re
         read_on: Some(&[1, 2]),
         back: &[1, 2],
         ..Story::default()
+    });
+}
+
+#[test]
+fn circles_follow_what_is_written_between_two_restores() {
+    check(Story {
+        has_news: true,
+        is_restored_twice: true,
+        back: &[1, 2],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_although_their_manager_restates_them() {
+    check(Story {
+        are_circles_restated: true,
+        back: &[1],
+        ..Story::default()
+    });
+}
+
+#[test]
+fn circles_are_as_they_were_whatever_crashes_during_the_restart() {
+    check_each(|seed| {
+        let mut dice = Rng::with_seed(seed).fork();
+        let read_on: [&[usize]; 6] = [&[0], &[1], &[2], &[0, 1], &[0, 2], &[1, 2]];
+        let back: [&[usize]; 2] = [&[1, 2], &[2, 1]];
+        let read_on = read_on.get(dice.usize(..7)).copied();
+        Story {
+            read_on,
+            is_restated: dice.u8(..4) == 0,
+            are_circles_restated: false,
+            has_news: dice.u8(..3) == 0 && read_on.is_none_or(|it| it.contains(&0)),
+            is_restored_twice: dice.u8(..3) == 0,
+            has_later_backup: dice.bool(),
+            has_migration: dice.u8(..3) == 0,
+            has_accidents: true,
+            back: back[dice.usize(..2)],
+        }
     });
 }

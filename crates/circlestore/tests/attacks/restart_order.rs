@@ -3,6 +3,7 @@
 use circlestore::{CircleId, Device, Invitation, Value};
 
 use crate::{
+    restart_gaps::{crowd_out_context, let_the_retention_pass},
     restarts::{NOTES, note, restart, restore, with_code, with_team},
     stage::{Stage, column, run},
 };
@@ -234,25 +235,156 @@ fn an_undo_that_comes_back_leaves_out_a_row_that_its_circle_had_deleted() {
     }
 }
 
-// Known issue returns-1.
-#[test]
-#[should_panic(expected = "the older name has landed on the newer")]
-fn a_write_to_the_store_stays_behind_one_that_its_author_had_read() {
+/// Ben makes a write, and Dan, who shares no circle with him, makes one on top of it. The admin has read neither,
+/// and Dan returns first. Returns the stock's names and the store's conflicts.
+fn return_in_the_other_order([first, second]: [&str; 2], is_busy: bool) -> Vec<Value> {
     let (mut stage, [_, ben, _], _) = with_team();
-    let dan = stage.hire("Dan");
+    let [dan, eve] = ["Dan", "Eve"].map(|name| stage.hire(name));
     let backup = stage.engine.backup();
-    run(&ben, "UPDATE stock SET name = 'older'");
-    stage.sync(&[&ben, &dan]);
-    run(&dan, "UPDATE stock SET name = 'newer'");
+    run(&ben, first);
+    stage.sync(&[&ben]);
+    if is_busy {
+        crowd_out_context(&mut stage, &eve);
+    }
+    stage.sync(&[&dan]);
+    run(&dan, second);
     stage.sync(&[&dan, &ben]);
     restore(&mut stage, &backup);
 
     restart(&mut stage);
     stage.sync(&[&dan, &ben]);
-    let name = column(&ben, "SELECT name FROM stock");
+    let sql = "SELECT name FROM stock UNION ALL SELECT error FROM circlestore_conflicts";
+    column(&ben, sql)
+}
+
+const RENAMES: [&str; 2] = [
+    "UPDATE stock SET name = 'older'",
+    "UPDATE stock SET name = 'newer'",
+];
+
+#[test]
+fn a_write_to_the_store_stays_behind_one_that_its_author_had_read() {
+    let names = return_in_the_other_order(RENAMES, false);
+    assert_eq!(names, ["newer".into()]);
+    let names = return_in_the_other_order(REPLACE_GLOVES, false);
+    assert_eq!(names, ["Other gloves".into()]);
+}
+
+// Known issue returns-1.
+#[test]
+#[should_panic(expected = "the older name has landed on the newer")]
+fn a_write_to_a_busy_store_stays_behind_one_that_its_author_had_read() {
+    let names = return_in_the_other_order(RENAMES, true);
     assert_eq!(
-        name,
+        names,
         ["newer".into()],
         "the older name has landed on the newer"
     );
+}
+
+#[test]
+fn a_member_who_had_not_read_an_undo_does_not_set_its_rows_aside_again() {
+    for has_read_the_delete in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        run(&ben, &note_on_gloves(circle, "order"));
+        stage.sync(&[&ben, &ada, &cleo]);
+        let delete = ada.execute("DELETE FROM stock", &[]).unwrap();
+        stage.sync(&[&ada, &ben]);
+        if has_read_the_delete {
+            stage.sync(&[&cleo]);
+        }
+        ben.undo_delete(delete.write.unwrap(), None).unwrap();
+        stage.sync(&[&ben, &ada]);
+        restore(&mut stage, &backup);
+
+        restart(&mut stage);
+        stage.sync(&[&ben, &cleo, &ben]);
+        assert_has(&ben, &["order"], &[]);
+    }
+}
+
+#[test]
+fn a_row_is_set_aside_although_restated_rows_hide_that_its_parent_was_replaced() {
+    for is_replaced_afterwards in [false, true] {
+        let (mut stage, [ada, ben, _], circle) = with_team();
+        let backup = stage.engine.backup();
+        if is_replaced_afterwards {
+            replace_gloves(&mut stage);
+            stage.sync(&[&ben]);
+        }
+        run(&ben, &note_on_gloves(circle, "old"));
+        stage.sync(&[&ben]);
+        if !is_replaced_afterwards {
+            replace_gloves(&mut stage);
+        }
+        let_the_retention_pass(&mut stage, &ada);
+        restore(&mut stage, &backup);
+
+        restart(&mut stage);
+        if is_replaced_afterwards {
+            replace_gloves(&mut stage);
+        }
+        stage.sync(&[&ben]);
+        assert_has(&ben, &[], &["ParentDeleted old"]);
+    }
+}
+
+/// In the lost part Ada replaces the gloves, which sets a medicine's intake and another medicine aside. Ben then does
+/// `next`. Ada restates the store, so those rows are still there when his write comes back, and Cleo has added one.
+fn meet_rows_that_had_been_set_aside(next: impl Fn(&Device, [CircleId; 2])) -> Vec<Value> {
+    let mut stage = Stage::with_schema(
+        "CREATE TABLE stock (id TEXT PRIMARY KEY, name TEXT, count);
+         CREATE TABLE med (aud TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, slot,
+             stock TEXT REFERENCES stock ON DELETE CASCADE, PRIMARY KEY (aud, id), UNIQUE (aud, slot));
+         CREATE TABLE intake (aud TEXT NOT NULL REFERENCES circlestore_circles, med TEXT,
+             stock TEXT REFERENCES stock ON DELETE CASCADE, PRIMARY KEY (aud, med),
+             FOREIGN KEY (aud, med) REFERENCES med ON DELETE CASCADE)",
+    );
+    let (ada, ben, cleo) = (stage.ada.clone(), stage.hire("Ben"), stage.hire("Cleo"));
+    run(&ada, "INSERT INTO stock VALUES ('gloves', 'Gloves', 1)");
+    stage.sync(&[&ada, &ben]);
+    let circles @ [first, _] = [(); 2].map(|()| stage.circle(&ben, &[&cleo]));
+    let rows = format!(
+        "INSERT INTO med VALUES ('{first}', 'old', 1, 'gloves'), ('{first}', 'kept', 2, NULL);
+         INSERT INTO intake VALUES ('{first}', 'kept', 'gloves')"
+    );
+    run(&ben, &rows);
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    replace_gloves(&mut stage);
+    stage.sync(&[&ben]);
+    next(&ben, circles);
+    stage.sync(&[&ben]);
+    let_the_retention_pass(&mut stage, &ada);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    run(
+        &cleo,
+        &format!("INSERT INTO med VALUES ('{first}', 'news', 3, NULL)"),
+    );
+    stage.sync(&[&cleo, &ben]);
+    let lost = "SELECT error FROM circlestore_outbox WHERE state = 'lost'";
+    assert_eq!(column(&ben, lost), []);
+    column(&ben, "SELECT id FROM med ORDER BY id")
+}
+
+#[test]
+fn a_lost_write_takes_its_unique_value_again_although_a_new_write_has_reached_its_table() {
+    let meds = meet_rows_that_had_been_set_aside(|ben, [first, _]| {
+        run(
+            ben,
+            &format!("INSERT INTO med VALUES ('{first}', 'next', 1, NULL)"),
+        )
+    });
+    assert_eq!(meds, ["kept", "news", "next"].map(Value::from));
+}
+
+#[test]
+fn a_lost_move_leaves_no_copy_behind_although_a_child_that_had_been_set_aside_is_in_its_way() {
+    let meds = meet_rows_that_had_been_set_aside(|ben, [first, second]| {
+        (ben.move_row("med", &["kept".into()], first.into(), second.into())).unwrap();
+    });
+    assert_eq!(meds, ["kept", "news"].map(Value::from));
 }

@@ -429,14 +429,16 @@ fn a_circle_that_comes_back_while_a_device_gives_back_gets_its_writes_too() {
 
 #[test]
 fn a_pending_write_waits_for_a_lost_migration_that_it_was_made_after() {
-    let (mut stage, [ada, _, cleo], _) = with_team();
+    let (mut stage, [ada, ben, cleo], _) = with_team();
     let laptop = stage.link(&ada);
     stage.sync(&[&laptop, &ada]);
     let backup = stage.engine.backup();
     laptop
         .migrate("ALTER TABLE stock ADD COLUMN size TEXT")
         .unwrap();
-    stage.sync(&[&laptop, &cleo]);
+    stage.sync(&[&laptop]);
+    crate::restart_gaps::crowd_out_context(&mut stage, &ben);
+    stage.sync(&[&cleo]);
     run(&cleo, "UPDATE stock SET size = 'large'");
     restore(&mut stage, &backup);
     restart(&mut stage);
@@ -565,4 +567,31 @@ fn a_delete_can_be_undone_for_as_long_as_the_relay_says_that_it_keeps_writes() {
         ben.undo_delete(delete, None).unwrap_err().name(),
         "NothingToUndo"
     );
+}
+
+#[test]
+fn a_restart_finishes_although_it_gives_back_another_admins_migration() {
+    for is_in_a_circle in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        ada.set_admin(ben.user().unwrap(), true).unwrap();
+        if is_in_a_circle {
+            ben.add_members(circle, &[ada.user().unwrap()], false)
+                .unwrap();
+        }
+        stage.sync(&[&ben, &ada, &ben]);
+        let backup = stage.engine.backup();
+        ben.migrate("ALTER TABLE stock ADD shelf TEXT").unwrap();
+        run(&ben, TAKE);
+        stage.sync(&[&ben, &ada, &cleo]);
+        restore(&mut stage, &backup);
+
+        ada.restart_store().unwrap();
+        if is_in_a_circle {
+            // Her circle's rows wait for a second witness, who is herself waiting for the restart.
+            assert_eq!(failure(&mut stage, &ada), "SchemaUnconfirmed");
+            let _ = stage.sync_with(&cleo, |_, _| {});
+        }
+        stage.sync(&[&ada, &cleo, &ben]);
+        assert_eq!(column(&cleo, LEFT), [Value::from(9)]);
+    }
 }

@@ -147,6 +147,24 @@ impl Stage {
         assert_eq!(error.name(), "SyncTimeout", "{error}");
     }
 
+    /// As [`Self::sync_with`], but the device's process is killed after so many steps.
+    pub fn crash_after(
+        &mut self,
+        device: &Device,
+        steps: u64,
+        meddle: impl FnMut(&mut Self, &mut Vec<ToRelay>),
+    ) {
+        if let Err(error) = self.drive(device, meddle, Some(steps)) {
+            let waits = [
+                "SyncTimeout",
+                "RelayRestored",
+                "RelayRolledBack",
+                "SchemaUnconfirmed",
+            ];
+            assert!(waits.contains(&error.name()), "{error}");
+        }
+    }
+
     fn drive(
         &mut self,
         device: &Device,

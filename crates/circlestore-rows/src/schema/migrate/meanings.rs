@@ -25,13 +25,18 @@ pub struct MigrationMeaning {
 }
 
 impl MigrationMeaning {
-    /// The migrations of both lists, from the first place at which they differ. There are none if one list only
-    /// lacks the other's latest, since those can still come back.
+    /// How many migrations both lists begin with.
+    pub fn shared(former: &[Self], present: &[Self]) -> usize {
+        let pairs = former.iter().zip(present);
+        (pairs.take_while(|(was, is)| was.statements == is.statements)).count()
+    }
+
+    /// The former migrations that are not back, and the present ones that are in their place.
     pub fn since_parting<'a>(former: &'a [Self], present: &'a [Self]) -> Vec<&'a Self> {
-        let mut pairs = former.iter().zip(present);
-        let parting = pairs.position(|(was, is)| was.statements != is.statements);
-        let since = |at: usize| former[at..].iter().chain(&present[at..]).collect();
-        parting.map(since).unwrap_or_default()
+        match Self::shared(former, present) {
+            at if at == former.len() => Vec::new(),
+            at => former[at..].iter().chain(&present[at..]).collect(),
+        }
     }
 
     /// Whether a part names what the migration has made, or says that its values need no converting by it.
@@ -54,6 +59,18 @@ impl MigrationMeaning {
 }
 
 impl Schema {
+    /// For each migration, oldest first: its position, if it has changed what a write to a circle can mean.
+    pub fn migrations_of_circles(&self) -> Vec<Option<Position>> {
+        let reaches_circles = |meaning: &MigrationMeaning| {
+            let widened = meaning.widened.iter().map(|it| it.0);
+            let mut tables = widened.chain(meaning.converted.iter().map(|it| it.0));
+            tables.any(|it| self[it].audience.is_some())
+        };
+        (self.migrations().zip(self.migration_meanings()))
+            .map(|((position, _), meaning)| reaches_circles(&meaning).then_some(position))
+            .collect()
+    }
+
     /// One for each migration, oldest first.
     pub fn migration_meanings(&self) -> Vec<MigrationMeaning> {
         let meaning = |(position, ddl): (Position, &str)| {

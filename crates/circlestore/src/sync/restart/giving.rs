@@ -4,8 +4,8 @@
 //! refusal, a lost connection or another device's getting there first needs no handling of its own.
 
 use circlestore_protocol::{
-    Audience, Chain, Head, Intent, RestartStep, Rosters, SchemaStanding, Unready, UnsealedPart,
-    WriteId, WriteKind,
+    Audience, Chain, Head, Intent, Rejection, RestartStep, Rosters, SchemaStanding, Unready,
+    UnsealedPart, WriteId, WriteKind,
 };
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     correcting::Correcting,
     covered,
     restating::{self, Restating},
-    rewind::queued_restart,
+    rewind::queued_step,
     unreturned, waiting,
     writes::WriteGiver,
 };
@@ -146,14 +146,15 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
     };
     syncer.session.giving.is_busy =
         waits == NextToSend::Giving || must_resume || (rewind.is_some() && !is_done);
-    let (basis, asked, has_older_write) = syncer.device.lock().read(|database| {
+    let (basis, [begin, end], has_older_write) = syncer.device.lock().read(|database| {
         if rewind.is_some_and(|it| it.has_another_circle_table(database)) {
             return Err(Tampering::Fork.into());
         }
         syncer.session.note_work(database, sync_state);
         Ok((
             basis_of(database, now_ms),
-            queued_restart(database).map(|it| it.id),
+            [RestartStep::Begin, RestartStep::End]
+                .map(|step| queued_step(database, step).map(|it| (it.seq, it.id))),
             restart.is_some_and(|it| covered::may_be_restated(database, it.position)),
         ))
     })?;
@@ -173,11 +174,23 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         return Ok(waits);
     }
     // That device may be lost, and then only a new restart ends the wait.
-    if let Some(id) = asked.filter(|_| is_owing || is_held_back || is_gated) {
-        return send_restart(syncer, basis, id).map(|()| NextToSend::Giving);
+    if let Some((seq, id)) = begin.filter(|_| is_owing || is_held_back || is_gated) {
+        // An end that it passes was meant for an earlier restart, and would cut this one short.
+        if let Some((_, end)) = end.filter(|it| it.0 < seq) {
+            syncer.session.wake_by(now_ms);
+            return outbound::reject(syncer, end, Rejection::Superseded.into())
+                .map(|()| NextToSend::Giving);
+        }
+        return send_step(syncer, basis, id, RestartStep::Begin);
     }
     if is_held_back {
-        return Ok(waits);
+        return witness_migration(syncer, basis).map(|()| waits);
+    }
+    // The items ahead of an end may be waiting for it.
+    let is_resumed = restart.is_some_and(|it| it.has_resumed && it.until.is_none());
+    let is_stuck = is_gated || (is_owing && is_done);
+    if let Some((_, id)) = end.filter(|_| is_resumed && is_stuck) {
+        return send_step(syncer, basis, id, RestartStep::End);
     }
     let is_over_budget = syncer.session.sender.pipeline.over_budget().is_some();
     if syncer.session.giving.is_busy && !is_another_first {
@@ -224,18 +237,31 @@ fn basis_of(database: &Database, now_ms: u64) -> Basis {
     }
 }
 
-/// The restart goes ahead of the outbox, which waits for all that follows from it.
-fn send_restart(syncer: &mut Syncer, basis: Basis, id: WriteId) -> Result<()> {
+/// Sends a queued step of a restart ahead of the outbox, which waits for what follows from it.
+fn send_step(
+    syncer: &mut Syncer,
+    basis: Basis,
+    id: WriteId,
+    step: RestartStep,
+) -> Result<NextToSend> {
     let (sender, mut context) = outbound::sender_of(syncer);
-    match sender.send_change(
-        &mut context,
-        basis,
-        id,
-        &Intent::Restart(RestartStep::Begin),
-    ) {
-        Err(Unready::Denied(denial)) => outbound::reject(syncer, id, denial),
-        Ok(()) | Err(Unready::NeedsEpoch(_)) => Ok(()),
+    if let Err(Unready::Denied(denial)) =
+        sender.send_change(&mut context, basis, id, &Intent::Restart(step))
+    {
+        outbound::reject(syncer, id, denial)?;
     }
+    Ok(NextToSend::Giving)
+}
+
+/// The restarting device may need a second witness of a migration that it has given back, and every other
+/// device may be waiting for it to finish.
+fn witness_migration(syncer: &mut Syncer, basis: Basis) -> Result<()> {
+    if let SchemaStanding::Owes(anchor) = anchoring::standing(syncer)?
+        && syncer.sync_state.rosters.store().awaits(&anchor)
+    {
+        anchoring::send(syncer, basis, anchor);
+    }
+    Ok(())
 }
 
 /// Goes through the phases until one has something under way.
@@ -276,17 +302,21 @@ fn take_step(syncer: &mut Syncer, basis: Basis, phase: &mut GivingPhase) -> Resu
         return Ok(GivingStep::UnderWay);
     }
     // What is given back is under the schema like any other write.
-    match anchoring::standing(syncer)? {
+    let held = syncer.sync_state.held.len();
+    let needs_a_witness = match anchoring::standing(syncer)? {
         SchemaStanding::Owes(anchor) => {
             anchoring::send(syncer, basis, anchor);
             return Ok(GivingStep::UnderWay);
         }
-        SchemaStanding::Unsettled | SchemaStanding::Contradicted => {
-            return Ok(GivingStep::UnderWay);
-        }
-        SchemaStanding::Anchored | SchemaStanding::Disputed => {}
+        // Only circles' rows wait for that.
+        SchemaStanding::Unsettled => held > 0,
+        SchemaStanding::Contradicted => true,
+        SchemaStanding::Anchored | SchemaStanding::Disputed => false,
+    };
+    syncer.session.sender.migrations.holds_a_write = needs_a_witness;
+    if needs_a_witness {
+        return Ok(GivingStep::UnderWay);
     }
-    let held = syncer.sync_state.held.len();
     // The writes of a circle that has only now come back were passed over, and must go before later ones.
     let has_other_circles = syncer.session.giving.held_for_writes != held;
     let has_news = syncer.session.giving.has_news;
@@ -415,7 +445,7 @@ fn finish(batch: &mut ReceiveBatch<'_>) -> Result<()> {
             unreturned::give_up(batch, audience)?;
         }
     }
-    super::writes::withdraw_pending_that_lost_their_meaning(batch)?;
+    super::meanings::withdraw_pending(batch)?;
     batch.sync_state.recovery.note_given(batch.database)
 }
 

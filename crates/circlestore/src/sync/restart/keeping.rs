@@ -6,7 +6,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::{giving, unreturned, waiting};
+use super::{giving, restating, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -39,6 +39,9 @@ pub(in crate::sync) fn note_write(
     {
         waiting::note_write(batch, position, entry, audience)?;
     }
+    if audience == Audience::Store {
+        restating::follow_stores(batch, position, entry, part)?;
+    }
     let Some(proof) = write
         .returned()
         .map(|it| it.proof)
@@ -54,14 +57,13 @@ pub(in crate::sync) fn note_write(
     let is_kept = may_keep
         || write.parts().any(|it| it.audience != Audience::Store)
         || author == user
-        || is_kept_for_a_circle(batch, author, position)?;
-    let has_former_rows = sync_state.recovery.has_former_rows(audience);
-    if !is_kept && !has_former_rows {
-        return Ok(());
-    }
+        || is_kept_for_a_circle(batch, author, position);
     let (rows, author) = (database.rows(), sync_state.rosters.enrolment(entry.actor()));
     let previous = rows.sequences().sequence_numbers(audience, author)?.write;
-    if has_former_rows {
+    let key = sync_state.keyring.get(audience, part.epoch);
+    let returned = key.filter(|_| write.returned().is_some());
+    let returned = returned.and_then(|key| ReturnedPart::decode(&entry.open(part, key)?));
+    if sync_state.recovery.has_former_rows(audience) {
         let numbers = (previous, proof.write_sequence);
         let has_number =
             (rows.former_state()).expect_write((audience, position), entry.actor(), numbers)?;
@@ -74,13 +76,17 @@ pub(in crate::sync) fn note_write(
         {
             rows.former_circle(audience).outdate()?;
         }
+        let header = write.returned().filter(|it| !has_number && !it.withdrawn);
+        let first = (returned.as_ref().zip(header)).and_then(|(it, header)| {
+            it.open_as_written(sync_state.rosters.id(), audience, header, write.format)
+        });
+        if let Some(PartBody::Changes(first)) = first {
+            (rows.former_circle(audience))
+                .leave_resolved(&first.terms.purpose.resolved(), position)?;
+        }
     }
-    let key = sync_state
-        .keyring
-        .get(audience, part.epoch)
-        .filter(|_| is_kept);
     let signed = key.and_then(|key| match write.returned() {
-        Some(_) => Some(ReturnedPart::decode(&entry.open(part, key)?)?.signed),
+        Some(_) => Some(returned?.signed),
         None => Some(SignedPart {
             entry: entry.showing(|it| it == audience),
             key: *key.as_bytes(),
@@ -106,36 +112,25 @@ pub(in crate::sync) fn note_write(
         resolves,
         loss: None,
     };
-    database
-        .kept_entries()
-        .keep_write(audience, position, database.unix_ms(), &kept)
+    let (entries, now) = (database.kept_entries(), database.unix_ms());
+    match is_kept {
+        true => entries.keep_write(audience, position, now, &kept),
+        false => entries.keep_context(position, now, &kept),
+    }
 }
 
-/// Whether this device keeps another user's write to the store alone, because its own user is in a
-/// circle. A member's spanning write can come back only behind all her earlier writes to the store.
-///
-/// A manager keeps those of her circles' members. Anyone may become a member, but those who are not yet get only
-/// the room that is to spare. So do a plain member's fellow members.
+/// Whether this device keeps another user's write to the store alone, because its own user manages a circle of
+/// hers. A member's spanning write can come back only behind all her earlier writes to the store.
 fn is_kept_for_a_circle(
     batch: &ReceiveBatch<'_>,
     author: Option<UserId>,
     position: Position,
-) -> Result<bool> {
+) -> bool {
     let rosters = &batch.sync_state.rosters;
-    let Some((user, author)) = batch.database.progress().user.zip(author) else {
-        return Ok(false);
-    };
-    let manages_a_circle_of = |member| {
-        let mut circles = rosters.circles_of(member, position);
+    (batch.database.progress().user.zip(author)).is_some_and(|(user, author)| {
+        let mut circles = rosters.circles_of(author, position);
         circles.any(|it| rosters.role(user, it.into(), position) == Some(Role::Manager))
-    };
-    let shares_a_circle = || {
-        let mut circles = rosters.circles_of(user, position);
-        circles.any(|it| rosters.role(author, it.into(), position).is_some())
-    };
-    Ok(manages_a_circle_of(author)
-        || ((manages_a_circle_of(user) || shares_a_circle())
-            && batch.database.kept_entries().has_room_to_spare()?))
+    })
 }
 
 /// Keeps a saved write of this device that it will not read from the log, since a load has passed over it

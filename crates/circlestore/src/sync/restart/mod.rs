@@ -16,6 +16,7 @@
 //! | `correcting` | undoes what it has done to a circle that the store's deletes came back first |
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
+//! | `meanings` | withdraws a write whose migration is not back after that |
 //! | `covered` | finishes queued writes that another device has given back |
 
 mod absent;
@@ -24,6 +25,7 @@ mod correcting;
 mod covered;
 pub(super) mod giving;
 pub(super) mod keeping;
+mod meanings;
 pub(super) mod recovery;
 mod restating;
 pub(super) mod rewind;

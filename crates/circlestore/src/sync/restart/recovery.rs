@@ -16,10 +16,6 @@ const RECORD: &str = "recovery";
 /// The record of the deletes in the log that the device last left.
 pub(super) const FORMER_DELETES: &str = "former deletes";
 const NO_ADMIN: &str = "rewound as no admin";
-/// The meanings of the migrations in the latest rewind's [`FormerSchema`].
-pub(super) const FORMER_MEANINGS: &str = "former meanings";
-/// The `seq` of the last item that was queued under those migrations.
-pub(super) const FORMER_ITEMS: &str = "former items";
 
 /// It is stored by each method that changes it, in the caller's transaction.
 #[derive(Default, Serialize, Deserialize)]
@@ -194,6 +190,7 @@ impl Recovery {
         database.kept_entries().forget_owed()?;
         waiting::forget(database, |_| true)?;
         database.forget(FORMER_DELETES)?;
+        database.rows().lost_deletes().forget()?;
         self.latest = None;
         database.put(RECORD, self)
     }

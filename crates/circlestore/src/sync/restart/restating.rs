@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use circlestore_protocol::{Audience, CoveredWrites, Guard, Role, Rosters, WriteKind};
+use circlestore_protocol::{
+    Audience, CoveredWrites, Guard, Part, Position, Role, Rosters, StoreFormat, VerifiedEntry,
+    WriteKind, limits,
+};
 use circlestore_rows::OpenedPart;
 
 use super::{
@@ -101,6 +104,9 @@ impl Restating {
             if let Some(writes) = self.plan_schema(batch)? {
                 return Ok(writes);
             }
+            if let Some(write) = tell_of_deletes(batch, audience)? {
+                return Ok(vec![write]);
+            }
             batch.take_writes_off()?;
             let now = batch.database.progress().data.position;
             (batch.database.rows().former_circle(audience)).follow_deaths(now)?;
@@ -134,7 +140,7 @@ impl Restating {
             write.parts[0].guard = guard;
             return Ok(vec![write]);
         }
-        let mut room = circlestore_protocol::limits::IN_FLIGHT_BYTES;
+        let mut room = limits::IN_FLIGHT_BYTES;
         let (schema, rosters) = (batch.database.rows().schema(), &batch.sync_state.rosters);
         let bodies = self
             .parts
@@ -199,6 +205,42 @@ pub(super) fn circles_to_restate(syncer: &mut Syncer) -> Result<BTreeSet<Audienc
         Ok(())
     })?;
     Ok(circles)
+}
+
+/// The next write that tells of the [deletes](circlestore_rows::LostDeletes) that the store's rows will stand for.
+fn tell_of_deletes(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<Option<UnsealedWrite>> {
+    if audience != Audience::Store || batch.sync_state.rosters.store().format() < StoreFormat::SIX {
+        return Ok(None);
+    }
+    let pages = (batch.database.rows().lost_deletes()).untold(limits::WRITE_BYTES / 2)?;
+    let body = (!pages.is_empty()).then(|| PartBody::of_lost_deletes(&pages));
+    Ok(body.map(|body| restated(batch, audience, Vec::new(), body)))
+}
+
+/// Follows a part of the store's, if it tells of those deletes or ends a restating.
+pub(super) fn follow_stores(
+    batch: &ReceiveBatch<'_>,
+    position: Position,
+    entry: &VerifiedEntry,
+    part: &Part,
+) -> Result<()> {
+    let kind = entry.write().map(|it| &it.kind);
+    let (Some(WriteKind::Restated(covered)), Some(_)) = (kind, batch.sync_state.recovery.latest())
+    else {
+        return Ok(());
+    };
+    let deletes = batch.database.rows().lost_deletes();
+    if !covered.is_empty() {
+        return Ok(deletes.note_restated(position)?);
+    }
+    let key = batch.sync_state.keyring.get(Audience::Store, part.epoch);
+    let Some(pages) = key.and_then(|key| PartBody::lost_deletes_in(&entry.open(part, key)?)) else {
+        return Ok(());
+    };
+    if entry.author == batch.identity.id() {
+        deletes.note_told(&pages)?;
+    }
+    Ok(deletes.follow(&pages, position)?)
 }
 
 /// A circle's former rows stay until it has been corrected.

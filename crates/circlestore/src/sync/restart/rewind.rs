@@ -7,7 +7,8 @@ use circlestore_protocol::{
 use circlestore_rows::ReadThrough;
 
 use super::{
-    recovery::{FORMER_ITEMS, FORMER_MEANINGS, FormerSchema, Rewind},
+    meanings,
+    recovery::{FormerSchema, Rewind},
     unreturned,
 };
 use crate::{
@@ -43,13 +44,18 @@ pub(in crate::sync) fn look_at_restored_log(
 
 /// The restart that this device's user has asked for, while it is not in the log.
 pub(super) fn queued_restart(database: &Database) -> Option<&Item> {
-    let begins = |it: &&Item| matches!(it.task, Task::Change(Intent::Restart(RestartStep::Begin)));
+    queued_step(database, RestartStep::Begin)
+}
+
+/// The first item that takes this step of a restart, and is not in the log.
+pub(super) fn queued_step(database: &Database, step: RestartStep) -> Option<&Item> {
+    let takes_it = |it: &&Item| matches!(it.task, Task::Change(Intent::Restart(of)) if of == step);
     database
         .outbox()
         .items()
         .iter()
         .filter(|it| it.saved.is_none())
-        .find(begins)
+        .find(takes_it)
 }
 
 /// For a device that joined after the backup was made, and whose enrolment nobody else has given back.
@@ -213,17 +219,13 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
     }
     let schema = match earlier.filter(|_| !sync_state.recovery.with_former_rows().is_empty()) {
         Some(earlier) => earlier.schema.clone(),
-        None => {
-            let meanings = rows.schema().map(|it| it.migration_meanings());
-            database.put(FORMER_MEANINGS, &meanings.unwrap_or_default())?;
-            let last = database.outbox().items().back().map_or(0, |it| it.seq);
-            database.put(FORMER_ITEMS, &last)?;
-            FormerSchema {
-                migrations: rows.originals().migrations()?,
-                rewrites: rows.originals().rewrites(),
-            }
-        }
+        None => FormerSchema {
+            migrations: rows.originals().migrations()?,
+            rewrites: rows.originals().rewrites(),
+        },
     };
+    let has_former_rows = !sync_state.recovery.with_former_rows().is_empty();
+    meanings::note_rewind(database, has_former_rows)?;
 
     let devices = former.store().principals().filter(|(_, it)| it.is_device());
     let devices: std::collections::BTreeMap<_, _> =
@@ -266,6 +268,9 @@ fn set_aside(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -
     let user = database.progress().user;
     let is_admin =
         queued_restart(database).is_some() || user.is_some_and(|it| former.store().is_admin(it));
+    if is_admin {
+        rows.lost_deletes().keep(read.restarts)?;
+    }
     let rewinds = (sync_state.recovery).note_rewind(database, rewind, is_admin)?;
     database.put(
         super::recovery::FORMER_DELETES,

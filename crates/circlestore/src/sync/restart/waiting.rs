@@ -63,9 +63,11 @@ pub(super) fn forget(database: &Database, is_over: impl Fn(Audience) -> bool) ->
 }
 
 /// How much longer a write to these audiences should wait. It is 0 if the write can go.
+/// `precedes_migration` says that the device is giving back the next of the lost migrations itself.
 pub(super) fn wait_ms(
     batch: &ReceiveBatch<'_>,
     audiences: impl Iterator<Item = Audience>,
+    precedes_migration: bool,
 ) -> Result<u64> {
     let (rosters, database) = (&batch.sync_state.rosters, &*batch.database);
     let is_open = rosters.restarts().open_at(Rosters::NOW).is_some();
@@ -74,7 +76,8 @@ pub(super) fn wait_ms(
     };
     // An admin or a keeper may be the one who has the migration, and gives it back in its turn.
     let user = rosters.store().user(database.user()?);
-    let awaits_migration = !user.is_some_and(|it| it.may_keep(Rosters::NOW))
+    let awaits_migration = !precedes_migration
+        && !user.is_some_and(|it| it.may_keep(Rosters::NOW))
         && database.rows().originals().migrations()?.len() < rewind.schema.migrations.len();
     let restatings = load(database)?;
     let starts = audiences
@@ -89,7 +92,7 @@ pub(super) fn outbox_wait_ms(batch: &ReceiveBatch<'_>) -> Result<u64> {
     let is_owing = (batch.sync_state.recovery.latest()).is_some_and(|it| !it.has_given);
     let mut items = batch.database.outbox().items().iter();
     if is_owing && items.any(|it| it.saved.is_none() && matches!(it.task, Task::Write(_))) {
-        wait_ms(batch, std::iter::empty())
+        wait_ms(batch, std::iter::empty(), false)
     } else {
         Ok(0)
     }

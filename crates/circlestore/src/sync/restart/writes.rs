@@ -9,20 +9,20 @@ use circlestore_protocol::{
     Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
     StoreFormat, WriteId, WriteKind, codec::encode, limits,
 };
-use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, schema::MigrationMeaning};
+use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements};
 
 use super::{
     correcting,
     giving::{self, GivingStep, UnsealedWrite},
-    recovery::{FORMER_DELETES, FORMER_ITEMS, FORMER_MEANINGS},
+    meanings,
+    recovery::FORMER_DELETES,
     waiting,
 };
 use crate::{
     Result, Syncer,
     storage::{
-        Sql, Task,
+        Sql,
         kept_entries::{KeptWrite, Owed, OwedPlace},
-        outbox,
     },
     sync::{
         body::{PartBody, ReturnedPart},
@@ -41,17 +41,19 @@ pub(super) struct WriteGiver {
     restated: BTreeSet<Audience>,
     /// Read when a circle's write first needs them.
     undone: Option<Undone>,
+    /// Whether the latest plan ends with a migration.
+    migrates: bool,
 }
 
 /// The writes whose conflicts in a circle an owed write has restored.
 type Undone = BTreeSet<(Audience, WriteId)>;
 
-/// What the store has had since a circle's write was first logged.
+/// What has happened since a write was first logged.
 pub(super) struct Since<'a> {
     /// The write's position in the lost log.
     position: Position,
-    replacements: &'a Replacements,
-    undone: &'a Undone,
+    /// What the store has had. Only a write to a circle needs it.
+    in_store: Option<(&'a Replacements, &'a Undone)>,
 }
 
 /// The sequence numbers that the planned writes bring their authors to.
@@ -63,6 +65,7 @@ impl WriteGiver {
             after: OwedPlace::START,
             restated,
             undone: None,
+            migrates: false,
         }
     }
 
@@ -73,7 +76,7 @@ impl WriteGiver {
             planned = self.plan(batch)?;
             if let Some(writes) = planned.as_mut().filter(|it| !it.is_empty()) {
                 let parts = writes.iter().flat_map(|it| &it.parts);
-                wait_ms = waiting::wait_ms(batch, parts.map(|it| it.audience))?;
+                wait_ms = waiting::wait_ms(batch, parts.map(|it| it.audience), self.migrates)?;
                 guard_circles(batch, writes);
             }
             Ok(())
@@ -126,14 +129,8 @@ impl WriteGiver {
                     }
                 }
                 let position = first.place.position_at(batch.sync_state.recovery.rewinds());
-                let known = replacements.as_ref().zip(self.undone.as_ref());
-                let since = position
-                    .zip(known)
-                    .map(|(position, (replacements, undone))| Since {
-                        position,
-                        replacements,
-                        undone,
-                    });
+                let in_store = replacements.as_ref().zip(self.undone.as_ref());
+                let since = position.map(|position| Since { position, in_store });
                 for &(audience, _) in &parts {
                     if let Entry::Vacant(it) = will_correct.entry(audience) {
                         it.insert(correcting::is_possible(batch, audience)?);
@@ -142,6 +139,11 @@ impl WriteGiver {
                 let write = returning(batch, proof, &parts, since, |it| will_correct[&it])?;
                 bytes += write.parts.iter().map(|it| it.body.len()).sum::<usize>();
                 writes.push(write);
+                // What the later writes mean depends on its verdict.
+                self.migrates = is_a_migration(batch, proof, parts[0]);
+                if self.migrates {
+                    break;
+                }
             } else if writes.is_empty() {
                 self.after = parts[0].place;
             }
@@ -272,13 +274,38 @@ fn undone_after(batch: &ReceiveBatch<'_>, mut after: OwedPlace) -> Result<Undone
     }
 }
 
+fn is_a_migration(
+    batch: &ReceiveBatch<'_>,
+    proof: SequenceProof,
+    (audience, kept): (Audience, &KeptWrite),
+) -> bool {
+    let header = ReturnedWrite {
+        author: kept.signed.entry.author,
+        proof,
+        withdrawn: false,
+    };
+    let body = first_body(batch, &header, audience, kept);
+    matches!(body, Some(PartBody::Migration(_)))
+}
+
 /// The changes in a kept part, as its author made them.
-fn first_changes(
+pub(super) fn first_changes(
     batch: &ReceiveBatch<'_>,
     header: &ReturnedWrite,
     audience: Audience,
     kept: &KeptWrite,
 ) -> Option<OpenedPart> {
+    first_body(batch, header, audience, kept)?
+        .changes()
+        .cloned()
+}
+
+fn first_body(
+    batch: &ReceiveBatch<'_>,
+    header: &ReturnedWrite,
+    audience: Audience,
+    kept: &KeptWrite,
+) -> Option<PartBody> {
     let part = ReturnedPart {
         signed: kept.signed.clone(),
         loss: None,
@@ -288,9 +315,7 @@ fn first_changes(
         undisputed: None,
     };
     let store = batch.sync_state.rosters.id();
-    part.open(store, audience, header, StoreFormat::NEWEST)?
-        .changes()
-        .cloned()
+    part.open(store, audience, header, StoreFormat::NEWEST)
 }
 
 /// Has the relay refuse the first write to each circle, and so all after it, if the circle has a write that
@@ -305,59 +330,8 @@ fn guard_circles(batch: &ReceiveBatch<'_>, writes: &mut [UnsealedWrite]) {
     }
 }
 
-/// The lost migrations whose place others have taken, and those others.
-fn parted_migrations(batch: &ReceiveBatch<'_>) -> Result<Vec<MigrationMeaning>> {
-    let former: Vec<MigrationMeaning> = batch.database.get(FORMER_MEANINGS)?.unwrap_or_default();
-    let Some(schema) = (batch.database.rows().schema()).filter(|_| !former.is_empty()) else {
-        return Ok(Vec::new());
-    };
-    let present = schema.migration_meanings();
-    let parted = MigrationMeaning::since_parting(&former, &present);
-    Ok(parted.into_iter().cloned().collect())
-}
-
-/// Does for the writes that were pending at the rewind what [`has_lost_its_meaning`] does for those that are owed.
-pub(super) fn withdraw_pending_that_lost_their_meaning(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    let last: i64 = batch.database.get(FORMER_ITEMS)?.unwrap_or_default();
-    let (parted, mut meaningless) = (parted_migrations(batch)?, BTreeSet::new());
-    let items = batch.database.outbox().items().iter();
-    for item in items.take_while(|it| it.seq <= last && !parted.is_empty()) {
-        if item.saved.is_none() && matches!(&item.task, Task::Write(it) if !it.is_doomed()) {
-            let draft = outbox::draft_of(batch.database, item)?;
-            if (draft.parts.values()).any(|part| parted.iter().any(|it| it.matters_to(part))) {
-                meaningless.insert(item.id);
-            }
-        }
-    }
-    if meaningless.is_empty() {
-        return Ok(());
-    }
-    batch.take_writes_off()?;
-    for id in &meaningless {
-        outbox::doom_write(batch.database, *id, |part| {
-            part.withdrawn_for = Some(Loss::SchemaChanged)
-        })?;
-    }
-    Ok(())
-}
-
-/// Whether a write counts on a lost migration whose place another has taken. Its values would land in other
-/// columns, or in other units.
-fn has_lost_its_meaning(
-    batch: &ReceiveBatch<'_>,
-    header: &ReturnedWrite,
-    parts: &[(Audience, &KeptWrite)],
-) -> Result<bool> {
-    let parted = parted_migrations(batch)?;
-    let depends_on_them = |&(audience, kept): &(Audience, &KeptWrite)| {
-        first_changes(batch, header, audience, kept)
-            .is_some_and(|part| parted.iter().any(|it| it.matters_to(&part)))
-    };
-    Ok(!parted.is_empty() && parts.iter().any(depends_on_them))
-}
-
 /// The write that gives back these parts of one write. It is withdrawn if that had lost, if its store part
-/// has come back and lost, or if it [has lost its meaning](has_lost_its_meaning).
+/// has come back and lost, or if it [has lost its meaning](meanings).
 /// `since` is given if its position in the lost log is known. `will_correct` says whether this device expects
 /// to correct a circle afterwards.
 pub(super) fn returning(
@@ -380,7 +354,9 @@ pub(super) fn returning(
         proof,
         withdrawn,
     };
-    let is_meaningless = !withdrawn && has_lost_its_meaning(batch, &header, parts)?;
+    let position = since.as_ref().map(|it| it.position);
+    let is_meaningless =
+        !withdrawn && meanings::has_lost_its_meaning(batch, &header, parts, position)?;
     header.withdrawn |= is_meaningless;
     let (store, format) = (
         batch.sync_state.rosters.id(),
@@ -410,8 +386,7 @@ pub(super) fn returning(
         };
         if let Some(Since {
             position,
-            replacements,
-            undone,
+            in_store: Some((replacements, undone)),
         }) = since
             && body.replaced.is_some()
             && !(replacements.is_empty() && kept.resolves.is_empty())
