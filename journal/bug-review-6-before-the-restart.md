@@ -25,5 +25,7 @@ The sequencer then refuses writes, migrations, sealed names and roster snapshots
 
 **Tests.** `attacks/restore_gate.rs`, and `a_restored_relay_takes_no_write_for_a_removed_member_before_the_restart` in `attacks/restart_gaps.rs`, which failed before. Half of the simulation's restores now go through the gate.
 
-**Cost.** After a restore, writes wait as above, even if nothing was lost. A manager who lies can hold up writes to her circles, and the outboxes behind them, until an admin has restarted the store and ended the restart. An admin's phone that is put back to a backup from the lost part
-can close the gate again. There is a new refusal and a new error, `RelayRestored`. A relay of version 5 cannot read the trim points of a store that has a gate.
+**Cost.** After a restore, writes wait as above, even if nothing was lost. A manager who lies can hold up writes to her circles, and the outboxes behind them, until an admin has restarted the store and ended the restart.
+There is a new refusal and a new error, `RelayRestored`. A relay of version 5 cannot read the trim points of a store that has a gate.
+
+**Attacked.** By reading, by the promise check, and with generated histories in which devices and the relay crash behind the gate. Three ways kept it closed for good: [restart-1](bug-restart-1-a-restart-waits-for-a-witness.md), [restart-2](bug-restart-2-steps-that-wait-at-the-gate.md) and [check-6](bug-check-6-a-devices-backup-closes-the-gate-again.md). They are fixed.

@@ -56,9 +56,9 @@ impl StoreLog {
         (self.context.engine())
             .raise_trim_points(self.id, next.version, next.encode(), None)
             .await?;
-        tracing::info!(store = %self.id, %device, is_closed = next.gate.is_some(), "a greeting has changed the restore gate");
         next.version += 1;
         self.adopt_trim_points(next.into());
+        tracing::info!(store = %self.id, %device, is_closed = self.is_gated(), "a greeting has changed the restore gate");
         Ok(())
     }
 
@@ -66,7 +66,7 @@ impl StoreLog {
         let view = self.view();
         let gate = step(view.trim_points.gate.as_ref(), &view.state, device)?;
         let mut next = TrimPoints::clone(&view.trim_points);
-        next.gate = Some(gate).filter(|it| it.is_closed(view.state.rosters()));
+        next.gate = Some(gate).filter(|it| it.is_needed(view.state.rosters()));
         Some(next)
     }
 }

@@ -10,7 +10,7 @@
 //! The admin may not have read a removal that a manager has. So a manager's device that has shown that it had read
 //! further holds up her circles for longer: until it has followed the restart, or that has ended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, DeviceId, Entry, Invitee, Position, Restart, Rosters,
@@ -29,8 +29,34 @@ pub(crate) struct RestoreGate {
     unheard: BTreeSet<DeviceId>,
     /// Only a restart ends the wait for these.
     until_restart: BTreeSet<DeviceId>,
-    /// Those that have said that they had read further, and have yet to follow the restart.
-    ahead: BTreeSet<DeviceId>,
+    /// Those that have said that they had read further.
+    ahead: BTreeMap<DeviceId, Claim>,
+}
+
+/// A device's word that it had read further than this log goes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Claim {
+    /// Where the log ended then.
+    at: Position,
+    /// Whether the device has since greeted from this log. It may have been an old copy of itself, which was
+    /// only late for a restart.
+    has_followed: bool,
+}
+
+impl Claim {
+    /// Whether it holds up all that the device runs. One that has followed may have done so to restart the store.
+    fn awaits_restart(&self, rosters: &Rosters) -> bool {
+        restart_after(rosters, self.at).map_or(!self.has_followed, |it| !it.has_resumed)
+    }
+
+    /// Whether the device may have more to give back. That counts during the first restart alone, so that
+    /// another ends the wait for a device that is lost.
+    fn awaits_device(&self, rosters: &Rosters, device: DeviceId) -> bool {
+        let restarts = rosters.restarts();
+        let first = restarts.all().iter().find(|it| it.position > self.at);
+        let open = first.filter(|it| restarts.open_at(Rosters::NOW) == Some(it));
+        !self.has_followed && open.is_some_and(|it| it.author != device)
+    }
 }
 
 impl RestoreGate {
@@ -38,12 +64,12 @@ impl RestoreGate {
     pub fn after_restore(state: &LogState, earlier: Option<&Self>) -> Self {
         let rosters = state.rosters();
         let devices = rosters.store().principals().map(|(id, _)| id);
-        let earlier = earlier.filter(|it| it.awaits_restart(rosters));
+        let waiting = earlier.filter(|it| it.awaits_restart(rosters));
         Self {
             since: state.tip().position,
             unheard: devices.filter(|it| runs_any(rosters, *it)).collect(),
-            until_restart: earlier.map_or_else(BTreeSet::new, |it| it.until_restart.clone()),
-            ahead: earlier.map_or_else(BTreeSet::new, |it| it.ahead.clone()),
+            until_restart: waiting.map_or_else(BTreeSet::new, |it| it.until_restart.clone()),
+            ahead: earlier.map_or_else(BTreeMap::new, |it| it.ahead.clone()),
         }
     }
 
@@ -53,12 +79,17 @@ impl RestoreGate {
         state: &LogState,
         device: DeviceId,
     ) -> Option<Self> {
-        let gate = gate.filter(|it| it.is_closed(state.rosters()))?;
-        let has_followed = gate.restart(state.rosters()).is_some() && gate.ahead.contains(&device);
-        (has_followed || gate.unheard.contains(&device)).then(|| {
+        let rosters = state.rosters();
+        let gate = gate.filter(|it| it.is_closed(rosters))?;
+        // With no restart there was nothing to follow, so this is another copy of the device.
+        let claim = (gate.ahead.get(&device)).filter(|_| rosters.restarts().latest().is_some());
+        let claim = claim.filter(|it| !it.has_followed);
+        (claim.is_some() || gate.unheard.contains(&device)).then(|| {
             let mut next = gate.clone();
             next.unheard.remove(&device);
-            next.ahead.remove(&device);
+            if let Some(claim) = claim.and(next.ahead.get_mut(&device)) {
+                claim.has_followed = true;
+            }
             next
         })
     }
@@ -72,47 +103,49 @@ impl RestoreGate {
         state: &LogState,
         device: DeviceId,
     ) -> Option<Self> {
-        let rosters = state.rosters();
-        let gate = gate.filter(|it| it.awaits_restart(rosters));
+        let (rosters, tip) = (state.rosters(), state.tip().position);
+        let gate = gate.filter(|it| it.is_needed(rosters));
         let mut next = gate.cloned().unwrap_or(Self {
-            since: state.tip().position,
+            since: tip,
             unheard: BTreeSet::new(),
             until_restart: BTreeSet::new(),
-            ahead: BTreeSet::new(),
+            ahead: BTreeMap::new(),
         });
-        if next.unheard.contains(&device) || next.until_restart.contains(&device) {
-            next.ahead.insert(device);
-        }
         next.until_restart.append(&mut next.unheard);
-        // Otherwise it may only be late for the latest restart, and is about to follow that.
-        let has_followed = |restart: &Restart| {
+        // Otherwise it is late for the latest restart, and is about to follow that.
+        let has_written = |restart: &Restart| {
             (state.last(device)).is_some_and(|it| it.position >= restart.position)
         };
-        if runs_any(rosters, device) && rosters.restarts().latest().is_none_or(has_followed) {
-            next.until_restart.insert(device);
-            next.ahead.insert(device);
-        }
+        let is_known = (next.ahead.get(&device))
+            .is_some_and(|it| !it.has_followed && restart_after(rosters, it.at).is_none());
+        let at = if next.awaits_restart(rosters) && next.until_restart.contains(&device) {
+            Some(next.since)
+        } else {
+            let is_news = !is_known && rosters.restarts().latest().is_none_or(has_written);
+            (is_news && runs_any(rosters, device)).then_some(tip)
+        };
+        let has_followed = false;
+        (next.ahead).extend(at.map(|at| (device, Claim { at, has_followed })));
         Some(next).filter(|next| next.is_closed(rosters) && Some(next) != gate)
     }
 
     /// Whether anything may be waiting.
     pub fn is_closed(&self, rosters: &Rosters) -> bool {
-        self.awaits_restart(rosters) || self.yet_to_follow(rosters).next().is_some()
+        let waits = |(device, claim): (&DeviceId, &Claim)| {
+            claim.awaits_restart(rosters) || claim.awaits_device(rosters, *device)
+        };
+        self.awaits_restart(rosters) || self.ahead.iter().any(waits)
     }
 
-    /// The devices that are known to have more to give back. They count during the first restart alone, so
-    /// that another ends the wait for one that is lost.
-    fn yet_to_follow(&self, rosters: &Rosters) -> impl Iterator<Item = DeviceId> {
-        let restarts = rosters.restarts();
-        let first = restarts.all().iter().find(|it| it.position > self.since);
-        let open = first.filter(|it| restarts.open_at(Rosters::NOW) == Some(it));
-        let others = |author| self.ahead.iter().copied().filter(move |it| *it != author);
-        open.map(|it| it.author).into_iter().flat_map(others)
+    /// Whether it is closed, or the next restart would close it until its author has given back what she has.
+    pub fn is_needed(&self, rosters: &Rosters) -> bool {
+        self.is_closed(rosters)
+            || (self.ahead.values()).any(|it| restart_after(rosters, it.at).is_none())
     }
 
     fn awaits_restart(&self, rosters: &Rosters) -> bool {
         let waits = !self.unheard.is_empty() || !self.until_restart.is_empty();
-        waits && self.restart(rosters).is_none_or(|it| !it.has_resumed)
+        waits && restart_after(rosters, self.since).is_none_or(|it| !it.has_resumed)
     }
 
     /// Whether an entry must wait. Those that seal something new do. Removals, keys, checkpoints and new
@@ -120,7 +153,8 @@ impl RestoreGate {
     pub fn holds_back(&self, rosters: &Rosters, entry: &Entry) -> bool {
         // The restarting device gives back what is lost. Its new writes wait like any others.
         let is_new = entry.write().is_some_and(|it| it.has_sequence());
-        if !is_new && (self.restart(rosters)).is_some_and(|it| it.author == entry.author) {
+        if !is_new && restart_after(rosters, self.since).is_some_and(|it| it.author == entry.author)
+        {
             return false;
         }
         let is_shut = |audience| self.shuts(rosters, audience);
@@ -147,24 +181,25 @@ impl RestoreGate {
     /// Whether an audience waits for some device. A right that has been taken away since the gate closed still
     /// counts, or a removed manager could open it by removing the one who knows.
     pub fn shuts(&self, rosters: &Rosters, audience: Audience) -> bool {
-        let runs = |device: &DeviceId| {
-            [self.since, self.since.next(), Rosters::NOW]
-                .into_iter()
-                .any(|at| {
-                    rosters.runs(*device, Audience::Store, at)
-                        || rosters.runs(*device, audience, at)
-                })
+        let runs = |device: DeviceId, since: Position| {
+            [since, since.next(), Rosters::NOW].into_iter().any(|at| {
+                rosters.runs(device, Audience::Store, at) || rosters.runs(device, audience, at)
+            })
         };
-        if self.awaits_restart(rosters) {
-            return self.unheard.iter().chain(&self.until_restart).any(runs);
-        }
-        let manages = |device| rosters.runs(device, audience, Rosters::NOW);
-        audience != Audience::Store && self.yet_to_follow(rosters).any(manages)
+        let manages =
+            |device| audience != Audience::Store && rosters.runs(device, audience, Rosters::NOW);
+        let mut awaited = self.unheard.iter().chain(&self.until_restart);
+        (self.awaits_restart(rosters) && awaited.any(|it| runs(*it, self.since)))
+            || self.ahead.iter().any(|(&device, claim)| {
+                (claim.awaits_restart(rosters) && runs(device, claim.at))
+                    || (claim.awaits_device(rosters, device) && manages(device))
+            })
     }
+}
 
-    fn restart<'a>(&self, rosters: &'a Rosters) -> Option<&'a Restart> {
-        (rosters.restarts().latest()).filter(|it| it.position > self.since)
-    }
+/// The latest restart, if it is after a position.
+fn restart_after(rosters: &Rosters, position: Position) -> Option<&Restart> {
+    (rosters.restarts().latest()).filter(|it| it.position > position)
 }
 
 /// Whether a device is an admin's or a manager's.

@@ -21,6 +21,17 @@ pub fn restore_by_command(stage: &mut Stage, backup: &Memory) {
     stage.restart_relay();
 }
 
+fn claim_to_have_read_further(stage: &mut Stage, device: &Device) {
+    let lied = stage.sync_with(device, |_, sent| {
+        for message in sent {
+            if let ToRelay::Hello(hello) = message {
+                hello.roster.position = Position(1000);
+            }
+        }
+    });
+    assert_eq!(lied.unwrap_err().name(), "RelayRolledBack");
+}
+
 /// The team, and Dan in its circle. After the backup Ben removes Cleo, which Dan does not hear of. He has
 /// queued a note about her.
 fn with_a_lost_removal() -> (Stage, [Device; 4], CircleId, Memory) {
@@ -201,20 +212,10 @@ fn a_folder_that_is_copied_back_takes_no_write_once_an_admin_has_shown_that_it_i
 #[test]
 fn a_false_claim_to_have_read_further_holds_up_only_what_its_user_manages() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
-    let claim = |stage: &mut Stage, liar: &Device| {
-        let lied = stage.sync_with(liar, |_, sent| {
-            for message in sent {
-                if let ToRelay::Hello(hello) = message {
-                    hello.roster.position = Position(1000);
-                }
-            }
-        });
-        assert_eq!(lied.unwrap_err().name(), "RelayRolledBack");
-    };
-    claim(&mut stage, &cleo);
+    claim_to_have_read_further(&mut stage, &cleo);
     run(&ben, &(note(circle, "dose") + TAKE));
     stage.sync(&[&ben]);
-    claim(&mut stage, &ben);
+    claim_to_have_read_further(&mut stage, &ben);
     run(&cleo, TAKE);
     stage.sync(&[&cleo, &ada]);
     assert_eq!(column(&ada, LEFT), [Value::from(8)]);
@@ -238,9 +239,113 @@ fn a_device_of_version_5_is_only_told_to_wait() {
     assert_eq!(failure(&mut stage, &ben), "SyncTimeout");
 }
 
-// Known issue check-6.
 #[test]
-#[should_panic(expected = "the gate has closed again")]
+fn the_end_of_a_restart_passes_the_admins_own_write_that_waits_for_a_lost_manager() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    ben.add_members(circle, &[ada.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben, &ada, &cleo]);
+    let backup = stage.engine.backup();
+    run(&ben, TAKE);
+    stage.sync(&[&ben]);
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    restart(&mut stage);
+    run(&ada, &note(circle, "dose"));
+    ada.end_restart().unwrap();
+    stage.sync(&[&ada, &cleo]);
+    assert_eq!(column(&cleo, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn a_revocation_passes_a_write_that_waits_at_the_gate() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    let lost = stage.link(&ada);
+    stage.sync(&[&lost]);
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    run(&ada, TAKE);
+    ada.revoke(&[cleo.user().unwrap()], &[]).unwrap();
+    assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+    stage.sync(&[&ben]);
+    let former = "SELECT name FROM circlestore_former_users";
+    assert_eq!(column(&ben, former), [Value::from("Cleo")]);
+}
+
+#[test]
+fn an_end_that_was_queued_for_an_earlier_restart_does_not_end_the_next() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    restart(&mut stage);
+    let backup = stage.engine.backup();
+    run(&cleo, &(note(circle, "dose") + TAKE));
+    stage.sync(&[&cleo, &ben, &ada]);
+    ada.end_restart().unwrap();
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn another_managers_false_claim_does_not_open_a_circle_that_waits_beyond_the_restart() {
+    let (mut stage, [_, ben, cleo, dan], _, backup) = with_a_lost_removal();
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ben), "RelayRolledBack");
+    restart(&mut stage);
+    stage.circle(&cleo, &[]);
+    claim_to_have_read_further(&mut stage, &cleo);
+    assert_eq!(failure(&mut stage, &dan), "RelayRestored");
+}
+
+#[test]
+fn an_old_copy_of_an_admins_or_a_managers_device_does_not_close_the_gate_for_good() {
+    for is_admin in [false, true] {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let device = if is_admin { &ada } else { &ben };
+        let backup = stage.engine.backup();
+        run(&ada, TAKE);
+        stage.sync(&[&ada, &ben]);
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+        run(device, TAKE);
+        ada.end_restart().unwrap();
+        stage.sync(&[&ben, &ada]);
+
+        // The copy greets from the lost log, is told of the restart, and greets again.
+        claim_to_have_read_further(&mut stage, device);
+        stage.sync(&[device]);
+        run(&cleo, &(note(circle, "dose") + TAKE));
+        stage.sync(&[&cleo]);
+    }
+}
+
+#[test]
+fn the_gate_stays_closed_while_the_admin_who_had_closed_it_restarts_the_store_a_second_time() {
+    let (mut stage, [ada, ben, cleo], _) = with_team();
+    restart(&mut stage);
+    stage.sync(&[&cleo]);
+    let backup = stage.engine.backup();
+    ada.revoke(&[ben.user().unwrap()], &[]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ada), "RelayRolledBack");
+    run(&cleo, TAKE);
+    ada.restart_store().unwrap();
+    let mut submitted = 0;
+    let write_meanwhile = |stage: &mut Stage, sent: &mut Vec<ToRelay>| {
+        if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+            submitted += 1;
+            if submitted == 2 {
+                assert_eq!(failure(stage, &cleo), "RelayRestored");
+            }
+        }
+    };
+    stage.sync_with(&ada, write_meanwhile).unwrap();
+    assert!(submitted > 2);
+    stage.sync(&[&cleo]);
+}
+
+#[test]
 fn an_admins_backup_from_before_the_restart_does_not_close_the_gate_again() {
     let (mut ward, ben) = crate::backups::Ward::new(true);
     let cleo = ward.stage.hire("Cleo");

@@ -78,6 +78,11 @@ impl SendPlanner<'_> {
                 SendPlan::Change(removal.clone()),
             )]);
         }
+        if pipeline.is_gated()
+            && let Some(removal) = self.removal_behind_writes(pipeline)
+        {
+            return Ok(vec![removal]);
+        }
         let items = self.database.outbox().items();
         let first = items.partition_point(|item| item.seq <= pipeline.sent_seq());
         let (entries, mut bytes) = pipeline.room();
