@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_migration`, in `crates/circlestore/tests/attacks/failed_circles.rs`, failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A circle row's text, key, reference or audience was damaged before each of six kinds of change, with and without a queued write to that row. Damage to a text or a reference never stopped the store, nor to a key with nothing queued.
+A damaged audience names no circle, and a queued write cannot be taken off a row whose key has changed. Both can still stop the device, as `DatabaseDamaged`. The first was called `StorageFailed`, which is fixed, with a test in the same file.

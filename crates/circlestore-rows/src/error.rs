@@ -219,19 +219,12 @@ impl Error {
     /// Puts an error of an audience's fold down to that audience, if it is a circle and the cause may
     /// lie in its rows.
     pub(crate) fn in_audience(self, audience: circlestore_protocol::Audience) -> Self {
-        use rusqlite::Error::{
-            FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, Utf8Error,
-        };
         let may_be_in_its_rows = match &self {
-            Self::Damaged(_)
-            | Self::InvalidText
-            | Self::Storage(
-                FromSqlConversionFailure(..)
-                | IntegralValueOutOfRange(..)
-                | InvalidColumnType(..)
-                | Utf8Error(..),
-            ) => true,
-            Self::Storage(error) => error.sqlite_error_code() == Some(ErrorCode::TooBig),
+            Self::Damaged(_) | Self::InvalidText => true,
+            Self::Storage(error) => {
+                is_an_unreadable_value(error)
+                    || error.sqlite_error_code() == Some(ErrorCode::TooBig)
+            }
             _ => false,
         };
         match audience.circle() {
@@ -275,6 +268,7 @@ fn storage_name_and_advice(error: &rusqlite::Error) -> (&'static str, &'static s
         Some(rusqlite::ffi::SQLITE_IOERR_DATA | rusqlite::ffi::SQLITE_IOERR_CORRUPTFS) => {
             Some(ErrorCode::DatabaseCorrupt)
         }
+        _ if is_an_unreadable_value(error) => Some(ErrorCode::DatabaseCorrupt),
         _ => error.sqlite_error_code(),
     };
     match code {
@@ -291,4 +285,18 @@ fn storage_name_and_advice(error: &rusqlite::Error) -> (&'static str, &'static s
             "check the disk and the folder's permissions",
         ),
     }
+}
+
+/// Whether a stored value is not of the kind that the library had put there.
+fn is_an_unreadable_value(error: &rusqlite::Error) -> bool {
+    use rusqlite::Error::{
+        FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, Utf8Error,
+    };
+    matches!(
+        error,
+        FromSqlConversionFailure(..)
+            | IntegralValueOutOfRange(..)
+            | InvalidColumnType(..)
+            | Utf8Error(..)
+    )
 }

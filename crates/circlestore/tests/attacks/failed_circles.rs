@@ -131,6 +131,22 @@ fn a_damaged_text_in_a_circles_row_stops_neither_a_delete_in_the_store_nor_a_mig
 }
 
 #[test]
+fn a_row_whose_audience_cannot_be_read_is_reported_as_damage_and_not_as_a_failing_disk() {
+    let (mut stage, ben, folder, _) = plot();
+    let ada = stage.ada.clone();
+    let (file, damage) = (
+        file_in(&folder),
+        "UPDATE note SET circle = CAST(x'ff' AS TEXT)",
+    );
+    file.execute_batch(&format!("PRAGMA foreign_keys = OFF; {damage}"))
+        .unwrap();
+    run(&ada, "DELETE FROM patient");
+    stage.sync(&[&ada]);
+    let error = stage.sync_with(&ben, |_, _| {}).unwrap_err();
+    assert_eq!(error.name(), "DatabaseDamaged");
+}
+
+#[test]
 fn a_device_whose_rows_do_not_match_their_digest_publishes_no_checkpoint() {
     let (mut stage, ben, folder, _) = plot();
     file_in(&folder)
