@@ -6,15 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, limits};
+use circlestore_protocol::{Audience, StoreFormat, limits};
 
 use super::splitting::{bytes_of, in_order};
 use crate::{
     Value,
+    fold::is_beyond_a_refill,
     key::Key,
     schema::{ColumnId, LATEST, Table, TableId},
     state::{catalog::Catalog, edit::RowEdit},
-    value::Row,
+    value::{Row, bytes_in},
 };
 
 /// The most bytes of rows that are inserted together. The rest of a write is for its header.
@@ -28,6 +29,14 @@ pub(super) struct Deferred {
     pub inserted: Row,
     pub column: ColumnId,
     pub value: Value,
+}
+
+/// Whether no writes could bring the row back: one of its values is larger than a write, as only a migration
+/// can make it, or the fold would refuse to fill it in.
+pub(super) fn is_too_large(table: &Table, row: &Row, format: StoreFormat) -> bool {
+    let mut columns = table.sent_columns(LATEST);
+    columns.any(|id| bytes_in([&row[id]]) > limits::WRITE_BYTES as u64)
+        || format >= StoreFormat::SIX && is_beyond_a_refill(table, LATEST, row)
 }
 
 /// Takes values out of the inserts until each row, and each cycle of rows, fits in a write. What

@@ -11,7 +11,7 @@ use circlestore_protocol::{Audience, Position, UserId, WriteId};
 
 use super::{
     Draft,
-    deferring::make_fit,
+    deferring::{is_too_large, make_fit},
     dependencies::Assumptions,
     parents::{RestoreStep, steps_to_edit, steps_to_insert},
     restore::{ConflictResolver, null_missing_parents, row_of},
@@ -109,7 +109,7 @@ impl<'a> UndoPlanner<'a> {
     }
 
     /// The writes that insert the audience's deleted rows again, to be queued in this order. A row
-    /// whose parent stays missing is left out.
+    /// that is too large is left out, and so is one whose parent stays missing.
     pub fn plan_reinsertion(
         &self,
         undo: &Undeleting,
@@ -121,7 +121,12 @@ impl<'a> UndoPlanner<'a> {
             mut assumptions,
             ..
         } = self.missing(undo, audience)?;
-        rows.retain(|edit| undo.may_make(&catalog.schema()[edit.table], edit));
+        let format = self.tables.format_at(LATEST)?;
+        rows.retain(|edit| {
+            let table = &catalog.schema()[edit.table];
+            undo.may_make(table, edit)
+                && !edit.new.iter().any(|row| is_too_large(table, row, format))
+        });
         let (mut inserts, mut coming) = (Vec::new(), BTreeSet::new());
         for group in in_order(catalog, rows) {
             let rows = || {

@@ -33,6 +33,16 @@ pub(crate) fn is_beyond_an_edit(row: &Row) -> bool {
     bytes_in(row) > ROW_BYTES
 }
 
+/// Whether not even refills could make this row.
+pub(crate) fn is_beyond_a_refill(table: &Table, position: Position, row: &Row) -> bool {
+    json_weight(table, position, row) > JSON_BYTES
+}
+
+fn json_weight(table: &Table, position: Position, row: &Row) -> u64 {
+    let columns = table.changeable_columns(position);
+    columns.map(|id| json_bytes(&row[id])).sum()
+}
+
 /// At least the length of a text's or a blob's content in JSON.
 fn json_bytes(value: &Value) -> u64 {
     let escaped = |byte| match byte {
@@ -64,7 +74,7 @@ impl Fold<'_> {
         {
             return Ok(());
         }
-        let as_json = |row: &Row| columns().map(|id| json_bytes(&row[id])).sum::<u64>();
+        let as_json = |row: &Row| json_weight(table, self.position, row);
         let bound = if size(new) > size(old) && *purpose != WritePurpose::Refill {
             "8 MiB"
         } else if as_json(new) > JSON_BYTES.max(as_json(old)) {

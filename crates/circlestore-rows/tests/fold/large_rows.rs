@@ -141,6 +141,36 @@ fn a_deleted_row_beyond_the_bound_comes_back_by_an_undo_or_a_restore() {
     }
 }
 
+/// Undoes the delete of a small patient, and of one that a migration has enlarged by this assignment.
+fn patients_back_after(assignment: &str) -> (Vec<String>, usize) {
+    let mut device = Device::new(
+        "CREATE TABLE patient (id INTEGER PRIMARY KEY, a, b, c, d, e, f)",
+        &[],
+    );
+    let text = "replace(hex(zeroblob(800000)), '0', char(1))";
+    device.write(&format!(
+        "INSERT INTO patient (id, a) VALUES (1, {text}), (2, 'x')"
+    ));
+    device.migrate(&format!("UPDATE patient SET {assignment}"));
+    let delete = device.write("DELETE FROM patient");
+    let (_, left) = device.undo(&delete, BEN);
+    (device.read("SELECT id FROM patient"), left)
+}
+
+#[test]
+fn a_row_that_is_too_large_to_come_back_keeps_no_other_from_it() {
+    for assignment in ["a = a || a", "b = a, c = a, d = a, e = a, f = a"] {
+        assert_eq!(patients_back_after(assignment), (vec!["2".into()], 1));
+    }
+}
+
+// Known issue mend-3.
+#[test]
+#[should_panic(expected = "stays deleted")]
+fn a_deleted_row_with_a_value_larger_than_a_write_comes_back() {
+    assert_eq!(patients_back_after("a = a || a").1, 0, "it stays deleted");
+}
+
 /// An update of a form to so many of one character, as a dishonest device could send it.
 fn overwriting(column: char, (character, count): (&str, usize), purpose: WritePurpose) -> Entry {
     let mut author = Device::new(SCHEMA, &[A]);
