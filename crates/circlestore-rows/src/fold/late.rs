@@ -25,6 +25,22 @@ impl<'a> Fold<'a> {
         missed.map(|(_, it)| it).take_while(move |_| has_changes)
     }
 
+    /// Whether [`Self::translated`] may give the part other values, or other tables.
+    pub(super) fn may_translate(&self, part: &OpenedPart) -> bool {
+        let (schema, seen) = (self.tables.catalog().schema(), part.terms.rewrites_seen);
+        let has_side_effects = |table| {
+            let mut effects = schema.side_effects_missed(table, (seen, self.position));
+            effects.next().is_some()
+        };
+        self.missed_by(part).next().is_some()
+            || (seen as usize) < schema.rewrites().len()
+                && part
+                    .changes
+                    .iter()
+                    .map(RowChange::table)
+                    .any(has_side_effects)
+    }
+
     /// The part with the values that its rows would have if it had come just before those.
     pub(super) fn translated<'p>(
         &self,

@@ -4,7 +4,7 @@
 //! Insisting on that lets the fold hash and compare a part's values without reading them back
 //! itself.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use circlestore_protocol::Audience;
 
@@ -13,7 +13,7 @@ use crate::{
     Error, Loss, OpenedPart, Result, RowChange, Value,
     key::as_integer,
     schema::{Affinity, ColumnId, Table},
-    state::tables::Tables,
+    state::{originals::Originals, tables::Tables},
     value::Row,
 };
 
@@ -94,7 +94,7 @@ impl<'a> Fold<'a> {
                 {
                     check_value(self.tables, table, *id, value)
                 }
-                Some(_) if self.has_come_to_be_referenced(table, *id) => Err(Loss::SchemaChanged
+                Some(_) if self.has_come_to_be_referenced(table, *id)? => Err(Loss::SchemaChanged
                     .because(format!(
                         "it updates a column of {} that is now referenced",
                         table.name
@@ -140,7 +140,7 @@ impl Fold<'_> {
     }
 
     /// Whether the column could be updated until a migration added a reference to it.
-    fn has_come_to_be_referenced(&self, table: &Table, id: ColumnId) -> bool {
+    fn has_come_to_be_referenced(&self, table: &Table, id: ColumnId) -> Result<bool> {
         let references = self
             .tables
             .catalog()
@@ -149,10 +149,19 @@ impl Fold<'_> {
             .map(|(_, it)| it);
         let references =
             references.filter(|it| it.parent_columns.iter().any(|key| key.column == id));
-        let first = references.map(|it| it.since).min();
-        table.audience.is_none()
+        let added = BTreeSet::from_iter(references.map(|it| it.since));
+        let (Some(&first), Some(&last)) = (added.first(), added.last()) else {
+            return Ok(false);
+        };
+        // An earlier reference may have been dropped meanwhile.
+        let is_referenced_again = || -> Result<bool> {
+            Ok(last > first
+                && self.is_in_format_6()?
+                && Originals::new(self.tables).is_revised(last)?)
+        };
+        Ok(table.audience.is_none()
             && !table.is_key(id)
-            && first.is_some_and(|it| it > table.columns[id].since)
+            && (first > table.columns[id].since || is_referenced_again()?))
     }
 }
 

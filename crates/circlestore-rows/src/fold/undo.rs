@@ -133,7 +133,7 @@ impl Effect {
         // Large writes are mostly inserts, and the outbox has their values already.
         let is_insert = |edit: &RowEdit| edit.old.is_none();
         let omits_inserts = !merged.has_nulled
-            && fold.missed_by(part).next().is_none()
+            && !fold.may_translate(part)
             && part.terms.purpose.restored().is_empty()
             && merged.edits.iter().filter(|it| is_insert(it)).count() == inserts(part).count();
         for edit in &mut merged.edits {

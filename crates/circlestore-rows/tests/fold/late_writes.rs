@@ -41,6 +41,39 @@ fn a_late_insert_goes_through_the_copy_that_gave_its_table_another_key() {
 }
 
 #[test]
+fn the_author_of_an_insert_that_has_followed_a_copy_confirms_it_in_the_new_table() {
+    let (mut author, mut reader) = (shifts().device, shifts().device);
+    let late = author.make("INSERT INTO shift VALUES ('monday', 'bea', NULL)");
+    let widen = rebuilt("shift", WIDER_KEY, "day, nurse");
+    author.migrate(&widen);
+    reader.migrate(&widen);
+    assert_eq!(reader.loss(&late), None);
+
+    let (_, undo) = author.show(&late);
+    let (position, write) = (author.position.next(), late.seen_by(&[]));
+    let verdicts = author
+        .rows
+        .confirm_in_place(position, &write, undo)
+        .unwrap();
+    assert!(verdicts.unwrap().applied());
+    author.assert_agrees(&reader, Audience::Store);
+}
+
+#[test]
+fn a_late_update_of_a_column_that_is_referenced_again_loses_as_schema_changed() {
+    let [free, bound] =
+        ["", "REFERENCES van (plate)"].map(|it| format!("id PRIMARY KEY, plate {it}"));
+    let mut member = Member::new(&format!(
+        "CREATE TABLE van (id PRIMARY KEY, plate UNIQUE); CREATE TABLE fine ({bound})"
+    ));
+    member.write("INSERT INTO van VALUES (1, 'AB 12')");
+    member.migrate(&rebuilt("fine", &free, "*"));
+    let late = member.device.make("UPDATE van SET plate = 'CD 34'");
+    member.migrate(&rebuilt("fine", &bound, "*"));
+    assert_eq!(member.fold(&late), Some(Loss::SchemaChanged));
+}
+
+#[test]
 fn a_late_change_that_cannot_follow_its_rows_to_where_they_were_copied_loses_whole() {
     let insert = "INSERT INTO shift VALUES ('monday', 'bea', NULL)";
     let remark = "UPDATE shift SET remark = 'late'";
