@@ -16,3 +16,6 @@ Status: fixed.
 
 **Cost.** A new error name. On a disk that goes on failing its syncs, it takes the place of `StorageFailed`. The second commit can wait for another process's transaction, and this handle's queries then wait too.
 The third rule does nothing while another process reads an older snapshot, or if the disk fails again. An encrypted folder has no such rule.
+
+**Attacked.** Each write, sync, truncation, rename and unlink of a commit failed in turn: alone, with the next, with all of its kind or with all that followed, or the process was killed there. That was done in plain and encrypted folders, with and without a follower that was then killed, and for a sync too.
+No commit that failed under another name than `CommitInDoubt` took effect, and none that succeeded was lost. The exception needs a disk that stores all of the last write, reports it as failed, and then fails every later call. The error is then `StorageFailed`, and the commit counts. No power cut was simulated.

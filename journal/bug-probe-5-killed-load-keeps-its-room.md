@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `the_next_writer_frees_the_room_that_a_killed_transaction_has_taken`, in `crates/circlestore-pages/tests/pages/processes.rs`, failed without the fix. On a tmpfs of 14 MB, by hand, 11 MB were free again after the next sync in three runs of three. The added merge has no test.
 
 **Cost.** The first write after such a kill truncates and syncs the file.
+
+**Attacked.** A commit of several frames to an encrypted folder was killed at each system call, or failed there, with and without a follower. The next writer always worked, and the rows agreed with another device's. The disk was not full in these runs.
