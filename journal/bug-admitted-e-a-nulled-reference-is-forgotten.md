@@ -13,3 +13,5 @@ It does not become a conflict. `SET NULL` is what the schema asks for, and every
 **Test.** `a_circles_reference_that_a_delete_in_the_store_nulled_is_remembered_while_it_stays_null`, in `crates/circlestore-rows/tests/fold/undeleting.rs`.
 
 **Cost.** A circle keeps a row's key and its deleted parent's key for each such reference. No format changes. As before, a device takes no record from a checkpoint for a table with `write: author` or `write: admins`.
+
+**Attacked.** By reading only. The rows in view decide, so a record is forgotten if it expires while an undecided write hides its row or has set the reference, even if that write then loses. That was not reproduced.

@@ -7,8 +7,12 @@ Its content is kept, and only a manager can dismiss it. It can be restored once 
 
 **Cause.** The orphan rule cannot tell a parent that never existed from one that was deleted just before the write.
 
-**Fix.** None was built. The reference history has deletions, but devices prune it at different times, and a verdict may not depend on that. And where she may write the parent's table she needs no modified library:
-she inserts a parent, points the row at it and deletes it, and no delete in the store may be refused for a circle's sake.
+**Why there is no fix.** Where she may write the parent's table, she needs no modified library. She inserts a parent, points the row at it and deletes it, and no delete in the store may be refused for a circle's sake.
+
+Elsewhere the fold would have to treat her write otherwise, by asking the reference history for the deletion or by leaving the row as it was. Devices prune that history at different times, and a verdict may not depend on that.
+Leaving the row changes the outcome of the honest race too, which logs of format 6 already hold. A mark on new writes would spare those logs, but she would leave it off. So that rule needs a new store format.
+
+`write: append` or `write: author` on the table prevents it today.
 
 Anyone can also take the key of a row that was set aside. Its restore then fails as `DuplicateKey` until the new row is deleted, and the content stays.
 

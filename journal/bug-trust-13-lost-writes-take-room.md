@@ -9,6 +9,7 @@ Status: partly fixed.
 **Fix.** From format 6, of a lost part's changes that name no known table or no key, only the first is kept, whichever rule the part lost by. No honest write has such a change.
 
 Still open: a lost write of well-formed deletes takes five or six bytes a change, and each is still a conflict. Those must be kept, so the remedy is to charge a writer by her changes, which a relay cannot count.
+Any other rule about which conflicts are kept would change the digest of logs that exist, and a mark on new writes would not bind her, so it needs a new store format. Storing conflicts more densely needs none, but apps query them as a table, and that has not been built.
 
 **Test.** `from_format_6_a_malformed_write_takes_little_more_room_than_it_had_in_the_log` in `crates/circlestore-rows/tests/fold/peers_bytes.rs`. The test after it shows what is open.
 
