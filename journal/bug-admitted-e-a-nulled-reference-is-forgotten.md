@@ -14,4 +14,5 @@ It does not become a conflict. `SET NULL` is what the schema asks for, and every
 
 **Cost.** A circle keeps a row's key and its deleted parent's key for each such reference. No format changes. As before, a device takes no record from a checkpoint for a table with `write: author` or `write: admins`.
 
-**Attacked.** By reading only. The rows in view decide, so a record is forgotten if it expires while an undecided write hides its row or has set the reference, even if that write then loses. That was not reproduced.
+**Attacked.** A record was forgotten if it expired while an undecided write hid its row or had set the reference, although that write could still lose. Such writes are now taken off first.
+`a_nulled_reference_is_not_forgotten_for_a_write_that_may_yet_lose` tests that.

@@ -19,6 +19,7 @@ The fold looks through 1 MiB of conflicts at most. Where there are more, it note
 Still open: a row under a write rule comes back with its parent in two cases. On a device that loaded a checkpoint past its delete, no vouch covers the record, and a forged one would have a manager discard a protected row.
 Behind 1 MiB of newer conflicts, the completed search no longer knows the deleter's role. Ending both needs the row taken out of the conflicts themselves. That needs an index of conflicts by key, a new record in delta checkpoints
 and a mark on new writes, would shift the ordinals that pending restores name, and has not been built.
+By reading, a record is also not renewed if it expires while an undecided restore or dismissal hides its conflict. The row can come back if that write then loses. No test shows this.
 
 **Test.** `a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_back` in `crates/circlestore/tests/attacks/moves.rs`. The tests in `crates/circlestore-rows/tests/fold/undeleting.rs` that have `whose_delete_applied` or `write_rule` in their names are for the other deletes. `a_row_under_a_write_rule_does_not_come_back_from_behind_a_mebibyte_of_conflicts` is expected to fail.
 

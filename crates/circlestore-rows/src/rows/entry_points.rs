@@ -527,7 +527,20 @@ impl Rows {
 
     /// Forgets some of the deleted rows that are more than a week old, by this device's clock.
     pub fn forget_old_deletions(&self) -> Result<()> {
-        deletions::forget_old_deletions(self.tables(), &*self.entropy)
+        self.forget_old_deletions_beneath(None)
+    }
+
+    /// The same, while the `later` tentative writes are in the tables. Those are taken off that change a row
+    /// for whose sake a record may have to stay, since they may yet lose.
+    pub fn forget_old_deletions_beneath(&self, later: Option<&dyn LaterWrites>) -> Result<()> {
+        let uncover = |key: &crate::key::Key| {
+            let (rows, access) = (
+                tentative::shown(self.tables()),
+                crate::Access::changing_row(key),
+            );
+            later.map_or(Ok(()), |it| it.make_way(rows, &[access]).map(drop))
+        };
+        deletions::forget_old_deletions(self.tables(), &*self.entropy, &uncover)
     }
 
     /// The digest of an audience's confirmed state. For a loading circle, of its state so far.

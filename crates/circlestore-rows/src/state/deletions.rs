@@ -346,7 +346,11 @@ pub(super) fn reversals_within(
 }
 
 /// Forgets some of the deleted rows that are older than the retention, by this device's clock.
-pub(crate) fn forget_old_deletions(tables: Tables<'_>, entropy: &dyn Entropy) -> Result<()> {
+pub(crate) fn forget_old_deletions(
+    tables: Tables<'_>,
+    entropy: &dyn Entropy,
+    uncover: renewals::Uncover<'_>,
+) -> Result<()> {
     let connection = tables.connection();
     for table in [OF_THE_STORE, OF_CIRCLES] {
         let first = format!("SELECT rowid, noted_at FROM {table} ORDER BY rowid LIMIT 1");
@@ -367,7 +371,7 @@ pub(crate) fn forget_old_deletions(tables: Tables<'_>, entropy: &dyn Entropy) ->
                 continue;
             }
             let now = entropy.unix_ms().cast_signed();
-            renewals::renew(tables, table, rowid, oldest..=newest, now)?;
+            renewals::renew(tables, table, rowid, oldest..=newest, now, uncover)?;
             connection.execute(
                 &format!("DELETE FROM {table} WHERE rowid < ? AND noted_at NOT BETWEEN ? AND ?"),
                 (rowid + FORGOTTEN_AT_ONCE, oldest, newest),

@@ -22,12 +22,16 @@ use super::{
 };
 use crate::{
     Error, Result, RowChange, Value,
+    key::Key,
     schema::{LATEST, TableId},
 };
 
 /// The records that are about to be forgotten, given [`Due`] as parameters.
 const DUE: &str = "rowid < ?1 AND noted_at NOT BETWEEN ?2 AND ?3";
 type Due = (i64, i64, i64);
+
+/// Takes off the undecided writes that have changed the row with this primary key.
+pub(crate) type Uncover<'a> = &'a dyn Fn(&Key) -> Result<()>;
 
 /// Of a table's records from the rowid `first` that are about to be forgotten for a time outside `kept`, notes
 /// those that are still needed again, at its end.
@@ -37,12 +41,13 @@ pub(super) fn renew(
     first: i64,
     kept: RangeInclusive<i64>,
     now: i64,
+    uncover: Uncover<'_>,
 ) -> Result<()> {
     let due = (first + FORGOTTEN_AT_ONCE, *kept.start(), *kept.end());
     // The store's get negative ordinals, which checkpoints leave out. Outsiders would learn of a circle's conflict.
     let (needed, ordinal) = match name {
         OF_THE_STORE => (needed_in_the_store(tables, due)?, "min(ordinal, ~ordinal)"),
-        _ => (needed_in_circles(tables, due)?, "ordinal"),
+        _ => (needed_in_circles(tables, due, uncover)?, "ordinal"),
     };
     let renew = format!(
         "UPDATE OR REPLACE {name} SET noted_at = ?, ordinal = {ordinal}, rowid = (SELECT max(rowid) + 1 FROM {name}) WHERE rowid = ?"
@@ -71,7 +76,7 @@ fn needed_in_the_store(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {
         .collect::<Result<_, _>>()?)
 }
 
-fn needed_in_circles(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {
+fn needed_in_circles(tables: Tables<'_>, due: Due, uncover: Uncover<'_>) -> Result<Vec<i64>> {
     let audience_at = |row: &rusqlite::Row<'_>, index: usize| -> Result<Audience> {
         let audience = row.get::<_, String>(index)?.parse();
         audience.map_err(|_| Error::Damaged("record of deleted rows"))
@@ -107,7 +112,7 @@ fn needed_in_circles(tables: Tables<'_>, due: Due) -> Result<Vec<i64>> {
         let mut changes = reversals_within(tables, audience, position, ordinal..=ordinal)?;
         let is_needed = match changes.pop().flatten() {
             Some(RowChange::Update { table, key, values }) => {
-                is_still_nulled(tables, audience, (table, key), &values)?
+                is_still_nulled(tables, audience, (table, key), &values, uncover)?
             }
             Some(change) => {
                 let set_aside = match set_aside.entry(audience) {
@@ -132,10 +137,12 @@ fn is_still_nulled(
     audience: Audience,
     (table, key): (TableId, Vec<Value>),
     values: &[(usize, Value)],
+    uncover: Uncover<'_>,
 ) -> Result<bool> {
     let table = &tables.catalog().schema()[table];
     let mut like = tables.catalog().blank_row(table, audience);
     (table.sent_key().zip(key)).for_each(|(id, value)| like[id] = value);
+    uncover(&Key::primary(table, &like))?;
     let Some(row) = tables.row(table, &like)? else {
         return Ok(false);
     };

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use circlestore_protocol::{Audience, UserId, limits};
-use circlestore_rows::{Draft, Entropy, ImportMode, Rows};
+use circlestore_rows::{Access, Draft, Entropy, ImportMode, LaterWrites, Rows, ShownRows, Undo};
 use rusqlite::Connection;
 
 use crate::device::{A, BEN, CLEO, Device, Entry, MAY};
@@ -528,6 +528,37 @@ fn a_circles_reference_that_a_delete_in_the_store_nulled_is_remembered_while_it_
         device.read("SELECT home FROM chart ORDER BY id"),
         ["x", "w"]
     );
+}
+
+/// One undecided write, and its footprint.
+struct Undecided(std::cell::Cell<Option<Undo>>, Vec<Access>);
+
+impl LaterWrites for Undecided {
+    fn make_way(&self, rows: ShownRows<'_>, accesses: &[Access]) -> circlestore_rows::Result<bool> {
+        let overlaps = accesses.iter().any(|it| self.1.contains(it));
+        let undo = overlaps.then(|| self.0.take()).flatten();
+        undo.map_or(Ok(false), |it| rows.undo(&it).map(|()| true))
+    }
+}
+
+#[test]
+fn a_nulled_reference_is_not_forgotten_for_a_write_that_may_yet_lose() {
+    let clock = Arc::new(Days(20_000.into()));
+    let mut device = going_by(clock.clone());
+    device.write(ROWS);
+    device.write(DELETE);
+    let hiding = Entry::new(device.draft("DELETE FROM chart").unwrap().parts);
+    let shown = (device.rows)
+        .apply_tentative(&hiding.seen_by(&[A]), &|_| false, None)
+        .unwrap();
+    let later = Undecided(Some(shown.undo).into(), shown.footprint);
+    clock.0.store(20_008, Relaxed);
+    device
+        .rows
+        .forget_old_deletions_beneath(Some(&later))
+        .unwrap();
+    let kept = device.read("SELECT content FROM circlestore_deletions");
+    assert_eq!(kept, [r#"{"id":"out","home":"w"}"#]);
 }
 
 #[test]

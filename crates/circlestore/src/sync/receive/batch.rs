@@ -157,6 +157,7 @@ impl<'a> ReceiveBatch<'a> {
         transfer::save_transfers(self.database, self.sync_state, &self.unsaved)?;
         circles::save_circles(self)?;
         self.release_held_over()?;
+        rebase::forget_old_deletions(self.database)?;
         rebase::put_writes_back(self.database, self.identity.id())?;
         for audience in &self.unsaved.purged {
             if self.unsaved.scrubbed.contains(audience) {
@@ -176,7 +177,6 @@ impl<'a> ReceiveBatch<'a> {
         *has_traces |= traces::owes_tables(self.database)?
             && (self.unsaved.has_old_keys
                 || !expects_leftovers(self.database, self.sync_state, self.identity.id()));
-        self.database.rows().forget_old_deletions()?;
         let progress = self.database.progress();
         (self.sync_state.store_missing, self.sync_state.revoked) =
             (progress.missing, progress.revoked);
