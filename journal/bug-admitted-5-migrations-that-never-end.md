@@ -13,12 +13,16 @@ Status: partly fixed.
 - The budget counts steps, so on millions of rows a migration can take hours, or sort more than a device has room for.
 - One call of a function cannot be interrupted. In a search index's query it can hang a device while it syncs.
 
-Three remedies were weighed, and none was built.
+No rule can stop the first and spare honest apps. A backfill of two million rows needs its steps, and a verdict cannot depend on how long a step takes on one device.
+
+For the second, these remedies were weighed, and none was built.
 
 | option | why not |
 | --- | --- |
 | A roster change that abandons a migration. | A device must then be able to break off a migration, which one long call still prevents. It could be allowed only until the migration is [anchored](bug-trust-3-chain-of-migrations.md). |
 | Refuse an index's query by its text. | Joins over long stored values are as slow, and real apps' indexes have joins. |
+| Price its steps by the length of its values, as a migration's are. | `instr(body, title)` is then priced as the product of two lengths, so an honest index would silently leave out long rows. |
+| Replace `instr`, `replace` and the like by functions that can be stopped. | CHECKs and migrations use them too, so any difference from SQLite's would change verdicts. It is the most promising, if each passes its call on to SQLite. |
 | Limit an index's query by time. | A slow or suspended phone would silently leave rows out of its index. |
 
 **The tests.** `a_migration_that_claims_a_later_edition_stops_devices_only_in_a_store_of_format_5`, in `circlestore/tests/attacks/migration_chain.rs`. The budgets' are in `rows/tests/fold/costs.rs`. `a_search_index_whose_query_can_spend_hours_in_one_call_is_refused`, in `rows/tests/schema/confinement.rs`, is expected to fail.
