@@ -1,7 +1,5 @@
 //! Choosing between a load plan and a replay for one reader.
 
-use std::collections::BTreeSet;
-
 use circlestore_protocol::{Audience, Offer, OfferTerms, Position, Rosters, UserId};
 
 use crate::{
@@ -306,22 +304,16 @@ impl<'a, 'b> Choice<'a, 'b> {
             && terms
                 .refused
                 .iter()
-                .any(|it| trim_points.stands_on(*audience, *it));
-        let listings = (self.audience_checkpoints).after(trim_points.through(*audience));
-        // Only a false horizon takes that much. Once two users publish, they can vouch for each other.
-        let lacks_history = self.earliest > trimmed.max(trim_points.through(*audience))
-            && audience.circle().is_some()
-            && (listings.iter())
-                .filter(|it| it.through.position >= self.earliest)
-                .map(|it| it.user)
-                .collect::<BTreeSet<_>>()
-                .len()
-                == 1;
-        if !(is_stranded || lacks_history) || self.at_the_head().cheapest().is_some() {
+                .any(|it| trim_points.stands_on(*audience, *it))
+            && self.at_the_head().cheapest().is_none();
+        if !is_stranded {
             return None;
         }
-        let since = if is_stranded { trimmed } else { self.earliest };
-        let earliest = listings.iter().find(|it| {
+        let mut listings = self
+            .audience_checkpoints
+            .after(trim_points.through(*audience))
+            .iter();
+        let earliest = listings.find(|it| {
             let pin = it.through.position;
             it.from.is_none()
                 && it.voided_at.is_none()
@@ -329,7 +321,7 @@ impl<'a, 'b> Choice<'a, 'b> {
                 && !terms.refused.contains(&it.position)
                 && self
                     .rosters()
-                    .was_only_member(*audience, it.user, since, pin)
+                    .was_only_member(*audience, it.user, trimmed, pin)
         })?;
         (earliest.position <= self.roster && earliest.through.position <= self.latest)
             .then_some(earliest)

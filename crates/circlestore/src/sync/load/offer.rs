@@ -30,7 +30,7 @@ enum Unusable {
 /// Why the state that a load plan leads to may be believed.
 #[derive(PartialEq, Eq)]
 enum Grounds {
-    /// It has a vouch, or needs none, or nobody can have been in a position to give one.
+    /// It has a vouch, or needs none.
     Confirmed,
     /// Its publisher has been the circle's only member since the trim point. That will do only if
     /// all other checkpoints are false.
@@ -79,7 +79,8 @@ pub(in crate::sync) fn read_offer(
         return Ok(());
     }
     if let Some(last) = load_plan.last()
-        && check_vouched(batch, offer, last, vouch, start)? == Grounds::LastResort
+        && check_vouched(batch.sync_state, &batch.identity, offer, last, vouch, start)?
+            == Grounds::LastResort
     {
         // The terms can have changed since the relay was asked, so this is no sign of a lie.
         let retry_state = batch.sync_state.retry_states.get(&audience);
@@ -182,19 +183,19 @@ fn begin_transfer(
 /// Checks that the state which a load plan leads to is not one user's word, wherever there
 /// could be another's.
 fn check_vouched(
-    batch: &ReceiveBatch<'_>,
+    sync_state: &SyncState,
+    identity: &Identity,
     offer: &Offer,
     (position, entry): &Verified,
     vouch: Option<&Verified>,
     start: Position,
-) -> Result<Grounds> {
-    let (sync_state, identity) = (&*batch.sync_state, &batch.identity);
+) -> Result<Grounds, Tampering> {
     let (rosters, audience) = (&sync_state.rosters, offer.audience);
     if let Some((at, vouch)) = vouch {
         let checked = rosters.check_vouch(audience, (*position, entry), (*at, vouch));
         return checked
             .map(|()| Grounds::Confirmed)
-            .map_err(|denial| Tampering::Entry(*at, denial).into());
+            .map_err(|denial| Tampering::Entry(*at, denial));
     }
     let pin = entry
         .write()
@@ -213,19 +214,14 @@ fn check_vouched(
         let reader = sync_state.user_of(identity.id()).unwrap_or_default();
         rosters.may_load_unvouched(reader, audience, publisher, pin)
     };
-    // Without the reference history a replay is as impossible as without the writes.
-    let history_start = batch.database.rows().reference_history_start()?;
-    let has_no_other_way = history_start > offer.trimmed
-        && Some(history_start) > rosters.created_at(audience)
-        && rosters.was_only_member(audience, publisher, history_start, pin);
-    if is_enough || has_no_other_way {
+    if is_enough {
         Ok(Grounds::Confirmed)
     } else if offer.trimmed > start
         && rosters.was_only_member(audience, publisher, offer.trimmed, pin)
     {
         Ok(Grounds::LastResort)
     } else {
-        Err(Tampering::Unvouched(*position).into())
+        Err(Tampering::Unvouched(*position))
     }
 }
 

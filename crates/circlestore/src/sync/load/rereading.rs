@@ -25,6 +25,8 @@ use crate::{
 };
 
 const DOWNLOADED: &str = "store downloaded again";
+/// Where the reference history started when the store was last read again for more of it.
+const TRIED_FOR_HISTORY: &str = "read again for history";
 /// Stands for the audience in the table of tails. The blocks are apart from the downloads of the store's load plan.
 const BLOCKS: &str = "blocks";
 
@@ -66,6 +68,22 @@ pub(in crate::sync) fn begin(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.database.put(FORMER_ROWS_AT, &shown)?;
     batch.sync_state.rereading = Rereading::load(batch.database)?;
     Ok(())
+}
+
+/// For a circle that has no checkpoint to start from, and whose writes need more reference history than there is.
+/// Only a false horizon prunes that far, and the store's log has the rest. Returns false if that has been tried.
+pub(in crate::sync) fn begin_for_history(
+    batch: &mut ReceiveBatch<'_>,
+    start: Position,
+) -> Result<bool> {
+    if batch.database.get(TRIED_FOR_HISTORY)? == Some(start) || batch.database.is_reading_again()? {
+        return Ok(false);
+    }
+    tracing::warn!(
+        "a circle needs reference history that has been pruned, so the store is read again"
+    );
+    batch.database.put(TRIED_FOR_HISTORY, &start)?;
+    begin(batch).map(|()| true)
 }
 
 /// Ends it, with or without success. The caller sees to the rows.

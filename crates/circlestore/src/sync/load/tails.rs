@@ -13,7 +13,7 @@ use circlestore_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::download;
+use super::{download, rereading};
 use crate::{
     CheckpointRules, Device, Result, Tampering,
     storage::{Database, Sql},
@@ -336,7 +336,10 @@ fn extend_tail(
     let start = load.start.or(first.map(|it| Position(it.0.0 - 1)));
     let reference_history_start = batch.database.rows().reference_history_start()?;
     if start.is_some_and(|start| start < reference_history_start) {
-        if load.is_surveyed {
+        if load.is_surveyed && load.start.is_none() {
+            if rereading::begin_for_history(batch, reference_history_start)? {
+                return Ok(());
+            }
             let retry_state = batch.sync_state.retry_states.entry(audience).or_default();
             retry_state.ask_for_a_full_checkpoint();
         }
