@@ -35,6 +35,8 @@ pub(crate) struct Sandbox(Arc<Mutex<SandboxState>>);
 pub(crate) struct SandboxState {
     pub(super) caller: StatementOrigin,
     pub(super) user: Option<UserId>,
+    /// Whether the rows are older than those that the app has been shown.
+    pub(super) is_outdated: bool,
     /// Why the authorizer last said no. SQLite's own message is only "not authorized".
     pub(super) refusal: Option<StatementRefusal>,
     pub(super) recording: Option<Recording>,
@@ -130,6 +132,7 @@ impl Sandbox {
         let sandbox = Self(Arc::new(Mutex::new(SandboxState {
             caller: StatementOrigin::Library,
             user: None,
+            is_outdated: false,
             refusal: None,
             recording: None,
             changed: None,
@@ -227,6 +230,17 @@ impl Sandbox {
     /// Says whose device this is, for the SQL function `circlestore_user()`.
     pub(crate) fn set_user(&self, user: Option<UserId>) {
         self.state().user = user;
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.state().is_outdated
+    }
+
+    pub(crate) fn set_outdated(&self, is_outdated: bool) {
+        // Every live query gets another answer, although no row may have changed.
+        if std::mem::replace(&mut self.state().is_outdated, is_outdated) != is_outdated {
+            self.ignore_changes();
+        }
     }
 
     /// The tables that have changed since the last call, or may have. Until the first call, and

@@ -146,7 +146,7 @@ pub(crate) fn check_query(
     sql: &str,
     params: &[Value],
 ) -> Result<()> {
-    if tables.catalog().installing() {
+    if tables.catalog().installing() || sandbox.is_outdated() {
         return Ok(());
     }
     check_rowids(tables, sandbox, sql)?;
@@ -179,7 +179,7 @@ pub(crate) fn run_app_sql(
     sql: &str,
     params: &[Value],
 ) -> Result<ResultSet> {
-    if !tables.catalog().installing() {
+    if !tables.catalog().installing() && !sandbox.is_outdated() {
         return run_statements(tables, sandbox, caller, sql, params);
     }
     // An app still shows its outbox, and who its user is, while the rows are on their way.

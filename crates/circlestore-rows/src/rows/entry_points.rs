@@ -183,6 +183,17 @@ impl Rows {
         draft::describe(&self.catalog, draft)
     }
 
+    /// Says whether the rows are older than some that the app has been shown. Its queries then fail as they do
+    /// while the store is being installed.
+    pub fn set_outdated(&mut self, is_outdated: bool) {
+        self.sandbox.set_outdated(is_outdated)
+    }
+
+    /// What [`set_outdated`](Self::set_outdated) has said.
+    pub fn is_outdated(&self) -> bool {
+        self.sandbox.is_outdated()
+    }
+
     /// Says whose device this is, for the SQL function `circlestore_user()`.
     pub fn set_user(&mut self, user: Option<UserId>) {
         self.sandbox.set_user(user)

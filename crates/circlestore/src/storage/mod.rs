@@ -381,7 +381,7 @@ impl Database {
     ) -> Result<ResultSet> {
         self.abandon_unfinished();
         // A device gets its user once, so one that has been read stays true.
-        if self.version.is_some() && self.progress.user.is_some() {
+        if self.version.is_some() && self.progress.user.is_some() && !self.rows.is_outdated() {
             let result = query(&mut self.rows);
             let seen = self.seen_version();
             let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
@@ -401,11 +401,13 @@ impl Database {
             if has_moved {
                 self.put("progress", &self.progress)?;
             }
+            let is_outdated = has_moved.then(|| self.shows_older_rows()).transpose()?;
             // Until the commit has worked, the difference is what tells a rollback to read the
             // progress again.
             self.commit()?;
-            if has_moved {
+            if let Some(is_outdated) = is_outdated {
                 self.stored_progress = self.progress.clone();
+                self.rows.set_outdated(is_outdated);
             }
             Ok(value)
         });
@@ -476,6 +478,8 @@ impl Database {
             self.progress = self.get("progress")?.unwrap_or_default();
             self.rows.set_user(self.progress.user);
             self.stored_progress = self.progress.clone();
+            let is_outdated = self.shows_older_rows()?;
+            self.rows.set_outdated(is_outdated);
             outbox::load_outbox(self)?;
             self.version = version;
         }
@@ -487,13 +491,18 @@ impl Database {
         self.rows.set_user(Some(user));
     }
 
-    /// Notes that the device reads a restored log from its start, and where that log then ended.
+    /// Notes that the device reads the log again from its start, and how far it must get before the app may use it.
     pub fn begin_reading_again(&self, head: Position) -> Result<()> {
         self.put(RESTORED_HEAD, &head)
     }
 
-    /// Whether the rows are older than those of the backup that the relay was restored from. They may be as
-    /// old as the store, so a write that an app based on them would be wrong.
+    /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead.
+    fn shows_older_rows(&self) -> Result<bool> {
+        Ok(self.is_reading_again()? && self.get::<Position>(FORMER_ROWS_AT)?.is_none())
+    }
+
+    /// Whether the rows are older than the app has seen, or than those of the backup that the relay was restored
+    /// from. They may be as old as the store, so an answer or a write that rested on them would be wrong.
     pub fn is_reading_again(&self) -> Result<bool> {
         let head: Option<Position> = self.get(RESTORED_HEAD)?;
         Ok(!self.progress.revoked && head.is_some_and(|it| self.progress.data.position < it))

@@ -121,7 +121,9 @@ fn a_device_takes_no_write_on_rows_that_are_older_than_the_backup() {
     let masks = "SELECT count FROM stock WHERE id = 'masks'";
     let mut refusals = 0;
     let take_a_mask_if_none_shows = |_: &mut Stage, _: &mut Vec<_>| {
-        if !ben.query(masks, &[]).is_ok_and(|it| it.rows.len() == 1) {
+        let seen = ben.query(masks, &[]).map(|it| it.rows.len());
+        if !matches!(seen, Ok(1)) {
+            assert_eq!(seen.map_err(|it| it.name()), Err("StoreReloading"));
             let taken = ben.execute("UPDATE stock SET count = count - 1 WHERE id = 'masks'", &[]);
             assert_eq!(taken.err().map(|it| it.name()), Some("StoreReloading"));
             refusals += 1;

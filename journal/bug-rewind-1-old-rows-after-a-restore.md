@@ -1,0 +1,13 @@
+# rewind-1: after a restore, a query showed old rows or none
+
+Status: fixed.
+
+**How it showed.** A device that had read further than a restored log replays that log from its start. Its writes were refused meanwhile. But a query was answered from the store's earlier states, with no error.
+
+**Cause.** The replay works in the database in use, and only the start of a write asked whether it had ended.
+
+**Fix.** Queries on the app's tables, live ones too, fail with `StoreReloading` until the device has reached the end of the restored log, as on a new device. The outbox can still be read.
+
+**Test.** `a_device_takes_no_write_on_rows_that_are_older_than_the_backup`, in `crates/circlestore/tests/attacks/restarts.rs`, now checks each query as well.
+
+**Cost.** A device that loses its connection in the middle shows none of the app's rows until it has synced again.
