@@ -402,3 +402,40 @@ fn a_delete_loses_with_the_write_that_had_moved_its_rows_descendants_out_of_its_
         assert_eq!(parents, ["twin".into(), "rosa".into()], "{delete}");
     }
 }
+
+#[test]
+fn a_notice_whose_receipt_is_lost_rejects_its_run_of_writes_on_every_copy_and_no_other_write() {
+    let (mut ward, ben) = Ward::new(false);
+    let (ada, user) = (ward.stage.ada.clone(), ben.user().unwrap());
+    let team = ward.stage.circle(&ada, &[&ben]);
+    ward.stage.sync(&[&ben]);
+    let stock = |id: &str| {
+        let sql = format!("INSERT INTO stock VALUES ('{team}', '{id}', 1)");
+        ben.execute(&sql, &[]).unwrap().write.unwrap()
+    };
+    let (first, in_the_store, second) = (stock("a"), take(&ben, 1), stock("b"));
+    let backup = ward.copy("ben", "backup");
+    let third = stock("c");
+    ada.add_read_only(team, &[user]).unwrap();
+    ward.stage.sync(&[&ada]);
+
+    // The link breaks as soon as the notice has been sent.
+    let mut notice = Vec::new();
+    ward.stage.follow(&ben, 20, |_, sent| {
+        notice.extend(sent.extract_if(.., |it| matches!(it, ToRelay::Submit { .. })));
+    });
+    let Some(ToRelay::Submit { submission, .. }) = notice.into_iter().next() else {
+        panic!("no notice was sent")
+    };
+    force(&mut ward.stage, submission.entry);
+    assert_eq!(outcome(&ben, first), "pending");
+    ada.add_members(team, &[user], false).unwrap();
+
+    assert_eq!(ward.taken(&[&ada, &backup, &ben]), 1);
+    for device in [&ben, &backup] {
+        let outcomes = [first, in_the_store, second].map(|id| outcome(device, id));
+        let rejected = "rejected NotPermitted";
+        assert_eq!(outcomes, [rejected, "applied", rejected]);
+    }
+    assert_eq!(outcome(&ben, third), "rejected NotPermitted");
+}
