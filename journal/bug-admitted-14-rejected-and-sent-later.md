@@ -24,3 +24,5 @@ A dishonest relay can call a notice saved and drop it. In each of these cases a 
 
 **Attacked.** The first part was attacked before the notice was built. That found the forgotten time as a read-only member.
 The encrypted id was attacked by reading, and no way to make one was found. A relay can still give a false receipt for a notice that it has been sent and has not logged, as it can for any entry.
+The notice held with its receipt lost, the right given back, and a backup that had only part of the run of writes: see `a_notice_whose_receipt_is_lost_…`. Two more limits were found by reading, and not staged.
+A notice is not given back after a relay is restored, so a backup of the device can then send the item. And with three copies, a notice's receipt can overtake the news that one of them has taken a new id.

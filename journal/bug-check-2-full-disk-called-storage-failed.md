@@ -15,3 +15,6 @@ The command line also took a failed look at a remembered `ca.pem` or `allow-plai
 **Tests.** The three with `on_a_full_disk` in their names, and `a_failed_look_at_a_remembered_setting_is_not_taken_for_its_absence`, in `crates/circlestore-cli/tests/end_to_end/failing_calls.rs`.
 
 **Cost.** While the disk stays full, a handle that was opened on it connects again for each call.
+
+**Attacked.** It was read, and not run, for live queries and open transactions across a closed connection, and for a reconnection that fails. No wrong answer was found.
+The test for room counts the blocks that a file system keeps for root. There other users still try for the index, and can make each other's queries fail as `DiskFull`.

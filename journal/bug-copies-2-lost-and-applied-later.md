@@ -15,3 +15,5 @@ For entries that do not count so, the copy also looks in the audience's record o
 **Tests.** `a_write_that_has_lost_under_the_old_id_does_not_apply_under_the_new` and `readers_refuse_under_the_new_id_a_write_that_has_lost_under_the_old`, in `crates/circlestore/tests/attacks/three_copies.rs`. The second fails if withdrawn writes are left out of the hash.
 
 **Cost.** The second copy shows `unknown`, and the write's conflicts can then no longer be restored. An earlier build of version 6 computes another hash for such a write's author, so its devices and relays must all be updated together.
+
+**Attacked.** It was read with a circle out of view. A copy then counts a withdrawn entry for its write as doubt too ([seeds-3](bug-seeds-3-copy-gives-up-a-new-write.md)). Nothing was found, and no new case was staged.

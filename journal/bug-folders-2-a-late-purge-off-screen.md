@@ -12,3 +12,5 @@ Status: fixed.
 **Test.** `a_resting_device_gives_up_a_dead_connection_after_one_heartbeat_or_as_soon_as_it_writes`, in the simulation's `regressions/pockets.rs`, pins the bound.
 
 **Cost.** A resting phone's radio wakes 30 times an hour, where it woke 15 times. No bound can be zero, since a silent link looks the same as a quiet one.
+
+**Attacked.** The heartbeat and the rule for waking were read again, and nothing was found. No trial was run.

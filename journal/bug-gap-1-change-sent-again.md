@@ -24,3 +24,4 @@ A copy gets no receipts for another id's entries. So it also gives a change up i
 **Limits.** If the original has made no write, and the device's clock was ahead by half the retention when it made the change and has been put right since, the change can pass for a new one.
 
 **Attacked.** A first fix asked for evidence that the other copy had the change. It was staged with an original that made no write, and the change was logged twice.
+The present fix was read against each of its three conditions, and nothing beyond its limit was found. No new case was staged.

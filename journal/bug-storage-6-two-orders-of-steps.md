@@ -13,3 +13,5 @@ Status: fixed.
 `a_transaction_that_holds_the_last_handle_can_be_dropped_while_the_watcher_waits_for_it`, in `crates/circlestore/src/native/commit_watcher.rs`. Each fails without its fix.
 
 **Cost.** The program depends on `nix`, which the lab already did. A signal that another of its threads takes within that library's gap would still be lost.
+
+**Attacked.** It was read, and not run. The signal mask is put back on every path, and no thread starts while it is set. Nothing was found beyond the gap that is named above.
