@@ -11,6 +11,7 @@ The app saw the store's earlier states until the replay ended, and a write was j
 replaces those rows. Until then the app reads them and writes on top of them, as on a device that has yet to hear of the reset. That needs no new message. `reload` works in the same way, but still refuses writes.
 
 **Tests.** Those in `crates/circlestore/tests/attacks/rereading.rs`, with and without a checkpoint. All but the one with a revocation fail without the fix.
+A first version asked for its receipts only from the end of its downloads, and so could accuse the relay of having lost a saved write. One of the tests is for that.
 
 **Cost.** The downloads take room beside the rows. The last step is one transaction in the database in use, so queries and commits wait for it, and a kill makes it start again. It takes as long as a first load, which is seconds for a large store.
 A staging copy cannot take it, since folding the store's writes also changes the outbox.

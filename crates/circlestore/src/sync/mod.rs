@@ -799,7 +799,10 @@ impl Syncer {
             roster: progress.roster,
             data: (self.sync_state.rereading).map_or(progress.data, |it| it.downloaded),
             terms: (self.to_state(terms)).filter(|_| !self.sync_state.has_begun_rereading()),
-            own_after: if self.session.sender.pipeline.lacks_receipts() {
+            // What has only been downloaded has decided none of the device's own entries.
+            own_after: if self.session.sender.pipeline.lacks_receipts()
+                || self.sync_state.has_begun_rereading()
+            {
                 Some(Position::START)
             } else {
                 progress.identity.unlisted_since()

@@ -129,3 +129,27 @@ fn a_reload_shows_the_same_rows_throughout() {
     ada.reload().unwrap();
     assert_eq!(states_seen(&mut stage, &ada).0, ["a=2 b=3".into()]);
 }
+
+#[test]
+fn a_write_that_is_saved_while_the_store_is_read_again_gets_its_verdict_from_a_later_checkpoint() {
+    let (mut stage, ada, _) = with_a_reset(false);
+    let code = ada.link(circlestore::Invitation::WEEK).unwrap().code;
+    hear_of_the_reset(&mut stage, &ada);
+    run(&ada, "INSERT INTO notice VALUES ('c', '5')");
+    hear_of_the_reset(&mut stage, &ada);
+    let state = "SELECT state FROM circlestore_outbox ORDER BY seq DESC LIMIT 1";
+    assert_eq!(column(&ada, state), ["saved".into()]);
+
+    let database = rusqlite::Connection::open_in_memory().unwrap();
+    let entropy = std::sync::Arc::new(circlestore::SystemEntropy);
+    let tablet = Device::join_in(database, entropy, &code).unwrap();
+    let rules = std::mem::replace(&mut stage.rules, eager());
+    stage.rules.keeper = true;
+    stage.sync(&[&tablet, &tablet]);
+    stage.rules = rules;
+
+    let (seen, chunks) = states_seen(&mut stage, &ada);
+    assert!(chunks > 0);
+    assert_eq!(seen, ["a=2 b=3 c=5 void=4".into(), "a=2 b=3 c=5".into()]);
+    assert_eq!(column(&ada, state), ["applied".into()]);
+}
