@@ -61,7 +61,7 @@ pub use state::conflicts::NewConflicts;
 pub use state::former_circle::FormerCircle;
 pub use state::former_state::FormerState;
 pub use state::lost::Losses;
-pub use state::lost_deletes::{LostDeletes, LostPage};
+pub use state::lost_deletes::LostDeletes;
 pub use state::originals::Originals;
 pub use state::replaced_parents::{FormerDeletes, Replacements};
 pub use state::sequences::{MadeAt, Sequences};

@@ -67,6 +67,9 @@ pub struct PartConditions {
     /// For a part that [corrects](crate::Corrector) a circle. It travels ahead of the part.
     #[serde(skip)]
     pub correction: Option<Correction>,
+    /// For a store's part that tells of [lost deletes](crate::LostDeletes), and has no changes.
+    #[serde(skip)]
+    pub lost_deletes: Option<Vec<u8>>,
 }
 
 /// What no new write has touched, of all that a lost part writes. Only the order can have changed that.

@@ -143,7 +143,12 @@ fn horizon(view: &LogView) -> Position {
         .iter()
         .rfind(|it| it.voided_at.is_none())
         .map(|it| it.through.position);
-    reference_history_limit(&view.state, &view.trim_points).min(latest.unwrap_or_default())
+    let limit = reference_history_limit(&view.state, &view.trim_points);
+    // A member who corrects her circle needs the store's deletes since the restart. If that is never ended, they
+    // stay for as long as the log's entries do.
+    let restart = (view.state.rosters().restarts()).open_at(circlestore_protocol::Rosters::NOW);
+    let restart = restart.filter(|it| it.position > replays_from(view, Audience::Store));
+    (limit.min(latest.unwrap_or_default())).min(restart.map_or(limit, |it| it.position))
 }
 
 fn positions(load_plan: &[&Listing]) -> Vec<Position> {

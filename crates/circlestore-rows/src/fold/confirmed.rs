@@ -180,6 +180,10 @@ impl Confirmed<'_> {
         store_deaths: &[Gone],
     ) -> Result<Result<Merged, LossDetail>> {
         let part = self.fold.if_parsed(part)?;
+        if let Some(told) = part.and_then(|it| it.terms.lost_deletes.as_ref()) {
+            ReferenceHistory(self.fold.tables.connection())
+                .record_told(self.origin.position, told)?;
+        }
         let admitted = self.fold.admit(write, audience, part, store_part_lost);
         let is_admitted = admitted.is_ok();
         let applied = admitted.and_then(|part| {

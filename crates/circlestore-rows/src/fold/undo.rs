@@ -97,6 +97,7 @@ impl Fold<'_> {
                 given_back: _,
                 undisputed: _,
                 correction: _,
+                lost_deletes: _,
                 rewrites_seen,
             } = &part.terms;
             (&part.changes, reads, strict, purpose, rewrites_seen)

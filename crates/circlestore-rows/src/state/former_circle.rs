@@ -18,6 +18,7 @@ use super::{
     kept::Redoing,
     lost_deletes::LostDelete,
     orphans::{Filed, Orphan, insert_of},
+    reference_history::{HistoryPage, ReferenceHistory},
     tables::Tables,
 };
 use crate::{
@@ -36,10 +37,9 @@ pub(super) enum Shelf {
     WriteMarks = -5,
     /// There is one for all circles, under the name [`ALL_CIRCLES`].
     Deaths = -6,
-    /// These two are for the [lost deletes](crate::LostDeletes): their pages, and the key of the last one told.
+    /// The pages of the [lost deletes](crate::LostDeletes).
     Pages = -7,
-    Told = -8,
-    TakenValues = -9,
+    TakenValues = -8,
 }
 
 pub(super) const ALL_CIRCLES: &str = "circles";
@@ -47,8 +47,8 @@ pub(super) const ALL_CIRCLES: &str = "circles";
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub(crate) read: ReadThrough,
-    /// How far the device had read when it copied the rows.
-    copied_at: ReadThrough,
+    /// The rows have had the lost logs' deletes up to this page.
+    had_lost: (ReadThrough, u32),
     /// The rows have followed the store's deletes up to here.
     followed: Position,
     /// Whether this device can no longer tell what the circle should hold.
@@ -205,7 +205,7 @@ impl<'a> FormerCircle<'a> {
         }
         self.set_standing(&Standing {
             read,
-            copied_at: read,
+            had_lost: (read, u32::MAX),
             followed: Position::START,
             is_outdated: false,
         })
@@ -231,11 +231,7 @@ impl<'a> FormerCircle<'a> {
     pub(super) fn keep_deaths(tables: Tables<'_>, head: Position) -> Result<()> {
         let mut deaths = Self::deaths(tables)?;
         deaths.extend(tables, head)?;
-        Self::set_deaths(tables, &deaths)
-    }
-
-    pub(super) fn set_deaths(tables: Tables<'_>, deaths: &FormerDeaths) -> Result<()> {
-        put(tables, (ALL_CIRCLES, Shelf::Deaths, &[]), deaths)
+        put(tables, (ALL_CIRCLES, Shelf::Deaths, &[]), &deaths)
     }
 
     pub(crate) fn deaths(tables: Tables<'_>) -> Result<FormerDeaths> {
@@ -324,41 +320,43 @@ impl<'a> FormerCircle<'a> {
 
     /// Takes the former rows through the store's deletes up to `through` that are new to them.
     pub fn follow_deaths(&self, through: Position) -> Result<()> {
-        let Some(standing) = self.standing()?.filter(|it| it.followed < through) else {
+        let Some(mut standing) = self.standing()?.filter(|it| it.followed < through) else {
             return Ok(());
         };
-        let mut deaths = deaths_in(self.tables, standing.followed, through)?;
-        if !deaths.is_empty() {
+        let logged = deaths_in(self.tables, standing.followed, through)?;
+        let (history, mut told) = (ReferenceHistory(self.tables.connection()), Vec::new());
+        history.scan(standing.followed, through, |(position, _), page| {
+            if let HistoryPage::Told(telling) = page {
+                told.extend(LostDelete::all_in(self.tables, position, &telling));
+            }
+        })?;
+        let mut deaths = Vec::new();
+        if !logged.is_empty() || !told.is_empty() {
             let former = Self::deaths(self.tables)?;
             let present = former.in_present_log(self.tables)?;
-            for (origin, links) in &mut deaths {
-                links.retain(|(_, key)| present.is_new(*origin, key));
+            for (origin, mut links) in logged {
+                links.retain(|(_, key)| present.is_new(origin, key));
+                deaths.push((origin, links, None));
+            }
+            for it in told {
+                if it.through > standing.had_lost && !former.has(it.origin.write) {
+                    standing.had_lost = it.through;
+                    deaths.push((it.origin, it.links, Some(it.remains)));
+                }
             }
             deaths.retain(|it| !it.1.is_empty());
+            deaths.sort_by_key(|it| it.0.position);
         }
         if !deaths.is_empty() {
             let mut rows = LinkedRows::of(self.tables, self.audience)?;
-            for (origin, links) in deaths {
-                self.follow_death(&mut rows, origin, links, None)?;
+            for (origin, links, remains) in deaths {
+                self.follow_death(&mut rows, origin, links, remains.as_ref())?;
             }
         }
         self.set_standing(&Standing {
             followed: through,
             ..standing
         })
-    }
-
-    /// Takes the former rows through those of these deletes that came after they were copied.
-    pub(super) fn follow_lost(&self, deletes: &[LostDelete], now: Position) -> Result<()> {
-        let Some(standing) = self.standing()? else {
-            return Ok(());
-        };
-        self.follow_deaths(Position(now.0 - 1))?;
-        let mut rows = LinkedRows::of(self.tables, self.audience)?;
-        for it in deletes.iter().filter(|it| it.at > standing.copied_at) {
-            self.follow_death(&mut rows, it.origin, it.links.clone(), Some(&it.remains))?;
-        }
-        Ok(())
     }
 
     /// As in the fold, all cascades run to their end, and then surviving children are nulled.
@@ -478,10 +476,7 @@ impl<'a> FormerCircle<'a> {
 
 type Place<'a> = (&'a str, Shelf, &'a [u8]);
 
-pub(super) fn get<T: DeserializeOwned>(
-    tables: Tables<'_>,
-    (of, shelf, key): Place<'_>,
-) -> Result<Option<T>> {
+fn get<T: DeserializeOwned>(tables: Tables<'_>, (of, shelf, key): Place<'_>) -> Result<Option<T>> {
     let select =
         "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key = ?";
     let bytes: Option<Vec<u8>> = (tables.connection().prepare_cached(select)?)

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     conflicts::Origin,
+    lost_deletes::LostDeletes,
     reference_history::{HistoryPage, PageChain, ReferenceHistory},
     tables::Tables,
 };
@@ -30,8 +31,6 @@ pub(crate) struct FormerDeaths {
     head: Position,
     /// Each delete's position in the log that was left, and the values that died by it.
     by_write: BTreeMap<WriteId, (Position, BTreeSet<Key>)>,
-    /// Where restated rows have come to stand for the deletes that the present log lacks.
-    pub(super) restated_at: Option<Position>,
 }
 
 impl FormerDeaths {
@@ -43,22 +42,23 @@ impl FormerDeaths {
         }
         let PageChain { position, hash } = ReferenceHistory(tables.connection()).start()?;
         (self.pruned, self.head) = ((position, hash), head);
-        self.restated_at = None;
         Ok(())
     }
 
-    /// Lists a lost delete's deaths, and leaves in `links` those that were not listed yet.
-    pub(super) fn add_unless_had(&mut self, write: WriteId, at: Position, links: &mut Vec<Link>) {
-        let (_, keys) = self.by_write.entry(write).or_insert((at, BTreeSet::new()));
-        links.retain(|(_, key)| !keys.contains(key));
-        keys.extend(links.iter().map(|it| it.1.clone()));
+    /// Whether this write's deletes are listed.
+    pub(super) fn has(&self, write: WriteId) -> bool {
+        self.by_write.contains_key(&write)
     }
 
     /// Tells the deaths in the present log from those that are listed here.
     pub(crate) fn in_present_log(&self, tables: Tables<'_>) -> Result<NewDeaths<'_>> {
         let history = ReferenceHistory(tables.connection());
         let (mut returned, mut first_returned) = (BTreeSet::new(), None);
+        let (mut restated_at, ending) = (None, LostDeletes::ending());
         history.scan(Position::START, LATEST, |(position, _), page| {
+            if let HistoryPage::Told(telling) = &page {
+                restated_at = (*telling == ending).then_some(position);
+            }
             if let HistoryPage::Died { write, .. } = page
                 && self.by_write.contains_key(&write)
             {
@@ -81,6 +81,7 @@ impl FormerDeaths {
         Ok(NewDeaths {
             former: self,
             pruned_through,
+            restated_at,
             unreturned: unreturned.collect(),
         })
     }
@@ -89,6 +90,8 @@ impl FormerDeaths {
 pub(crate) struct NewDeaths<'a> {
     former: &'a FormerDeaths,
     pruned_through: Position,
+    /// Where restated rows have come to stand for the deletes that the log lacks.
+    restated_at: Option<Position>,
     /// The values whose former deletes the log lacks, each with that write.
     pub(crate) unreturned: BTreeMap<&'a Key, WriteId>,
 }
@@ -100,7 +103,7 @@ impl NewDeaths<'_> {
         origin.position > self.pruned_through
             && !self.former.by_write.contains_key(&origin.write)
             && (!self.unreturned.contains_key(key)
-                || (self.former.restated_at).is_some_and(|it| it < origin.position))
+                || self.restated_at.is_some_and(|it| it < origin.position))
     }
 }
 

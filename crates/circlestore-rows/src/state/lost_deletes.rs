@@ -4,7 +4,7 @@
 //! another row then got, looks as if it had been updated. So the restarting device first tells of those deletes, and
 //! a member who had not read them takes her [former circles](crate::FormerCircle) through them.
 //!
-//! None of this is state.
+//! Each telling is a list of pages, and goes into the reference history. An empty list ends the restating.
 
 use std::collections::BTreeSet;
 
@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     conflicts::Origin,
     deleted_parents::DeletedParents,
-    former_circle::{self, FormerCircle, Shelf},
-    former_deaths::{Link, deaths_in},
-    former_state::{DAMAGED, FormerState},
+    former_circle::{self, Shelf},
+    former_deaths::Link,
+    former_state::DAMAGED,
     reference_history::{HistoryPage, ReferenceHistory},
     tables::Tables,
 };
@@ -27,7 +27,7 @@ const NAME: &str = "deletes";
 
 /// A page of the reference history of a log that has been lost.
 #[derive(Serialize, Deserialize)]
-pub struct LostPage {
+struct LostPage {
     at: ReadThrough,
     ordinal: u32,
     page: Vec<u8>,
@@ -44,14 +44,15 @@ impl LostPage {
 
 /// One of those deletes.
 pub(super) struct LostDelete {
-    pub(super) at: ReadThrough,
+    /// Where its last page stood in the lost log.
+    pub(super) through: (ReadThrough, u32),
     /// Its position is the one at which it is told of.
     pub(super) origin: Origin,
     pub(super) links: Vec<Link>,
     pub(super) remains: DeletedParents,
 }
 
-/// What the restarting device keeps and tells of them, and what the others make of that.
+/// What the restarting device keeps and tells of them.
 pub struct LostDeletes<'a> {
     tables: Tables<'a>,
 }
@@ -63,11 +64,12 @@ impl<'a> LostDeletes<'a> {
 
     /// Copies the deletes of a log that has had so many restarts, just before the device leaves it.
     pub fn keep(&self, restarts: u32) -> Result<()> {
-        let mut outcome =
-            former_circle::put(self.tables, (NAME, Shelf::Told, &[]), &Vec::<u8>::new());
+        let mut outcome = Ok(());
         let history = ReferenceHistory(self.tables.connection());
         history.scan(Position::START, LATEST, |(position, ordinal), page| {
-            if outcome.is_ok() && !matches!(page, HistoryPage::Born(_)) {
+            if outcome.is_ok()
+                && matches!(page, HistoryPage::Died { .. } | HistoryPage::Remains(..))
+            {
                 let (at, page) = (ReadThrough { restarts, position }, pack(Vec::new(), &page));
                 let lost = LostPage { at, ordinal, page };
                 outcome = former_circle::put(self.tables, (NAME, Shelf::Pages, &lost.key()), &lost);
@@ -82,11 +84,22 @@ impl<'a> LostDeletes<'a> {
         Ok(self.tables.connection().execute(delete, [NAME]).map(drop)?)
     }
 
-    /// The next pages that the present log lacks and has not been told of, in at most about so many bytes.
-    pub fn untold(&self, most_bytes: usize) -> Result<Vec<LostPage>> {
-        let told: Option<Vec<u8>> = former_circle::get(self.tables, (NAME, Shelf::Told, &[]))?;
-        let logged = deaths_in(self.tables, Position::START, LATEST)?;
-        let logged: BTreeSet<WriteId> = logged.into_iter().map(|it| it.0.write).collect();
+    /// The telling that ends a restating.
+    pub fn ending() -> Vec<u8> {
+        pack(Vec::new(), &Vec::<LostPage>::new())
+    }
+
+    /// The next telling of those that the present log lacks, in at most about so many bytes, if any are untold.
+    pub fn next_telling(&self, most_bytes: usize) -> Result<Option<Vec<u8>>> {
+        let (mut logged, mut told) = (BTreeSet::<WriteId>::new(), None);
+        let history = ReferenceHistory(self.tables.connection());
+        history.scan(Position::START, LATEST, |_, page| match page {
+            HistoryPage::Died { write, .. } => drop(logged.insert(write)),
+            HistoryPage::Told(it) => {
+                told = pages_in(&it).last().map(LostPage::key).max(told.take())
+            }
+            HistoryPage::Born(_) | HistoryPage::Remains(..) => {}
+        })?;
         let select = "SELECT row FROM circlestore__former_rows WHERE audience = ? AND table_id = ? AND key > ? ORDER BY key";
         let mut select = self.tables.connection().prepare(select)?;
         let mut rows = select.query((NAME, Shelf::Pages as i64, told.unwrap_or_default()))?;
@@ -106,61 +119,26 @@ impl<'a> LostDeletes<'a> {
                 pages.push(lost);
             }
         }
-        Ok(pages)
+        Ok((!pages.is_empty()).then(|| pack(Vec::new(), &pages)))
+    }
+}
+
+fn pages_in(telling: &[u8]) -> Vec<LostPage> {
+    postcard::from_bytes(telling).unwrap_or_default()
+}
+
+impl LostDelete {
+    /// Those that the write at `position` tells of, as far as they fit the schema.
+    pub(super) fn all_in(tables: Tables<'_>, position: Position, telling: &[u8]) -> Vec<Self> {
+        let pages = pages_in(telling);
+        let by_write = pages.chunk_by(|a, b| a.at == b.at);
+        Vec::from_iter(by_write.filter_map(|it| Self::read(tables, position, it)))
     }
 
-    /// Follows this device's own telling of these pages.
-    pub fn note_told(&self, pages: &[LostPage]) -> Result<()> {
-        let put =
-            |it: &LostPage| former_circle::put(self.tables, (NAME, Shelf::Told, &[]), &it.key());
-        pages.last().map_or(Ok(()), put)
-    }
-
-    /// Takes the former circles through the deletes that a write at `now` tells of, unless they have had them.
-    pub fn follow(&self, pages: &[LostPage], now: Position) -> Result<()> {
-        let circles = self.circles()?;
-        if circles.is_empty() {
-            return Ok(());
-        }
-        let mut had = FormerCircle::deaths(self.tables)?;
-        let mut deletes = Vec::new();
-        for pages in pages.chunk_by(|a, b| a.at == b.at) {
-            let Some(mut delete) = self.read(pages, now) else {
-                continue;
-            };
-            had.add_unless_had(delete.origin.write, delete.at.position, &mut delete.links);
-            deletes.extend((!delete.links.is_empty()).then_some(delete));
-        }
-        (circles.iter()).try_for_each(|it| it.follow_lost(&deletes, now))?;
-        FormerCircle::set_deaths(self.tables, &had)
-    }
-
-    /// Follows the write at `now` that ends a restating of the store.
-    pub fn note_restated(&self, now: Position) -> Result<()> {
-        if self.circles()?.is_empty() {
-            return Ok(());
-        }
-        let mut had = FormerCircle::deaths(self.tables)?;
-        had.restated_at = Some(now);
-        FormerCircle::set_deaths(self.tables, &had)
-    }
-
-    fn circles(&self) -> Result<Vec<FormerCircle<'a>>> {
-        let audiences = FormerState::new(self.tables).audiences()?.into_iter();
-        let circles = audiences.filter(|it| it.circle().is_some());
-        Ok(Vec::from_iter(
-            circles.map(|it| FormerCircle::new(self.tables, it)),
-        ))
-    }
-
-    /// The pages of one position, as far as they fit the schema.
-    fn read(&self, pages: &[LostPage], now: Position) -> Option<LostDelete> {
-        let catalog = self.tables.catalog();
+    fn read(tables: Tables<'_>, position: Position, pages: &[LostPage]) -> Option<Self> {
+        let catalog = tables.catalog();
         let (mut origin, mut links, mut remains) = (None, Vec::new(), DeletedParents::default());
-        for page in pages
-            .iter()
-            .filter_map(|it| HistoryPage::checked(catalog, &it.page))
-        {
+        for page in (pages.iter()).filter_map(|it| HistoryPage::checked(catalog, &it.page)) {
             match page {
                 HistoryPage::Died {
                     write,
@@ -168,7 +146,7 @@ impl<'a> LostDeletes<'a> {
                     gone,
                 } => {
                     origin = Some(Origin {
-                        position: now,
+                        position,
                         write,
                         author,
                     });
@@ -177,12 +155,12 @@ impl<'a> LostDeletes<'a> {
                         (it.reference, key)
                     }));
                 }
-                HistoryPage::Remains(table, row) => remains.add(self.tables, table, row),
-                HistoryPage::Born(_) => {}
+                HistoryPage::Remains(table, row) => remains.add(tables, table, row),
+                HistoryPage::Born(_) | HistoryPage::Told(_) => {}
             }
         }
-        Some(LostDelete {
-            at: pages.first()?.at,
+        Some(Self {
+            through: pages.last().map(|it| (it.at, it.ordinal))?,
             origin: origin?,
             links,
             remains,

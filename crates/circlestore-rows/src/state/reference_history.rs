@@ -45,6 +45,9 @@ pub(crate) enum HistoryPage {
     },
     /// A deleted row that something could reference.
     Remains(TableId, Row),
+    /// What an admin has told of a [lost log's deletes](crate::LostDeletes). No verdict depends on it. It is here so
+    /// that a checkpoint takes no member past it.
+    Told(Vec<u8>),
 }
 
 impl HistoryPage {
@@ -69,6 +72,7 @@ impl HistoryPage {
                     gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses)
                 }
                 Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
+                Self::Told(_) => true,
             })
     }
 
@@ -82,7 +86,7 @@ impl HistoryPage {
         match self {
             Self::Born(keys) => keys,
             Self::Died { gone, .. } => gone.iter().map(key).collect(),
-            Self::Remains(..) => Vec::new(),
+            Self::Remains(..) | Self::Told(_) => Vec::new(),
         }
     }
 }
@@ -134,6 +138,12 @@ impl ReferenceHistory<'_> {
             head = self.append(head, (position, ordinal), &pack(Vec::new(), &page))?;
         }
         Ok(())
+    }
+
+    /// Records what the write at `position` tells of lost deletes. Such a write has no other pages.
+    pub(crate) fn record_told(&self, position: Position, told: &[u8]) -> Result<()> {
+        let page = pack(Vec::new(), &HistoryPage::Told(told.to_vec()));
+        self.append(self.head()?, (position, 0), &page).map(drop)
     }
 
     /// Returns the new head.

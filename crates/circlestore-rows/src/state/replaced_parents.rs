@@ -96,7 +96,7 @@ impl FormerDeletes {
                     }
                 }
             }
-            HistoryPage::Remains(..) => {}
+            HistoryPage::Remains(..) | HistoryPage::Told(_) => {}
         })?;
         Ok(found)
     }

@@ -8,7 +8,7 @@ use circlestore_protocol::{
     codec::{decode_canonical, encode},
 };
 use circlestore_rows::{
-    Correction, Loss, LostPage, OpenedPart, ReplacedParents, Undisputed,
+    Correction, Loss, OpenedPart, ReplacedParents, Undisputed,
     schema::{Schema, SchemaMark},
 };
 use serde::{Deserialize, Serialize};
@@ -186,13 +186,8 @@ impl PartBody {
         encode(&(MIGRATION, migration))
     }
 
-    pub fn of_lost_deletes(pages: &[LostPage]) -> Vec<u8> {
-        encode(&(LOST_DELETES, pages))
-    }
-
-    /// The pages that a part tells of. To the fold such a part has no changes.
-    pub fn lost_deletes_in(bytes: &[u8]) -> Option<Vec<LostPage>> {
-        decode_canonical(bytes.strip_prefix(&[LOST_DELETES])?).ok()
+    pub fn of_lost_deletes(telling: &[u8]) -> Vec<u8> {
+        [&[LOST_DELETES], telling].concat()
     }
 
     pub fn of_contents(contents: &SealedManifest) -> Vec<u8> {
@@ -244,11 +239,13 @@ impl PartBody {
                 .and_then(|it| it.open(store, audience, header, write.format));
             return body.unwrap_or(Self::Malformed);
         }
-        if matches!((bytes, kind), ([LOST_DELETES, ..], WriteKind::Restated(_)))
+        if let ([LOST_DELETES, telling @ ..], WriteKind::Restated(_)) = (bytes, kind)
             && write.format >= StoreFormat::SIX
             && audience == Audience::Store
         {
-            return Self::Changes(OpenedPart::default());
+            let mut part = OpenedPart::default();
+            part.terms.lost_deletes = Some(telling.to_vec());
+            return Self::Changes(part);
         }
         if let [CORRECTION, rest @ ..] = bytes {
             let may_be_one = matches!(kind, WriteKind::Restated(_))

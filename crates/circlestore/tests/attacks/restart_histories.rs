@@ -1,7 +1,7 @@
 //! Generated histories, each played twice. One relay is restored from a backup in the middle of its history,
 //! and the other never is. Once the store has been restarted, both must have the same rows and conflicts.
 
-use circlestore::{Audience, CircleId, Device, Value, WriteId};
+use circlestore::{Audience, CheckpointRules, CircleId, Device, Value, WriteId};
 use circlestore_relay::testing::Memory;
 use fastrand::Rng;
 
@@ -9,7 +9,7 @@ use crate::{
     restart_gaps::let_the_retention_pass,
     restarts::restore,
     restore_gate::restore_by_command,
-    stage::{Stage, column, run},
+    stage::{Stage, column, eager, run},
 };
 
 const SCHEMA: &str = "
@@ -250,6 +250,8 @@ struct Story {
     has_migration: bool,
     /// Devices and the relay crash during the restart, and half of the restores close the gate.
     has_accidents: bool,
+    /// From the restore on, devices publish a checkpoint after every write.
+    has_checkpoints: bool,
     /// In this order the members come back.
     back: &'static [usize],
 }
@@ -259,6 +261,7 @@ fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
     (0..15).for_each(|_| ward.write(&[0, 1, 1, 2, 2]));
     ward.sync(&[0, 1, 2]);
     let backup = ward.stage.engine.backup();
+    let rules = ward.stage.rules;
     run(&ward.people[0], "UPDATE stock SET name = 'Lost'");
     ward.sync(&[0]);
     (0..20).for_each(|_| ward.write(&[0, 1, 2]));
@@ -281,6 +284,12 @@ fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
     if story.are_circles_restated {
         let_the_retention_pass(&mut ward.stage, &ward.people[1]);
         ward.sync(&[0]);
+    }
+    if is_restored && story.has_checkpoints {
+        ward.stage.rules = CheckpointRules {
+            keeper: true,
+            ..eager()
+        };
     }
     if is_restored {
         ward.restore_and_restart(&backup, story);
@@ -308,6 +317,7 @@ fn play(seed: u64, story: Story, is_restored: bool) -> Vec<Vec<String>> {
         }
     }
     (0..3).for_each(|_| ward.sync(story.back));
+    ward.stage.rules = rules;
     // Where rows are restated, the conflicts of the writes that had lost do not come back.
     let is_compared = |line: &String| match line.split('"').nth(1) {
         Some("store") => !story.is_restated,
@@ -488,6 +498,7 @@ fn circles_are_as_they_were_whatever_crashes_during_the_restart() {
             has_migration: dice.u8(..3) == 0,
             has_accidents: true,
             back: back[dice.usize(..2)],
+            has_checkpoints: dice.bool(),
         }
     });
 }

@@ -1,11 +1,14 @@
 //! After a restore, what comes back in another order than it was first logged in.
 
-use circlestore::{CircleId, Device, Invitation, Value};
+use std::{cell::Cell, rc::Rc};
+
+use circlestore::{CheckpointRules, CircleId, Device, Invitation, Value};
+use circlestore_protocol::message::ToDevice;
 
 use crate::{
     restart_gaps::{crowd_out_context, let_the_retention_pass},
     restarts::{NOTES, note, restart, restore, with_code, with_team},
-    stage::{Stage, column, run},
+    stage::{Stage, column, eager, run},
 };
 
 const CONFLICTS: &str =
@@ -387,4 +390,28 @@ fn a_lost_move_leaves_no_copy_behind_although_a_child_that_had_been_set_aside_is
         (ben.move_row("med", &["kept".into()], first.into(), second.into())).unwrap();
     });
     assert_eq!(meds, ["kept", "news"].map(Value::from));
+}
+
+#[test]
+fn a_member_learns_of_a_replaced_parent_although_a_checkpoint_takes_her_past_the_restated_rows() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let backup = stage.engine.backup();
+    run(&ben, &note_on_gloves(circle, "old"));
+    stage.sync(&[&ben]);
+    replace_gloves(&mut stage);
+    let_the_retention_pass(&mut stage, &ada);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.rules = CheckpointRules {
+        keeper: true,
+        ..eager()
+    };
+    crowd_out_context(&mut stage, &ada);
+    let has_loaded = Rc::new(Cell::new(false));
+    let seen = has_loaded.clone();
+    stage.lie = Box::new(move |it| seen.set(seen.get() || matches!(it, ToDevice::Chunk { .. })));
+    stage.sync(&[&ben]);
+    assert!(has_loaded.get());
+    assert_has(&ben, &[], &["ParentDeleted old"]);
 }

@@ -6,7 +6,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Loss;
 
-use super::{giving, restating, unreturned, waiting};
+use super::{giving, unreturned, waiting};
 use crate::{
     Result,
     storage::{
@@ -38,9 +38,6 @@ pub(in crate::sync) fn note_write(
         .is_none_or(|it| it.terms.correction.is_none())
     {
         waiting::note_write(batch, position, entry, audience)?;
-    }
-    if audience == Audience::Store {
-        restating::follow_stores(batch, position, entry, part)?;
     }
     let Some(proof) = write
         .returned()

@@ -6,10 +6,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Audience, CoveredWrites, Guard, Part, Position, Role, Rosters, StoreFormat, VerifiedEntry,
-    WriteKind, limits,
+    Audience, CoveredWrites, Guard, Role, Rosters, StoreFormat, WriteKind, limits,
 };
-use circlestore_rows::OpenedPart;
+use circlestore_rows::{LostDeletes, OpenedPart};
 
 use super::{
     giving::{self, GivingStep, UnsealedWrite},
@@ -131,12 +130,11 @@ impl Restating {
             if missing.is_empty() {
                 return forget(batch, audience);
             }
-            let mut write = restated(
-                batch,
-                audience,
-                missing,
-                PartBody::of_changes(&OpenedPart::default()),
-            );
+            let body = match takes_tellings(batch, audience) {
+                true => PartBody::of_lost_deletes(&LostDeletes::ending()),
+                false => PartBody::of_changes(&OpenedPart::default()),
+            };
+            let mut write = restated(batch, audience, missing, body);
             write.parts[0].guard = guard;
             return Ok(vec![write]);
         }
@@ -209,38 +207,15 @@ pub(super) fn circles_to_restate(syncer: &mut Syncer) -> Result<BTreeSet<Audienc
 
 /// The next write that tells of the [deletes](circlestore_rows::LostDeletes) that the store's rows will stand for.
 fn tell_of_deletes(batch: &ReceiveBatch<'_>, audience: Audience) -> Result<Option<UnsealedWrite>> {
-    if audience != Audience::Store || batch.sync_state.rosters.store().format() < StoreFormat::SIX {
+    if !takes_tellings(batch, audience) {
         return Ok(None);
     }
-    let pages = (batch.database.rows().lost_deletes()).untold(limits::WRITE_BYTES / 2)?;
-    let body = (!pages.is_empty()).then(|| PartBody::of_lost_deletes(&pages));
-    Ok(body.map(|body| restated(batch, audience, Vec::new(), body)))
+    let telling = (batch.database.rows().lost_deletes()).next_telling(limits::WRITE_BYTES / 2)?;
+    Ok(telling.map(|it| restated(batch, audience, Vec::new(), PartBody::of_lost_deletes(&it))))
 }
 
-/// Follows a part of the store's, if it tells of those deletes or ends a restating.
-pub(super) fn follow_stores(
-    batch: &ReceiveBatch<'_>,
-    position: Position,
-    entry: &VerifiedEntry,
-    part: &Part,
-) -> Result<()> {
-    let kind = entry.write().map(|it| &it.kind);
-    let (Some(WriteKind::Restated(covered)), Some(_)) = (kind, batch.sync_state.recovery.latest())
-    else {
-        return Ok(());
-    };
-    let deletes = batch.database.rows().lost_deletes();
-    if !covered.is_empty() {
-        return Ok(deletes.note_restated(position)?);
-    }
-    let key = batch.sync_state.keyring.get(Audience::Store, part.epoch);
-    let Some(pages) = key.and_then(|key| PartBody::lost_deletes_in(&entry.open(part, key)?)) else {
-        return Ok(());
-    };
-    if entry.author == batch.identity.id() {
-        deletes.note_told(&pages)?;
-    }
-    Ok(deletes.follow(&pages, position)?)
+fn takes_tellings(batch: &ReceiveBatch<'_>, audience: Audience) -> bool {
+    audience == Audience::Store && batch.sync_state.rosters.store().format() >= StoreFormat::SIX
 }
 
 /// A circle's former rows stay until it has been corrected.
