@@ -120,6 +120,8 @@ impl Model {
             action,
             number,
         } = *change;
+        // An undo gives a row the reference that it had before the write, and not the one that was nulled on arrival.
+        let before = self.rows.clone();
         match (action, self.rows.get_mut(&key)) {
             (Action::Insert(client), _) => {
                 self.rows.insert(
@@ -146,7 +148,8 @@ impl Model {
             .filter(|(_, row)| row.client.is_some_and(|it| !self.has(Key::Client(it))));
         let orphans: Vec<_> = orphans.map(|(key, _)| *key).collect();
         for orphan in &orphans {
-            self.former.push((*orphan, self.rows[orphan]));
+            self.former
+                .extend(before.get(orphan).map(|row| (*orphan, *row)));
             match shape.cascades {
                 true => drop(self.rows.remove(orphan)),
                 false => drop(self.rows.entry(*orphan).and_modify(|row| row.client = None)),
