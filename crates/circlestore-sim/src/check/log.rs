@@ -628,6 +628,8 @@ impl Checker {
             let changes = changes.filter(|it| is_honest || !self.has_false_summary(part, it));
             parts.insert(part.audience, changes);
         }
+        // After a reset the oracle opens every write again, and the members may have changed since.
+        let then = (self.states_since(position).first()).map_or(&self.members, |it| &it.1);
         let logged = &self.log[..position as usize];
         let length = |audience| {
             logged
@@ -659,7 +661,7 @@ impl Checker {
             author: entry.author,
             id: entry.stamp.id,
             by_admin,
-            needs_consent: self.members.consent.covers_migrations && self.members.admins.len() > 1,
+            needs_consent: then.consent.covers_migrations && then.admins.len() > 1,
             withdrawn: write.kind == WriteKind::Withdrawn,
             parts,
             migration,

@@ -186,7 +186,7 @@ impl Checker {
     }
 
     /// The members as they were at a position, and after each later change.
-    fn states_since(&self, position: u64) -> &[(u64, Members)] {
+    pub(super) fn states_since(&self, position: u64) -> &[(u64, Members)] {
         let later = self.past_members.partition_point(|(at, _)| *at <= position);
         &self.past_members[later.saturating_sub(1)..]
     }
