@@ -441,8 +441,10 @@ class Judge:
             self.checked[promise] += bool(names & errors)
         self.failed.update(dict.fromkeys(footprint(parts), position))
         for aud, changes in parts.items() if kind == "write" else ():
+            # The conflicts of a part that cannot be converted have that name, whatever its verdict.
+            error = "SchemaChanged" if aud == "store" and "SchemaChanged" in read else verdicts[aud]
             for change, table, row in changes:
-                model.keep(aud, position, verdicts[aud], change, table, row)
+                model.keep(aud, position, error, change, table, row)
         model.touched = set()
         model.commit(position)
 
