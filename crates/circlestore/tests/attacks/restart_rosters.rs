@@ -1,0 +1,68 @@
+//! Devices that return to a restored log before its lost changes of members have.
+
+use circlestore::{Invitation, Value};
+
+use crate::{
+    backups::{Ward, take},
+    restarts::{NOTES, failure, note, restart, with_team},
+    restore_gate::restore_by_command,
+    stage::{column, run},
+};
+
+// Known issue check-7.
+#[test]
+#[should_panic(expected = "it was rejected for a removal from before it was made")]
+fn a_write_from_after_a_lost_removal_and_a_lost_add_applies() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    ada.invite("Dan", false, Invitation::WEEK).unwrap();
+    stage.sync(&[&ada]);
+    let user = [cleo.user().unwrap()];
+    ben.remove_members(circle, &user).unwrap();
+    stage.sync(&[&ben]);
+    ben.add_members(circle, &user, false).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    run(&cleo, &note(circle, "dose"));
+
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ada), "RelayRolledBack");
+    restart(&mut stage);
+    for device in [&cleo, &ben, &cleo, &ben] {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    let rejected = "SELECT error FROM circlestore_outbox WHERE state = 'rejected'";
+    let complaint = "it was rejected for a removal from before it was made";
+    assert_eq!(column(&cleo, rejected), [], "{complaint}");
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+// Known issue check-8.
+#[test]
+#[should_panic(expected = "the add has not come back")]
+fn a_lost_add_comes_back_although_a_copy_of_its_users_device_has_returned_first() {
+    let (mut ward, ben) = Ward::new(false);
+    let (ada, cleo) = (ward.stage.ada.clone(), ward.stage.hire("Cleo"));
+    let circle = ward.stage.circle(&cleo, &[]);
+    ward.stage.sync(&[&ada, &ben]);
+    let backup = ward.stage.engine.backup();
+    ada.invite("Dan", false, Invitation::WEEK).unwrap();
+    ward.stage.sync(&[&ada]);
+    cleo.add_members(circle, &[ben.user().unwrap()], false)
+        .unwrap();
+    ward.stage.sync(&[&cleo, &ben]);
+    let copy = ward.copy("ben", "copy");
+    take(&ben, 1);
+    take(&copy, 2);
+    ward.stage.sync(&[&ben, &copy, &ben, &cleo]);
+    let members = "SELECT name FROM circlestore_members WHERE audience != 'store' ORDER BY name";
+    assert_eq!(column(&cleo, members), ["Ben".into(), "Cleo".into()]);
+
+    restore_by_command(&mut ward.stage, &backup);
+    assert_eq!(failure(&mut ward.stage, &ada), "RelayRolledBack");
+    restart(&mut ward.stage);
+    for device in [&copy, &cleo, &ben, &copy, &ada, &cleo] {
+        let _ = ward.stage.sync_with(device, |_, _| {});
+    }
+    let both = ["Ben".into(), "Cleo".into()];
+    assert_eq!(column(&cleo, members), both, "the add has not come back");
+}
