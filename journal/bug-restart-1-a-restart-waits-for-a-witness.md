@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** She waited for a second witness of that migration. Every device that could be one was waiting for her.
 
-**Fix.** Only a giver who is in a circle needs that witness. A device that waits for the restarting one still confirms a migration (`sync/restart/giving.rs`). Until one has, her sync fails as `SchemaUnconfirmed`.
+**Fix.** An admin no longer waits for a second witness. Any other giver does only if she is in a circle, and her sync fails as `SchemaUnconfirmed` meanwhile (`sync/restart/giving.rs`).
 
 **Test.** `a_restart_finishes_although_it_gives_back_another_admins_migration`, in `attacks/restarts.rs`, failed without the fix.
 

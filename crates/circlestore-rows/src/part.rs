@@ -80,6 +80,8 @@ pub enum Undisputed {
     /// Also the other rows of the tables that could be in its way. One that has one of its unique values, or that
     /// references a row which it deletes, should be gone too.
     Tables,
+    /// Nothing that its giver knows of. This is for a move, which keeps its rows as conflicts if it loses.
+    Nothing,
 }
 
 /// What a part that corrects a circle has beside its changes.

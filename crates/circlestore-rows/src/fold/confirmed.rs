@@ -191,10 +191,10 @@ impl Confirmed<'_> {
             (self.fold).apply_as_far_as_it_can(audience, part, store_deaths)
         });
         match verdict(applied)? {
-            Ok((part, merged)) => {
-                self.note_missed_deletes(audience, &part, &merged)?;
-                self.note_applied_in_former(audience, &part, &merged.edits)?;
-                self.resolve(audience, &part.terms.purpose.resolved())?;
+            Ok((applied, merged)) => {
+                self.note_missed_deletes(audience, &applied, &merged)?;
+                self.note_applied_in_former(audience, part.unwrap_or(&applied), &merged.edits)?;
+                self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }
             Err(failure) => {
@@ -223,6 +223,9 @@ impl Confirmed<'_> {
                     .map(|it| self.fold.without_shapeless_changes(it))
                     .transpose()?;
                 let part = trimmed.as_deref();
+                let arrivals = (part.filter(|_| !has_lost_whole))
+                    .and_then(super::restarts::arrivals_of_a_move);
+                let part = arrivals.as_ref().or(part);
                 let lost = Conflict::lost(
                     self.fold.tables.catalog().schema(),
                     self.origin.position,

@@ -108,7 +108,9 @@ impl<'a> RowMerge<'a> {
             audience,
             strict: terms.strict,
             restates: terms.restates && (audience == Audience::Store || fold.manages(audience)?),
-            is_undisputed: terms.undisputed.is_some(),
+            is_undisputed: terms
+                .undisputed
+                .is_some_and(|it| it != crate::Undisputed::Nothing),
             replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
             needs_rows: terms.needs_rows,
             reach,

@@ -241,7 +241,7 @@ impl<'a> Fold<'a> {
             self.note_conflicts(audience, position);
         }
         self.make_way()?;
-        if part.terms.undisputed.is_none() {
+        if (part.terms.undisputed).is_none_or(|it| it == crate::Undisputed::Nothing) {
             self.check_restorable(audience, part)?;
         }
         Ok(part)

@@ -41,7 +41,8 @@ impl Fold<'_> {
         part: &'p OpenedPart,
         store_deaths: &[Gone],
     ) -> Result<(Cow<'p, OpenedPart>, Merged)> {
-        let Some(undisputed) = part.terms.undisputed else {
+        let Some(undisputed) = (part.terms.undisputed).filter(|it| *it != Undisputed::Nothing)
+        else {
             return Ok((
                 Cow::Borrowed(part),
                 self.apply(audience, part, store_deaths)?,
@@ -49,7 +50,7 @@ impl Fold<'_> {
         };
         let whole = (self.check_restorable(audience, part))
             .and_then(|()| self.apply(audience, part, store_deaths));
-        let failure = match verdict(whole)? {
+        let mut failure = match verdict(whole)? {
             Ok(merged) => return Ok((Cow::Borrowed(part), merged)),
             Err(failure) => failure,
         };
@@ -57,8 +58,10 @@ impl Fold<'_> {
         less.terms.purpose = WritePurpose::Restore(None);
         // A restore may find other conflicts than it had named, or none. It makes the changes that it spells out.
         if !part.terms.purpose.restored().is_empty() && failure.loss != Loss::TooCostly {
-            let merged = self.apply(audience, &less, store_deaths)?;
-            return Ok((Cow::Owned(less), merged));
+            match verdict(self.apply(audience, &less, store_deaths))? {
+                Ok(merged) => return Ok((Cow::Owned(less), merged)),
+                Err(again) => failure = again,
+            }
         }
         // A row can be in the way whose parent's delete has not come back as one.
         let is_in_the_way = match failure.loss {
@@ -150,6 +153,18 @@ impl Fold<'_> {
         }
         Ok((merged, parents))
     }
+}
+
+/// What a lost move that has come back, and has lost in this circle alone, leaves as conflicts. The circle that its
+/// rows have left no longer has them.
+pub(super) fn arrivals_of_a_move(part: &OpenedPart) -> Option<OpenedPart> {
+    let arrives = matches!(part.changes.first(), Some(RowChange::Insert { .. }));
+    let is_one = part.terms.undisputed.is_some() && part.terms.purpose == WritePurpose::Move;
+    (is_one && arrives).then(|| {
+        let mut edit = part.clone();
+        edit.terms.purpose = WritePurpose::Edit;
+        edit
+    })
 }
 
 impl Confirmed<'_> {
@@ -247,6 +262,10 @@ impl Confirmed<'_> {
     pub(super) fn note_lost_in_former(&self, audience: Audience, part: &OpenedPart) -> Result<()> {
         let (tables, write) = (self.fold.tables, self.origin.write);
         if let Some(former) = self.former_lacking_it(audience)? {
+            // As for one that applies, only a member who had read it knows what it had met.
+            if part.terms.undisputed.is_some() {
+                former.contest(keys_of(self.rows_reached(audience, part, &[])?))?;
+            }
             return former.mark_write(write, WriteMark::KeepsConflicts);
         }
         let former = FormerCircle::new(tables, audience);

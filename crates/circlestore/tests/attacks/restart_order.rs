@@ -415,3 +415,49 @@ fn a_member_learns_of_a_replaced_parent_although_a_checkpoint_takes_her_past_the
     assert!(has_loaded.get());
     assert_has(&ben, &[], &["ParentDeleted old"]);
 }
+
+#[test]
+fn a_lost_move_keeps_its_row_as_a_conflict_if_a_new_row_has_taken_its_place() {
+    let (mut stage, [_, ben, cleo], first) = with_team();
+    let second = stage.circle(&ben, &[&cleo]);
+    run(&ben, &note_on_gloves(first, "order"));
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    (ben.move_row("note", &["order".into()], first.into(), second.into())).unwrap();
+    stage.sync(&[&ben]);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    run(&cleo, &note(second, "order"));
+    stage.sync(&[&cleo, &ben]);
+    let kept = "SELECT stock FROM note WHERE stock NOT NULL
+                UNION ALL SELECT content ->> 'stock' FROM circlestore_conflicts";
+    assert_eq!(column(&ben, kept), ["gloves".into()], "the row is gone");
+}
+
+// Known issue restart-7.
+#[test]
+#[should_panic(expected = "the conflict is left behind")]
+fn a_conflict_that_had_been_restored_is_not_left_behind_when_a_row_is_in_the_restores_way() {
+    let (mut stage, [ada, ben, cleo], circle) = with_team();
+    let lost = cleo.execute(&note(circle, "order"), &[]).unwrap().write;
+    run(&ben, &note_on_gloves(circle, "order"));
+    stage.sync(&[&ben, &cleo]);
+    let backup = stage.engine.backup();
+    replace_gloves(&mut stage);
+    stage.sync(&[&cleo]);
+    cleo.restore_conflicts(lost.unwrap(), None).unwrap();
+    stage.sync(&[&cleo]);
+    let_the_retention_pass(&mut stage, &ada);
+    restore(&mut stage, &backup);
+
+    restart(&mut stage);
+    stage.sync(&[&cleo]);
+    assert_eq!(column(&cleo, NOTES), ["order".into()]);
+    let wanted = ["ParentDeleted order".into()];
+    assert_eq!(
+        column(&cleo, CONFLICTS),
+        wanted,
+        "the conflict is left behind"
+    );
+}

@@ -588,11 +588,6 @@ fn a_restart_finishes_although_it_gives_back_another_admins_migration() {
         restore(&mut stage, &backup);
 
         ada.restart_store().unwrap();
-        if is_in_a_circle {
-            // Her circle's rows wait for a second witness, who is herself waiting for the restart.
-            assert_eq!(failure(&mut stage, &ada), "SchemaUnconfirmed");
-            let _ = stage.sync_with(&cleo, |_, _| {});
-        }
         stage.sync(&[&ada, &cleo, &ben]);
         assert_eq!(column(&cleo, LEFT), [Value::from(9)]);
     }

@@ -184,7 +184,7 @@ pub(in crate::sync) fn give_back(syncer: &mut Syncer, now_ms: u64) -> Result<Nex
         return send_step(syncer, basis, id, RestartStep::Begin);
     }
     if is_held_back {
-        return witness_migration(syncer, basis).map(|()| waits);
+        return Ok(waits);
     }
     // The items ahead of an end may be waiting for it.
     let is_resumed = restart.is_some_and(|it| it.has_resumed && it.until.is_none());
@@ -251,17 +251,6 @@ fn send_step(
         outbound::reject(syncer, id, denial)?;
     }
     Ok(NextToSend::Giving)
-}
-
-/// The restarting device may need a second witness of a migration that it has given back, and every other
-/// device may be waiting for it to finish.
-fn witness_migration(syncer: &mut Syncer, basis: Basis) -> Result<()> {
-    if let SchemaStanding::Owes(anchor) = anchoring::standing(syncer)?
-        && syncer.sync_state.rosters.store().awaits(&anchor)
-    {
-        anchoring::send(syncer, basis, anchor);
-    }
-    Ok(())
 }
 
 /// Goes through the phases until one has something under way.

@@ -9,7 +9,7 @@ use circlestore_protocol::{
     Audience, DeviceId, Guard, OtherCopies, Position, ReturnedWrite, Rosters, SequenceProof,
     StoreFormat, WriteId, WriteKind, codec::encode, limits,
 };
-use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements};
+use circlestore_rows::{Loss, OpenedPart, ReplacedParents, Replacements, Undisputed, WritePurpose};
 
 use super::{
     correcting,
@@ -409,10 +409,14 @@ pub(super) fn returning(
         if body.replaced.is_some()
             && !header.withdrawn
             && kept.loss.is_none()
-            && will_correct(audience)
             && let Some(PartBody::Changes(part)) = body.open(store, audience, &header, format)
         {
-            body.undisputed = rows.former_circle(audience).undisputed(&part)?;
+            if will_correct(audience) {
+                body.undisputed = rows.former_circle(audience).undisputed(&part)?;
+            }
+            if part.terms.purpose == WritePurpose::Move {
+                body.undisputed.get_or_insert(Undisputed::Nothing);
+            }
         }
         unsealed.push(giving::part(batch, audience, body.encode()));
     }
