@@ -195,12 +195,10 @@ impl World {
             )
         };
         let obstacle = self.phones[phone].app.syncer.obstacle();
-        // A user who is alone waits only if another admin could come back and revoke her devices.
-        let mut admins = self.checker.members.admins_with_a_code();
-        let is_alone = (self.present().into_iter()).all(|it| user_of(it) == user_of(phone))
-            && admins.all(|it| Some(it) == user_of(phone));
+        // Only someone who is no admin waits, since an admin could come back and revoke her devices.
+        let is_admin = user_of(phone).is_some_and(|it| self.checker.members.admins.contains(&it));
         matches!(obstacle, Some(Error::SchemaUnconfirmed))
-            && !is_alone
+            && !is_admin
             && (self.present().into_iter())
                 .all(|it| user_of(it) == user_of(phone) || lacks_the_store(it))
     }

@@ -884,12 +884,6 @@ impl Members {
             .map(|(id, code)| (*id, code.maker, code.user))
     }
 
-    /// The admins who have an unused code of their own.
-    pub fn admins_with_a_code(&self) -> impl Iterator<Item = UserId> {
-        let users = self.codes.values().map(|code| code.user);
-        users.filter(|user| self.admins.contains(user))
-    }
-
     /// The custodian is a user from when she is named, though her key may never leave its safe.
     pub fn users_ever(&self) -> impl Iterator<Item = UserId> {
         self.ever_joined.iter().copied().chain(self.custodian)
