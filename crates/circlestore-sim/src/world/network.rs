@@ -249,6 +249,8 @@ impl World {
                     (ToDevice::Block(block), Some(at)) => {
                         self.checker.check_block_end(phone, at, block)?
                     }
+                    // The device drops those writes, with all else that answered its earlier greeting.
+                    (ToDevice::Again, _) => {}
                     (_, unchanged) => *removal = unchanged,
                 }
                 self.relays.garble(&mut message);
