@@ -52,7 +52,7 @@ pub use self::{
     wraps::RequiredWrap,
 };
 use crate::{
-    Audience, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry, Epoch, Hash, Head,
+    Audience, Chain, Change, CircleChange, CircleId, Denial, DeviceId, Entry, Epoch, Hash,
     KeyChange, Part, Position, PublicKeys, Rejection, Role, RosterChange, StoreId, UserId,
     VerifiedEntry, WriteKind, codec::digest, denial::require,
 };
@@ -411,7 +411,7 @@ impl Rosters {
             }
             (None, Change::Store(change)) => self.store.decide(self.id, author, change),
             (Some(circle), Change::Circle(change)) => {
-                self.decide_in_circle(author, circle, roster.seen, change, position)
+                self.decide_in_circle(author, circle, roster, change, position)
             }
             (None, Change::Circle(_)) | (Some(_), Change::Store(_)) => Err(Denial::Invalid),
         }?;
@@ -431,14 +431,18 @@ impl Rosters {
         &self,
         author: DeviceId,
         circle: CircleId,
-        seen: Head,
+        &RosterChange {
+            seen, ref returned, ..
+        }: &RosterChange,
         change: &CircleChange,
         position: Position,
     ) -> Result<(), Denial> {
         let roster = self.circle(circle).ok_or(Rejection::AccessLost);
         let check_recipients = |users: &[UserId], recipients: &Hash| {
             require(
-                *recipients == self.newcomers_digest(circle, users, position),
+                *recipients == self.newcomers_digest(circle, users, position)
+                    || (returned.is_some()
+                        && self.digest_before_copies(circle, users, position) == Some(*recipients)),
                 Denial::Stale,
             )
         };

@@ -58,6 +58,24 @@ impl Rosters {
         )
     }
 
+    /// The same for a change that is given back, without the copies of devices that have enrolled since the restart.
+    /// A copy can do that by itself, ahead of the change, and it has its original's keys anyway.
+    pub(super) fn digest_before_copies(
+        &self,
+        circle: CircleId,
+        users: &[UserId],
+        position: Position,
+    ) -> Option<Hash> {
+        let restart = self.restarts().open_at(position)?.position;
+        let mut holders = self.key_holders(circle, users.iter().copied(), position);
+        holders.retain(|id| {
+            (self.store.principal(*id))
+                .is_none_or(|it| it.origin.is_none() || it.span.from < restart)
+        });
+        (self.store.format_at(position) >= crate::StoreFormat::SIX)
+            .then(|| digest("recipients", &holders))
+    }
+
     /// The wraps that a change, which [`Self::decide`] allows, must come with now.
     pub fn required_wraps(&self, author: DeviceId, roster: &RosterChange) -> Vec<RequiredWrap> {
         let (audience, author) = (roster.audience, roster.actor(author));

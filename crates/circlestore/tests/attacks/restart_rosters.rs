@@ -36,9 +36,7 @@ fn a_write_from_after_a_lost_removal_and_a_lost_add_applies() {
     assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
 }
 
-// Known issue check-8.
 #[test]
-#[should_panic(expected = "the add has not come back")]
 fn a_lost_add_comes_back_although_a_copy_of_its_users_device_has_returned_first() {
     let (mut ward, ben) = Ward::new(false);
     let (ada, cleo) = (ward.stage.ada.clone(), ward.stage.hire("Cleo"));
@@ -65,4 +63,25 @@ fn a_lost_add_comes_back_although_a_copy_of_its_users_device_has_returned_first(
     }
     let both = ["Ben".into(), "Cleo".into()];
     assert_eq!(column(&cleo, members), both, "the add has not come back");
+}
+
+// Known issue check-8.
+#[test]
+#[should_panic(expected = "the add has not come back")]
+fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restore() {
+    let (mut stage, [_, ben, _], circle) = with_team();
+    let dan = stage.hire("Dan");
+    run(&ben, &note(circle, "dose"));
+    stage.sync(&[&ben]);
+    let backup = stage.engine.backup();
+    ben.add_members(circle, &[dan.user().unwrap()], false)
+        .unwrap();
+    stage.sync(&[&ben]);
+
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    let tablet = stage.link(&dan);
+    stage.sync(&[&tablet, &ben, &dan]);
+    let notes = column(&dan, NOTES);
+    assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
