@@ -312,6 +312,28 @@ impl<'a> Losses<'a> {
         Lost(self.tables.connection()).find(audience, device, write, within)
     }
 
+    /// The device's writes that lost at these positions, each with the name of its loss.
+    pub fn losses_by(
+        &self,
+        audience: Audience,
+        device: DeviceId,
+        within: RangeInclusive<Position>,
+    ) -> Result<Vec<(Position, WriteId, &'static str)>> {
+        let mut select = self.tables.connection().prepare_cached(
+            "SELECT position, write, loss FROM circlestore__lost INDEXED BY circlestore__lost_by_write \
+             WHERE audience = ? AND device = ? AND position BETWEEN ? AND ?",
+        )?;
+        let (first, last) = (sql(*within.start()), sql(*within.end()));
+        let mut rows = select.query((audience.to_string(), device.0, first, last))?;
+        let mut losses = Vec::new();
+        while let Some(row) = rows.next()? {
+            let name = name_of_loss(&row.get::<_, String>(2)?);
+            let name = name.ok_or(Error::Damaged("record of lost writes"))?;
+            losses.push((position_at(row, 0)?, WriteId(row.get(1)?), name));
+        }
+        Ok(losses)
+    }
+
     /// The verdicts on the audience's writes are known after this position.
     pub fn verdicts_start(&self, audience: Audience) -> Result<Position> {
         Ok(Lost(self.tables.connection())

@@ -201,6 +201,46 @@ fn a_reset_undoes_writes_that_came_by_a_checkpoint_and_blames_no_publisher() {
 }
 
 #[test]
+fn a_write_that_had_lost_to_a_voided_one_ends_applied_although_a_checkpoint_passes_over_it() {
+    stage_with_a_closed_epoch(NEVER, |world, circle| {
+        let insert = format!("INSERT INTO note (audience, id) VALUES ('{circle}', 'twice')");
+        let state = |world: &World| {
+            let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'write'";
+            let rows = crate::catalog::select::<1>(world.phones[ACCOMPLICE].device(), sql, &[]);
+            rows.unwrap().concat().concat()
+        };
+        world.let_the_liar_publish(circle)?;
+        world.take_offline(ACCOMPLICE);
+        world.execute(ACCOMPLICE, &insert)?;
+        world.execute(LIAR, &insert)?;
+        world.let_pass(500)?;
+        world.open_an_epoch_for_all(circle)?;
+        world.let_pass(500)?;
+        // The accomplice would give the key to whoever has just asked.
+        [FOUNDER, NURSE, GUEST]
+            .into_iter()
+            .for_each(|phone| world.take_offline(phone));
+        world.let_pass(500)?;
+        world.phones[ACCOMPLICE].offline_until = 0;
+        world.until(|world| state(world) == "lost")?;
+        world.send_the_liar_away();
+
+        world.change(FOUNDER, |device| {
+            device.reset_with(circle.into(), circlestore::Allow::DESTROY)
+        })?;
+        world.phones[FOUNDER].offline_until = 0;
+        world.phones[NURSE].offline_until = 0;
+        world.let_pass(2_000)?;
+        (0..16).try_for_each(|_| world.insert(FOUNDER, &[circle.into()]))?;
+        world.let_pass(2_000)?;
+        world.stop_faults();
+        world.settle()?;
+        assert_eq!(state(world), "applied");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_device_refuses_a_checkpoint_that_a_reset_has_spoiled_although_a_relay_offers_it() {
     stage_with_a_closed_epoch(NEVER, |world, circle| {
         world.let_the_liar_publish(circle)?;

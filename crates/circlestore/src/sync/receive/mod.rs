@@ -5,6 +5,7 @@ pub(super) mod batch;
 pub(super) mod circles;
 pub(super) mod inbound;
 pub(super) mod own_writes;
+pub(super) mod reopened;
 pub(super) mod rosters;
 mod sequences;
 pub(super) mod snapshots;

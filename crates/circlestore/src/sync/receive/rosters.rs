@@ -597,6 +597,7 @@ pub(super) fn give_up_epochs(
         .iter()
         .any(|epoch| batch.sync_state.keyring.get(audience, *epoch).is_some());
     if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
+        super::reopened::note(batch, audience, since)?;
         match audience {
             Audience::Store => rereading::begin(batch)?,
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,

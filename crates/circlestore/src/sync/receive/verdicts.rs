@@ -5,7 +5,7 @@
 use circlestore_protocol::{Audience, CircleId, Identity, Position, WriteId};
 use circlestore_rows::Loss;
 
-use super::{batch::ReceiveBatch, circles, own_writes};
+use super::{batch::ReceiveBatch, circles, own_writes, reopened};
 use crate::{ItemState, Result, storage::Awaited, sync::sync_state::SyncState};
 
 /// The store and its ready circles have been loaded to `target`.
@@ -38,6 +38,7 @@ pub(in crate::sync) fn learn_loaded_verdicts(
             read_verdict(batch, id, target, &ready)?;
         }
     }
+    reopened::settle(batch, Audience::Store, target)?;
     own_writes::check_own_writes(batch, Audience::Store, target)?;
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
     circles
@@ -101,6 +102,7 @@ pub(in crate::sync) fn learn_awaited_verdicts(
         .get(&circle)
         .is_some_and(|held| held.load.is_none())
     {
+        reopened::settle(batch, circle.into(), reached)?;
         own_writes::check_own_writes(batch, circle.into(), reached)?;
     }
     Ok(())

@@ -16,7 +16,7 @@ use crate::{
     storage::{Database, Durability, Item, Sql, Task, outbox},
     sync::{
         connection::greeting::{ConnectionPurpose, Invited},
-        receive::{batch::ReceiveBatch, writes},
+        receive::{batch::ReceiveBatch, reopened, writes},
     },
 };
 
@@ -162,6 +162,7 @@ fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> R
     set_aside(batch, restored, head)?;
 
     let circles: Vec<_> = batch.sync_state.held.keys().copied().collect();
+    reopened::forget(batch.database)?;
     writes::replay_store(batch)?;
     let shown = batch.database.directory().shown_circles()?;
     batch.database.directory().clear()?;
