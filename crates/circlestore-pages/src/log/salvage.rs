@@ -4,9 +4,12 @@ use std::{io, ops::Range, sync::Arc};
 
 use super::{Log, Reach, Stop};
 use crate::{
-    Error, Key, Result,
+    Error, Key, Result, Settings,
     disk::{Disk, LockName},
+    versions::Versions,
 };
+
+const PAGES_READ_AT_ONCE: usize = 256;
 
 /// Makes a damaged or shortened file open again, without the commits from the damage on. Those are
 /// differences from what is lost, so they cannot be used. Nothing else may have the file open.
@@ -23,6 +26,11 @@ pub fn salvage(
     append_lock.lock()?;
     let (mut log, frames) = read_past_damage(&disk, &key, Reach::All)?;
     if let Some(offset) = first_with_a_bad_record(&log, &frames)? {
+        // Later commits may have replaced every page that depended on the record.
+        match read_every_page(&disk, &key) {
+            Err(Error::Damaged { .. }) => {}
+            sound => return sound.map(|()| false),
+        }
         log = read_past_damage(&disk, &key, Reach::UpTo(offset))?.0;
     } else {
         match Log::open(&disk, &key) {
@@ -41,6 +49,16 @@ pub fn salvage(
     log.cut_back(log.end)?;
     log.save_map(None)?;
     log.sync().map(|()| true)
+}
+
+fn read_every_page(disk: &Arc<dyn Disk>, key: &Key) -> Result<()> {
+    let mut log = Log::open(disk, key)?;
+    log.follow(Reach::All)?;
+    let locations: Vec<_> = (log.catalog.databases())
+        .flat_map(|(_, map)| map.pages().iter())
+        .collect();
+    let mut versions = Versions::new(log, Settings::default())?;
+    (locations.chunks(PAGES_READ_AT_ONCE)).try_for_each(|some| versions.read_all(some).map(drop))
 }
 
 /// Reads as far as frames can be rebuilt or done without. Returns where those that it read are.

@@ -145,6 +145,23 @@ fn a_salvage_gives_back_every_commit_before_the_damage() {
 }
 
 #[test]
+fn a_salvage_drops_no_commit_for_damage_that_no_page_depends_on() {
+    let (disk, file, connection) = start(key());
+    insert(&connection, "in the base");
+    file.merge().unwrap();
+    let before = disk.current_bytes().len();
+    insert_random(&connection, 1, 30_000);
+    let within = (before + disk.current_bytes().len()) / 2;
+    let sql = "DELETE FROM t; VACUUM";
+    connection.execute_batch(sql).unwrap();
+    insert(&connection, "a pending write");
+    let disk = SimulatedDisk::holding(2, disk.current_bytes());
+    disk.damage(within..within + 1);
+    assert_eq!(read(&disk).unwrap(), ["a pending write"]);
+    assert_eq!(salvaged(&disk), ["a pending write"]);
+}
+
+#[test]
 fn a_salvage_changes_neither_a_sound_file_nor_one_whose_base_is_cut_short() {
     let (bytes, _) = used_file(10);
     for (length, is_sound) in [(bytes.len(), true), (5 * BLOCK, false)] {
