@@ -1,6 +1,7 @@
 import { CirclestoreError } from "./error.js";
 import { CLOSED, type Command, type Host, toError } from "./host.js";
 import { isolated, type Listeners } from "./listeners.js";
+import { checkOptions, commandOf } from "./options.js";
 import { STRANDED, transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
@@ -340,7 +341,7 @@ export class Device {
 
   /** Waits until an item is durable on the relays, and throws its reason if it ends `rejected` or `unknown` instead. */
   async saved(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
-    const item = await this.#awaitItem(id, "saved", options.signal);
+    const item = await this.#awaitItem(id, "saved", options);
     if (item.state !== "rejected") return item;
     throw new CirclestoreError(
       item.error!,
@@ -350,7 +351,7 @@ export class Device {
 
   /** Waits until an item is `applied`, `lost`, `rejected` or `unknown`, or is `saved` with the error `NoVerdict`. */
   verdict(id: string, options: { signal?: AbortSignal } = {}): Promise<T.OutboxItem> {
-    return this.#awaitItem(id, "verdict", options.signal);
+    return this.#awaitItem(id, "verdict", options);
   }
 
   /** Takes a finished item out of the outbox. Returns whether there was one. */
@@ -365,6 +366,7 @@ export class Device {
 
   /** Asks a relay who changed some rows or a roster, and when, as far as this device has synced. */
   async log(query: T.LogQuery = {}): Promise<T.Log> {
+    checkOptions("log", query, ["audience", "table", "key", "roster", "after", "limit"]);
     const request = { ...query, key: query.key?.map(encodeValue) };
     const started = await this.#inTurn(async () => ({ done: this.#host.log(request) }));
     return started.done as Promise<T.Log>;
@@ -415,6 +417,7 @@ export class Device {
    * With no timeout it takes as long as there is progress, and fails once no relay has answered for a few seconds.
    */
   async sync(options: { timeoutMs?: number } = {}): Promise<void> {
+    checkOptions("sync", options, ["timeoutMs"]);
     const timeoutMs =
       options.timeoutMs && Math.min(Math.max(Math.ceil(options.timeoutMs), 0), LONGEST_TIMEOUT_MS);
     const started = await this.#inTurn(async () => ({ done: this.#host.sync(timeoutMs) }));
@@ -491,7 +494,13 @@ export class Device {
     );
   }
 
-  async #awaitItem(id: string, reached: "saved" | "verdict", signal?: AbortSignal): Promise<T.OutboxItem> {
+  async #awaitItem(
+    id: string,
+    reached: "saved" | "verdict",
+    options: { signal?: AbortSignal },
+  ): Promise<T.OutboxItem> {
+    checkOptions(reached, options, ["signal"]);
+    const { signal } = options;
     let wake = () => {};
     const unsubscribe = this.subscribe((event) => event.type === "outbox" && event.id === id && wake());
     const lookAgain = () => wake();
@@ -511,14 +520,6 @@ export class Device {
       signal?.removeEventListener("abort", lookAgain);
     }
   }
-}
-
-/** The core refuses any option that it does not know. */
-function commandOf(command: string, fields: object, options: object): Command {
-  if (typeof options !== "object" || Array.isArray(options)) {
-    throw new CirclestoreError("BadArgument", `the options of ${command} must be an object`);
-  }
-  return { ...options, ...fields, command };
 }
 
 function rethrow(error: CirclestoreError): never {

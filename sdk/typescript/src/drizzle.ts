@@ -4,6 +4,7 @@ import type { DrizzleConfig } from "drizzle-orm";
 import { drizzle as overCallbacks, type SqliteRemoteDatabase } from "drizzle-orm/sqlite-proxy";
 
 import type { Device, Parameter, Result, Transaction } from "./api.js";
+import { isolated } from "./listeners.js";
 
 export interface CirclestoreConfig<Schema extends Record<string, unknown>> extends DrizzleConfig<Schema> {
   /** Drizzle's results have no place for a write's outbox id, so this is told each. */
@@ -16,7 +17,7 @@ interface Statement {
   method: "run" | "all" | "values" | "get";
 }
 
-/** Drizzle sends these around a transaction's callback. Here the device has begun it, and will end it. */
+/** Drizzle sends these around a transaction's callback. There the device has begun it, and will end it. */
 const BEGINS_OR_ENDS = /^(begin( \w+)?|commit|rollback)$/;
 
 /**
@@ -27,7 +28,7 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
   device: Device,
   { onWrite, ...config }: CirclestoreConfig<Schema> = {},
 ): SqliteRemoteDatabase<Schema> {
-  const wrote = (write: unknown) => typeof write === "string" && onWrite?.(write);
+  const wrote = (write: unknown) => typeof write === "string" && isolated(() => onWrite?.(write));
 
   const run = async (on: Device | Transaction, { sql, params, method }: Statement) => {
     const done = await on.execute(sql, params as Parameter[]);
@@ -59,13 +60,23 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
   // One callback cannot tell a transaction's statements from other tasks', so each transaction gets its own.
   db.transaction = (work) =>
     inOneWrite((transaction) => {
+      let isInCallback = false;
       const inside = overCallbacks(
         async (sql, params, method) =>
-          BEGINS_OR_ENDS.test(sql) ? { rows: [] } : run(transaction, { sql, params, method }),
+          !isInCallback && BEGINS_OR_ENDS.test(sql)
+            ? { rows: [] }
+            : run(transaction, { sql, params, method }),
         config,
       );
       giveObjectsForRawQueries(inside);
-      return inside.transaction(work);
+      return inside.transaction(async (given) => {
+        isInCallback = true;
+        try {
+          return await work(given);
+        } finally {
+          isInCallback = false;
+        }
+      });
     });
   return db;
 }

@@ -13,6 +13,7 @@ import {
 } from "kysely";
 
 import type { Device, Parameter, Transaction } from "./api.js";
+import { isolated } from "./listeners.js";
 
 /** Each statement outside a transaction is one write. Destroying the Kysely instance leaves the device open. */
 export class CirclestoreDialect implements Dialect {
@@ -92,6 +93,6 @@ class Connection implements DatabaseConnection {
   }
 
   #wrote(write: string | null): void {
-    if (write) this.onWrite(write);
+    if (write) isolated(() => this.onWrite(write));
   }
 }

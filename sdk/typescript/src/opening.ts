@@ -4,6 +4,7 @@ import { Device, type Identity } from "./device.js";
 import { CirclestoreError } from "./error.js";
 import type { Enrolment, OpenHost } from "./host.js";
 import { Listeners } from "./listeners.js";
+import { checkOptions } from "./options.js";
 import type { ImportedStore, JoinOptions, NewStore, Options } from "./types.js";
 import { toBase64 } from "./values.js";
 
@@ -20,7 +21,11 @@ export interface Ways {
   open(name: string, options?: Options): Promise<Device>;
 }
 
+const OPTIONS = "key salvage allowPlain rootCertificates logLevel onEvent online expect relays".split(" ");
+const KEY_BYTES = 32;
+
 function founding(store: NewStore | ImportedStore): Enrolment {
+  checkOptions("a new store", store, ["relays", "schema", "user", "token", "from"]);
   if (!("from" in store)) return { ...store, how: "create" };
   const { from, schema = "", ...rest } = store;
   return { how: "import", from, store: { ...rest, schema } };
@@ -28,10 +33,14 @@ function founding(store: NewStore | ImportedStore): Enrolment {
 
 export function waysOn(openHost: OpenHost): Ways {
   async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
-    const { key, salvage, allowPlain, rootCertificates, logLevel, onEvent, online, ...others } = options;
-    // A misspelt `key` would leave the device unencrypted.
-    const [unknown] = Object.keys(others).filter((name) => !["expect", "relays"].includes(name));
-    if (unknown) throw new CirclestoreError("BadArgument", `a device has no option called ${unknown}`);
+    const { key, salvage, allowPlain, rootCertificates, logLevel, onEvent, online } = options;
+    checkOptions("a device", options, OPTIONS);
+    if (key !== undefined && !(key instanceof Uint8Array && key.length === KEY_BYTES)) {
+      throw new CirclestoreError("BadArgument", `a key must be a Uint8Array of ${KEY_BYTES} bytes`);
+    }
+    if (online !== undefined && typeof online !== "boolean") {
+      throw new CirclestoreError("BadArgument", "online must be true or false");
+    }
     const listeners = new Listeners();
     if (onEvent) listeners.subscribe(onEvent);
     const opening = { enrolment, key: key && toBase64(key), salvage, allowPlain, rootCertificates, logLevel };
@@ -52,7 +61,7 @@ export function waysOn(openHost: OpenHost): Ways {
     }
   }
   return {
-    create: (name, store, options) => start(name, founding(store), options),
+    create: async (name, store, options) => start(name, founding(store), options),
     join: (name, code, options) =>
       start(name, { how: "join", code, relays: options?.relays, expect: options?.expect }, options),
     open: (name, options) => start(name, { how: "open" }, options),

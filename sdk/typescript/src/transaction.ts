@@ -13,6 +13,11 @@ const IDLE =
   `the transaction was idle for ${IDLE_TRANSACTION_MS / 1000} s and has been rolled back; ` +
   "inside it, await only its own statements, not the device or the network";
 
+const ENDED = "the transaction has ended; its callback must await each of its statements";
+
+/** By then, whatever awaited a promise that has settled has gone on. */
+const nextTask = () => new Promise((resolve) => setTimeout(resolve));
+
 export const STRANDED: Failure = {
   name: "RolledBack",
   message: "this call waited behind a transaction that was rolled back as idle, and was not run",
@@ -30,6 +35,7 @@ export async function transact<T>(
   open.idle.catch(onIdle);
   try {
     const value = await Promise.race([work(open), open.idle]);
+    await open.finishStatements();
     return { value, ...((await open.end("commit")) as Written) };
   } catch (error) {
     await open.end("rollback").catch(() => {});
@@ -44,6 +50,8 @@ class OpenTransaction implements Transaction {
   #giveUp = () => {};
   #timer?: ReturnType<typeof setTimeout>;
   #hasEnded = false;
+  /** The first error of a statement that the callback did not wait for, and so cannot have handled. */
+  #lateError?: unknown;
 
   constructor(host: Host) {
     this.#host = host;
@@ -54,10 +62,23 @@ class OpenTransaction implements Transaction {
   }
 
   async execute<R>(sql: string, parameters: readonly Parameter[] = []): Promise<Result<R>> {
-    if (this.#hasEnded)
-      throw new CirclestoreError("RolledBack", "the transaction has ended; start a new one");
-    const command = { command: "step", sql, parameters: parameters.map(encodeValue) };
-    return decodeResult((await this.#turns.take(() => this.#step(command))) as JsonRows);
+    try {
+      if (this.#hasEnded) throw new CirclestoreError("RolledBack", ENDED);
+      return decodeResult((await this.#turns.take(this.#stepFor(sql, parameters))) as JsonRows);
+    } catch (error) {
+      if (this.#hasEnded) this.#lateError ??= error;
+      throw error;
+    }
+  }
+
+  /**
+   * Code for a synchronous driver awaits nothing, so its callback returns before its statements have run. This
+   * throws if one of them fails, or leads to another, since a commit would then keep only part of the work.
+   */
+  async finishStatements(): Promise<void> {
+    this.#hasEnded = true;
+    if (!this.#turns.isIdle) await this.#turns.take(nextTask);
+    if (this.#lateError) throw this.#lateError;
   }
 
   async query<R>(sql: string, parameters?: readonly Parameter[]): Promise<R[]> {
@@ -75,6 +96,16 @@ class OpenTransaction implements Transaction {
       clearTimeout(this.#timer);
       return this.#host.run({ command });
     });
+  }
+
+  #stepFor(sql: string, parameters: readonly Parameter[]): () => Promise<unknown> {
+    try {
+      const command = { command: "step", sql, parameters: parameters.map(encodeValue) };
+      return () => this.#step(command);
+    } catch (error) {
+      // Like any other failure, it comes after a callback that does not wait has returned.
+      return () => nextTask().then(() => Promise.reject(error));
+    }
   }
 
   async #step(command: Command): Promise<unknown> {

@@ -115,3 +115,25 @@ test("a column that the schema lacks is refused, and not taken for a string", as
     failure,
   );
 });
+
+test("a transaction that was written for a synchronous driver applies whole or not at all", async () => {
+  const admitAll = (...names) =>
+    db.transaction((on) => void Promise.allSettled(names.map((name) => admit(on, name).run())));
+  await assert.rejects(admitAll("Half", "Half"), { name: "UniqueTaken" });
+  await admitAll("Whole");
+  assert.deepEqual([await has("Half"), await has("Whole")], [false, true]);
+});
+
+test("a rollback in raw SQL is not passed over", async () => {
+  const work = async (on) => (await admit(on, "Undone"), on.run(sql`rollback`));
+  await assert.rejects(db.transaction(work));
+  assert.equal(await has("Undone"), false);
+});
+
+test("a write is not reported as failed because onWrite throws", async (context) => {
+  const reports = [];
+  const later = context.mock.method(globalThis, "queueMicrotask", (report) => reports.push(report));
+  await admit(drizzle(device, { onWrite: () => assert.fail("the app's own") }), "Told");
+  later.mock.restore();
+  assert.throws(reports[0], /the app's own/);
+});

@@ -89,6 +89,52 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         return Promise.all(calls.map((call) => nameOf(call())));
       }));
 
+    test("a key, a number or an option that would be ignored is refused", () =>
+      returns(
+        Array(10).fill("BadArgument"),
+        async ({ sdk, at, ada, nameOf, devices }, store) => {
+          const key = new Uint8Array(32);
+          const create = async (...rest) => devices.push(await sdk.create(at(crypto.randomUUID()), ...rest));
+          const { write } = await ada.execute("DELETE FROM supply");
+          const calls = [
+            create({ ...store, key }),
+            create(store, { key: key.buffer }),
+            create(store, { key: Promise.resolve(key) }),
+            create(store, Promise.resolve({ key })),
+            create(store, { online: "false" }),
+            ada.requireConsent(NaN),
+            ada.sync({ timeout: 1 }),
+            ada.sync({ timeoutMs: NaN }),
+            ada.saved(write, { timeoutMs: 1 }),
+            ada.log({ tabel: "supply" }),
+          ];
+          return Promise.all(calls.map(nameOf));
+        },
+        newStore(relay),
+      ));
+
+    test("a transaction whose statements are not awaited applies whole or not at all", () =>
+      returns(
+        [
+          ["DuplicateKey", "BadArgument", "RolledBack", "no error"],
+          [["a3"], ["b3"], ["gloves"]],
+        ],
+        async ({ ada, nameOf }) => {
+          const add = (on, name) => on.execute("INSERT INTO supply VALUES (?, 1)", [name]);
+          const rests = [
+            (on) => add(on, "gloves"),
+            (on) => add(on, undefined),
+            (on) => add(on, "b2").then(() => add(on, "c2")),
+            (on) => add(on, "b3"),
+          ];
+          const outcomes = rests.map((rest, at) =>
+            nameOf(ada.transaction((on) => void Promise.allSettled([add(on, `a${at}`), rest(on)]))),
+          );
+          const names = await Promise.all(outcomes);
+          return [names, (await ada.queryArrays("SELECT name FROM supply ORDER BY name")).rows];
+        },
+      ));
+
     test("a write that waited behind an idle transaction does not apply without it", () =>
       returns(["RolledBack", [{ name: "gloves" }]], async ({ ada, nameOf }) => {
         const stuck = ada.transaction(async (transaction) => {
