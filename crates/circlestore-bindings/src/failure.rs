@@ -57,6 +57,16 @@ impl Failure {
         }
     }
 
+    /// For a call that waited behind a transaction until that was rolled back as idle.
+    pub fn stranded() -> Self {
+        Self {
+            name: "RolledBack",
+            message: "this call waited behind a transaction that was rolled back as idle, \
+                      and was not run"
+                .into(),
+        }
+    }
+
     pub(crate) fn no_transaction() -> Self {
         Self {
             name: "RolledBack",

@@ -1,7 +1,13 @@
 //! A transaction that stays open between calls. Meanwhile the device's thread serves only the
 //! transaction's own queue, so other callers wait their turn and never see or join it.
 
-use std::{sync::mpsc, time::Duration};
+use std::{
+    sync::{
+        atomic::{AtomicUsize, Ordering},
+        mpsc::{self, RecvTimeoutError},
+    },
+    time::Duration,
+};
 
 use circlestore::Value;
 use circlestore_bindings::{Command, Failure, Rows};
@@ -24,9 +30,11 @@ impl CoreTransaction {
     pub(crate) async fn begin(device: &Queue, strict: bool) -> Result<Self> {
         let (queue, jobs) = Queue::new(ended);
         let (answer, begun) = tokio::sync::oneshot::channel();
+        let begin = device.unless_stranded(Command::Begin { strict });
+        let idle_rollbacks = device.idle_rollbacks();
         device.post(move |worker| {
-            let _ = answer.send(worker.session.run(Command::Begin { strict }));
-            serve(worker, &jobs);
+            let _ = answer.send(begin(worker));
+            serve(worker, &jobs, &idle_rollbacks);
         });
         gated(begun)
             .await
@@ -54,10 +62,14 @@ impl CoreTransaction {
     }
 }
 
-fn serve(worker: &mut Worker, jobs: &mpsc::Receiver<WorkerJob>) {
+fn serve(worker: &mut Worker, jobs: &mpsc::Receiver<WorkerJob>, idle_rollbacks: &AtomicUsize) {
     while worker.session.in_transaction() {
         match jobs.recv_timeout(LONGEST_IDLE) {
             Ok(WorkerJob::Work(work)) => work(worker),
+            Err(RecvTimeoutError::Timeout) => {
+                idle_rollbacks.fetch_add(1, Ordering::Relaxed);
+                roll_back(worker);
+            }
             _ => roll_back(worker),
         }
     }

@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use circlestore_bindings::{AppSession, Command, Native, OpenRequest, Tell};
+use circlestore_bindings::{AppSession, Command, Failure, Native, OpenRequest, Reply, Tell};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -38,6 +38,7 @@ pub(crate) enum WorkerJob {
 pub(crate) struct Queue {
     jobs: mpsc::Sender<WorkerJob>,
     unfinished: Arc<AtomicUsize>,
+    idle_rollbacks: Arc<AtomicUsize>,
     /// What a caller is told once nobody serves the queue.
     unserved: fn() -> CirclestoreError,
 }
@@ -49,6 +50,7 @@ impl Queue {
             Self {
                 jobs,
                 unfinished: Arc::default(),
+                idle_rollbacks: Arc::default(),
                 unserved,
             },
             receiver,
@@ -81,10 +83,32 @@ impl Queue {
     }
 
     pub async fn run<T: FromReply>(&self, command: Command) -> Result<T> {
-        T::from_reply(
-            self.ask(move |worker| Ok(worker.session.run(command)?))
-                .await?,
-        )
+        T::from_reply(self.ask(self.unless_stranded(command)).await?)
+    }
+
+    /// The work of running a command that is queued now. One that waits behind a transaction until
+    /// that is rolled back as idle was probably made inside it, and must not apply without the rest.
+    pub fn unless_stranded(
+        &self,
+        command: Command,
+    ) -> impl FnOnce(&mut Worker) -> Result<Reply> + use<> {
+        let idle_rollbacks = self.idle_rollbacks();
+        let before = idle_rollbacks.load(Ordering::Relaxed);
+        let outlasts_transactions = matches!(
+            command,
+            Command::OutboxItem { .. } | Command::Watch { .. } | Command::Unwatch { .. }
+        );
+        move |worker| {
+            if !outlasts_transactions && idle_rollbacks.load(Ordering::Relaxed) != before {
+                return Err(Failure::stranded().into());
+            }
+            Ok(worker.session.run(command)?)
+        }
+    }
+
+    /// How many transactions have been rolled back as idle.
+    pub fn idle_rollbacks(&self) -> Arc<AtomicUsize> {
+        self.idle_rollbacks.clone()
     }
 
     pub async fn ask<T: Send + 'static>(

@@ -13,7 +13,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import aio
 from .generated import native
-from .generated.circlestore_uniffi import Connection, Event
+from .generated.circlestore_uniffi import CirclestoreError, Connection, Event
 from .values import AS_ARRAYS, AS_RESULT, AS_ROWS, Arrays, Result, Row, Value
 
 # An open transaction holds up syncing and every other call, so one that does nothing for this long is ended.
@@ -51,6 +51,7 @@ def _blocking(
 ) -> Callable[Concatenate[Any, P], T]:
     @functools.wraps(method)
     def call(self, *arguments, **named):
+        self._refuse_inside_transaction()
         return _wait(method(self._aio, *arguments, **named))
 
     return call
@@ -116,6 +117,8 @@ class Device:
         self.store, self.user = opened.store, opened.user
         self._aio = opened
         self._sql = opened._sql
+        # By the thread that is inside its block.
+        self._transactions: dict[int, native.SqlTransaction] = {}
 
     @property
     def id(self) -> str:
@@ -129,26 +132,40 @@ class Device:
 
     def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
         """Reads the confirmed rows, with this device's undecided writes on top."""
+        self._refuse_inside_transaction()
         return self._sql.query(sql, parameters, AS_ROWS)
 
     def query_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Arrays:
         """As `query`, with each row as a list."""
+        self._refuse_inside_transaction()
         return Arrays(*self._sql.query(sql, parameters, AS_ARRAYS))
 
     def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements as one write, which is durable on this device when the call returns."""
+        self._refuse_inside_transaction()
         return Result._make(self._sql.execute(sql, parameters, AS_RESULT))
 
     @contextmanager
     def transaction(self, *, strict: bool = False) -> Iterator[Transaction]:
         """Makes the block one write, or nothing if it raises. The device is locked meanwhile."""
-        opened = self._sql.begin(strict, _LONGEST_IDLE_SECONDS)
+        self._refuse_inside_transaction()
+        thread = threading.get_ident()
+        opened = self._transactions[thread] = self._sql.begin(strict, _LONGEST_IDLE_SECONDS)
         try:
             transaction = Transaction(opened)
             yield transaction
             transaction.write = opened.commit()
         finally:
+            del self._transactions[thread]
             opened.roll_back()
+
+    def _refuse_inside_transaction(self) -> None:
+        """The call would wait until the transaction was rolled back as idle, and then apply without it."""
+        if self._transactions and (opened := self._transactions.get(threading.get_ident())):
+            opened.roll_back()
+            raise CirclestoreError.RolledBack(
+                "the device was used inside a transaction, so nothing has changed; there, use only the transaction"
+            )
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
@@ -166,6 +183,10 @@ class Device:
     def connection(self) -> Connection:
         """Whether the device is in touch with a relay."""
         return self._aio.connection
+
+    def close(self) -> None:
+        """Finishes the calls made so far, and lets go of the database. Pending writes stay in it."""
+        _wait(self._aio.close())
 
     def __enter__(self) -> Self:
         return self
@@ -225,4 +246,3 @@ class Device:
     set_online = _blocking(aio.Device.set_online)
     set_on_screen = _blocking(aio.Device.set_on_screen)
     sync = _blocking(aio.Device.sync)
-    close = _blocking(aio.Device.close)

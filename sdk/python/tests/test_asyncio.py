@@ -77,3 +77,15 @@ class Asyncio(RelayCase, unittest.IsolatedAsyncioTestCase):
                     await writing
                     return
             self.fail("the other task never ran")
+
+    async def test_a_write_that_waited_behind_an_idle_transaction_does_not_apply_without_it(self):
+        async def in_another_transaction(*statement):
+            async with self.ada.transaction() as inner:
+                await inner.execute(*statement)
+
+        for write in self.ada.execute, in_another_transaction:
+            with self.assertRaises(CirclestoreError.RolledBack):
+                async with self.ada.transaction() as transaction:
+                    await transaction.execute(ADD, ["debit", -1])
+                    await write(ADD, ["credit", 1])
+            self.assertEqual(await self.ada.query("SELECT * FROM item"), [])

@@ -85,6 +85,14 @@ class Blocking(RelayCase):
             transaction.execute(ADD, ["gloves", 1])
             self.assertEqual(self.ada.query("SELECT * FROM item"), [])
 
+    def test_a_write_on_the_device_inside_a_transaction_does_not_apply_without_it(self):
+        for write in lambda: self.ada.execute(ADD, ["credit", 1]), lambda: self.ada.create_circle("Nights"):
+            before = self.ada.outbox()
+            with self.assertRaises(CirclestoreError.RolledBack), self.ada.transaction() as transaction:
+                transaction.execute(ADD, ["debit", -1])
+                write()
+            self.assertEqual(self.ada.outbox(), before)
+
     def test_transactions_from_many_threads_take_turns(self):
         def count_one(_):
             with self.ada.transaction() as transaction:
