@@ -7,8 +7,11 @@
 As in `sqlite3`, a transaction begins with the first statement that writes. Each transaction is one write.
 """
 
+import atexit
 import datetime
+import os
 import time
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
 from typing import Any, Self, Unpack
@@ -27,6 +30,7 @@ paramstyle = "qmark"
 # A sync fails so while some circle waits for help, which need not hold up a migration.
 _WAITS_FOR_A_MEMBER = "BadKey", "BadCheckpoint"
 _PAUSE_AFTER_A_FAILED_SYNC = 0.05
+_FIND_IN_SCHEMA = statements.read("SELECT 1 FROM sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE")
 
 Parameters = Sequence[Any] | Mapping[str, Any]
 
@@ -122,6 +126,8 @@ def connect(
     syncing, so one that is idle for `idle_timeout` seconds is rolled back. A change to the schema waits for its
     verdict, for at most `migration_timeout` seconds. The other options are those of `Device.open`.
     """
+    if autocommit not in (True, False):
+        raise _error("BadArgument", f"autocommit must be True or False, and not {autocommit!r}")
     try:
         return Connection(Device.open(folder, **options), autocommit, idle_timeout, migration_timeout)
     except CirclestoreError as error:
@@ -146,6 +152,10 @@ class Connection:
         self._migration_timeout = migration_timeout
         self._transaction = None
         self._has_begun = False
+        # Whether the app's own BEGIN or SAVEPOINT began the transaction.
+        self._is_explicit = False
+        # Whether a change to the schema has made some of such a transaction permanent.
+        self._has_kept_a_part = False
         # Whether even a read takes the write lock.
         self._is_immediate = False
         self._savepoints: list[str] = []
@@ -153,6 +163,26 @@ class Connection:
         self._ends_with_savepoint = False
         self._migration: list[Statement] = []
         self._is_closed = False
+        _connections.add(self)
+
+    def __del__(self) -> None:
+        self._send_what_is_collected()
+
+    def _send_what_is_collected(self) -> None:
+        """In `sqlite3`, a change to the schema outside a transaction needs neither a commit nor a close."""
+        if self._migration and not self.in_transaction:
+            self.commit()
+
+    @property
+    def isolation_level(self) -> str | None:
+        """As in `sqlite3`, None means `autocommit`, and setting it to that commits."""
+        return None if self.autocommit else ""
+
+    @isolation_level.setter
+    def isolation_level(self, level: str | None) -> None:
+        if level is None:
+            self.commit()
+        self.autocommit = level is None
 
     @property
     def in_transaction(self) -> bool:
@@ -175,8 +205,7 @@ class Connection:
     def commit(self) -> None:
         """Makes the transaction durable on this device. References are checked now, and a failure rolls it back."""
         self._require_open()
-        self._has_begun = self._is_immediate = False
-        self._savepoints.clear()
+        self._forget_beginning()
         try:
             self._commit_write()
             self._migrate()
@@ -184,16 +213,26 @@ class Connection:
             raise _error(error.name, error) from error
 
     def rollback(self) -> None:
-        """As in `sqlite3`, it does not undo a change to the schema that was made outside a transaction."""
+        """As in `sqlite3`, it does not undo a change to the schema that was made outside a transaction.
+
+        It raises if a change to the schema has made part of what followed BEGIN permanent. The rest is undone.
+        """
         if not self.in_transaction:
             return self.commit()
         self._require_open()
         transaction, self._transaction = self._transaction, None
-        self._has_begun = self._is_immediate = False
-        self._savepoints.clear()
+        has_kept_a_part = self._has_kept_a_part
+        self._forget_beginning()
         self._migration.clear()
         if transaction is not None:
             transaction.roll_back()
+        if has_kept_a_part:
+            message = "a change to the schema has committed part of this transaction, and only the rest is undone"
+            raise _error("SqlNotAllowed", message)
+
+    def _forget_beginning(self) -> None:
+        self._has_begun = self._is_explicit = self._has_kept_a_part = self._is_immediate = False
+        self._savepoints.clear()
 
     def close(self) -> None:
         """Rolls back what has not been committed. Writes that are still pending stay in the folder."""
@@ -224,12 +263,13 @@ class Connection:
         if kind is Kind.SEVERAL:
             raise _error("BadArgument", "this runs one statement at a time; use executescript")
         if kind is Kind.SCHEMA or self._fills_a_new_table(statement, values):
-            self._add_to_migration(statement)
+            if not self._creates_what_exists(statement):
+                self._add_to_migration(statement)
         elif kind is Kind.BEGIN or kind is Kind.BEGIN_IMMEDIATE:
             if not self.in_transaction:
                 self._migrate()
                 self._is_immediate = kind is Kind.BEGIN_IMMEDIATE
-            self._has_begun = True
+            self._has_begun = self._is_explicit = True
         elif kind is Kind.COMMIT:
             self.commit()
         elif kind is Kind.ROLLBACK:
@@ -263,6 +303,7 @@ class Connection:
         if statement.kind is Kind.SAVEPOINT:
             if not names:
                 self._ends_with_savepoint = not was_in_transaction
+                self._is_explicit |= self._ends_with_savepoint
             names.append(statement.savepoint)
             self._has_begun = True
             return
@@ -280,6 +321,14 @@ class Connection:
         transaction, self._transaction = self._transaction, None
         if transaction is not None:
             self.last_write = transaction.commit()
+            self._has_kept_a_part |= self._is_explicit and self.last_write is not None
+
+    def _creates_what_exists(self, statement: Statement) -> bool:
+        """Many apps say CREATE … IF NOT EXISTS at every start, which must need neither an admin nor a relay."""
+        if statement.unless_exists is None or self._migration:
+            return False
+        _, found, _, _ = self._run(_FIND_IN_SCHEMA, statement.unless_exists)
+        return bool(found)
 
     def _fills_a_new_table(self, statement: Statement, values: Sequence[Any]) -> bool:
         """Whether it is the copy in a tool's create, copy, drop and rename."""
@@ -319,6 +368,7 @@ class Connection:
         item = self.device.verdict(self.last_write)
         if item.error is not None:
             raise _error(item.error, f"the migration was {item.state}, and has changed nothing")
+        self._has_kept_a_part |= self._is_explicit
 
     def _sync_until(self, deadline: float) -> CirclestoreError | None:
         try:
@@ -330,6 +380,24 @@ class Connection:
     def _is_decided(self, item: str) -> bool:
         sql = "SELECT 1 FROM circlestore_outbox WHERE id = ? AND state NOT IN ('pending', 'saved')"
         return bool(self.device.query(sql, [item]))
+
+
+_connections = weakref.WeakSet[Connection]()
+
+
+@atexit.register
+def _send_at_exit() -> None:
+    """By the time that Python drops its modules, no device can be used."""
+    for connection in list(_connections):
+        connection._send_what_is_collected()
+
+
+def _leave_migrations_to_the_parent() -> None:
+    for connection in _connections:
+        connection._migration.clear()
+
+
+os.register_at_fork(after_in_child=_leave_migrations_to_the_parent)
 
 
 class Cursor:
@@ -379,11 +447,23 @@ class Cursor:
         return self
 
     def executescript(self, script: str) -> Self:
-        """Commits, runs each statement, and commits again."""
-        self.connection.commit()
+        """Commits, and runs each statement. As in `sqlite3`, only the script's own BEGIN leaves any to roll back."""
+        connection = self.connection
+
+        def commit_unless_begun() -> None:
+            if not connection._is_explicit:
+                connection.commit()
+
+        connection.commit()
         for sql in statements.split(script):
-            self.execute(sql)
-        self.connection.commit()
+            if statements.read(sql).kind in (Kind.BEGIN, Kind.BEGIN_IMMEDIATE, Kind.SAVEPOINT, Kind.ROLLBACK):
+                commit_unless_begun()
+            try:
+                self.execute(sql)
+            except Error:
+                commit_unless_begun()
+                raise
+        commit_unless_begun()
         return self
 
     def fetchone(self) -> Any:

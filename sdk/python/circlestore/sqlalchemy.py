@@ -4,6 +4,7 @@ It is SQLite's dialect over `circlestore.dbapi`, so `sqlite_…` options and `sq
 """
 
 import json
+import os
 import re
 
 from sqlalchemy import pool
@@ -52,7 +53,8 @@ class CirclestoreDialect(SQLiteDialect):
     def create_connect_args(self, url):
         """The URL's query holds the options of `connect`, as in `?online=false&idle_timeout=10`."""
         options = {name: _parse(value) for name, value in url.query.items()}
-        return [url.database or "."], options
+        # The pool may connect again after the process has changed its directory.
+        return [os.path.abspath(url.database or ".")], options
 
     def _get_server_version_info(self, connection):
         version = connection.exec_driver_sql("SELECT sqlite_version()").scalar()
@@ -120,6 +122,6 @@ def _the_apps(names: list[str]) -> list[str]:
 
 def _parse(value: str) -> object:
     try:
-        return json.loads(value)
+        return json.loads(value.lower())
     except ValueError:
         return value

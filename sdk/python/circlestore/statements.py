@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 _TOKEN = re.compile(
     r"""--[^\n]* | /\*.*?(?:\*/|\Z)
-      | (?P<token> '(?:[^']|'')*' | "(?:[^"]|"")*" | `(?:[^`]|``)*` | \[[^\]]*\] | [:@$]?\w+ | \S )""",
+      | (?P<token> '(?:[^']|'')*' | "(?:[^"]|"")*" | `(?:[^`]|``)*` | \[[^\]]*\] | [:@]?(?:[\w$]|[^\0-\x7f])+ | \S )""",
     re.VERBOSE | re.DOTALL,
 )
 
@@ -52,6 +52,8 @@ class Statement(NamedTuple):
     """The table that it creates or inserts into, in capitals."""
     savepoint: str | None = None
     """The savepoint that it names, in capitals."""
+    unless_exists: tuple[str, str] | None = None
+    """The type and the name of what it creates with IF NOT EXISTS."""
 
 
 @functools.lru_cache(maxsize=1024)
@@ -64,9 +66,9 @@ def read(sql: str) -> Statement:
     names = tuple(dict.fromkeys(it for it in tokens if it[0] in ":@$" and len(it) > 1))
     match words:
         case ["CREATE", "TABLE", "IF", "NOT", "EXISTS", table, *_] | ["CREATE", "TABLE", table, *_]:
-            return Statement(Kind.SCHEMA, sql, table=_unquoted(table))
+            return Statement(Kind.SCHEMA, sql, table=_unquoted(table), unless_exists=_unless_exists(tokens))
         case ["CREATE" | "ALTER" | "DROP", *_]:
-            return Statement(Kind.SCHEMA, sql)
+            return Statement(Kind.SCHEMA, sql, unless_exists=_unless_exists(tokens))
         case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
             return Statement(Kind.BEGIN_IMMEDIATE, sql)
         case ["BEGIN", *_]:
@@ -105,6 +107,15 @@ def split(script: str) -> Iterator[str]:
 
 def _tokens(sql: str) -> Iterator[str]:
     return (found["token"] for found in _TOKEN.finditer(sql) if found["token"])
+
+
+def _unless_exists(tokens: list[str]) -> tuple[str, str] | None:
+    words = [token.upper() for token in tokens]
+    start = 2 if words[1:2] == ["UNIQUE"] else 1
+    match words[start:]:
+        case [kind, "IF", "NOT", "EXISTS", _, following, *_] if following != ".":
+            return kind.lower(), _unquoted(tokens[start + 4])
+    return None
 
 
 def _writes(words: list[str]) -> bool:

@@ -1,10 +1,12 @@
 import datetime
 import sqlite3
-from contextlib import closing
+import subprocess
+import sys
+from contextlib import closing, suppress
 
 from circlestore import CirclestoreError, Device, dbapi
 
-from .rig import ADD, RelayCase
+from .rig import ADD, PACKAGE, RelayCase
 
 
 def story(module, connection):
@@ -185,3 +187,69 @@ class DbApi(RelayCase):
         for sql in "CREATE TABLE dose (id INTEGER PRIMARY KEY)", "BEGIN", "ROLLBACK":
             connection.execute(sql)
         self.assertEqual(connection.execute("SELECT * FROM dose").fetchall(), [])
+
+    def test_an_isolation_level_of_none_commits_each_statement(self):
+        connection = self.connect()
+        connection.execute(ADD, ["gloves", 1])
+        connection.isolation_level = None
+        self.assertFalse(connection.in_transaction)
+        connection.execute(ADD, ["masks", 1])
+        connection.close()
+        self.assertEqual(self.connect().execute("SELECT count(*) FROM item").fetchone(), (2,))
+
+    def test_autocommit_must_be_true_or_false(self):
+        self.assertRaises(dbapi.ProgrammingError, self.connect, autocommit="no")
+
+    def test_a_rollback_after_a_script_undoes_what_it_does_in_sqlite3(self):
+        add = "INSERT INTO item SELECT count(*), 0 FROM item"
+
+        def outcome(module, connection, script):
+            connection.executescript("DELETE FROM item")
+            with suppress(module.OperationalError):
+                connection.executescript(script.replace("+", add))
+            was_open = connection.in_transaction
+            connection.rollback()
+            return was_open, connection.execute("SELECT count(*) FROM item").fetchone()
+
+        plain, connection = sqlite3.connect(":memory:"), self.connect()
+        plain.execute("CREATE TABLE item (name TEXT PRIMARY KEY, value BLOB)")
+        for script in "+; BEGIN; +; ROLLBACK", "BEGIN; +", "+; WRONG", "+; BEGIN; +; WRONG", "+; SAVEPOINT a; +":
+            with self.subTest(script):
+                self.assertEqual(outcome(dbapi, connection, script), outcome(sqlite3, plain, script))
+
+    def test_creating_what_exists_needs_no_relay_and_commits_nothing(self):
+        script = """
+            CREATE TABLE IF NOT EXISTS "Item" (name TEXT PRIMARY KEY, value BLOB);
+            CREATE TABLE IF NOT EXISTS item$old (name TEXT PRIMARY KEY);
+            CREATE INDEX IF NOT EXISTS by_value ON item (value);
+            CREATE UNIQUE INDEX IF NOT EXISTS one_value ON item (value, name);
+            CREATE VIEW IF NOT EXISTS names AS SELECT name FROM item$old;
+            CREATE TRIGGER IF NOT EXISTS noted AFTER DELETE ON item BEGIN SELECT 1; END;"""
+        self.connect().executescript(script).connection.close()
+        connection = self.connect(online=False)
+        connection.executescript(script)
+        connection.execute(ADD, ["gloves", 1])
+        connection.execute("CREATE TABLE IF NOT EXISTS item (name TEXT PRIMARY KEY)")
+        connection.rollback()
+        self.assertEqual(connection.execute("SELECT name FROM item UNION SELECT * FROM names").fetchall(), [])
+
+    def test_a_change_to_the_schema_outlasts_a_connection_that_is_never_closed(self):
+        program = """if True:
+            import sys
+            from circlestore import dbapi
+            dbapi.connect(sys.argv[1]).execute("CREATE TABLE dropped (id INTEGER PRIMARY KEY)")
+            kept = dbapi.connect(sys.argv[1])
+            kept.execute("SELECT * FROM dropped")
+            kept.execute("CREATE TABLE kept (id INTEGER PRIMARY KEY)")"""
+        subprocess.run([sys.executable, "-c", program, self.folder / "ada"], cwd=PACKAGE, check=True)
+        self.assertEqual(self.connect().execute("SELECT * FROM dropped, kept").fetchall(), [])
+
+    def test_a_rollback_says_so_if_a_change_to_the_schema_has_committed_part_of_its_transaction(self):
+        connection = self.connect()
+        add, alter = "INSERT INTO item (name) VALUES (uuid7())", "ALTER TABLE item ADD {}"
+        for statements in (add, alter.format("first")), (alter.format("second"), add):
+            for sql in "BEGIN", *statements:
+                connection.execute(sql)
+            self.assertRaises(dbapi.NotSupportedError, connection.rollback)
+            self.assertFalse(connection.in_transaction)
+        self.assertEqual([row[1:] for row in connection.execute("SELECT * FROM item")], [(None, None)])

@@ -1,12 +1,14 @@
 """An ORM's session and Alembic's batch mode, as an app that moves in would use them."""
 
+import contextlib
+
 import pytest
 from alembic import command
 from alembic.autogenerate import compare_metadata
 from alembic.config import Config
 from alembic.migration import MigrationContext
 from alembic.operations import Operations
-from sqlalchemy import Column, ForeignKey, MetaData, String, Table, UniqueConstraint, exc, inspect, select, text
+from sqlalchemy import Column, ForeignKey, MetaData, String, Table, UniqueConstraint, exc, inspect, make_url, select, text
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
 from sqlalchemy.testing import config, fixtures
 
@@ -91,3 +93,10 @@ class ReflectionTest(fixtures.TestBase):
             connection.exec_driver_sql(f"CREATE TABLE task ({columns})")
         (key,) = Table("task", MetaData(), autoload_with=config.db).foreign_keys
         assert key.target_fullname == "circlestore_audiences.id"
+
+
+class UrlTest(fixtures.TestBase):
+    def test_false_is_false_in_any_case_and_the_folder_stays_where_it_was(self, tmp_path):
+        with contextlib.chdir(tmp_path):
+            given = config.db.dialect.create_connect_args(make_url("circlestore:///ada?autocommit=False"))
+        assert given == ([str(tmp_path.resolve() / "ada")], {"autocommit": False})

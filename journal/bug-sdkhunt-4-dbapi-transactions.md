@@ -1,0 +1,20 @@
+# sdkhunt-4: the DB-API lost or kept statements where `sqlite3` does not
+
+Status: fixed.
+
+**How it showed.** In five ways, each with no error:
+
+- After `connection.isolation_level = None`, writes were not committed, and were lost at the close.
+- `executescript` committed a transaction that the script had left open. Its `ROLLBACK`, or one after an error, undid statements from before its `BEGIN`.
+- A change to the schema was dropped if the program ended, or dropped the connection, straight after it.
+- After `BEGIN`, a write and a change to the schema, `rollback()` succeeded although the write had been committed.
+- `CREATE TABLE IF NOT EXISTS` for a table that exists was a migration, and committed any open write. An app that says it at every start also needed a relay and an admin for its first read.
+
+**Cause.** The module had no such attribute, ran a script as one transaction, and sent what it had collected only at a later call.
+
+**Fix.** The first three do as in `sqlite3`. Creating what exists does nothing. Such a `rollback()` undoes the rest, and then raises `NotSupportedError`.
+A change to the schema still commits the open write, as the guide says, since a migration and a write have separate verdicts.
+
+**Test.** The last six tests of `sdk/python/tests/test_dbapi.py`.
+
+**Cost.** A connection that is dropped with a change to the schema unsent waits for its verdict. An error is then only printed.
