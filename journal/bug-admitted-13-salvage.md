@@ -23,3 +23,6 @@ in `crates/circlestore-cli/tests/end_to_end/disks.rs`.
 copied around.
 
 **Attacked.** `doctor` was killed at 20 points and run again, and a commit that had already been sent was destroyed. No earlier commit was lost, and none applied twice. The error's advice was to join again, and now names `doctor` first.
+
+The option `salvage` was tried on an open device, with a wrong key, and after some 60 changed bits among commits that had been sent. None of those was lost or applied twice.
+It cut a folder that could be read whole: [sdkhunt-5](bug-sdkhunt-5-salvage-of-a-readable-folder.md). A write within a moment of the commits that were cut off can get one of their keys, and loses as `DuplicateKey`.

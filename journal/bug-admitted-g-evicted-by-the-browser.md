@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** "opening a device asks the browser not to evict it…", in `sdk/typescript/tests/tabs.test.js`. An eviction itself was not staged.
 
 **Cost.** Firefox shows a prompt the first time.
+
+**Attacked.** A device opened and worked where `persist` was missing, failed, or never answered. An eviction was not staged.

@@ -12,3 +12,6 @@ definitions keep their text, and SQLite's reading of it.
 **Test.** `test_a_migration_does_not_take_a_missing_column_for_a_string`, in `sdk/python/tests/test_names.py`.
 
 **Cost.** A migration's writes must have their strings in single quotes.
+
+**Attacked.** The name was put behind `WITH`, a comment, a byte order mark and a trigger, and in `REPLACE`, `CREATE TABLE … AS` and local tables. Each was refused. A `CHECK`, a
+generated column and an index's `WHERE` take it for a string, as SQLite does.

@@ -13,3 +13,5 @@ spelling was looked up at the same offset, so only if the text had kept its leng
 **Test.** `test_no_white_space_lets_a_missing_column_pass_for_a_string` and `test_a_column_is_named_as_the_app_spelled_it`, in `sdk/python/tests/test_names.py`.
 
 **Cost.** None.
+
+**Attacked.** A quoted name was put after a byte order mark, odd comments, brackets, blobs, numbers and parameters with a quote in them. None passed for a string.

@@ -14,3 +14,5 @@ stream cannot, so the app is told by the exception, and watches again.
 `test_a_live_query_goes_on_after_an_error`, in `sdk/python/tests/test_names.py`.
 
 **Cost.** Such an app learns of a reload from its events, and no longer from its live queries.
+
+**Attacked.** In Python, a live query went on across its table's being missing, created and dropped, and ended at the close. Kotlin and Swift were not tried.

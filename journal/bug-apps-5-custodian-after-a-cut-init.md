@@ -12,3 +12,5 @@ custodian had a key that nobody had seen.
 **Test.** `a_store_whose_init_was_cut_short_can_still_get_its_custodian`, in `end_to_end/membership.rs`. No test kills `init` between the two steps.
 
 **Cost.** A key that is rejected has been printed before the command fails.
+
+**Attacked.** `init --custodian` was killed at 13 points in time, and run again if it had printed no key. Each store ended with one custodian, and a key had been printed.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** "relays that cannot be used are refused, and the old ones stay", in `truthful.test.js`.
 
 **Cost.** None.
+
+**Attacked.** Null, numbers, a text in place of the list, other schemes and a missing host were refused, and so was an empty list from a second tab.

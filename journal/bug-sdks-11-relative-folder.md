@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `test_a_device_keeps_its_folder_when_the_process_changes_directory`.
 
 **Cost.** None.
+
+**Attacked.** Importing, joining and loading a circle held across a change of directory. A SQLAlchemy engine kept its relative URL for later connections, and now
+makes it absolute (`UrlTest`).

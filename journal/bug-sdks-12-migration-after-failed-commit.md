@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_commit_that_finds_no_relay_leaves_no_migration_behind`. No test loses the relay between the two steps.
 
 **Cost.** One more round trip for each migration.
+
+**Attacked.** A relay that was killed between the two steps gave `WaitTimeout`, with the migration pending. Other slips around changes to the schema are [sdkhunt-4](bug-sdkhunt-4-dbapi-transactions.md).

@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** "a write that waited behind an idle transaction does not apply without it" in `truthful.test.js`, and "a raw query gives objects" in `drizzle.test.js`.
 
 **Cost.** An unrelated call that happened to wait behind such a transaction fails as well, having changed nothing.
+
+**Attacked.** Raw queries, batches and a statement that was prepared before a migration held. So did transactions with savepoints in a tab whose owner crashed or
+closed. The other SDKs lacked the fix ([sdkhunt-1](bug-sdkhunt-1-half-a-transaction-in-python.md)), and statements that nobody awaits applied in part ([sdkhunt-2](bug-sdkhunt-2-statements-that-nobody-awaits.md)).

@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** "a call with a misspelt or misplaced option is refused", in `truthful.test.js`.
 
 **Cost.** None.
+
+**Attacked.** A user's id as a device's and the reverse, and a `keep` that names the revoked device, all ended her access. An unknown device is rejected. Other
+options were still ignored: [sdkhunt-3](bug-sdkhunt-3-ignored-keys-and-options.md).

@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `test_an_opening_that_is_cancelled_leaves_no_device_open`. Kotlin's has no test of its own.
 
 **Cost.** A cancelled `join` goes on in the background until it has ended.
+
+**Attacked.** 600 asyncio transactions were cancelled at random points. Each applied whole or not at all, and none kept the device locked. Cancelled joins could be
+made again at once. Kotlin was not tried.

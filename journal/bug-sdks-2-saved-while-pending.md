@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** "a write that a budget holds back is neither saved nor decided", in `truthful.test.js` and `test_truthful.py`.
 
 **Cost.** None.
+
+**Attacked.** Waits were tried on a second handle while the first synced, on a revoked device, with ids that are none, and in a tab whose owner crashed or closed.
+Each ended with the true state or a named error.

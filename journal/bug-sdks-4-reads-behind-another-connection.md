@@ -17,3 +17,6 @@ reads again. It fails as `Busy` if a result has changed.
 `test_no_timeout_read_or_closing_waits_for_another_connections_write` and the two tests with `after_begin` in their names.
 
 **Cost.** A transaction that reads after `BEGIN` and then writes runs its reads twice, and can now fail as `Busy`, as in SQLite. `BEGIN IMMEDIATE` does neither.
+
+**Attacked.** With a write open on one connection, plain and encrypted, another was opened, read after a migration and after `BEGIN`, watched, exported, went
+offline and closed. None waited. A write that is tried again after `Busy` fails as `RolledBack`, and so does its commit.

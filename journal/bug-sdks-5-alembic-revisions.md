@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `RevisionsTest` and `ReflectionTest` in `sdk/python/tests/dialect/test_apps.py`. The first was written after keys could be updated, so it was never seen to fail.
 
 **Cost.** None.
+
+**Attacked.** Alembic went through two branches and their merge, with data steps, batch mode, a revision that fails, a downgrade to the base and a stamp. The version
+always matched the schema.

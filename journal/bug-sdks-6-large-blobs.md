@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** "a blob and an export of over 8 MiB can be read" in `truthful.test.js`, and "waits and live queries fail when their tab's worker has died" in `tabs.test.js`. No test has a core that panics, so the answer to the request in hand is untested.
 
 **Cost.** None.
+
+**Attacked.** Blobs of 9 to 20 MB went through parameters, `RETURNING`, live queries, keys and a second tab. A query for 600 MB did crash the core. It failed as
+`Crashed`, was not repeated, and the tab that had asked went on as the owner.

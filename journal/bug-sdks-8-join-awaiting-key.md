@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** "a device joins although one of its circles still waits for a key", in `truthful.test.js` and `test_truthful.py`.
 
 **Cost.** None.
+
+**Attacked.** A join was cancelled at three points and made again with the same code, and gave a working device each time. No other way to a waiting circle was staged.

@@ -14,3 +14,6 @@ run again in a transaction if that has moved (`Database::query`).
 `crates/circlestore-cli/tests/end_to_end/sharing.rs`.
 
 **Cost.** One more read for the first query after a commit. Opening a device now reads its outbox, which used to wait for the first write or sync.
+
+**Attacked.** After another handle's migration, the redirected name was tried in a query, after both kinds of `BEGIN`, in a live query, on the event loop's short path
+and in an `INSERT … SELECT`. None gave the circle's value. A new connection knew its user while another had a write open.
