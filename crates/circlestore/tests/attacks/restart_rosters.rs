@@ -85,3 +85,34 @@ fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restore
     let notes = column(&dan, NOTES);
     assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
+
+// Known issue check-9.
+#[test]
+#[should_panic(expected = "it was rejected although nobody has removed its author")]
+fn a_write_from_after_a_lost_entry_by_a_pass_applies() {
+    let (mut stage, [ada, ben, _], circle) = with_team();
+    let code = ada.invite("Dan", false, Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ada, &ben]);
+    let user = ben.find_user("Dan").unwrap();
+    ben.add_members(circle, &[user], false).unwrap();
+    stage.sync(&[&ben]);
+    let dan = crate::restarts::with_code(&code);
+    stage.sync(&[&dan, &ada]);
+    let backup = stage.engine.backup();
+    ada.invite("Eve", false, Invitation::WEEK).unwrap();
+    stage.sync(&[&ada]);
+    dan.enter_with(&ben.pass_for(user)).unwrap();
+    stage.sync(&[&dan, &ben]);
+    run(&dan, &note(circle, "dose"));
+
+    restore_by_command(&mut stage, &backup);
+    assert_eq!(failure(&mut stage, &ada), "RelayRolledBack");
+    restart(&mut stage);
+    for device in [&dan, &ben, &dan, &ben] {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+    let rejected = "SELECT error FROM circlestore_outbox WHERE state = 'rejected'";
+    let complaint = "it was rejected although nobody has removed its author";
+    assert_eq!(column(&dan, rejected), [], "{complaint}");
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
