@@ -13,3 +13,6 @@ copy, so the folder is refused as in [folder-1](bug-folder-1-empty-file-hides-th
 **Test.** `a_backup_from_the_middle_of_a_load_does_not_take_the_newer_database_for_its_copy`, in `crates/circlestore/tests/catch_up/large_loads.rs`.
 
 **Cost.** One more file in a plain folder after a large load. A folder whose last such load was made by version 5 has none.
+
+**Attacked.** The newer database was deleted by hand, which leaves its marker beside the backup. The load ran again
+(`a_backup_that_is_chosen_over_the_newer_database_loads_again`). By reading, the marker is deleted before the next copy starts.

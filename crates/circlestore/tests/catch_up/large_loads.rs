@@ -366,6 +366,27 @@ fn so_is_one_in_the_records_that_no_digest_covers() {
 }
 
 #[test]
+fn a_backup_that_is_chosen_over_the_newer_database_loads_again() {
+    let agency = stopped_in_mid_load();
+    let device = agency.open_again("copy");
+    let folder = agency.path_of("copy");
+    let (original, backup) = (folder.join(database_name(0)), agency.path_of("backup.db"));
+    let reader = rusqlite::Connection::open(&original).unwrap();
+    let saved = reader.execute("VACUUM INTO ?", [backup.to_str()]);
+    saved.unwrap();
+    drop(reader);
+    sync(&device);
+    drop(device);
+    std::fs::copy(backup, &original).unwrap();
+    // Its marker stays behind, and must not count for the next staging copy.
+    std::fs::remove_file(folder.join(database_name(1))).unwrap();
+    let device = agency.open_again("copy");
+    sync(&device);
+    drop(device);
+    assert_eq!(supplies(&agency.open_again("copy")), MISSED.into());
+}
+
+#[test]
 fn a_backup_from_the_middle_of_a_load_does_not_take_the_newer_database_for_its_copy() {
     let agency = stopped_in_mid_load();
     let device = agency.open_again("copy");
