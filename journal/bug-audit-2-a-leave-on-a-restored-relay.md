@@ -11,4 +11,6 @@ Likewise a replacement code worked on the restored relay although the lost part 
 
 **Tests.** In `attacks/last_copies.rs`: `a_leave_waits_until_a_restored_log_shows_whether_the_other_member_is_still_there` and `a_replacement_code_waits_until_a_restored_log_shows_what_it_would_erase`.
 
-**Cost.** Both wait for the gate. The removal of someone else does not, since she must stop reading at once. So an admin who removes members before the restart can still take a circle's last. A relay whose folder was only copied back has no gate at first.
+**Cost.** Both wait for the gate. A relay whose folder was only copied back has no gate at first.
+
+**Attacked.** With a removal by an outside admin, a revocation queued behind a change that the gate holds back, and a copied-back folder. All three broke it: see [heirs-1](bug-heirs-1-a-restart-takes-the-last-member.md) and [heirs-2](bug-heirs-2-a-replaced-device-keeps-its-rows.md).

@@ -1,12 +1,18 @@
-# audit-7: a restore can lose a circle that was handed over to someone who had not synced
+# audit-7: a restore lost a circle that had been handed over to someone who had not synced
 
-Status: open.
+Status: fixed.
 
-**How it shows.** After the backup, Ann adds Bea to a circle and leaves it, or has her devices replaced. Bea does not sync before the relay is lost. The restart brings both changes back, and Bea shows `BadKey` for good, although the backup has the circle's sealed rows.
+**How it showed.** After the backup, Ann added Bea to a circle. She then left it, or was removed or replaced, or lost her phone. Bea did not sync before the relay was lost. The restart brought the add back, and Bea showed `BadKey` for good, although the backup had the circle's sealed rows.
 
-**Cause.** Bea's copy of the key was only in the lost part. An admin has no key to give, and Ann's device erased its own when it left.
+**Cause.** Bea's copy of the key was only in the lost part. An admin has no key to give, and Ann's device had erased its own, or was gone.
 
-**What was tried.** [audit-3](bug-audit-3-an-add-comes-back-without-keys.md) has whoever still holds the key pass it on, and keeps her in until then. That covers a leave after the restart, and not one that was lost too.
-For that, a device would have to keep the wraps that it has sent after it has erased the circle, and give them back to a roster that it can no longer read. That was not built. It would not help where the device was replaced.
+**Fix.** With each add or confirmation, a relay sends admins' devices the new member's wraps, which only she can open (`protocol/src/spare_wraps.rs`). They keep them, and give them back with the add.
+The wrap's own epoch may have been lost too, so it carries the links that lead back to earlier keys. Bea takes only those that fit the restored roster's commitments.
 
-**Test.** `a_circle_outlasts_a_restore_that_loses_its_handover_to_a_member_who_had_not_synced`, in `attacks/last_copies.rs`, is expected to fail.
+Having Ann keep what she had sent would not help where her device is gone. Neither would holding her leave back until she had passed the key on.
+
+**Tests.** In `attacks/restored_members.rs`: `a_circle_outlasts_a_restore_that_loses_its_handover_to_a_member_who_had_not_synced` and `a_handover_that_has_come_back_outlasts_a_second_restore`.
+
+**Cost.** Version 6 has a longer kind of wrap. No entry and no verdict changes. An admin's device keeps up to 512 of them, of about 100 bytes and 60 more for each link, and a relay makes up to 128 small reads when such a device catches up.
+A wrap now also outlasts its device's revocation on admins' devices. That gives a thief nothing without the sealed writes, and a relay that hands those over could keep the wrap too.
+The bounds are among [the limits](../docs/operating/restoring.md#limits). What Ann wrote after the backup is lost if no member had read it, like any write that nobody has.

@@ -50,6 +50,7 @@ A circle's writes meet a store that has already had all its lost deletes. A memb
 
 - A restore makes used codes work again. In the first version an add that came back was wrapped for its user's present devices, so an admin could use an invite again and be let
   in by the manager's old signature. An add now keeps the digest of the devices that it was first made for.
+- Nothing tells a lost change from one that its author has only just signed. So [consent holds for both](bug-heirs-3-a-change-passed-off-as-lost.md).
 - A restore undoes removals. A device therefore lists who was out before it rewinds, and seals nothing while one of them is in.
 - A revoked admin is an admin again in an old log. A device judges a restart by the rosters that it had, not by those that it is shown.
 

@@ -127,7 +127,10 @@ impl Keyring {
     pub fn accept(&mut self, identity: &Identity, rosters: &Rosters, wrap: &Wrap) -> Vec<Epoch> {
         let audience = wrap.audience;
         let mut gained = Vec::new();
-        let mut next = Vec::from_iter(wrap.open(identity).map(|key| (wrap.epoch, key)));
+        let mut next = match wrap.is_spare() {
+            true => wrap.open_spare(identity),
+            false => Vec::from_iter(wrap.open(identity).map(|key| (wrap.epoch, key))),
+        };
         while let Some((epoch, key)) = next.pop() {
             let Some(record) = rosters
                 .epochs(audience)

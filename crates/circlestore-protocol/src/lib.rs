@@ -65,6 +65,7 @@ mod roster;
 mod short_forms;
 mod signature;
 mod snapshot;
+mod spare_wraps;
 mod versions;
 
 pub use chain::{Chain, Head};

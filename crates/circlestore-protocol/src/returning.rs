@@ -102,6 +102,7 @@ pub(crate) fn compose(
     let carrier = composer.identity.id();
     rosters.check_carrier(carrier, &roster, lost.first, now)?;
     rosters.decide(carrier, &roster, now)?;
+    rosters.store().check_room(&roster.change)?;
     let required = rosters.required_wraps(carrier, &roster);
     let wraps = Composer::wraps(
         required,

@@ -13,8 +13,10 @@ use crate::{
 };
 
 impl Rosters {
-    /// Whether a change that [may stand](Self::decide) should be logged now. One that is given back to a
-    /// restored log has taken effect before, and passes.
+    /// Whether a change that [may stand](Self::decide) should be logged now.
+    ///
+    /// One that is given back to a restored log has taken effect before, so it passes the rules against races and
+    /// mistakes. The others hold for it too, since its author could pass a new change off as a lost one.
     pub fn check_before_logging(
         &self,
         author: DeviceId,
@@ -25,9 +27,18 @@ impl Rosters {
             && snapshot::requires_consent(&roster.change)
             && !snapshot::covers_migrations(roster);
         require(!has_a_gap, Denial::Invalid)?;
-        if roster.returned.is_some() {
-            return Ok(());
+        if roster.returned.is_none() {
+            self.check_races(author, roster)?;
         }
+        self.store.check_room(&roster.change)?;
+        require(
+            !self.takes_a_circle_alone(roster.actor(author), roster),
+            Rejection::NeedsConsent,
+        )
+    }
+
+    /// Refuses a change that would do more than its author could know.
+    fn check_races(&self, author: DeviceId, roster: &RosterChange) -> Result<(), Denial> {
         if let Change::Store(StoreChange::Join { invite, .. }) = roster.change {
             require(!self.would_erase_by_use(invite), Rejection::WouldDestroy)?;
         }
@@ -35,12 +46,7 @@ impl Rosters {
             let is_stale = self.store.has_new_guest(author, devices, roster.store_seen);
             require(!is_stale, Denial::Stale)?;
         }
-        require(!self.takes_last_keys_unawares(roster), Denial::Stale)?;
-        self.store.check_room(&roster.change)?;
-        require(
-            !self.takes_a_circle_alone(author, roster),
-            Rejection::NeedsConsent,
-        )
+        require(!self.takes_last_keys_unawares(roster), Denial::Stale)
     }
 
     /// Whether a removal takes the last members whom a circle relies on, and its author had not read all
@@ -55,16 +61,20 @@ impl Rosters {
         !has_read_all && circle.relies_on(&self.store, users)
     }
 
-    /// Whether a change is a leave or a replacement that must not erase a circle. A log that may lack its
-    /// end cannot tell whether it would.
+    /// Whether a change must not erase a circle, and only other users' devices would keep that. A log that may
+    /// lack its end cannot tell whether those are still there.
     pub fn counts_on_other_members(&self, author: DeviceId, roster: &RosterChange) -> bool {
-        let is_own = |it: &UserId| self.store.acting_user(author, Self::NOW) == Ok(*it);
+        let stays = |removed: &[UserId]| {
+            self.store.acting_user(author, Self::NOW).is_ok_and(|it| {
+                !removed.contains(&it) && self.role(it, roster.audience, Self::NOW).is_some()
+            })
+        };
         let is_such = match roster.change {
             Change::Store(StoreChange::Join { invite, .. }) => {
                 self.safely_replaced(invite).is_some()
             }
             Change::Store(_) | Change::Circle(_) | Change::Key(_) | Change::Snapshot(_) => {
-                carefully_removed(roster).is_some_and(|users| users.iter().all(is_own))
+                carefully_removed(roster).is_some_and(|users| !stays(users))
             }
         };
         is_such && roster.returned.is_none()
@@ -84,8 +94,12 @@ impl Rosters {
         }
         let is_taken = |circle: &CircleRoster, users: &[UserId], has_removed: bool| {
             let gone = || [users, &Vec::from_iter(store.being_replaced())].concat();
+            let are_the_last = || match roster.returned {
+                None => circle.relies_on(store, users),
+                Some(_) => circle.relied_on_before_restore(store, users),
+            };
             circle.role(store, admin, Self::NOW) != Some(Role::Manager)
-                && (has_removed && circle.relies_on(store, users)
+                && (has_removed && are_the_last()
                     || circle.would_pass_to_reader(store, admin, &gone(), Self::NOW))
         };
         match &roster.change {
@@ -116,7 +130,7 @@ impl Rosters {
     }
 
     /// Whose devices a code replaces, if it was made not to erase a circle.
-    fn safely_replaced(&self, code: DeviceId) -> Option<UserId> {
+    pub fn safely_replaced(&self, code: DeviceId) -> Option<UserId> {
         if let PrincipalKind::Invite { invitee, .. } = &self.store.principal(code)?.kind
             && let Invitee::SafeReplacement { user } = **invitee
         {

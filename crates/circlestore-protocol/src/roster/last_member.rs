@@ -15,6 +15,10 @@ use crate::{
 impl CircleRoster {
     /// Whether a member has yet to be sent some of the circle's keys, as far as the roster shows.
     pub fn awaits_keys(&self, store: &StoreRoster, user: UserId) -> bool {
+        self.is_known_to_lack_keys(store, user) || self.may_have_come_without_keys(store, user)
+    }
+
+    fn is_known_to_lack_keys(&self, store: &StoreRoster, user: UserId) -> bool {
         let (epochs, periods) = (&self.record.epochs, self.periods(user));
         let Some(since) = periods.last().map(|it| it.from) else {
             return false;
@@ -37,7 +41,6 @@ impl CircleRoster {
         };
         asks.any(|(epoch, asker)| asker == user || came_after_a_break(epoch))
             || periods.iter().any(has_yet_to_ask)
-            || self.may_have_come_without_keys(store, user)
     }
 
     /// Whether a member was let in during a restart, after the latest epoch had begun.
@@ -66,14 +69,14 @@ impl CircleRoster {
     /// them. Someone for whom a replacement code is out has probably lost her devices, so she counts only
     /// where all do.
     pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
-        let (mut holders, replaced) = (
-            self.key_holders(store, Rosters::NOW),
-            store.being_replaced(),
-        );
-        if holders.iter().any(|it| !replaced.contains(it)) {
-            holders.retain(|it| !replaced.contains(it));
-        }
-        !holders.is_empty() && holders.iter().all(|it| users.contains(it))
+        are_all_among(store, self.key_holders(store, Rosters::NOW), users)
+    }
+
+    /// As [`Self::relies_on`], for a change that is given back. The adds before it first came with the keys.
+    pub(super) fn relied_on_before_restore(&self, store: &StoreRoster, users: &[UserId]) -> bool {
+        let members = self.members(store, Rosters::NOW);
+        let holders = members.filter(|it| !self.is_known_to_lack_keys(store, *it));
+        are_all_among(store, holders.collect(), users)
     }
 
     /// Where consent is required, refuses to let an admin empty a circle that she does not manage.
@@ -138,6 +141,15 @@ impl CircleRoster {
             Denial::Stale,
         )
     }
+}
+
+/// Whether there are holders of keys, and all that count are among `users`.
+fn are_all_among(store: &StoreRoster, mut holders: Vec<UserId>, users: &[UserId]) -> bool {
+    let replaced = store.being_replaced();
+    if holders.iter().any(|it| !replaced.contains(it)) {
+        holders.retain(|it| !replaced.contains(it));
+    }
+    !holders.is_empty() && holders.iter().all(|it| users.contains(it))
 }
 
 impl Rosters {

@@ -191,8 +191,10 @@ impl Rosters {
         roster: &RosterChange,
         wraps: &[Wrap],
     ) -> Result<(), Denial> {
+        let mut long = wraps.iter().filter(|wrap| wrap.bytes.len() > Wrap::BYTES);
+        let spares = roster.returned.as_ref().map_or(0, |_| Wrap::SPARES);
         require(
-            wraps.iter().all(|wrap| wrap.bytes.len() <= Wrap::BYTES),
+            long.by_ref().take(spares).all(Wrap::is_spare) && long.next().is_none(),
             Denial::Invalid,
         )?;
         // A device that gives back its own enrolment has not been shown this log. It asks for keys later.

@@ -28,6 +28,7 @@ mod overlay;
 pub(crate) mod overtaken;
 pub(crate) mod rebase;
 mod shared;
+pub(crate) mod spare_wraps;
 mod sql;
 pub(crate) mod staging;
 mod stored_undo;

@@ -112,11 +112,11 @@ impl Mallory {
             .unwrap()
     }
 
-    /// Her entry that gives back another's change to the store's roster.
+    /// Her entry that gives back a roster change.
     pub fn give_back(&mut self, stage: &Stage, entry: &Entry) -> Submission {
         self.rosters(stage);
         let lost = LostChange {
-            audience: Audience::Store,
+            audience: entry.roster().unwrap().audience,
             first: &FirstSigned::of(entry).unwrap(),
             name: None,
             follows_a_removal: false,

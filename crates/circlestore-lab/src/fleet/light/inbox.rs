@@ -175,7 +175,9 @@ impl Light {
             }
             self.shared.take_change(positioned)?;
         }
-        for wrap in wraps {
+        // An admin is also sent spare wraps, which only a restore would need.
+        let is_admin = self.shared.rosters.borrow().store().is_admin(self.user);
+        for wrap in wraps.iter().filter(|it| !(is_admin && it.is_spare())) {
             ensure!(
                 wrap.recipient == self.identity.id(),
                 "another device's wrap came"

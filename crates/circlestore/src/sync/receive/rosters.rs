@@ -13,7 +13,7 @@ use super::{batch::ReceiveBatch, circles, inbound::Verified, snapshots};
 use crate::{
     Error, Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
-    storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase},
+    storage::{FirstSchema, Sql, Task, held_over, outbox, overtaken, rebase, spare_wraps},
     sync::{
         connection::phase::EndReason,
         copies,
@@ -548,6 +548,9 @@ pub(in crate::sync) fn drop_false_keys(
 }
 
 fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
+    if wrap.is_spare() && wrap.recipient != batch.identity.id() {
+        return spare_wraps::keep(batch.database, wrap);
+    }
     let (audience, sync_state) = (wrap.audience, &mut *batch.sync_state);
     if sync_state.keyring.get(audience, wrap.epoch).is_some() {
         return Ok(());

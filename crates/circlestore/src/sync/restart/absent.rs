@@ -16,7 +16,7 @@ use std::{
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, CircleId, CircleRoster, DeviceId, Entry, Fingerprint, Intent,
-    Position, Rosters, SignerLink, Snapshot, UserId,
+    Position, Rosters, SignerLink, Snapshot, UserId, Waiting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -205,9 +205,11 @@ impl Absent {
             let unwelcome = listed.filter(|user| !welcome.has(rosters, circle, *user));
             unwelcome.map(move |user| (id, user))
         });
-        let removal = |(circle, user): (CircleId, UserId)| {
+        let members = BTreeSet::from_iter(back_in.chain(let_in));
+        let removal = |&(circle, user): &(CircleId, UserId)| {
             let decided_at = rosters.chain(circle.into())?.last();
             let is_due = is_concerned(rosters, circle, reader)
+                && !self.would_erase(rosters, circle, &members)
                 && !would_need_consent(rosters, circle, user, reader);
             is_due.then(|| Intent::Remove {
                 circle,
@@ -216,13 +218,35 @@ impl Absent {
                 destroy: true,
             })
         };
-        let members = BTreeSet::from_iter(back_in.chain(let_in));
-        let members = members.into_iter().filter_map(removal);
+        let members = members.iter().filter_map(removal);
         let removals = Vec::from_iter(revocation.into_iter().chain(members));
         if removals.is_empty() {
             self.found_clear.get_or_init(|| ());
         }
         removals
+    }
+
+    /// Whether a circle has nobody but those who are to be put out, although the former history had left it
+    /// someone. Nobody else writes there, so removing them would protect nothing, and would erase its rows.
+    fn would_erase(
+        &self,
+        rosters: &Rosters,
+        id: CircleId,
+        out: &BTreeSet<(CircleId, UserId)>,
+    ) -> bool {
+        let (store, now) = (rosters.store(), Rosters::NOW);
+        let was_emptied = self.circles.get(&id).is_some_and(|it| it.former.is_empty());
+        rosters.circle(id).is_some_and(|circle| {
+            let is_awaited = |user: &UserId| {
+                let waiting = circle.waiting_for(store, *user, now);
+                matches!(waiting, Some(Waiting::Invited | Waiting::Pass))
+            };
+            let mut members = circle.members(store, now).peekable();
+            !was_emptied
+                && members.peek().is_some()
+                && (members.chain(circle.listed(now).filter(is_awaited)))
+                    .all(|it| out.contains(&(id, it)))
+        })
     }
 
     fn unwelcome_devices(&self, rosters: &Rosters) -> Vec<DeviceId> {

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{
     Audience, Change, CircleChange, Denial, LostChange, Rejection, Role, Rosters, SealPurpose,
-    Unready, UserId,
+    Unready, UserId, WriteId,
 };
 
 use super::giving::GivingStep;
 use crate::{
     Result, Syncer,
-    storage::kept_entries::{KeptChange, Owed, OwedPlace},
+    storage::{
+        kept_entries::{KeptChange, Owed, OwedPlace},
+        spare_wraps,
+    },
     sync::{
         receive::batch::ReceiveBatch,
         send::{outbound, sender::Basis},
@@ -27,6 +30,8 @@ pub(super) struct ChangeGiver {
     had_a_removal: BTreeSet<Audience>,
     /// The circles whose next change only a member may give back. The later ones must not pass it.
     left_to_members: BTreeSet<Audience>,
+    /// The change that went out last, and the id of the entry that carried it.
+    last_sent: Option<(OwedPlace, WriteId)>,
 }
 
 impl Default for ChangeGiver {
@@ -35,6 +40,7 @@ impl Default for ChangeGiver {
             after: OwedPlace::START,
             had_a_removal: BTreeSet::new(),
             left_to_members: BTreeSet::new(),
+            last_sent: None,
         }
     }
 }
@@ -89,6 +95,13 @@ impl ChangeGiver {
         if first.stamp.number <= rosters.last_number(audience, first.author) {
             return Ok(GivingStep::Nothing);
         }
+        // Only the relay could tell. If it put someone out, it is proposed with the other removals that are left.
+        let pipeline = &syncer.session.sender.pipeline;
+        if (self.last_sent)
+            .is_some_and(|(place, id)| place == owed.place && pipeline.lacks_consent(id))
+        {
+            return Ok(GivingStep::Nothing);
+        }
         let is_member = rosters
             .access(syncer.identity.id(), audience, Rosters::NOW)
             .is_some();
@@ -110,13 +123,22 @@ impl ChangeGiver {
             name: name.as_deref(),
             follows_a_removal,
         };
+        let takes_spares = syncer.greeting.versions().wire >= 6;
         let (sender, mut context) = outbound::sender_of(syncer);
-        let stamp = sender.pipeline.next_stamp(basis.last, context.new_id());
+        let id = context.new_id();
+        let stamp = sender.pipeline.next_stamp(basis.last, id);
         match context
             .composer()
             .give_back(stamp, lost, &mut context.random())
         {
-            Ok(submission) => sender.submit(&mut context, basis, submission),
+            Ok(mut submission) => {
+                if takes_spares {
+                    let wraps = &mut submission.wraps;
+                    (context.device.lock()).read(|it| spare_wraps::fill_in(it, wraps))?;
+                }
+                self.last_sent = Some((owed.place, id));
+                sender.submit(&mut context, basis, submission)
+            }
             Err(Unready::NeedsEpoch(audience)) => sender.open_epoch(&mut context, basis, audience),
             Err(Unready::Denied(denial)) => {
                 tracing::info!(%audience, %denial, "a roster change is not given back");

@@ -52,6 +52,8 @@ pub(in crate::sync) struct Giving {
     unclaimed_in: Option<usize>,
     /// The latest restart when the phases began, and whether it had ended.
     restart: Option<(WriteId, bool)>,
+    /// The id under which each removal that is being made again went out last.
+    removals: Vec<(Intent, WriteId)>,
 }
 
 enum GivingPhase {
@@ -370,14 +372,20 @@ fn put_out_the_absent(syncer: &mut Syncer, basis: Basis) -> GivingStep {
     let removals = rewind
         .map(|it| it.absent.removals(rosters, syncer.identity.id()))
         .unwrap_or_default();
+    // One that the relay has refused keeps its id, so that the sender knows to propose it.
+    let mut tried = std::mem::take(&mut syncer.session.giving.removals);
     let (sender, mut context) = outbound::sender_of(syncer);
-    for removal in &removals {
-        let id = context.new_id();
-        if sender.send_change(&mut context, basis, id, removal).is_ok()
+    tried.retain(|(removal, id)| removals.contains(removal) && sender.pipeline.lacks_consent(*id));
+    let has_sent = removals.iter().any(|removal| {
+        let refused = tried.iter().find(|it| it.0 == *removal).map(|it| it.1);
+        let id = refused.unwrap_or_else(|| context.new_id());
+        tried.extend(refused.is_none().then(|| (removal.clone(), id)));
+        sender.send_change(&mut context, basis, id, removal).is_ok()
             || sender.propose(&mut context, basis, removal)
-        {
-            return GivingStep::UnderWay;
-        }
+    });
+    syncer.session.giving.removals = tried;
+    if has_sent {
+        return GivingStep::UnderWay;
     }
     if removals.is_empty() {
         return GivingStep::Nothing;

@@ -12,7 +12,7 @@ use crate::{
     storage::{
         Item, Task,
         kept_entries::{KeptChange, KeptWrite, SignedPart},
-        outbox, traces,
+        outbox, spare_wraps, traces,
     },
     sync::{
         body::{PartBody, ReturnedPart},
@@ -355,6 +355,7 @@ pub(in crate::sync) fn forget_circle(batch: &mut ReceiveBatch<'_>, circle: Circl
 /// Part of a revoked device's end.
 pub(in crate::sync) fn forget_everything(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     batch.sync_state.recovery.forget_rewind(batch.database)?;
+    spare_wraps::forget_all(batch.database)?;
     let tables = batch.database.kept_entries().forget_all()?;
     traces::owe_scrubbing(batch.database, tables)
 }

@@ -1,7 +1,8 @@
 //! Deciding whether to leave the history that the device has followed for a restored log, and leaving it.
 
 use circlestore_protocol::{
-    Audience, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters, WriteId,
+    Audience, CoveredWrites, DeviceId, Intent, Keyring, Position, RestartStep, Rosters, UserId,
+    WriteId,
     message::{Mark, ToRelay},
 };
 use circlestore_rows::ReadThrough;
@@ -119,7 +120,7 @@ pub(in crate::sync) fn follow_if_restarted(
         restored
             .chain(Audience::Store)
             .is_some_and(|it| it.last() == at)
-    }) && shown.last_actor.is_some_and(is_trusted);
+    }) && (shown.last_actor).is_some_and(|it| may_end(former, restored, it, me));
     let is_asked = syncer
         .device
         .lock()
@@ -137,18 +138,43 @@ pub(in crate::sync) fn follow_if_restarted(
     })
 }
 
-/// Whether a device of `restored` is one that `former` has as an admin's, or was linked from one. A
-/// replacement code does not count: any admin of the restored log can make one for her.
 fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> bool {
+    known_user(former, restored, device).is_some_and(|it| former.store().is_admin(it))
+}
+
+/// Whose a device of `restored` is, if `former` has it as live, or has one that it was linked from. A
+/// replacement code does not count: any admin of the restored log can make one for her.
+fn known_user(former: &Rosters, restored: &Rosters, device: DeviceId) -> Option<UserId> {
     let principal = |id| restored.store().principal(id);
     // Each step leads to an earlier enrolment of the same user, so this ends.
     let chain = std::iter::successors(principal(device), |it| principal(it.sponsor()?));
-    let known = chain
+    let (is, was) = chain
         .take_while(|it| !it.is_for_another())
-        .find_map(|it| Some((it, former.store().principal(it.keys.id())?)));
-    known.is_some_and(|(is, was)| {
-        is.keys == was.keys && was.span.until.is_none() && former.store().is_admin(was.user)
-    })
+        .find_map(|it| Some((it, former.store().principal(it.keys.id())?)))?;
+    (is.keys == was.keys && was.span.until.is_none()).then_some(was.user)
+}
+
+/// Whether `actor`, which has ended this device in `restored`, could have done so in `former` too.
+fn may_end(former: &Rosters, restored: &Rosters, actor: DeviceId, me: DeviceId) -> bool {
+    let Some(user) = former.store().principal(me).map(|it| it.user) else {
+        return false;
+    };
+    let is_a_good_replacement = |id: DeviceId| {
+        let code = restored.store().principal(id);
+        let code = code.filter(|it| it.user == user && it.is_for_another());
+        let was = former.store().principal(id);
+        code.and_then(|it| it.maker()).is_some_and(|it| is_a_known_admins(former, restored, it))
+            && was.is_none_or(|it| it.span.until.is_none())
+            // A roster forgets only the codes that have ended.
+            && (was.is_some() || code.is_some_and(|it| it.span.from > former.horizon(Audience::Store)))
+            // This device then has the only copy of a circle.
+            && !(restored.safely_replaced(id).is_some() && former.relies_on(user))
+    };
+    known_user(former, restored, actor).is_some_and(|it| it == user || former.store().is_admin(it))
+        || restored
+            .store()
+            .sponsor_of(actor)
+            .is_some_and(is_a_good_replacement)
 }
 
 fn rewind(batch: &mut ReceiveBatch<'_>, restored: &Rosters, head: Position) -> Result<()> {

@@ -71,8 +71,8 @@ pub(in crate::sync) struct Pipeline {
     reservation: Reservation,
     /// A reset that the relay refused, and the position up to which it must spare epochs.
     refused_reset: Option<(WriteId, Position)>,
-    /// The latest change that the relay has refused for want of a second admin's consent.
-    refused_alone: Option<WriteId>,
+    /// The changes that the relay has refused for want of a second admin's consent.
+    refused_alone: BTreeSet<WriteId>,
     /// Where the log ended when a guard last failed.
     guard_failed_at: Position,
     /// How many fewer entries may be in flight since then. Each one that is saved gives one back.
@@ -97,8 +97,8 @@ pub(in crate::sync) struct Pipeline {
     /// So have the revocations of a user who is no admin.
     no_revocations_until: Option<u64>,
     no_raise_until: u64,
-    /// A restored relay has refused an entry, and has saved none since.
-    is_gated: bool,
+    /// The entries that a restored relay has held back, with no other answer since.
+    gated: BTreeSet<WriteId>,
     /// Own entries known to be in the log, by number, while an earlier one is not yet known.
     ahead: BTreeMap<u64, Stamp>,
     /// The ids of the own entries heard of before `Welcome`.
@@ -235,12 +235,17 @@ impl Pipeline {
 
     /// Whether a restored relay takes nothing new from this device for now.
     pub fn is_gated(&self) -> bool {
-        self.is_gated
+        !self.gated.is_empty()
+    }
+
+    /// Whether this entry is one that it has held back.
+    pub fn is_held_at_gate(&self, id: WriteId) -> bool {
+        self.gated.contains(&id)
     }
 
     /// Ends the pause after such a refusal, since someone wants to know whether it still holds.
     pub fn try_gate_again(&mut self) {
-        if std::mem::take(&mut self.is_gated) {
+        if !std::mem::take(&mut self.gated).is_empty() {
             (self.hold.1, self.fruitless) = (0, 0);
         }
     }
@@ -285,7 +290,7 @@ impl Pipeline {
 
     /// Whether the relay has said that a change needs a second admin's consent.
     pub fn lacks_consent(&self, change: WriteId) -> bool {
-        self.refused_alone == Some(change)
+        self.refused_alone.contains(&change)
     }
 
     /// A reset may give up only the epochs that began after this.
@@ -339,7 +344,7 @@ impl Pipeline {
             self.bytes -= flight.bytes;
             self.withheld_flights = self.withheld_flights.saturating_sub(1);
             (self.waiting_since, self.fruitless, self.has_saved) = (None, 0, true);
-            self.is_gated = false;
+            self.gated.clear();
             if flight.kind == FlightKind::RosterChange {
                 self.hold.0 = self.hold.0.max(position);
             }
@@ -410,7 +415,10 @@ impl Pipeline {
             self.guard_failed_at = at;
             self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
         }
-        self.is_gated = refusal == Refusal::Restored;
+        match refusal {
+            Refusal::Restored => drop(self.gated.insert(id)),
+            _ => self.gated.clear(),
+        }
         let pause = match refusal {
             Refusal::Restored => {
                 // The wait may be long, and each try would send the whole pipeline again.
@@ -445,7 +453,7 @@ impl Pipeline {
             }
         };
         if refusal == Refusal::Denied(Rejection::NeedsConsent.into()) {
-            self.refused_alone = Some(id);
+            self.refused_alone.insert(id);
         }
         self.restart();
         // A relay that is only busy has judged nothing that the device would have to read first.

@@ -161,11 +161,13 @@ impl SendPlanner<'_> {
     /// A write may have to wait until its device has caught up, or until a second user has witnessed a migration.
     /// Either can take without bound, and whoever is being shut out must not go on reading meanwhile. The removal
     /// passes only writes, and removals of those who are out already, since another change could alter its outcome.
+    /// It also passes one that a restored relay holds back, which is judged again when it goes.
     pub fn removal_behind_writes(&self, pipeline: &Pipeline) -> Option<(i64, WriteId, SendPlan)> {
         let items = self.database.outbox().items().iter();
         let mut unsaved = items.filter(|item| item.saved.is_none());
         let first_change = unsaved.find(|item| match &item.task {
             Task::Write(_) => false,
+            Task::Change(Intent::Remove { .. }) if pipeline.is_held_at_gate(item.id) => false,
             Task::Change(intent) => !self.finds_all_out(intent) && self.is_unambiguous(item),
             Task::Migrate(_) | Task::Code(_) => true,
         })?;
@@ -301,6 +303,7 @@ impl SendPlanner<'_> {
                 };
                 let (users, devices) = match intent {
                     Intent::Remove { .. } if self.takes_last_keys(intent) => return None,
+                    Intent::Remove { .. } if pipeline.is_held_at_gate(item.id) => return None,
                     Intent::Remove { users, .. } => (&users[..], &[][..]),
                     Intent::Add { users, .. } => {
                         added.extend(users);

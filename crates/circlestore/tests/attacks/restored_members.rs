@@ -1,0 +1,282 @@
+//! Who has a circle, and who is in the store, once a restored log has got its lost changes back.
+
+use circlestore::{Allow, CircleId, Device, Invitation, SyncStatus, UserId, WriteId};
+use circlestore_protocol::{
+    Denial, Intent, Rejection, RestartStep, Rosters,
+    message::{Refusal, ToRelay},
+};
+
+use crate::{
+    mallory::Mallory,
+    restarts::{failure, restart, restore, with_code},
+    restore_gate::restore_by_command,
+    stage::{Stage, column, run},
+};
+
+const NOTES: &str = "SELECT body FROM note ORDER BY body";
+
+fn user(device: &Device) -> [UserId; 1] {
+    [device.user().unwrap()]
+}
+
+fn error_of(device: &Device, item: WriteId) -> Option<String> {
+    device.outbox_item(item).unwrap().unwrap().error
+}
+
+fn try_sync(stage: &mut Stage, devices: &[&Device]) {
+    for device in devices {
+        let _ = stage.sync_with(device, |_, _| {});
+    }
+}
+
+/// Ann has a circle with a note. Bea is in it, or only in the store. Ada, the admin, is outside.
+fn with_a_circle(has_bea: bool) -> (Stage, [Device; 3], CircleId) {
+    let mut stage = Stage::new();
+    let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
+    let circle = stage.circle(&ann, Vec::from_iter(has_bea.then_some(&bea)).as_slice());
+    let note = format!("INSERT INTO note VALUES ('{circle}', 'n', 'warfarin')");
+    run(&ann, &note);
+    stage.sync(&[&ann, &bea, &ada]);
+    (stage, [ada, ann, bea], circle)
+}
+
+#[test]
+fn a_circle_outlasts_a_restore_that_loses_its_handover_to_a_member_who_had_not_synced() {
+    let ends = ["leaves", "is removed", "is replaced", "loses her phone"];
+    for (end, lost_epochs) in ends.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+        let (mut stage, [ada, ann, bea], circle) = with_a_circle(false);
+        let backup = stage.engine.backup();
+        for _ in 0..lost_epochs {
+            ann.reset(circle.into()).unwrap();
+        }
+        ann.add_members(circle, &user(&bea), true).unwrap();
+        stage.sync(&[&ann, &ada]);
+        match end {
+            "leaves" => _ = ann.leave_circle(circle).unwrap(),
+            "is removed" => _ = ada.remove_members(circle, &user(&ann)).unwrap(),
+            "is replaced" => {
+                let made = ada.invite_replacement(user(&ann)[0], Invitation::WEEK);
+                stage.sync(&[&ada, &with_code(&made.unwrap().code)]);
+            }
+            _ => {}
+        }
+        try_sync(&mut stage, &[&ada, &ann, &ada]);
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+        try_sync(&mut stage, &[&bea]);
+        let notes = column(&bea, NOTES);
+        assert_eq!(notes, ["warfarin".into()], "Ann {end}, {lost_epochs}");
+    }
+}
+
+#[test]
+fn a_handover_that_has_come_back_outlasts_a_second_restore() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(false);
+    let backup = stage.engine.backup();
+    ann.reset(circle.into()).unwrap();
+    ann.add_members(circle, &user(&bea), true).unwrap();
+    ann.leave_circle(circle).unwrap();
+    stage.sync(&[&ann, &ada]);
+    for _ in 0..2 {
+        restore_by_command(&mut stage, &backup);
+        restart(&mut stage);
+    }
+    stage.sync(&[&bea]);
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn an_admins_removal_waits_until_a_restored_log_shows_whether_another_member_is_still_there() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let cy = stage.hire("Cy");
+    ada.set_admin(user(&cy)[0], true).unwrap();
+    stage.sync(&[&ada, &cy]);
+    let backup = stage.engine.backup();
+    let made = ada.invite_replacement(user(&ann)[0], Invitation::WEEK);
+    stage.sync(&[&ada, &with_code(&made.unwrap().code), &ada]);
+    restore_by_command(&mut stage, &backup);
+
+    let item = cy.remove_members(circle, &user(&bea)).unwrap();
+    try_sync(&mut stage, &[&cy]);
+    restart(&mut stage);
+    stage.sync(&[&cy, &bea]);
+    assert_eq!(error_of(&cy, item).as_deref(), Some("WouldDestroy"));
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn a_removal_that_waits_for_the_gate_holds_up_none_that_need_not() {
+    for is_a_revocation in [true, false] {
+        let (mut stage, [ada, _, bea], circle) = with_a_circle(true);
+        let backup = stage.engine.backup();
+        restore_by_command(&mut stage, &backup);
+        ada.remove_members(circle, &user(&bea)).unwrap();
+        assert_eq!(failure(&mut stage, &ada), "RelayRestored");
+        match is_a_revocation {
+            true => ada.revoke(&user(&bea), &[]).unwrap(),
+            false => (ada.remove_members_with(circle, &user(&bea), Allow::DESTROY)).unwrap(),
+        };
+        try_sync(&mut stage, &[&ada, &bea]);
+        assert_eq!(column(&bea, NOTES), []);
+    }
+}
+
+#[test]
+fn a_lost_removal_is_not_made_again_if_it_would_now_take_a_circles_last_member() {
+    for has_left in [true, false] {
+        let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+        ann.add_members(circle, &user(&bea), true).unwrap();
+        stage.sync(&[&ann, &bea]);
+        let backup = stage.engine.backup();
+        let remover = if has_left { &ann } else { &ada };
+        remover.remove_members(circle, &user(&ann)).unwrap();
+        stage.sync(&[remover, &ada, &ann]);
+        restore(&mut stage, &backup);
+
+        bea.leave_circle(circle).unwrap();
+        stage.sync(&[&bea]);
+        restart(&mut stage);
+        stage.sync(&[&ann, &ada, &ann]);
+        assert_eq!(column(&ann, NOTES), ["warfarin".into()]);
+    }
+}
+
+#[test]
+fn a_device_that_had_read_further_erases_itself_whoever_ends_it_on_the_restored_log() {
+    for is_replaced in [true, false] {
+        let (mut stage, [ada, ann, _], _) = with_a_circle(true);
+        let other = stage.link(&ann);
+        stage.sync(&[&other, &ada]);
+        let backup = stage.engine.backup();
+        run(&ann, "INSERT INTO notice VALUES ('lost', '1')");
+        stage.sync(&[&ann]);
+        restore(&mut stage, &backup);
+
+        if is_replaced {
+            let made = ada.invite_replacement(user(&ann)[0], Invitation::WEEK);
+            stage.sync(&[&ada, &with_code(&made.unwrap().code)]);
+        } else {
+            other.revoke(&[], &[ann.id()]).unwrap();
+            stage.sync(&[&other]);
+        }
+        restart(&mut stage);
+        let outcome = stage.sync_with(&ann, |_, _| {}).map_err(|it| it.name());
+        assert_ne!(outcome, Err("RelayRolledBack"));
+        assert_eq!(column(&ann, NOTES), []);
+    }
+}
+
+#[test]
+fn a_code_that_a_restore_has_brought_back_erases_no_device_that_knows_better() {
+    for is_cancelled in [true, false] {
+        let (mut stage, [ada, ann, _], _) = with_a_circle(true);
+        let made = ada.invite_replacement(user(&ann)[0], Invitation::WEEK);
+        let code = made.unwrap().code;
+        stage.sync(&[&ada]);
+        let backup = stage.engine.backup();
+        if is_cancelled {
+            ada.revoke(&[], &[code.id()]).unwrap();
+        } else {
+            stage.circle(&ann, &[]);
+        }
+        stage.sync(&[&ada, &ann]);
+        restore(&mut stage, &backup);
+
+        stage.sync(&[&with_code(&code)]);
+        assert_eq!(failure(&mut stage, &ann), "RelayRolledBack");
+        assert_eq!(column(&ann, NOTES), ["warfarin".into()]);
+    }
+}
+
+/// Makes `admin` a second admin, of a store that requires consent.
+fn require_consent(stage: &mut Stage, admin: &Device) {
+    let ada = stage.ada.clone();
+    ada.set_admin(user(admin)[0], true).unwrap();
+    ada.require_consent(Some(5)).unwrap();
+    stage.sync(&[&ada, admin]);
+}
+
+#[test]
+fn an_admin_cannot_empty_a_circle_alone_by_passing_her_change_off_as_a_lost_one() {
+    let (mut stage, [_, ann, bea], circle) = with_a_circle(true);
+    let mut mallory = Mallory::hired(&mut stage);
+    require_consent(&mut stage, &mallory.device);
+    let removal = Intent::Remove {
+        circle,
+        users: user(&ann).into(),
+        decided_at: mallory.rosters(&stage).chain(circle.into()).unwrap().last(),
+        destroy: true,
+    };
+    mallory.make(&mut stage, &removal);
+    mallory.make(&mut stage, &Intent::Restart(RestartStep::Begin));
+    let (users, devices) = (user(&bea).into(), Vec::new());
+    let unsent = mallory.change(&stage, &Intent::Revoke { users, devices });
+    let submission = mallory.give_back(&stage, &unsent.entry);
+    let refusal = Refusal::Denied(Denial::Rejected(Rejection::NeedsConsent));
+    assert_eq!(mallory.submit(&mut stage, submission), Err(refusal));
+    let rosters = mallory.rosters(&stage);
+    assert!(
+        rosters
+            .access(bea.id(), circle.into(), Rosters::NOW)
+            .is_some()
+    );
+}
+
+#[test]
+fn where_consent_is_required_a_lost_handover_still_comes_back_whole() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(false);
+    let cy = stage.hire("Cy");
+    require_consent(&mut stage, &cy);
+    let backup = stage.engine.backup();
+    ann.add_members(circle, &user(&bea), true).unwrap();
+    stage.sync(&[&ann, &ada]);
+    ada.remove_members(circle, &user(&ann)).unwrap();
+    stage.sync(&[&ada]);
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&ann, &bea]);
+    assert_eq!(column(&ann, NOTES), []);
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+/// Ada has removed Dan from the circle. In the lost part she revokes Bea. On the restored log Bea links a device,
+/// and Ann leaves her alone in the circle.
+#[test]
+fn a_lost_revocation_that_has_come_to_need_consent_is_proposed() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let (cy, dan) = (stage.hire("Cy"), stage.hire("Dan"));
+    require_consent(&mut stage, &cy);
+    ann.add_members(circle, &user(&dan), false).unwrap();
+    stage.sync(&[&ann, &ada]);
+    ada.remove_members(circle, &user(&dan)).unwrap();
+    stage.sync(&[&ada]);
+    let backup = stage.engine.backup();
+    ada.revoke(&[], &[bea.id()]).unwrap();
+    stage.sync(&[&ada]);
+    restore(&mut stage, &backup);
+    stage.sync(&[&bea]);
+    let linked = stage.link(&bea);
+    ann.leave_circle(circle).unwrap();
+    stage.sync(&[&linked, &ann]);
+
+    ada.restart_store().unwrap();
+    let mut submitted = 0;
+    stage.follow(&ada, 2000, |_, sent| {
+        let is_entry = |it: &&ToRelay| matches!(it, ToRelay::Submit { .. });
+        submitted += sent.iter().filter(is_entry).count();
+    });
+    assert!(submitted < 10, "{submitted} entries");
+    stage.sync(&[&cy]);
+    let proposals = column(&cy, "SELECT id FROM circlestore_proposals");
+    let [circlestore::Value::Integer(id)] = proposals[..] else {
+        panic!("{proposals:?}");
+    };
+    (cy.consent_to(circlestore::Position(id.cast_unsigned()))).unwrap();
+    try_sync(&mut stage, &[&cy]);
+    run(&ada, "INSERT INTO notice VALUES ('back', '1')");
+    stage.sync(&[&ada]);
+    assert!(!matches!(
+        stage.sync_with(&linked, |_, _| {}),
+        Ok(SyncStatus::Current)
+    ));
+}
