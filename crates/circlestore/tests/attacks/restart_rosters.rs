@@ -9,9 +9,7 @@ use crate::{
     stage::{column, run},
 };
 
-// Known issue check-7.
 #[test]
-#[should_panic(expected = "it was rejected for a removal from before it was made")]
 fn a_write_from_after_a_lost_removal_and_a_lost_add_applies() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
     let backup = stage.engine.backup();
@@ -114,5 +112,21 @@ fn a_write_from_after_a_lost_entry_by_a_pass_applies() {
     let rejected = "SELECT error FROM circlestore_outbox WHERE state = 'rejected'";
     let complaint = "it was rejected although nobody has removed its author";
     assert_eq!(column(&dan, rejected), [], "{complaint}");
+    assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
+}
+
+#[test]
+fn a_write_from_after_a_lost_closing_and_a_lost_reopening_applies() {
+    let (mut stage, [_, ben, cleo], circle) = with_team();
+    let backup = stage.engine.backup();
+    ben.close_circle(circle).unwrap();
+    stage.sync(&[&ben]);
+    ben.reopen_circle(circle).unwrap();
+    stage.sync(&[&ben, &cleo]);
+    run(&cleo, &note(circle, "dose"));
+
+    restore_by_command(&mut stage, &backup);
+    restart(&mut stage);
+    stage.sync(&[&cleo, &ben]);
     assert_eq!(column(&ben, NOTES), [Value::from("dose")]);
 }

@@ -184,7 +184,7 @@ fn read_change(
     note_keys_owed_to_codes(batch, entry, *audience, change)?;
     restart::keeping::note_change(batch, position, entry)?;
     let sync_state = &mut *batch.sync_state;
-    (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, entry)?;
+    (sync_state.recovery).follow_change(batch.database, &sync_state.rosters, (position, entry))?;
 
     if entry.author == batch.identity.id() {
         batch.note_own(EntryReceipt {

@@ -342,8 +342,21 @@ pub(super) fn has_rewind_expired(batch: &ReceiveBatch<'_>) -> Result<bool> {
     Ok(age > batch.database.rows().retention_ms()?)
 }
 
-/// Part of a purge.
+/// Part of a purge. If the lost log had let the user in again, that part waits for as long as the add can come back.
 pub(in crate::sync) fn forget_circle(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
+    let is_open = (batch
+        .sync_state
+        .rosters
+        .restarts()
+        .open_at(circlestore_protocol::Rosters::NOW))
+    .is_some();
+    if let Some(user) = batch.database.progress().user
+        && is_open
+        && !has_rewind_expired(batch)?
+        && super::changes::lacks_an_add(batch, circle.into(), user)?
+    {
+        return Ok(());
+    }
     batch.database.kept_entries().forget_circle(circle.into())?;
     waiting::forget(batch.database, |it| it == circle.into())?;
     batch

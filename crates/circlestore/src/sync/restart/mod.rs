@@ -17,6 +17,7 @@
 //! | `unreturned` | keeps the last copy of the rows that nobody has given back |
 //! | `waiting` | holds back a write until its migration is in, and its circle is restated |
 //! | `meanings` | withdraws a write whose migration is not back after that |
+//! | `lapses` | keeps a change that comes back from rejecting the writes that were made after it |
 //! | `covered` | finishes queued writes that another device has given back |
 
 mod absent;
@@ -25,6 +26,7 @@ mod correcting;
 mod covered;
 pub(super) mod giving;
 pub(super) mod keeping;
+mod lapses;
 mod meanings;
 pub(super) mod recovery;
 mod restating;

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, Entry, Hash, Migration, Rosters, SignerLink, WriteId};
+use circlestore_protocol::{
+    Audience, Entry, Hash, Migration, Position, Rosters, SignerLink, WriteId,
+};
 use circlestore_rows::schema::TableId;
 use serde::{Deserialize, Serialize};
 
-use super::{absent::Absent, waiting};
+use super::{absent::Absent, lapses::Lapses, waiting};
 use crate::{
     Result, Tampering,
-    storage::{Database, Sql},
+    storage::{Database, Item, Sql},
 };
 
 const RECORD: &str = "recovery";
@@ -31,6 +33,9 @@ pub(in crate::sync) struct Recovery {
     /// Whether its user was no admin when it last rewound. This has a record of its own.
     #[serde(skip)]
     was_no_admin: bool,
+    /// So has this.
+    #[serde(skip)]
+    lapses: Lapses,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +70,7 @@ impl Recovery {
     pub fn load(database: &Database) -> Result<Self> {
         let mut recovery: Self = database.get(RECORD)?.unwrap_or_default();
         recovery.was_no_admin = database.get(NO_ADMIN)?.unwrap_or_default();
+        recovery.lapses = Lapses::load(database)?;
         recovery.list_former_rows(database)?;
         Ok(recovery)
     }
@@ -76,6 +82,11 @@ impl Recovery {
     /// Whether the device has former rows of the store that it might be asked to restate.
     pub fn may_restate_store(&self) -> bool {
         self.has_former_rows(Audience::Store) && !self.was_no_admin
+    }
+
+    /// Where the latest change to a circle is that an item had seen in a lost log. No lapse up to there rejects it.
+    pub fn seen_by(&self, item: &Item, audience: Audience) -> Position {
+        self.lapses.seen_by(item, audience)
     }
 
     pub(super) fn with_former_rows(&self) -> Vec<Audience> {
@@ -109,8 +120,9 @@ impl Recovery {
         &mut self,
         database: &Database,
         rosters: &Rosters,
-        entry: &Entry,
+        (position, entry): (Position, &Entry),
     ) -> Result<()> {
+        (self.lapses).follow(database, self.rewinds, position, entry)?;
         self.follow(database, rosters, |it| it.follow_change(rosters, entry))
     }
 
@@ -157,6 +169,7 @@ impl Recovery {
         database.put(NO_ADMIN, &self.was_no_admin)?;
         // Those restatings were in the log that it leaves. It may never read that they have ended.
         waiting::forget(database, |_| true)?;
+        self.lapses = Lapses::at_rewind(database)?;
         self.rewinds += 1;
         self.latest = Some(rewind);
         self.list_former_rows(database)?;

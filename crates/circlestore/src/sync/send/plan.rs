@@ -580,16 +580,19 @@ impl SendPlanner<'_> {
     /// A cause counts if it has held at any time since the write was made, even if it has ended. Another
     /// copy of the device may have told its user `rejected` meanwhile, and that leaves no trace in the log.
     fn cause_to_reject(&self, item: &Item, audiences: &[Audience]) -> Option<Rejection> {
-        let (rosters, since) = (&self.sync_state.rosters, item.rights_needed_after());
+        let (rosters, recovery) = (&self.sync_state.rosters, &self.sync_state.recovery);
         let user = self.database.progress().user.unwrap_or_default();
-        let circles = || (audiences.iter()).filter_map(|it| rosters.circle(it.circle()?));
+        let since = |it| item.rights_needed_after().max(recovery.seen_by(item, it));
+        let circles = || {
+            (audiences.iter()).filter_map(|it| Some((rosters.circle(it.circle()?)?, since(*it))))
+        };
         let is_read_only = |it: &Audience| rosters.is_read_only(self.identity.id(), *it);
         if audiences.iter().any(|it| self.has_lost_access(*it, item)) {
             Some(Rejection::AccessLost)
-        } else if circles().any(|circle| circle.closed_since(since)) {
+        } else if circles().any(|(circle, since)| circle.closed_since(since)) {
             Some(Rejection::CircleClosed)
         } else if audiences.iter().any(is_read_only)
-            || circles().any(|circle| circle.demoted_since(user, since))
+            || circles().any(|(circle, since)| circle.demoted_since(user, since))
         {
             Some(Rejection::NotPermitted)
         } else {
@@ -890,11 +893,12 @@ impl SendPlanner<'_> {
     /// A write made before a removal is not sent after it, even if the user has been added again.
     fn has_lost_access(&self, audience: Audience, item: &Item) -> bool {
         let rosters = &self.sync_state.rosters;
+        let since = (item.made_at).max(self.sync_state.recovery.seen_by(item, audience));
         let left = |circle| {
             Some(
                 rosters
                     .circle(circle)?
-                    .left_since(self.database.progress().user?, item.made_at),
+                    .left_since(self.database.progress().user?, since),
             )
         };
         rosters
