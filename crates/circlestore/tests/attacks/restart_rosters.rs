@@ -84,9 +84,7 @@ fn a_lost_add_comes_back_although_its_user_has_linked_a_device_since_the_restore
     assert_eq!(notes, ["dose".into()], "the add has not come back");
 }
 
-// Known issue check-9.
 #[test]
-#[should_panic(expected = "it was rejected although nobody has removed its author")]
 fn a_write_from_after_a_lost_entry_by_a_pass_applies() {
     let (mut stage, [ada, ben, _], circle) = with_team();
     let code = ada.invite("Dan", false, Invitation::WEEK).unwrap().code;

@@ -110,9 +110,12 @@ impl ChangeGiver {
             .sync_state
             .user_of(syncer.identity.id())
             .unwrap_or_default();
-        let is_own_creation = syncer.sync_state.user_of(first.author) == Some(user)
-            && matches!(first.change, Change::Circle(CircleChange::Create { .. }));
-        if !is_member && !rosters.store().is_admin(user) && !is_own_creation {
+        let is_own_way_in = syncer.sync_state.user_of(first.author) == Some(user)
+            && matches!(
+                first.change,
+                Change::Circle(CircleChange::Create { .. } | CircleChange::Enter { .. })
+            );
+        if !is_member && !rosters.store().is_admin(user) && !is_own_way_in {
             return Ok(GivingStep::Nothing);
         }
         let name = name_of(syncer, owed)?;
