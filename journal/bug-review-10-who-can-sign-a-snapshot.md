@@ -22,7 +22,7 @@ A link also says how far its maker had read each of her circles' rosters that ha
 and `a_linked_device_does_not_seal_for_someone_whose_removal_its_links_maker_had_read` in `attacks/access.rs`. `a_removed_manager_and_a_relay_cannot_sign_for_a_new_device` is expected to fail.
 
 **The cost.** 17 bytes in a circle's first entry, in format 6. Once a circle has no appointed manager left, its roster forgets nothing more, and grows with each change.
-A link grows by about 20 characters for each circle that it names, and making one reads the rosters. A join is refused if a manager whose appointment was in flight when the link was made has signed a snapshot since. Another link then works.
+A link grows by about 20 characters for each circle that it names, and making one reads the rosters. A join is refused, as [`InviteEnded`](bug-trace-1-a-link-accuses-an-honest-relay.md), if a manager whose appointment was in flight when the link was made has signed a snapshot since. Another link then works.
 In a circle with the older rule, so it is if any manager who was appointed after the link was made has signed one.
 
 **Attacked.** A circle's creator could sign its first entry a second time, without the rule. With a relay's help she could then sign a snapshot as a plain member, even for a device that had seen her removal.

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{CircleRoster, Rosters, snapshot::appointed_by};
 use crate::{
-    Audience, CircleId, Denial, Hash, Position, SignerLink, StoreFormat, UserId, VerifiedEntry,
+    Audience, CircleId, Denial, Hash, Position, Rejection, SignerLink, StoreFormat, UserId,
+    VerifiedEntry,
     codec::{digest, prefix},
     denial::require,
 };
@@ -126,6 +127,9 @@ impl Rosters {
 
     /// A snapshot that passes over that change must be by one of the managers whom the link names, or by someone
     /// whom they have appointed since.
+    ///
+    /// A true line may not show that: it can lack the appointment in a circle that lets any member sign, or have one
+    /// that was on its way when the link was made. So the link is called out of date, and nobody is accused.
     pub(super) fn check_expected_signer(
         &self,
         audience: Audience,
@@ -151,7 +155,7 @@ impl Rosters {
                 managers.extend(appointed.map(|it| -> ShortHash { self.expected.hash(it) }));
             }
         }
-        require(is_by_one_of(&managers, last), Denial::Forked)
+        require(is_by_one_of(&managers, last), Rejection::InviteEnded)
     }
 
     fn still_expected(&self, audience: Audience) -> Option<&KnownCircle> {

@@ -18,7 +18,7 @@ use crate::{
         receive::{
             inbound::{InboundAction, InboundMessage, verify},
             rosters::{RosterOrder, is_known, require_readable},
-            snapshots::first_schema_in,
+            snapshots::{first_schema_in, refusal},
         },
         relay_clock::RelayClock,
     },
@@ -353,7 +353,7 @@ impl Invited {
         for copy in self.snapshot_pieces.complete(copies) {
             let (audience, position) = copy.place().ok_or(Tampering::Nonsense)?;
             let adopted = (self.rosters.adopt(&copy, self.code.id(), Position::START))
-                .map_err(|denial| Tampering::Entry(position, denial))?;
+                .map_err(|denial| refusal(audience, position, denial))?;
             if audience == Audience::Store && adopted.is_some() {
                 self.signer = copy.line.last().map(|link| link.entry.author);
                 (self.last_actor, self.last_restart) = (self.signer, None);

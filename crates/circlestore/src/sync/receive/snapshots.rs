@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Adopted, Audience, Change, CircleId, DeviceId, Epoch, Intent, Period, Position, Rosters,
-    SnapshotCopy, StoreChange, UserId,
+    Adopted, Audience, Change, CircleId, Denial, DeviceId, Epoch, Intent, Period, Position,
+    Rejection, Rosters, SnapshotCopy, StoreChange, UserId,
 };
 
 use super::{batch::ReceiveBatch, circles, rosters};
 use crate::{
-    Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
+    Error, Event, ItemState, OutboxItem, Result, Tampering, UserDevice,
     storage::{FirstSchema, Item, Task},
     sync::{connection::phase::EndReason, copies, load::tails},
 };
@@ -48,6 +48,15 @@ pub(in crate::sync) fn first_schema_in(
     })
 }
 
+/// The error for a snapshot that could not be adopted.
+pub(in crate::sync) fn refusal(audience: Audience, position: Position, denial: Denial) -> Error {
+    match (audience, denial) {
+        // The device's link cannot vouch for the signer, which is no proof of a lie.
+        (Audience::Circle(_), Denial::Rejected(ended @ Rejection::InviteEnded)) => ended.into(),
+        _ => Tampering::Entry(position, denial).into(),
+    }
+}
+
 fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()> {
     let (audience, position) = copy.place().ok_or(Tampering::Nonsense)?;
     let (me, cursor) = (batch.identity.id(), batch.database.progress().data.position);
@@ -65,7 +74,7 @@ fn read_snapshot(batch: &mut ReceiveBatch<'_>, copy: &SnapshotCopy) -> Result<()
 
     let adopted = rosters.adopt(copy, me, followed);
     let Some(Adopted { rows, .. }) =
-        adopted.map_err(|denial| Tampering::Entry(position, denial))?
+        adopted.map_err(|denial| refusal(audience, position, denial))?
     else {
         return Ok(());
     };
