@@ -10,7 +10,7 @@ use crate::{
     check::Made,
     marker,
     violation::Checked,
-    world::World,
+    world::{World, disk::DiskFailure},
 };
 
 const NURSE: usize = 2;
@@ -229,4 +229,23 @@ fn a_rejected_write_to_a_lost_circle_leaves_no_trace_once_it_is_dismissed() {
         assert!(!world.phones[NURSE].disk.image().contains(b"Marchetti"));
         Ok(())
     });
+}
+
+/// The disk refuses each sync of the purge in turn, and each of the merge that follows it.
+#[test]
+fn one_failed_sync_does_not_put_off_the_merge_that_ends_a_purge() {
+    const ENCRYPTED: usize = 1;
+    for syncs in 0..16 {
+        stage(2, |world, circle| {
+            // The pause after a failed merge grows with the database.
+            let bulk = "INSERT INTO patient (text) VALUES (hex(zeroblob(200000)))";
+            world.execute(FOUNDER, bulk)?;
+            world.insert(FOUNDER, &[circle.into()])?;
+            world.settle()?;
+            let (user, fuse) = (world.user(ENCRYPTED), (DiskFailure::Refusal, syncs));
+            world.phones[ENCRYPTED].disk.set_fuse(Some(fuse));
+            world.change(FOUNDER, |device| device.remove_members(circle, &[user]))?;
+            world.let_pass(200)
+        });
+    }
 }

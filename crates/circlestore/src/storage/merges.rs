@@ -93,19 +93,22 @@ pub(crate) fn merge_reason(shared: &SharedDatabase) -> Result<Option<MergeReason
 }
 
 /// Takes a step of the merge, and first starts or resumes one if there is none. It leaves none
-/// once that has finished or failed.
+/// once that has finished or failed. A failure pauses merges, unless the caller `will_retry` and the disk has room.
 pub(crate) fn advance_merge(
     shared: &SharedDatabase,
     merge: &mut Option<Box<dyn FileMerge>>,
+    will_retry: bool,
 ) -> Result<()> {
     let Some(files) = append_only_files(shared) else {
         return Ok(());
     };
+    let follow_failure = |error: Error| match will_retry && error.name() != "DiskFull" {
+        true => error,
+        false => pause_merges(shared, &*files, error),
+    };
     let mut running = match merge.take() {
         Some(running) => running,
-        None => {
-            start_merge(shared, &*files).map_err(|error| pause_merges(shared, &*files, error))?
-        }
+        None => start_merge(shared, &*files).map_err(follow_failure)?,
     };
     match running.advance() {
         Ok(false) => *merge = Some(running),
@@ -114,7 +117,7 @@ pub(crate) fn advance_merge(
         Ok(true) => note_merged(shared, running.label())?,
         Err(error) => {
             running.abandon();
-            return Err(pause_merges(shared, &*files, error));
+            return Err(follow_failure(error));
         }
     }
     Ok(())
@@ -143,10 +146,10 @@ pub(crate) fn require_room_to_merge(shared: &SharedDatabase) -> Result<()> {
 pub(crate) fn merge_now(shared: &SharedDatabase) -> Result<()> {
     let mut merge = None;
     if merge_reason(shared)?.is_some() {
-        advance_merge(shared, &mut merge)?;
+        advance_merge(shared, &mut merge, false)?;
     }
     while merge.is_some() {
-        advance_merge(shared, &mut merge)?;
+        advance_merge(shared, &mut merge, false)?;
     }
     Ok(())
 }
@@ -160,7 +163,7 @@ pub(super) fn merge_if_revoked(shared: &SharedDatabase) -> Result<()> {
     };
     let mut merge = None;
     while merge.is_some() || shared.lock().read(is_owed)? {
-        advance_merge(shared, &mut merge)?;
+        advance_merge(shared, &mut merge, false)?;
     }
     Ok(())
 }

@@ -59,16 +59,25 @@ impl Merger {
         }
         // The app's commits and the socket get a turn between two steps.
         self.wake_at = Some(now_ms + 1);
-        match merges::advance_merge(device.database(), &mut self.merge) {
+        // What a purge has wiped stays on the disk until a merge, so one failure must not put that off.
+        let will_retry = !self.has_failed && matches!(self.reason, Some((MergeReason::Purge, _)));
+        match merges::advance_merge(device.database(), &mut self.merge, will_retry) {
             Ok(()) if self.merge.is_some() => Ok(()),
-            // A purge may have come too late for this one.
-            Ok(()) => self.look(device, now_ms),
+            Ok(()) => {
+                self.has_failed = false;
+                // A purge may have come too late for this one.
+                self.look(device, now_ms)
+            }
             // Syncing goes on, since the old file is whole and in use.
             Err(error) => {
                 tracing::warn!(%error, "a merge has failed");
-                self.reason = None;
                 self.has_failed = true;
-                self.look_at = now_ms + LOOK_EVERY_MS;
+                if will_retry {
+                    self.look_again();
+                } else {
+                    self.reason = None;
+                    self.look_at = now_ms + LOOK_EVERY_MS;
+                }
                 device.announce(device.lock(), [Event::Trouble(error.into())]);
                 Ok(())
             }
