@@ -314,7 +314,7 @@ impl Syncer {
             rereading::poll(self)?;
         }
         if self.session.is_open() {
-            last_verdicts::poll(self)?;
+            last_verdicts::poll(self, now_ms)?;
         }
         if self.session.is_open() {
             hidden_circles::fetch(self)?;

@@ -434,6 +434,64 @@ fn a_purge_does_not_wait_for_a_verdict_whose_writes_the_relay_no_longer_gives() 
     }
 }
 
+#[test]
+fn a_removed_author_gets_her_verdict_and_purges_although_a_relay_has_stalled_and_she_is_killed() {
+    let (mut stage, ben) = with_a_removed_author();
+    stage.follow(&ben, 50, |_, sent| {
+        sent.retain(|it| !matches!(it, ToRelay::FetchBetween { .. }))
+    });
+    assert_eq!(column(&ben, LATEST), ["saved".into()]);
+    (1..8).for_each(|steps| stage.crash_after(&ben, steps, |_, _| {}));
+    stage.sync(&[&ben]);
+    assert_eq!(column(&ben, LATEST), ["applied".into()]);
+    assert_eq!(column(&ben, "SELECT id FROM circlestore_circles"), []);
+}
+
+#[test]
+fn a_removed_author_purges_although_a_relay_never_sends_her_the_writes_for_her_verdict() {
+    // One connection lasts for minutes, or many are short.
+    for (connections, steps) in [(1, 16_000), (20, 20)] {
+        let (mut stage, ben) = with_a_removed_author();
+        let ada = stage.ada.clone();
+        run(&ada, "INSERT INTO notice VALUES ('a', '1')");
+        stage.sync(&[&ada]);
+        for _ in 0..connections {
+            stage.follow(&ben, steps, |_, sent| {
+                sent.retain(|it| !matches!(it, ToRelay::FetchBetween { .. }))
+            });
+        }
+        assert_eq!(column(&ben, "SELECT id FROM notice"), ["a".into()]);
+        assert_eq!(column(&ben, LATEST), ["saved NoVerdict".into()]);
+    }
+}
+
+#[test]
+fn a_saved_write_gets_its_verdict_although_its_author_is_removed_while_the_store_is_read_again() {
+    let (mut stage, [ben, _], mut mallory, circle) = with_two_epochs();
+    let (ada, manager) = (stage.ada.clone(), mallory.device.clone());
+    ada.set_admin(manager.user().unwrap(), true).unwrap();
+    stage.sync(&[&ada]);
+    let audience = Audience::Store;
+    let open = |void| Intent::Open { audience, void };
+    mallory.make(&mut stage, &open(Vec::new()));
+    stage.sync(&[&ben]);
+    note(&ben, circle, "late");
+    stage.lie = Box::new(|message| {
+        if matches!(message, ToDevice::Block(_) | ToDevice::Private(_)) {
+            *message = ToDevice::Wait;
+        }
+    });
+    stage.follow(&ben, 50, |_, _| {});
+    stage.lie = Box::new(|_| {});
+    assert_eq!(column(&ben, LATEST), ["saved".into()]);
+    mallory.make(&mut stage, &open(vec![Epoch(1)]));
+    stage.sync(&[&manager]);
+    (manager.remove_members(circle, &[ben.user().unwrap()])).unwrap();
+    stage.sync(&[&manager, &ben]);
+    assert_eq!(column(&ben, LATEST), ["applied".into()]);
+    assert_eq!(column(&ben, "SELECT id FROM circlestore_circles"), []);
+}
+
 /// Ann and Bea are in a circle that has a note, and Ada has made a replacement code for Ann.
 fn with_a_replacement_code_out() -> (Stage, [Device; 2], CircleId, Code) {
     let mut stage = Stage::new();

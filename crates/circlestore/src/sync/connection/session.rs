@@ -44,6 +44,8 @@ pub(in crate::sync) struct Session {
     pub tallying: BTreeSet<CircleId>,
     /// The circles that the store waits for: see [`crate::sync::load::last_verdicts`].
     pub last_verdicts: BTreeSet<CircleId>,
+    /// Where that wait stands, and when it ends unless it gets further.
+    pub standstill: Option<(crate::sync::load::last_verdicts::Standstill, u64)>,
     /// The time of day by the relay's clock, when its latest messages came.
     pub relay_unix_ms: u64,
 

@@ -1,12 +1,16 @@
 //! Finishing the load of a circle that the user has been removed from, for the verdicts on her last writes there.
 //!
 //! Only a fold of the circle gives those. So the store waits just before the removal, the circle is loaded that
-//! far, and the purge then comes as usual. The wait ends as soon as the load turns out to be impossible.
+//! far, and the purge then comes as usual. The wait ends as soon as the load turns out to be impossible, or has
+//! stood still for too long: a verdict is not worth a store that stays behind, nor a purge that never comes.
+
+use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId, Position, Rosters, message::ToRelay};
 
 use crate::{
     Result,
+    storage::Sql,
     sync::{
         Syncer,
         connection::phase::EndReason,
@@ -14,6 +18,24 @@ use crate::{
         sync_state::SyncState,
     },
 };
+
+/// The [`Standstill`], and in how many sessions the store has waited at it.
+const WAITS: &str = "waits for last verdicts";
+const MOST_WAITS: u8 = 16;
+/// Within one session. A busy relay may keep a device waiting for minutes.
+const LONGEST_STANDSTILL_MS: u64 = 300_000;
+
+/// The store's cursor, and how far the circles that it waits for have been fetched.
+pub(in crate::sync) type Standstill = (Position, Vec<Position>);
+
+fn standstill(
+    sync_state: &SyncState,
+    circles: &BTreeSet<CircleId>,
+    cursor: Position,
+) -> Standstill {
+    let loads = circles.iter().filter_map(|it| sync_state.load_of(*it));
+    (cursor, loads.map(|it| it.through).collect())
+}
 
 /// Returns whether the store must wait before it moves to `target`. If so, the session passes over its blocks.
 pub(in crate::sync) fn hold_store(batch: &mut ReceiveBatch<'_>, target: Position) -> Result<bool> {
@@ -36,31 +58,59 @@ pub(in crate::sync) fn hold_store(batch: &mut ReceiveBatch<'_>, target: Position
             left.push(circle);
         }
     }
+    let mut loadable = BTreeSet::new();
     for circle in left {
         // The relay offers a former member no checkpoints, but it still has the writes for her.
         if !has_its_chunks(batch.sync_state, circle) {
             circles::reload(batch, circle, None)?;
         }
         if can_load(batch.sync_state, circle) {
-            // A request from before the removal would get an answer from after it.
-            if batch.session.fetching.contains(&circle) {
-                batch.session.end(EndReason::BlockHeldBack);
-            }
-            batch.session.last_verdicts.insert(circle);
-            batch.session.pass_over_blocks();
+            loadable.insert(circle);
         }
+    }
+    if !loadable.is_empty() && count_wait(batch, standstill(batch.sync_state, &loadable, cursor))? {
+        // A request from before the removal would get an answer from after it.
+        if !batch.session.fetching.is_disjoint(&loadable) {
+            batch.session.end(EndReason::BlockHeldBack);
+        }
+        batch.session.last_verdicts.extend(loadable);
+        batch.session.pass_over_blocks();
     }
     Ok(!batch.session.last_verdicts.is_empty())
 }
 
+/// Returns false if too many sessions have begun to wait at this very point, and have got no further.
+fn count_wait(batch: &ReceiveBatch<'_>, at: Standstill) -> Result<bool> {
+    let earlier: Option<(Standstill, u8)> = batch.database.get(WAITS)?;
+    let waits = earlier.filter(|it| it.0 == at).map_or(0, |it| it.1);
+    if waits < MOST_WAITS {
+        batch.database.put(WAITS, &(at, waits + 1))?;
+    }
+    Ok(waits < MOST_WAITS)
+}
+
 /// Asks for the writes of the circles that the store waits for, or ends the wait.
-pub(in crate::sync) fn poll(syncer: &mut Syncer) -> Result<()> {
+pub(in crate::sync) fn poll(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
     let (session, sync_state) = (&mut syncer.session, &syncer.sync_state);
     if session.last_verdicts.is_empty() || sync_state.staged.is_some() {
         return Ok(());
     }
     let through = (syncer.device.lock()).read(|it| Ok(it.progress().data.position))?;
     (session.last_verdicts).retain(|circle| can_load(sync_state, *circle));
+    if session.last_verdicts.is_empty() {
+        session.end(EndReason::BlockHeldBack);
+        return Ok(());
+    }
+    let at = standstill(sync_state, &session.last_verdicts, through);
+    let earlier = session.standstill.take().filter(|it| it.0 == at);
+    let ends_at = earlier.map_or(now_ms + LONGEST_STANDSTILL_MS, |it| it.1);
+    if now_ms >= ends_at {
+        tracing::warn!("the store waits no longer for a circle's last verdicts");
+        session.end(EndReason::BlockHeldBack);
+        return syncer.transact(|batch| batch.database.put(WAITS, &(at, MOST_WAITS)));
+    }
+    session.standstill = Some((at, ends_at));
+    session.wake_by(ends_at);
     for &circle in &session.last_verdicts {
         if let Some(after) = sync_state.load_of(circle).map(|load| load.through)
             && session.fetching.insert(circle)
@@ -71,9 +121,6 @@ pub(in crate::sync) fn poll(syncer: &mut Syncer) -> Result<()> {
                 through,
             });
         }
-    }
-    if session.last_verdicts.is_empty() {
-        session.end(EndReason::BlockHeldBack);
     }
     Ok(())
 }
