@@ -16,4 +16,7 @@ A first version asked for its receipts only from the end of its downloads, and s
 **Cost.** The downloads take room beside the rows. The last step is one transaction in the database in use, so queries and commits wait for it, and a kill makes it start again. It takes as long as a first load, which is seconds for a large store.
 A staging copy cannot take it, since folding the store's writes also changes the outbox.
 
-**What this does not change.** The circles are `reloading` from the reset on. After a relay is [restored from a backup](../docs/operating/restoring.md#limits) a device still replays in view, reports the store as `reloading` and refuses writes.
+**What this does not change.** The circles are `reloading` from the reset on. After a relay is [restored from a backup](../docs/operating/restoring.md#limits) a device replays in the tables in use, and refuses queries and writes meanwhile ([rewind-1](bug-rewind-1-old-rows-after-a-restore.md)).
+
+**Attacked.** It held when the device was killed after each step, with a new write each time (`attacks/rereading.rs`). It held when the log was trimmed past its downloads, and when a backup from the middle came back and took a new id
+(`crates/circlestore-sim/src/regressions/rereading.rs`). A reset during the replay of a restored log did show old rows: see rewind-1.

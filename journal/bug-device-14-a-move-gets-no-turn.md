@@ -15,3 +15,6 @@ It was found by attacking [folders-1](bug-folders-1-a-guarded-write-on-a-slow-li
 **Cost.** A move's guard has one more tag, which an older relay ignores. A member who fails on purpose can hold up the store's deletes for a quarter of the time, and several members for half of it. No revocation or removal waits.
 
 **Limits.** A guard that names 64 tables has no room for the tag, and gets no reservation.
+
+**Attacked.** By reading only. A member who names every table, or several who take turns, get no more than the shares above, and a waiting author keeps her place in the queue.
+One cost is not listed there: an outbox keeps its order, so a removal that its author has queued behind a delete waits with it, for at most one turn of 16 s.

@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `a_device_takes_no_write_on_rows_that_are_older_than_the_backup`, in `crates/circlestore/tests/attacks/restarts.rs`, now checks each query as well.
 
 **Cost.** A device that loses its connection in the middle shows none of the app's rows until it has synced again.
+
+**Attacked.** A reset of the store that arrived in the middle of the replay brought the half-replayed rows into view, since it keeps a device's rows in view while it reads the store again.
+Queries now go by the position of the rows in view. `a_reset_brings_no_older_rows_into_view_while_a_restored_log_is_replayed`, in `attacks/rereading.rs`, failed without that.

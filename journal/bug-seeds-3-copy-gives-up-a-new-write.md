@@ -20,3 +20,6 @@ those numbers, and names the result (`sync/send/hidden_circles.rs`). If it finds
 - The store has been restarted after a restore. Entries by other authors then add to an id's numbers, and the device does not count those.
 
 `a_restored_backups_new_write_applies_although_the_log_of_its_unreadable_circle_has_been_trimmed`, in the same file, is expected to fail.
+
+**Attacked.** By reading only. The aim was to have the device name the right hash without finding its write among the entries, so that the write applies twice.
+A relay cannot get that by hiding, adding or reordering entries, since the hash covers each write's id in order. Nothing was found.

@@ -11,6 +11,7 @@ mod loads;
 mod overtaken_writes;
 mod pockets;
 mod purges;
+mod rereading;
 mod returns;
 mod rights;
 mod scene;

@@ -499,7 +499,7 @@ impl Database {
 
     /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead.
     fn shows_older_rows(&self) -> Result<bool> {
-        Ok(self.is_reading_again()? && self.get::<Position>(FORMER_ROWS_AT)?.is_none())
+        Ok(self.is_reading_again()? && self.get(RESTORED_HEAD)? > Some(self.rows_position()?))
     }
 
     /// Whether the rows are older than the app has seen, or than those of the backup that the relay was restored
