@@ -241,6 +241,15 @@ fn a_backup_does_not_repeat_a_forgotten_change_although_its_original_has_made_no
 
 #[test]
 fn a_backup_does_not_repeat_a_forgotten_change_that_was_logged_under_a_new_id() {
+    forget_a_change_of_a_new_id_and_restore(false);
+}
+
+#[test]
+fn nor_does_it_call_that_change_rejected_once_its_other_ids_have_been_revoked() {
+    forget_a_change_of_a_new_id_and_restore(true);
+}
+
+fn forget_a_change_of_a_new_id_and_restore(revokes_other_ids: bool) {
     stage_with_checkpoints(4, SOON, |world, circle| {
         let (nurse, colleague) = (world.user(NURSE), world.user(COLLEAGUE));
         world.change(FOUNDER, |it| it.set_admin(nurse, true))?;
@@ -255,6 +264,11 @@ fn a_backup_does_not_repeat_a_forgotten_change_that_was_logged_under_a_new_id() 
         world.phones[NURSE].offline_until = 0;
         world.settle()?;
         world.change(FOUNDER, |it| it.set_admin(colleague, false))?;
+        if revokes_other_ids {
+            world.take_offline(NURSE);
+            let new_id = world.phones[NURSE].device().id();
+            world.change(FOUNDER, |it| it.revoke(&[], &[new_id]))?;
+        }
         let leaver = world.user(LEAVER);
         world.change(FOUNDER, |it| it.revoke(&[leaver], &[]))?;
         for _ in 0..2 {
@@ -264,6 +278,16 @@ fn a_backup_does_not_repeat_a_forgotten_change_that_was_logged_under_a_new_id() 
         world.restart_relays(world.relays.limits.clone());
         crate::actions::faults::restore(world)?;
         world.phones[NURSE].offline_until = 0;
+        if revokes_other_ids {
+            // The first id goes too, so that no other id of the device is left to send the change.
+            world.until(|world| world.checker.ids_of(NURSE).len() == 3)?;
+            world.take_offline(NURSE);
+            let ids = world.checker.ids_of(NURSE).to_vec();
+            world.settle()?;
+            world.change(FOUNDER, |it| it.revoke_keeping(&[], &ids[..1], &ids[2..]))?;
+            world.settle()?;
+            world.phones[NURSE].offline_until = 0;
+        }
         world.settle()?;
         let sql = "SELECT state FROM circlestore_outbox WHERE kind = 'grant'";
         let states = select(world.phones[NURSE].device(), sql, &[])?;

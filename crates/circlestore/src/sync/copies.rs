@@ -534,27 +534,33 @@ pub(in crate::sync) fn give_up_changes_behind(
     audience: Audience,
     snapshot: Position,
 ) -> Result<()> {
-    let (rosters, history) = (
-        &batch.sync_state.rosters,
-        &batch.database.progress().identity,
-    );
-    let me = batch.identity.id();
-    let creator = history.first_id(me);
-    let is_anothers = |id: &DeviceId| {
-        is_by_a_relative(batch.sync_state, &batch.identity, *id)
-            && *id != creator
-            && !history.former().contains(id)
-            && history.successor().is_none_or(|it| it.id() != *id)
-    };
-    let others = rosters.store().siblings(me).into_iter().filter(is_anothers);
-    let enrolments = Vec::from_iter(others.map(|id| rosters.enrolment(id)));
-    overtaken::note_items(batch.database, (snapshot, None), |item| {
+    let (database, identity) = (&*batch.database, &*batch.identity);
+    let creator = database.progress().identity.first_id(identity.id());
+    let enrolments = enrolments_of_others(database, batch.sync_state, identity);
+    overtaken::note_items(database, (snapshot, None), |item| {
         let changed = (item.task).roster_changed(CircleId::created_by(creator, item.id));
         changed == Some(audience)
             && enrolments
                 .iter()
                 .any(|at| (item.made_at..snapshot).contains(at))
     })
+}
+
+/// Where this device's other copies have enrolled ids of their own.
+fn enrolments_of_others(
+    database: &Database,
+    sync_state: &SyncState,
+    identity: &Identity,
+) -> Vec<Position> {
+    let (rosters, history) = (&sync_state.rosters, &database.progress().identity);
+    let is_anothers = |id: &DeviceId| {
+        is_by_a_relative(sync_state, identity, *id)
+            && *id != history.first_id(identity.id())
+            && !history.former().contains(id)
+            && history.successor().is_none_or(|it| it.id() != *id)
+    };
+    let others = rosters.store().siblings(identity.id()).into_iter();
+    (others.filter(is_anothers).map(|id| rosters.enrolment(id))).collect()
 }
 
 /// Whether another copy may have put a queued item in the log without this one knowing.
@@ -573,7 +579,11 @@ fn may_be_logged_by_a_copy(
     // revocation. Any other reads each roster change that a copy of it makes, or its receipt.
     let is_revoked = roster.acting_user(me, Rosters::NOW).is_err();
     if item.task.is_roster_change() && !is_revoked {
-        return identity::is_unaccounted(database, item)
+        // That id may have logged it even if it has since been revoked.
+        let was_given_up = overtaken::has(database, item).unwrap_or(true)
+            && (enrolments_of_others(database, sync_state, identity).iter())
+                .any(|at| *at >= item.made_at);
+        return (was_given_up || identity::is_unaccounted(database, item))
             && may_be_behind_a_snapshot(database, sync_state, identity, item);
     }
     let may_hold_it = |id: DeviceId| {
