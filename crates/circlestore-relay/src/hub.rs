@@ -80,15 +80,18 @@ impl Hub {
     }
 
     /// The same, and sets `caller` before it reads a second message.
+    ///
+    /// Returns the first message, unless a live device sent it. The connection's buffers share its memory, so
+    /// it is to be kept, with its place among the large messages, until they have gone.
     pub(crate) async fn serve_noting(
         &self,
         caller: &Caller,
         is_own_url: impl FnOnce(&str) -> bool,
         incoming: impl Stream<Item = Bytes> + Unpin,
         line: Arc<dyn Line>,
-    ) {
+    ) -> Bytes {
         let _counted = Counted::new(&self.context.metrics().connections);
-        session::serve(&self.stores, caller, is_own_url, incoming, line).await;
+        session::serve(&self.stores, caller, is_own_url, incoming, line).await
     }
 
     /// This relay's own sequencer for a store, for requests that other relays forward. Holding it

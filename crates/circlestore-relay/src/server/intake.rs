@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::session::Caller;
 
-const STRANGER_SMALL_BYTES: usize = 4 << 10;
+pub(super) const STRANGER_SMALL_BYTES: usize = 4 << 10;
 const STRANGER_PLACES: usize = 16;
 const DEVICE_SMALL_BYTES: usize = 32 << 10;
 const DEVICE_PLACES: usize = 64;
@@ -138,11 +138,16 @@ impl<S> Intake<S> {
         self.pings <= UNSENT_PONGS
     }
 
-    /// Whether more may be read now.
-    fn poll_room(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+    pub fn is_from_a_device(&self) -> bool {
+        self.caller.get().is_some()
+    }
+
+    /// How many bytes may be read now.
+    fn poll_room(&mut self, cx: &mut Context) -> Poll<io::Result<usize>> {
         let caller = self.caller.get().copied();
-        if self.read < caller.map_or(STRANGER_SMALL_BYTES, |_| DEVICE_SMALL_BYTES) {
-            return Poll::Ready(Ok(()));
+        let small = caller.map_or(STRANGER_SMALL_BYTES, |_| DEVICE_SMALL_BYTES);
+        if self.read < small {
+            return Poll::Ready(Ok(small - self.read));
         }
         if self.place.is_none() {
             let waiting = self
@@ -163,7 +168,7 @@ impl<S> Intake<S> {
         Poll::Ready(if is_late {
             Err(io::ErrorKind::TimedOut.into())
         } else {
-            Ok(())
+            Ok(usize::MAX)
         })
     }
 }
@@ -174,9 +179,17 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        ready!(self.poll_room(cx))?;
+        let room = ready!(self.poll_room(cx))?;
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        // Once a frame's header has been read, the buffer is large enough for the whole frame.
+        if room < buffer.remaining() {
+            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
+            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut part))?;
+            let length = part.filled().len();
+            buffer.advance(length);
+        } else {
+            ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        }
         self.read += buffer.filled().len() - before;
         Poll::Ready(Ok(()))
     }

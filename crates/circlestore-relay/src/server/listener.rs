@@ -177,10 +177,13 @@ impl Listener {
                 Arc::clone(caller),
             )));
             let incoming = stream::poll_fn(|cx| socket.lock().poll_next_unpin(cx));
-            self.hub
+            let strangers_message = self
+                .hub
                 .serve_noting(caller, is_own_url, incoming, socket.clone())
                 .await;
             let _ = timeout(LINGER, poll_fn(|cx| socket.lock().poll_close_unpin(cx))).await;
+            drop(socket);
+            drop(strangers_message);
         }
         Ok(())
     }

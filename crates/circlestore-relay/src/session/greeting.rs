@@ -42,11 +42,11 @@ impl Opening {
 }
 
 /// The halves of a live session, unless the greeting was a code's. `encoded` is the greeting as it
-/// arrived, and is let go once the sender is known to be no stranger.
+/// arrived, and is let go once the sender is known to be a live device.
 pub(super) async fn greet(
     stores: &OpenStores,
     hello: Box<Hello>,
-    encoded: bytes::Bytes,
+    encoded: &mut bytes::Bytes,
     opening: Opening,
     nonce: [u8; 16],
     outlet: &mut Outlet<'_>,
@@ -77,7 +77,9 @@ pub(super) async fn greet(
         return Err(rolled_back(log, &hello).await.into());
     }
     let identified = identify(log, &hello);
-    let _of_a_stranger = identified.is_err().then_some(encoded);
+    if (identified.as_ref()).is_ok_and(|it| it.is_device && !it.is_revoked) {
+        *encoded = bytes::Bytes::new();
+    }
     // What a revoked device is sent depends on its marks having been checked.
     if !is_to_send || identified.as_ref().is_ok_and(|it| it.is_revoked) {
         check_mark(log, &hello, hello.roster, outlet).await?;

@@ -66,20 +66,29 @@ impl From<Unserved> for End {
     }
 }
 
+/// Returns the first message, unless a live device sent it.
 pub(crate) async fn serve(
     stores: &OpenStores,
     caller: &Caller,
     is_own_url: impl FnOnce(&str) -> bool,
     incoming: impl Stream<Item = Bytes> + Unpin,
     line: Arc<dyn Line>,
-) {
+) -> Bytes {
     let context = &stores.context();
     let mut outlet = Outlet::new(line, context);
-    let mut wire = OLDEST_VERSION;
-    let end = converse(stores, caller, is_own_url, incoming, &mut outlet, &mut wire)
-        .await
-        .err()
-        .unwrap_or(End::Silent);
+    let (mut wire, mut first) = (OLDEST_VERSION, Bytes::new());
+    let end = converse(
+        stores,
+        caller,
+        is_own_url,
+        incoming,
+        &mut outlet,
+        &mut wire,
+        &mut first,
+    )
+    .await
+    .err()
+    .unwrap_or(End::Silent);
     let last_words = async {
         if let End::Bye(mut close_reason) = end {
             if close_reason == CloseReason::Unavailable && context.is_draining() && wire >= 6 {
@@ -94,6 +103,7 @@ pub(crate) async fn serve(
         .host()
         .within(context.limits().handshake(), last_words)
         .await;
+    first
 }
 
 async fn converse(
@@ -103,6 +113,7 @@ async fn converse(
     mut incoming: impl Stream<Item = Bytes> + Unpin,
     outlet: &mut Outlet<'_>,
     wire: &mut u32,
+    first: &mut Bytes,
 ) -> Result<(), End> {
     let context = &stores.context();
     let (nonce, newest) = (context.host().nonce(), context.router().versions().wire);
@@ -114,15 +125,17 @@ async fn converse(
         })
         .await?;
     outlet.flush().await?;
-    let first = context
+    let arrived = context
         .host()
         .within(context.limits().handshake(), incoming.next())
         .await;
     // While a large message is kept, so is its place among the few that strangers have. That is what
-    // bounds the memory of what was decoded from it, so it is kept until its sender is known.
-    let mut first = first.ok_or(CloseReason::Unavailable)?.ok_or(End::Silent)?;
+    // bounds its memory and that of what was decoded from it, so it is kept until its sender is known.
+    *first = arrived
+        .ok_or(CloseReason::Unavailable)?
+        .ok_or(End::Silent)?;
     // The steps before a session is live are boxed, so that a live one does not keep room for them.
-    let mut hello = match decode(&first).or(Err(CloseReason::BadMessage))? {
+    let mut hello = match decode(first).or(Err(CloseReason::BadMessage))? {
         ToRelay::Hello(hello) => hello,
         ToRelay::Enrol {
             store,
@@ -131,7 +144,6 @@ async fn converse(
         } => {
             let enrolling = enrolment::enrol(stores, store, token, submission, incoming);
             let answer = Box::pin(enrolling).await?;
-            drop(first);
             return outlet.send(&answer).await;
         }
         _ => return Err(CloseReason::BadMessage.into()),
@@ -150,12 +162,7 @@ async fn converse(
     let proof = (hello.store, hello.keys, hello.signature, hello.versions);
     let mut opening = Opening::Checked;
     while let Some((feed, requests, replies)) = Box::pin(greeting::greet(
-        stores,
-        hello,
-        std::mem::take(&mut first),
-        opening,
-        nonce,
-        outlet,
+        stores, hello, first, opening, nonce, outlet,
     ))
     .await?
     {

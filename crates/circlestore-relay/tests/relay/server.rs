@@ -350,3 +350,20 @@ async fn a_connection_over_the_limit_or_too_slow_to_ask_is_dropped() {
     .unwrap();
     assert_eq!(http(&relay, "GET /hea").await, "");
 }
+
+/// Its memory goes only with the connection, which the relay keeps for a while so that the refusal is read.
+#[tokio::test]
+async fn a_strangers_large_message_keeps_its_place_until_her_connection_is_closed() {
+    let folder = tempdir().unwrap();
+    let relay = Relay::start(config(folder.path())).await.unwrap();
+    let mut refused = Vec::new();
+    for _one_more_than_there_are_places in 0..17 {
+        let mut wire = Wire::connect(relay.local_addr()).await;
+        let nonsense = Message::binary(vec![0xff; 100_000]);
+        wire.socket.send(nonsense).await.unwrap();
+        assert_eq!(wire.receive().await, bye(CloseReason::BadMessage));
+        refused.push(wire.socket.into_inner().into_std().unwrap());
+    }
+    let is_closed = |mut stream| std::io::Read::read_to_end(&mut stream, &mut Vec::new()).is_ok();
+    assert!(refused.into_iter().any(is_closed));
+}
