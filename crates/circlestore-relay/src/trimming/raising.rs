@@ -52,8 +52,9 @@ pub(super) async fn raise(
     if next == **known {
         return Ok(known.clone());
     }
-    // The head is a whole retention past the trim points, so one anchor lasts about that long.
-    let anchor = (next.trimmed(Audience::Store) > next.anchor).then(|| {
+    // An engine makes sure that its log reaches the anchor, so that is kept past every manifest and vouch
+    // that a trim point stands on. The head is a whole retention past those, so one anchor lasts that long.
+    let anchor = (!next.audiences.is_empty() && next.settled() > next.anchor).then(|| {
         let view = log.view();
         next.anchor = view.state.tip().position;
         view.state.snapshot()

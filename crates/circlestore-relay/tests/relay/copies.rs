@@ -224,3 +224,19 @@ async fn a_log_that_loses_its_write_ahead_log_still_reaches_its_anchor() {
     assert!(survivor.anchor(store).await.unwrap().is_some());
     assert_eq!(survivor.head(store).await.unwrap().position, world.head());
 }
+
+/// Only as far as the anchor is a log sure to survive. Here a circle's trim point moves and the store's stays.
+#[tokio::test]
+async fn the_anchor_moves_past_each_checkpoint_that_a_trim_point_comes_to_stand_on() {
+    let (mut world, ..) = unconstrained(async { trimmed_world() }).await;
+    let (store, engine) = (world[ADA].store(), world.engine.clone());
+    let first_anchor = engine.anchor(store).await.unwrap();
+    unconstrained(async {
+        let circle = world.circle(ADA, &[]).into();
+        world.write(ADA, &[circle]);
+        world.full_checkpoint(ADA, circle);
+        world.outlive_retention();
+    })
+    .await;
+    assert_ne!(engine.anchor(store).await.unwrap(), first_anchor);
+}
