@@ -2,7 +2,12 @@
 //!
 //! A backup is a relay's folder. Each copy carries on from where the last one ended.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
 
 use circlestore_cluster::{ClusterStorage, Clustered};
 use circlestore_protocol::StoreId;
@@ -17,6 +22,9 @@ use clap::ArgGroup;
 use serde_json::json;
 
 use crate::{CommandFailure, Output, Result, output::counted};
+
+/// A file in a backup that has never been finished. Nothing else would show that it lacks whole stores.
+const UNFINISHED: &str = "unfinished";
 
 /// Where relays keep their logs.
 #[derive(clap::Args)]
@@ -68,17 +76,76 @@ pub struct BackupArguments {
 
 pub fn backup(Backup { to, logs }: Backup, output: Output) -> Result<()> {
     report(output, "Backed up", async {
-        // Beside the backup, where there is room for a copy of the log.
-        std::fs::create_dir_all(&to)
-            .map_err(CommandFailure::system("create the backup's folder"))?;
-        let scratch = tempfile::tempdir_in(&to)
-            .map_err(CommandFailure::system("write to the backup's folder"))?;
-        let source: Box<dyn Engine> = match &logs.data {
-            Some(data) => Box::new(Embedded::open_copy(data, scratch.path())?),
-            None => Box::new(Clustered::connect_checked(&logs.storage).await?),
-        };
-        copy_to_folder(&*source, logs.store, &to, false).await
+        mark_if_new(&to).map_err(CommandFailure::system("create the backup's folder"))?;
+        let destination = Embedded::open(&to)?;
+        let copied = back_up_into(&destination, &to, &logs).await;
+        destination.close().await;
+        copied
     })
+}
+
+fn mark_if_new(backup: &Path) -> io::Result<()> {
+    fs::create_dir_all(backup)?;
+    if fs::read_dir(backup)?.all(|it| it.is_ok_and(|it| it.file_name() != "log.sqlite")) {
+        File::create(backup.join(UNFINISHED))?;
+        sync_names(backup)?;
+    }
+    Ok(())
+}
+
+async fn back_up_into(
+    destination: &Embedded,
+    folder: &Path,
+    logs: &LogLocation,
+) -> Result<Vec<(StoreId, Tip)>> {
+    let unwritable = || CommandFailure::system("write to the backup's folder");
+    // Beside the backup, where there is room for a copy of the log. A run that was killed has left its own.
+    let scratch = folder.join("copy-of-the-source");
+    unless_absent(fs::remove_dir_all(&scratch)).map_err(unwritable())?;
+    let copied = copy_logs(logs, &scratch, destination).await;
+    let tidied = unless_absent(fs::remove_dir_all(&scratch));
+    let copied = copied?;
+    tidied
+        .and(unless_absent(fs::remove_file(folder.join(UNFINISHED))))
+        .and_then(|()| sync_names(folder))
+        .map_err(unwritable())?;
+    Ok(copied)
+}
+
+async fn copy_logs(
+    logs: &LogLocation,
+    scratch: &Path,
+    destination: &Embedded,
+) -> Result<Vec<(StoreId, Tip)>> {
+    if let Some(data) = &logs.data {
+        let source = Embedded::open_copy(data, scratch)?;
+        let copied = copy(&source, logs.store, destination, false).await;
+        source.close().await;
+        return copied;
+    }
+    let cluster = Clustered::connect_checked(&logs.storage).await?;
+    // Asked first, since a store is archived only once etcd has it.
+    let archived = (cluster.archived_stores().await).map_err(TransferError::Source)?;
+    let copied = copy(&cluster, logs.store, destination, false).await?;
+    let listed: BTreeSet<_> = copied.iter().map(|(store, _)| store).collect();
+    match archived.iter().find(|it| !listed.contains(it)) {
+        Some(store) if logs.store.is_none() => Err(CommandFailure::OnlyInArchive(*store)),
+        _ => Ok(copied),
+    }
+}
+
+fn unless_absent(removal: io::Result<()>) -> io::Result<()> {
+    match removal {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}
+
+fn sync_names(folder: &Path) -> io::Result<()> {
+    if cfg!(unix) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(())
 }
 
 pub fn restore(arguments: Restore, output: Output) -> Result<()> {
@@ -96,7 +163,10 @@ pub fn restore(arguments: Restore, output: Output) -> Result<()> {
             return Ok(outcome.map(|()| resumed)?);
         };
         let source = Embedded::open_existing(&from)?;
-        match &logs.data {
+        let is_unfinished = (from.join(UNFINISHED).try_exists())
+            .map_err(CommandFailure::system("read the backup's folder"))?;
+        // The stores that it has whole may be all that the operator has left.
+        let restored = match &logs.data {
             Some(data) => copy_to_folder(&source, logs.store, data, is_gated).await,
             None => {
                 copy(
@@ -107,7 +177,11 @@ pub fn restore(arguments: Restore, output: Output) -> Result<()> {
                 )
                 .await
             }
+        }?;
+        if is_unfinished && logs.store.is_none() {
+            return Err(CommandFailure::UnfinishedBackup(restored.len()));
         }
+        Ok(restored)
     })
 }
 

@@ -28,6 +28,14 @@ pub enum CommandFailure {
     Copy(#[from] TransferError),
     #[error("there is no store {0} to copy")]
     UnknownStore(circlestore::StoreId),
+    #[error(
+        "the backup was never finished, so it may lack stores; those that it has were restored ({0})"
+    )]
+    UnfinishedBackup(usize),
+    #[error(
+        "the store {0} is in PostgreSQL and not in etcd, so it was not copied; if etcd has lost data, run `circlestore restore --from-archive` first"
+    )]
+    OnlyInArchive(circlestore::StoreId),
     #[error(transparent)]
     Demo(#[from] crate::demo::Mishap),
     /// What the argument parser said.
@@ -71,9 +79,11 @@ impl CommandFailure {
             Self::Logs(error) => error.name(),
             Self::Copy(TransferError::Damaged(_)) => "LogDamaged",
             Self::Copy(TransferError::Diverged) => "LogsDiffer",
-            Self::Copy(TransferError::Incomplete(_)) => "CopyIncomplete",
+            Self::Copy(TransferError::Incomplete(_)) | Self::UnfinishedBackup(_) => {
+                "CopyIncomplete"
+            }
             Self::Copy(TransferError::LostChunk(..)) => "ChunkLost",
-            Self::Copy(_) => "CopyFailed",
+            Self::Copy(_) | Self::OnlyInArchive(_) => "CopyFailed",
             Self::UnknownStore(_) => "UnknownStore",
             Self::Demo(_) => "DemoFailed",
             Self::Usage(_) => "BadUsage",

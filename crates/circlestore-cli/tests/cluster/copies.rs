@@ -165,6 +165,8 @@ fn the_loss_of_all_of_etcd_stops_the_store_until_it_is_resumed_from_the_archive(
         .tell("kill", &cluster.nodes.each("postgres", "name"));
     cluster.nodes.wipe("etcd");
     cluster.heal();
+    let backup = run("backup", &cluster.site.path("b"), &in_cluster(&cluster));
+    assert_eq!(backup.error(), "CopyFailed");
 
     // One relay has no memory of the store, and learns of the loss from the archive.
     agency.bo.ok(&["relays", &cluster.urls()[0]]);

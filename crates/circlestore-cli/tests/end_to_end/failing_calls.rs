@@ -355,3 +355,45 @@ fn a_failed_commit_to_an_encrypted_folder_is_in_doubt_then_too() {
     assert_eq!(writing.wait().error(), "CommitInDoubt");
     assert_eq!(ada.count("item"), 0);
 }
+
+#[test]
+fn a_first_backup_that_is_killed_at_any_moment_is_not_restored_as_if_it_were_whole() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let other_site = Site::new();
+    other_site.store(&relay.url, NOTES);
+    let disk = FailingDisk::new(&site);
+    disk.set_failing(true);
+    for call in 1.. {
+        let [data, backup, restored] = ["relay", &format!("{call}/backup"), &format!("{call}/new")]
+            .map(|it| site.path(it).to_str().unwrap().to_owned());
+        let (backing_up, from) = (["backup", &backup, "--data", &data], call.to_string());
+        let hanging = [
+            ("CALL", "sync"),
+            ("PATH", "/backup/chunk_store"),
+            ("FROM", &from),
+            ("HANGS", "1"),
+        ];
+        let mut process = disk.spawn(&ada, &backing_up, &hanging);
+        eventually("the backup hangs or ends", || {
+            disk.has_struck() || process.has_ended()
+        });
+        drop(process);
+        let restores_both = || {
+            let ran = ada.run(&["restore", &backup, "--data", &restored]);
+            let stores = ran.status.success().then(|| ran.ok()["stores"].clone());
+            stores.map(|it| it.as_array().unwrap().len() == 2)
+        };
+        assert_ne!(restores_both(), Some(false), "killed at sync {call}");
+
+        ada.ok(&backing_up);
+        assert_eq!(restores_both(), Some(true));
+        let files = fs::read_dir(&backup).unwrap().map(|it| it.unwrap().path());
+        let folders: Vec<_> = files.filter(|it| it.is_dir()).collect();
+        assert_eq!(folders, [PathBuf::from(&backup).join("snapshots")]);
+        if !disk.has_struck() {
+            break;
+        }
+    }
+}

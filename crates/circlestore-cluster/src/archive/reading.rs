@@ -69,6 +69,15 @@ impl Archive {
         .await
     }
 
+    /// The stores that have records on some node.
+    pub async fn stores(&self) -> Result<Vec<StoreId>, Fault> {
+        let store = |row: &Row| Ok(StoreId(array_in(row, 2)?));
+        self.on_any(PACE, |node| async move {
+            node.query(TIPS, &[]).await?.iter().map(store).collect()
+        })
+        .await
+    }
+
     /// Where a store's archive ends on some node, and its snapshot there.
     pub async fn snapshot(&self, at_least: AtLeast) -> Result<(Tip, Option<Bytes>), Fault> {
         let work = |node: ArchiveConnection| async move {

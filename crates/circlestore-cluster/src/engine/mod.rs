@@ -124,6 +124,11 @@ impl Clustered {
         Ok(())
     }
 
+    /// The stores that the archive has records of. etcd has them all too, unless it has lost data.
+    pub async fn archived_stores(&self) -> Result<Vec<StoreId>, EngineError> {
+        Ok(self.logs.archive.stores().await?)
+    }
+
     /// Makes etcd agree with the archive after either has lost data, and returns each store's head.
     /// No relay may run.
     ///

@@ -5,6 +5,7 @@
 //! chunk_store.sqlite   checkpoints' chunks, and what stands in for trimmed records
 //! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
 //! retired        there once the stores have moved to a cluster
+//! unfinished     there in a backup until one `backup` into it has succeeded
 //! snapshots/ID   each store's latest snapshot
 //! ```
 
@@ -113,9 +114,6 @@ pub(super) struct DataFolder {
 impl DataFolder {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
         let unusable = |error: io::Error| OpenError::Unusable(path.into(), error.into());
-        if path.join("retired").try_exists().map_err(unusable)? {
-            return Err(OpenError::Retired(path.into()));
-        }
         fs::create_dir_all(path.join("snapshots")).map_err(unusable)?;
         let witness = File::options()
             .read(true)
@@ -125,6 +123,10 @@ impl DataFolder {
             .open(path.join(WITNESS));
         let witness = witness.map_err(unusable)?;
         match witness.try_lock() {
+            // Whoever had the lock until now may have retired the folder.
+            Ok(()) if path.join("retired").try_exists().map_err(unusable)? => {
+                Err(OpenError::Retired(path.into()))
+            }
             Ok(()) => Ok(Self {
                 path: path.into(),
                 witness: witness.into(),
