@@ -39,8 +39,15 @@ func New(identity *topology.Identity, self topology.Node, disk *gate.Disk, crash
 	}
 }
 
-// Copy does nothing: Raft fills an empty member.
-func (m *Member) Copy(context.Context) (bool, error) { return false, nil }
+// Copy copies nothing, since Raft fills an empty member. It only keeps that at the gate until another runs,
+// because etcd would fail at once, and an operator's override would be forgotten.
+func (m *Member) Copy(ctx context.Context) (bool, error) {
+	hasLog := func(peer gate.Report) bool { return peer.State.IsRunning() && !peer.Position.IsBlank() }
+	if slices.ContainsFunc(m.gates.Reports(ctx, m.identity.Peers(m.self)), hasLog) {
+		return false, nil
+	}
+	return true, gate.Sleep(ctx, time.Second)
+}
 
 // Run starts etcd, and lets clients in once its keys are seen to match another member's.
 func (m *Member) Run(ctx context.Context, founding bool, caughtUp func()) error {

@@ -1,12 +1,15 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"circlestore/deploy/gate"
 	"circlestore/deploy/topology"
 )
 
@@ -38,5 +41,24 @@ func TestABitFlippedUnderARunningEtcdMemberGetsItRebuilt(t *testing.T) {
 		return unless(r.flipBit(filepath.Join(r.DataDir(leader), "engine/member/snap"), key) > 0)
 	})
 	r.awaitRebuilt(leader)
+	r.assertNothingLost()
+}
+
+// The survivor of the loss of two disks may still be reading its own when the operator gives her order.
+func TestAnEmptyEtcdMemberKeepsAnOverrideUntilTheSurvivorRuns(t *testing.T) {
+	r := newRig(t, topology.Etcd)
+	survivor, first, second := r.awaitHealth()
+	r.must(r.Kill(r.nodes...))
+	emptyDisk(r, first)()
+	emptyDisk(r, second)()
+	r.must(os.Remove(r.LogFile(first)))
+	r.must(r.Start(first, second))
+	r.give(gate.Override, first)
+	r.await("the member to look for the others in vain", func() error {
+		log, _ := os.ReadFile(r.LogFile(first))
+		return unless(bytes.Count(log, []byte(gate.Inspecting)) > 1)
+	})
+	r.must(r.Start(survivor))
+	r.awaitHealth()
 	r.assertNothingLost()
 }

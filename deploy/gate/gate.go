@@ -26,7 +26,7 @@ var ErrSuperseded = errors.New("the other two nodes went on without this one aft
 type Engine interface {
 	// Inspect reads and checks the stopped engine's disk.
 	Inspect(ctx context.Context) (Position, error)
-	// Copy fills an empty disk from the leader, if the engine cannot start empty. It says whether it did.
+	// Copy fills an empty disk from the leader, if the engine cannot start empty. It says whether to inspect the disk again.
 	Copy(ctx context.Context) (bool, error)
 	// Run runs the engine until ctx ends or it fails, and calls caughtUp once it is current.
 	Run(ctx context.Context, founding bool, caughtUp func()) error
