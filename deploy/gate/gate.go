@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"circlestore/deploy/topology"
@@ -22,9 +23,11 @@ var ErrStuck = errors.New("the node is not catching up")
 // ErrSuperseded marks a node that was promoted in vain: see IsSuperseded.
 var ErrSuperseded = errors.New("the other two nodes went on without this one after its promotion")
 
+var errLastLog = errors.New("an operator says that it is alone, and neither other node has a log")
+
 // Engine is etcd or PostgreSQL, as the gate sees it.
 type Engine interface {
-	// Inspect reads and checks the stopped engine's disk.
+	// Inspect reads and checks the stopped engine's disk. With ErrSuperseded it gives the position too.
 	Inspect(ctx context.Context) (Position, error)
 	// Copy fills an empty disk from the leader, if the engine cannot start empty. It says whether to inspect the disk again.
 	Copy(ctx context.Context) (bool, error)
@@ -48,6 +51,8 @@ type Gate struct {
 	report     Report
 	order      Order
 	aloneUntil time.Time
+	// withholdsLog is set while a superseded node reports an empty disk, so that it cannot win an election.
+	withholdsLog atomic.Bool
 }
 
 // New puts an engine behind a gate.
@@ -90,6 +95,20 @@ func (g *Gate) Run(ctx context.Context) error {
 // prepare inspects the disk and waits for admission. It is not ready if it then had to change the disk.
 func (g *Gate) prepare(ctx context.Context) (ready bool, err error) {
 	position, err := g.inspect(ctx)
+	if errors.Is(err, ErrSuperseded) {
+		slog.Error("this node will be rebuilt from the other two, unless its log is the last", "error", err)
+		g.enter(Waiting, Position{})
+		g.withholdsLog.Store(true)
+		_, err = g.awaitAdmission(ctx)
+		g.withholdsLog.Store(false)
+		if err == nil {
+			g.enter(Inspecting, Position{})
+			return false, g.disk.setAside()
+		} else if errors.Is(err, errLastLog) {
+			slog.Warn("this node's log counts again", "reason", err)
+			err = nil
+		}
+	}
 	damaged := errors.Is(err, ErrDamaged)
 	if damaged {
 		slog.Error("this node will be rebuilt from the other two", "error", err)
@@ -141,6 +160,9 @@ func (g *Gate) awaitAdmission(ctx context.Context) (vouched bool, err error) {
 		if IsSuperseded(self, peers) {
 			return false, ErrSuperseded
 		}
+		if g.withholdsLog.Load() && self.Alone && waitsWithNoLog(peers[0]) && waitsWithNoLog(peers[1]) {
+			return false, errLastLog
+		}
 		if g.isVouchedFor(ctx, self, peers) {
 			slog.Info("admitted: the other two committed a write without this node")
 			return true, nil
@@ -160,6 +182,8 @@ func (g *Gate) awaitAdmission(ctx context.Context) (vouched bool, err error) {
 	slog.Warn("admitted by an operator", "order", g.currentOrder())
 	return false, nil
 }
+
+func waitsWithNoLog(node Report) bool { return node.State == Waiting && node.Position.IsBlank() }
 
 func standsStill(before, after Report) bool {
 	return before.State == after.State && (after.State != Waiting || before.Position == after.Position)

@@ -104,7 +104,7 @@ func (g *Gate) answerOrder(r *http.Request) (any, error) {
 	switch {
 	case order == Found && waiting && g.report.Position.IsBlank(), order == Override && waiting:
 		g.order = order
-	case order == Alone && g.report.State.IsRunning():
+	case order == Alone && (g.report.State.IsRunning() || g.withholdsLog.Load()):
 		g.aloneUntil = time.Now().Add(aloneFor)
 	default:
 		return nil, fmt.Errorf("%q does not apply to a node that is %s at %s", order, g.report.State, g.report.Position)

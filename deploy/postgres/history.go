@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path"
@@ -70,7 +69,7 @@ func (n *Node) checkNotReplaced(ctx context.Context, position gate.Position) err
 	}
 	response, err := n.insist(ctx, clientv3.OpGet(confirmedKey))
 	if err == nil && response.Get().Count > 0 && string(response.Get().Kvs[0].Value) != n.self.Name {
-		return fmt.Errorf("%w: %w", gate.ErrDamaged, gate.ErrSuperseded)
+		return gate.ErrSuperseded
 	}
 	return err
 }

@@ -46,10 +46,7 @@ func (n *Node) Inspect(ctx context.Context) (gate.Position, error) {
 	case err != nil:
 		return gate.Position{}, fmt.Errorf("%w: %w", gate.ErrDamaged, err)
 	}
-	if err := n.checkNotReplaced(ctx, position); err != nil {
-		return gate.Position{}, err
-	}
-	return position, nil
+	return position, n.checkNotReplaced(ctx, position)
 }
 
 func (n *Node) isEmpty() bool {
