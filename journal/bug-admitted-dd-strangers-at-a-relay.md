@@ -16,3 +16,5 @@ The older test of the limit now fills its one place with a device. The tests tha
 **Cost.** The dashboard and the alert show `hidden` for the user, unless the flag is given. A stranger can still keep a device out by opening as many connections as there are free places during that device's handshake.
 
 **Attacked.** It held on the command line. With 20 places and 200 strangers, half of them stalled in a request and half in a WebSocket, a device synced, and the metrics had no id.
+
+**Attacked.** A relay that may open 200 files was filled with silent connections, with and without a steady stream of new ones, before it had opened any store. A device still got in and saved a write. What such connections can cost in memory is [servers-4](bug-servers-4-refused-large-messages.md).

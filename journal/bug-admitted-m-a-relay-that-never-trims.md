@@ -15,3 +15,5 @@ The same finding named PostgreSQL's survivors, which elected nobody after a lost
 **Cost.** Five more rounds after each start.
 
 **Attacked.** By reading only, and it held for runs of over a minute.
+
+**Attacked.** By reading only: restarts of one relay among several, a restart in the middle of a sweep, and trim points that a restore's gate changes meanwhile. None keeps a store from ageing.

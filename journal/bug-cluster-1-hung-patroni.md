@@ -12,3 +12,5 @@ Meanwhile `watch` took both standbys for stuck, and sent them to their gates, wh
 **Tests.** `TestAPrimaryWhosePatroniHangsIsReplacedAlthoughTheWitnessIsLate` and `TestAnOldPrimaryThatIsAheadDoesNotCancelAPromotionThatWaitsForItsWitness`. Both failed before.
 
 **Cost.** None.
+
+**Attacked.** Two clusters went through 27 random rounds under load. In each, the primary was killed, paused, or had only its Patroni or its server paused. Up to three more faults struck any node, many just at the next promotion. Some rounds ended with a cold start, or with one old or empty disk. Each time all three served again by themselves, with no acknowledged write lost.

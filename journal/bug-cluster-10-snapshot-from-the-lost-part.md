@@ -13,3 +13,5 @@ A `log.sqlite` that is older than the anchor beside it still needs the whole fol
 **Tests.** `the_archive_holds_no_snapshot_or_anchor_of_what_is_lost_with_etcd`, `deleting_the_witness_accepts_the_loss_of_what_a_snapshot_has_seen` and `a_log_that_loses_its_write_ahead_log_still_reaches_its_anchor`. All failed before.
 
 **Cost.** An embedded relay's writes wait for that copy, about once in each retention. If a backup is reading the folder just then, they wait for up to 5 s, and the trimming is left to the next round.
+
+**Attacked.** The other things that a relay derives from a log were checked against the loss of its end. A circle's trim point could stand on the lost part: see [servers-6](bug-servers-6-trim-point-beyond-the-anchor.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_folder_whose_chunk_store_is_missing_old_or_shortened_is_neither_served_nor_backed_up` failed before.
 
 **Cost.** In version 6 of the log, `chunk_store.sqlite` has a table `commits`, and `witness` is eight bytes longer.
+
+**Attacked.** Backups and restored folders were reopened after kills and failed syncs and writes of both files, some hundreds of times. None was wrongly refused as truncated. A witness that lags, is short or is missing was checked by reading.

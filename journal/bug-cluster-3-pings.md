@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_peer_that_sends_pings_and_reads_nothing_is_dropped` failed before. `a_peer_that_reads_its_pongs_may_go_on_pinging` shows that others are not harmed.
 
 **Cost.** None.
+
+**Attacked.** The bound on pongs was read against the WebSocket library, for pings inside a message and while closing, and holds. Other ways for a stranger to hold memory did not: see [servers-4](bug-servers-4-refused-large-messages.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_backup_can_be_restored_after_an_update_that_was_interrupted` failed before.
 
 **Cost.** An update that used to succeed by luck, after more than the retention, now needs a new folder, as the docs always said.
+
+**Attacked.** A first backup, an update and a restore were each killed, given a failing `fsync` and given a full disk, at points all through their syncs and writes. A new device then read what could be restored. No update spoiled its backup, and every run could be repeated. An interrupted first backup could pass for a whole one: see [servers-5](bug-servers-5-a-backup-without-some-stores.md).

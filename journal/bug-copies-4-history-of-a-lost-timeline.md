@@ -13,3 +13,5 @@ The third node asked it twice a second for WAL that it never had. Two of the thr
 **Tests.** `TestAStandbyThatHasOnlyTheHistoryOfALostTimelineFollowsTheNextPrimary` failed before. `TestATimelineDescendsOnlyFromOneThatForkedWhereItsHistorySays` covers the comparison.
 
 **Cost.** Each node asks its own server one more question a second.
+
+**Attacked.** The rounds of [cluster-1](bug-cluster-1-hung-patroni.md) killed and paused nodes as history files appeared, and always recovered. A standby with only such a file was also made the last survivor, and led. One case was found by reading and not staged: a standby that has the files of two lost timelines keeps the later one, and might not follow. No order of faults was found that leads there.

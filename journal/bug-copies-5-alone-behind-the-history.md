@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `TestANodeThatIsToldThatItIsAloneLeadsAlthoughPatroniKnowsOfALaterTimeline`. It failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** The commands for two lost disks were given for etcd and PostgreSQL together. The survivor was a standby behind Patroni's history, a standby with only a lost timeline's file, or a primary that had not yet committed. Each then led. Two other cases failed: see [servers-7](bug-servers-7-an-override-that-came-too-early.md) and [servers-8](bug-servers-8-the-last-disk-was-superseded.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `a_relays_folder_never_takes_a_failed_look_at_a_file_for_its_absence`, in `end_to_end/failing_calls.rs`. The failed read has none.
 
 **Cost.** None.
+
+**Attacked.** By reading: neither the relay nor the cluster has another look at a file that takes an error for absence. The mark `retired` was looked for before the folder's lock was taken, so a relay that stalled in between could have served a folder that `move` had just retired. It is now looked for afterwards. No test covers that.

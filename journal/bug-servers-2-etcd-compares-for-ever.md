@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `TestPeersHashTheirKeysWhileThisMemberHashesItsOwn`. No test covers the longer time.
 
 **Cost.** None.
+
+**Attacked.** By reading only, and still not with a large etcd. The longer time helps only while nothing is written, since a revision is compacted after 30 s of writes. That covers a restart of all three. A single member that needs over 30 s to hash, while the other two take writes, would vote and never answer.

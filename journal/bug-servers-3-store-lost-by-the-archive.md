@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `a_store_that_the_archive_has_lost_altogether_goes_on_from_etcd` failed before.
 
 **Cost.** None.
+
+**Attacked.** The other commands that list stores from one engine alone were checked. `backup` passed over the stores that etcd had lost: see [servers-5](bug-servers-5-a-backup-without-some-stores.md).

@@ -12,3 +12,5 @@ In the one that was examined, one user had published 110 checkpoints in a row, a
 **Test.** That test, unchanged, and `a_device_that_keeps_publishing_does_not_put_off_anothers_start_for_ever`, in `publisher.rs`. The second fails every time without the fix.
 
 **Cost.** In a very busy audience, two devices now sometimes publish at once.
+
+**Attacked.** By reading only. The count of yields is cleared only when the start falls due, so no rate of another device's pins or manifests puts it off more than eight times.
