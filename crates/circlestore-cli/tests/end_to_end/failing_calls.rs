@@ -6,7 +6,7 @@ use crate::{
     NOTES,
     folders::renumber,
     item,
-    rig::{Device, Process, Ran, Site, assert_agree, copy_folder, eventually},
+    rig::{Device, Process, Ran, Relay, Site, assert_agree, copy_folder, eventually},
 };
 
 /// Runs commands with the library of `rig/failing_calls.c`, which explains the settings.
@@ -392,6 +392,41 @@ fn a_first_backup_that_is_killed_at_any_moment_is_not_restored_as_if_it_were_who
         let files = fs::read_dir(&backup).unwrap().map(|it| it.unwrap().path());
         let folders: Vec<_> = files.filter(|it| it.is_dir()).collect();
         assert_eq!(folders, [PathBuf::from(&backup).join("snapshots")]);
+        if !disk.has_struck() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_is_killed_while_it_creates_its_log_starts_again() {
+    let site = Site::new();
+    let (disk, nobody) = (FailingDisk::new(&site), site.device("nobody"));
+    disk.set_failing(true);
+    for call in 1.. {
+        let (data, from) = (site.path(&format!("relay{call}")), call.to_string());
+        let words = [
+            "relay",
+            "--listen=127.0.0.1:0",
+            "--data",
+            data.to_str().unwrap(),
+        ];
+        let hanging = [
+            ("CALL", "sync"),
+            ("PATH", "/log.sqlite"),
+            ("FROM", &from),
+            ("HANGS", "1"),
+        ];
+        let process = disk.spawn(&nobody, &words, &hanging);
+        eventually("the relay hangs or listens", || {
+            disk.has_struck() || !process.stdout().is_empty()
+        });
+        drop(process);
+        assert_eq!(
+            Relay::new(data).try_start(),
+            Ok(()),
+            "killed at sync {call}"
+        );
         if !disk.has_struck() {
             break;
         }

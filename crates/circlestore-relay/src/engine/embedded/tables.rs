@@ -65,7 +65,11 @@ pub(super) fn unknown_format(path: &Path) -> Result<Option<i64>, EngineError> {
     if !path.try_exists()? {
         return Ok(None);
     }
-    let connection = connect_reader(path)?;
+    // A kill while the file was being created can leave a journal, which only a writer can roll back.
+    let connection = match path.with_extension("sqlite-journal").try_exists()? {
+        true => Connection::open(path)?,
+        false => connect_reader(path)?,
+    };
     let format = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     let is_known = match format {
         OLDEST_FORMAT => {
