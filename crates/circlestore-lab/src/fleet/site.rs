@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Identity, Rosters, Stamp, UserId, WriteId, codec::digest,
-    message::Mark,
+    Audience, AudienceKey, CircleId, DeviceId, Epoch, Identity, Keyring, Rosters, Stamp, UserId,
+    WriteId, codec::digest, message::Mark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +38,8 @@ pub struct Site {
     pub secret: Secret,
     pub rosters: Rosters,
     pub directory: Directory,
-    /// The first key of the store, then of each circle.
-    pub keys: Vec<[u8; 32]>,
+    /// The keys of the store, then of each circle, each from its first epoch on.
+    pub keys: Vec<Vec<[u8; 32]>>,
     /// Each light device's latest entry.
     pub stamps: Vec<Stamp>,
     /// How far the devices that are away have read, and how far the others have.
@@ -125,4 +125,13 @@ impl Directory {
 
 pub fn number_of(id: WriteId) -> u64 {
     u64::from_be_bytes(id.0)
+}
+
+/// Takes up all of one audience's keys. A wrap leads back only as far as the first key that a device has,
+/// so one that had only the newest would never get the older ones.
+pub fn restore_keys(keyring: &mut Keyring, audience: Audience, keys: &[[u8; 32]]) {
+    let keys = keys.iter().filter_map(|it| AudienceKey::from_slice(it));
+    for (epoch, key) in (0..).zip(keys) {
+        keyring.restore(audience, Epoch(epoch), key);
+    }
 }

@@ -213,6 +213,7 @@ fn build(folder: &Path, plan: &Plan) -> Result<Built> {
         start(keeper_options, keeper?)?,
         start(colleague_options, colleague?)?,
     ];
+    runtime.block_on(founder.read_roster_changes())?;
     say("writing the first rows");
     std::thread::scope(|scope| {
         let judge = scope.spawn(|| give_first_rows(plan, &mut reference));
@@ -262,6 +263,7 @@ fn build(folder: &Path, plan: &Plan) -> Result<Built> {
             supervisor.join().expect("it does not panic")?;
             nurse.join().expect("it does not panic")
         })?;
+        runtime.block_on(agency.founder.read_roster_changes())?;
         let serial = |behind| plan.writes_in(DAYS_BEHIND) - plan.writes_in(behind);
         let occasions = plan.others_writes(serial(behind)..serial(next));
         say(&format!("making {} writes", occasions.len()));

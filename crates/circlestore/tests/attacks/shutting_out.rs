@@ -3,8 +3,8 @@
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use circlestore::{
-    Allow, Code, Device, DeviceId, Invitation, ItemState, Position, SyncStatus, SystemEntropy,
-    Value, WriteId,
+    Allow, Audience, Code, Device, DeviceId, Invitation, ItemState, Position, SyncStatus,
+    SystemEntropy, Value, WriteId,
 };
 use circlestore_protocol::{
     Identity,
@@ -368,23 +368,37 @@ fn the_custodian_can_give_a_circle_back_to_a_member_whom_an_admin_removed_and_wh
     assert_eq!(column(&gus, "SELECT id FROM circlestore_circles").len(), 1);
 }
 
+#[test]
+fn a_used_link_opens_no_key_that_seals_a_circles_later_writes() {
+    try_a_used_link(false);
+}
+
 // Known issue admitted-bb.
 #[test]
 #[should_panic(expected = "the used link opens the key in use")]
-fn a_used_link_opens_no_key_that_seals_later_writes() {
+fn a_used_link_opens_no_key_that_seals_the_stores_later_writes() {
+    try_a_used_link(true);
+}
+
+fn try_a_used_link(is_the_store: bool) {
     let mut stage = Stage::new();
     let ada = stage.ada.clone();
     let circle = stage.circle(&ada, &[]);
+    let audience = if is_the_store {
+        Audience::Store
+    } else {
+        circle.into()
+    };
     let code = ada.link(Invitation::WEEK).unwrap().code;
     stage.sync(&[&ada]);
     let records = stage.engine.full_records(ada.store());
     let kept = (records.iter().flat_map(|it| &it.wraps))
-        .find(|it| it.wrap.recipient == id_of(&code) && it.wrap.audience == circle.into());
+        .find(|it| it.wrap.recipient == id_of(&code) && it.wrap.audience == audience);
     let kept = &kept.unwrap().wrap;
     stage.sync(&[&join(&code), &ada]);
     run(
         &ada,
-        &format!("INSERT INTO note VALUES ('{circle}', 'n', 'later')"),
+        &format!("INSERT INTO note VALUES ('{audience}', 'n', 'later')"),
     );
     stage.sync(&[&ada]);
     let records = stage.engine.full_records(ada.store());

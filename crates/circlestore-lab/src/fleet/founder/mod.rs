@@ -156,12 +156,19 @@ impl<'a> Founder<'a> {
         let audiences = [Audience::Store]
             .into_iter()
             .chain(self.directory.circles.iter().map(|it| (*it).into()));
-        let keys = audiences.map(|it| {
-            Ok(*self
-                .keyring
-                .get(it, Epoch(0))
-                .context("a key is missing")?
-                .as_bytes())
+        let keys = audiences.map(|audience| {
+            let epochs = self
+                .rosters
+                .epochs(audience)
+                .context("a roster is missing")?;
+            let key = |epoch| {
+                self.keyring
+                    .get(audience, Epoch(epoch))
+                    .context("a key is missing")
+            };
+            (0..epochs.next().0)
+                .map(|it| Ok(*key(it)?.as_bytes()))
+                .collect()
         });
         let (rosters, directory, stamps) = (
             self.rosters.clone(),

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use circlestore_protocol::{
-    Audience, AudienceKey, Epoch, Identity, Keyring, Stamp, Submission,
+    Audience, Identity, Keyring, Stamp, Submission,
     message::{PositionedEntry, ToDevice},
 };
 use serde::{Deserialize, Serialize};
@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::{Founder, pipeline::Pipeline};
 use crate::fleet::{
     population::Population,
-    site::Site,
+    site::{Site, restore_keys},
     socket::{Dialer, hello},
 };
 
-/// A founder whose audiences are all in their first epoch.
+/// A founder that has been put aside, with all its keys.
 #[derive(Serialize, Deserialize)]
 pub struct SavedFounder {
     seed: [u8; 32],
@@ -36,17 +36,21 @@ impl<'a> Founder<'a> {
     }
 
     /// Devices that have joined by themselves need wraps too when their user is added to a circle.
-    async fn read_roster_changes(&mut self) -> Result<()> {
+    /// They also open new epochs in her circles.
+    pub async fn read_roster_changes(&mut self) -> Result<()> {
         let (store, from) = (self.rosters.id(), self.read);
-        let (changes, head) = (self.pipeline)
+        let (changes, wraps, head) = (self.pipeline)
             .persist(async |mut socket, challenge| {
                 let greeting = hello(store, &self.identity, challenge, from, from, None);
                 socket.send([greeting]).await?;
-                let mut changes = Vec::new();
+                let (mut changes, mut all_wraps) = (Vec::new(), Vec::new());
                 loop {
                     match self.pipeline.receive(&mut socket).await? {
-                        ToDevice::Rosters { entries, .. } => changes.extend(entries),
-                        ToDevice::Welcome { head, .. } => return Ok((changes, head)),
+                        ToDevice::Rosters { entries, wraps } => {
+                            changes.extend(entries);
+                            all_wraps.extend(wraps);
+                        }
+                        ToDevice::Welcome { head, .. } => return Ok((changes, all_wraps, head)),
                         _ => {}
                     }
                 }
@@ -57,7 +61,11 @@ impl<'a> Founder<'a> {
             let wraps = Vec::new();
             (position, Submission { entry, wraps })
         };
-        self.apply(changes.into_iter().map(without_wraps).collect())
+        self.apply(changes.into_iter().map(without_wraps).collect())?;
+        for wrap in &wraps {
+            self.keyring.accept(&self.identity, &self.rosters, wrap);
+        }
+        Ok(())
     }
 
     pub fn resume(
@@ -67,9 +75,8 @@ impl<'a> Founder<'a> {
     ) -> Result<Self> {
         let circles = site.directory.circles.iter().map(|it| (*it).into());
         let mut keyring = Keyring::default();
-        for (audience, key) in [Audience::Store].into_iter().chain(circles).zip(&site.keys) {
-            let key = AudienceKey::from_slice(key).context("a key has the wrong length")?;
-            keyring.restore(audience, Epoch(0), key);
+        for (audience, keys) in [Audience::Store].into_iter().chain(circles).zip(&site.keys) {
+            restore_keys(&mut keyring, audience, keys);
         }
         let pipeline = Pipeline::new(dialer, site.rosters.id());
         pipeline.heard_of(site.head.mark);

@@ -22,7 +22,7 @@ use std::{
 
 use circlestore::Syncer;
 use circlestore_protocol::{
-    Audience, AudienceKey, CircleId, Epoch, Identity, Keyring, Position, UserId,
+    Audience, CircleId, Epoch, Identity, Keyring, Position, UserId,
     message::{Mark, ToRelay},
 };
 use tokio::{
@@ -33,7 +33,7 @@ use tokio::{
 use self::{blocks::Blocks, outbox::Outbox, store_load::StoreLoad};
 pub use self::{shared::Shared, signatures::SignatureCheck};
 use super::{
-    site::Start,
+    site::{Start, restore_keys},
     world::{Gauge, Timed},
 };
 use crate::history::{self, History, Micros};
@@ -167,9 +167,7 @@ impl Light {
             .map(Audience::Circle)
             .chain([Audience::Store])
         {
-            let key = AudienceKey::from_slice(shared.first_key(audience));
-            key.into_iter()
-                .for_each(|key| keyring.restore(audience, Epoch(0), key));
+            restore_keys(&mut keyring, audience, shared.keys_of(audience));
         }
         let Start { mark, length } = if record.is_closed() {
             shared.away_at

@@ -37,7 +37,7 @@ pub struct Shared {
     pub stamps: Vec<Stamp>,
     pub away_at: Start,
     pub head: Start,
-    keys: Vec<[u8; 32]>,
+    keys: Vec<Vec<[u8; 32]>>,
     /// Each stands for an entry with its signature, at its position, that has been sent to be
     /// verified.
     verified: Arc<Mutex<HashSet<Hash>>>,
@@ -89,7 +89,8 @@ impl Shared {
         )
     }
 
-    pub fn first_key(&self, audience: Audience) -> &[u8] {
+    /// The audience's keys when the run began.
+    pub fn keys_of(&self, audience: Audience) -> &[[u8; 32]] {
         &self.keys[self.directory.scope(audience).0.wrapping_add(1) as usize]
     }
 

@@ -177,6 +177,7 @@ impl Comparison<'_> {
         self.writes_made += count;
         let _following = self.keeper.follow();
         for step in self.plan.others_writes(serials).chunks(STEP) {
+            self.runtime.block_on(self.founder.read_roster_changes())?;
             let write = self.founder.write_occasions(&self.plan.data, step.to_vec());
             self.runtime.block_on(write)?;
             self.keeper.sync(PATIENCE)?;

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters, SnapshotTerms,
+    Audience, CircleRoster, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters,
+    SnapshotTerms,
 };
 
 use super::{pipeline::Pipeline, sender::SendContext};
@@ -191,6 +192,7 @@ impl KeyUpkeep {
             .into_iter()
             .chain(openings_for_codes(sync_state))
             .chain(openings_after_a_restart(sync_state))
+            .chain(openings_after_joining(sync_state, me))
             .chain(expired_codes(sync_state, me, moment.relay_unix_ms))
             .map(|ask| (now_ms, ask))
             .collect();
@@ -267,6 +269,38 @@ fn openings_after_a_restart(sync_state: &SyncState) -> impl Iterator<Item = Inte
                 (it.members(store, Rosters::NOW))
                     .any(|user| it.may_have_come_without_keys(store, user))
             })
+    };
+    let due = audiences(sync_state).filter(is_due);
+    due.map(|audience| Intent::Open {
+        audience,
+        void: Vec::new(),
+    })
+}
+
+/// The openings that end the circles' epochs whose keys were wrapped for the code that this device used.
+/// The code's text may be left in a message or a drawer, and a relay can keep those wraps.
+///
+/// A circle waits while it has a pass out, since that carries only the key of its time.
+fn openings_after_joining(sync_state: &SyncState, me: DeviceId) -> impl Iterator<Item = Intent> {
+    let (rosters, store) = (&sync_state.rosters, sync_state.rosters.store());
+    let code = store.sponsor_of(me).and_then(|it| store.principal(it));
+    let user = code.filter(|it| !it.is_device()).map(|it| it.user);
+    let joined = rosters.enrolment(me);
+    let is_due = move |audience: &Audience| {
+        let open = rosters.open_epoch(*audience, Rosters::NOW);
+        let open = open.and_then(|it| rosters.epochs(*audience)?.get(it));
+        let roster = audience.circle().and_then(|it| rosters.circle(it));
+        let period = roster
+            .zip(user)
+            .and_then(|(it, user)| it.periods(user).last());
+        let has_a_pass_out = |it: &CircleRoster| {
+            (it.listed(Rosters::NOW)).any(|user| it.awaited_pass(user).is_some())
+        };
+        period.is_some_and(|it| it.from <= joined)
+            && open.is_some_and(|it| {
+                it.span.from < joined && sync_state.keyring.get(*audience, it.epoch).is_some()
+            })
+            && !roster.is_some_and(has_a_pass_out)
     };
     let due = audiences(sync_state).filter(is_due);
     due.map(|audience| Intent::Open {
