@@ -11,3 +11,6 @@ Status: fixed.
 **Test.** `of_two_leaves_that_cross_the_second_is_rejected_if_only_someone_who_is_being_replaced_remains`, in `attacks/last_copies.rs`.
 
 **Cost.** None for a removal that leaves someone with the keys.
+
+**Attacked.** With an outside admin's removal that crosses a leave, and one that crosses the making of a replacement code. It held (`a_removal_that_crosses_a_leave_or_a_replacement_code_is_rejected_too`).
+The relay leaves the last word to a device that has read both rosters. An outside admin's forgets a circle's history at a snapshot, and can then miss that a member lacks a key. That was not staged.

@@ -12,3 +12,5 @@ And an admin's device that lacked the store's key never sent her `reset store`, 
 **Tests.** `a_backup_does_not_send_a_move_that_was_rejected_for_an_ambiguous_name`, in `attacks/outbox.rs`, and `a_change_by_an_ambiguous_name_does_not_hold_up_the_reset_of_the_store`, in `attacks/last_copies.rs`.
 
 **Cost.** One entry for each such move.
+
+**Attacked.** With a revocation by an ambiguous name, between a removal that a restored relay holds back and another revocation. It neither went out nor held that up (`a_removal_by_an_ambiguous_name_neither_passes_the_gate_nor_holds_up_a_revocation`). The move's notice was only read.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `an_undo_that_has_nothing_to_write_in_a_circle_loses_with_the_write_that_hid_its_row`, in `attacks/undecided_restores.rs`.
 
 **Cost.** An undo reads the delete's records once more.
+
+**Attacked.** With an undecided write that points the row elsewhere, and one that sets it aside by deleting another parent in the store. It held (`so_does_one_whose_row_was_pointed_elsewhere_or_set_aside_with_another_parent`).

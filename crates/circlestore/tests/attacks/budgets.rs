@@ -302,6 +302,27 @@ fn a_write_passes_no_held_back_change_of_its_own_circle_and_no_earlier_write() {
     assert_eq!(latest(&ben, 5), ["applied"; 5].map(Value::from));
 }
 
+#[test]
+fn a_thief_cannot_spend_the_budget_to_put_off_the_revocation_by_a_user_with_many_devices() {
+    let mut stage = Stage::new();
+    let ben = stage.hire("Ben");
+    let keys = [(); 20].map(|()| ben.paper_key().unwrap().code);
+    let stolen = stage.link(&ben);
+    stage.sync(&[&ben, &stolen]);
+    let limits = Limits {
+        user_closing_wraps_per_hour: 1,
+        ..Limits::default()
+    };
+    limit(&mut stage, limits);
+    for key in &keys[..10] {
+        stolen.revoke(&[], &[key.id()]).unwrap();
+    }
+    let _ = stage.sync_with(&stolen, |_, _| {});
+    ben.revoke(&[], &[stolen.id()]).unwrap();
+    let _ = stage.sync_with(&ben, |_, _| {});
+    assert_eq!(latest(&ben, 1), [Value::from("applied")]);
+}
+
 // Known issue admitted-aa.
 #[test]
 #[should_panic(expected = "she closed the store's epoch every time")]

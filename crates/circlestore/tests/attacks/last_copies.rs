@@ -262,6 +262,18 @@ fn with_a_keyless_successor() -> (Stage, [Device; 2], CircleId) {
 }
 
 #[test]
+fn a_pass_opens_all_that_a_device_has_written_which_was_linked_after_it_was_made() {
+    let (mut stage, [ann, eve], circle) = with_a_successor();
+    let linked = stage.link(&ann);
+    stage.sync(&[&linked]);
+    note(&linked, circle, "insulin");
+    stage.sync(&[&linked]);
+    eve.enter_with(&ann.pass_for(eve.user().unwrap())).unwrap();
+    stage.sync(&[&eve]);
+    assert_eq!(column(&eve, NOTES), ["insulin".into(), "warfarin".into()]);
+}
+
+#[test]
 fn a_member_who_is_waiting_for_a_circles_key_does_not_keep_it_alive() {
     for scene in [
         "she has yet to ask",
@@ -601,6 +613,39 @@ fn of_two_leaves_that_cross_the_second_is_rejected_if_only_someone_who_is_being_
 }
 
 #[test]
+fn a_removal_that_crosses_a_leave_or_a_replacement_code_is_rejected_too() {
+    for is_the_code_late in [false, true] {
+        let mut stage = Stage::new();
+        let [ann, bea, cy, dan] = ["Ann", "Bea", "Cy", "Dan"].map(|it| stage.hire(it));
+        let (ada, circle) = (stage.ada.clone(), stage.circle(&ann, &[&bea, &cy]));
+        ada.set_admin(dan.user().unwrap(), true).unwrap();
+        stage.sync(&[&ada, &cy, &dan]);
+        let mut steps: [(&Device, &dyn Fn()); 2] = [
+            (&ada, &|| {
+                _ = ada
+                    .invite_replacement(ann.user().unwrap(), Invitation::WEEK)
+                    .unwrap()
+            }),
+            (&cy, &|| _ = cy.leave_circle(circle).unwrap()),
+        ];
+        steps.rotate_left(is_the_code_late.into());
+        let [(first, first_step), (rival, late_step)] = steps;
+        first_step();
+        stage.sync(&[first, &dan]);
+        late_step();
+        let mut rival = Some(rival);
+        let item = dan.remove_members(circle, &[bea.user().unwrap()]).unwrap();
+        let race = |stage: &mut Stage, sent: &mut Vec<ToRelay>| {
+            if sent.iter().any(|it| matches!(it, ToRelay::Submit { .. })) {
+                stage.sync(rival.take().as_slice());
+            }
+        };
+        stage.sync_with(&dan, race).unwrap();
+        assert_eq!(error_of(&dan, item).as_deref(), Some("WouldDestroy"));
+    }
+}
+
+#[test]
 fn a_leave_waits_until_a_restored_log_shows_whether_the_other_member_is_still_there() {
     let mut stage = Stage::new();
     let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
@@ -664,6 +709,7 @@ fn a_change_by_an_ambiguous_name_does_not_hold_up_the_reset_of_the_store() {
 }
 
 /// Ann is alone in a circle that has a note. After the backup she adds Bea, which only Ada reads.
+/// Ada is sent no spare wrap with it.
 fn with_a_lost_add() -> (Stage, [Device; 2], CircleId) {
     let mut stage = Stage::new();
     let (ada, ann, bea) = (stage.ada.clone(), stage.hire("Ann"), stage.hire("Bea"));
@@ -673,6 +719,11 @@ fn with_a_lost_add() -> (Stage, [Device; 2], CircleId) {
     let backup = stage.engine.backup();
     ann.add_members(circle, &[bea.user().unwrap()], true)
         .unwrap();
+    stage.lie = Box::new(|message| {
+        if let ToDevice::Rosters { wraps, .. } = message {
+            wraps.retain(|it| !it.is_spare());
+        }
+    });
     stage.sync(&[&ann, &ada]);
     restore_by_command(&mut stage, &backup);
     restart(&mut stage);
@@ -685,6 +736,24 @@ fn a_member_who_leaves_passes_the_keys_to_one_whose_add_an_admin_has_given_back(
     ann.leave_circle(circle).unwrap();
     stage.sync(&[&ann, &bea]);
     assert_eq!(column(&ann, NOTES), []);
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
+fn a_member_whose_add_came_back_without_keys_does_not_count_for_having_opened_an_epoch() {
+    let (mut stage, [ann, bea], circle) = with_a_lost_add();
+    let (ada, fay) = (stage.ada.clone(), stage.hire("Fay"));
+    let _ = stage.sync_with(&bea, |_, _| {});
+    bea.add_members(circle, &[fay.user().unwrap()], false)
+        .unwrap();
+    let _ = stage.sync_with(&bea, |_, _| {});
+    stage.sync(&[&ada]);
+    assert!(
+        ada.invite_replacement(ann.user().unwrap(), Invitation::WEEK)
+            .is_err()
+    );
+    ann.leave_circle(circle).unwrap();
+    stage.sync(&[&ann, &bea]);
     assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
 }
 

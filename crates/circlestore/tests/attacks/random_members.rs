@@ -3,6 +3,7 @@
 //! Afterwards each circle has a reader unless a revocation took her, nobody who is out has a key in use,
 //! and every outbox is empty. Ids and keys are random too, so a seed repeats only the commands.
 //! The odd seeds restore the relay. A circle that was made in the lost part may then be empty, if all who had its rows are out.
+//! And a removal from that part is undone where its user would be the circle's last member.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,6 +43,8 @@ struct Story {
     adds: Vec<(usize, WriteId)>,
     /// The removals that no add can have followed.
     removals: BTreeMap<(CircleId, UserId), (usize, WriteId)>,
+    /// The removals that were made before the restore, and were not in the backup.
+    lost_removals: BTreeSet<WriteId>,
     diary: Vec<String>,
 }
 
@@ -83,6 +86,7 @@ impl Story {
             unbacked: BTreeSet::new(),
             adds: Vec::new(),
             removals: BTreeMap::new(),
+            lost_removals: BTreeSet::new(),
             diary: Vec::new(),
         }
     }
@@ -242,8 +246,11 @@ impl Story {
             let backup = self.stage.engine.backup();
             self.diary.push("BACKUP".into());
             let backed = BTreeSet::from_iter(self.added.keys().copied());
+            let removals = |it: &Self| BTreeSet::from_iter(it.removals.values().map(|it| it.1));
+            let backed_removals = removals(self);
             (0..self.rng.usize(..STEPS / 3)).for_each(|_| self.step());
             self.unbacked = &BTreeSet::from_iter(self.added.keys().copied()) - &backed;
+            self.lost_removals = &removals(self) - &backed_removals;
             let _ = self.sync(0, None);
             restore_by_command(&mut self.stage, &backup);
             self.diary.push("RESTORE".into());
@@ -266,7 +273,7 @@ impl Story {
         self.sync_all();
         self.sync_all();
         self.check_outboxes()?;
-        self.check_readers()?;
+        self.check_readers(restores)?;
         self.check_keys()
     }
 
@@ -282,7 +289,7 @@ impl Story {
         Ok(())
     }
 
-    fn check_readers(&self) -> Result<(), String> {
+    fn check_readers(&self, restores: bool) -> Result<(), String> {
         for &circle in &self.logged {
             let sql = match self.unbacked.contains(&circle) {
                 true => format!(
@@ -296,8 +303,10 @@ impl Story {
             if readers.is_empty() && self.added[&circle].is_disjoint(&self.revoked) {
                 return Err(format!("nobody reads {circle}"));
             }
-            for user in readers {
+            for &user in &readers {
+                let is_last = readers.iter().all(|it| *it == user);
                 if let Some((who, id)) = self.removals.get(&(circle, user))
+                    && !(restores && is_last && self.lost_removals.contains(id))
                     && state_of(&self.devices[*who], *id) == Some(ItemState::Applied)
                 {
                     return Err(format!("{user} reads {circle} after a removal by d{who}"));

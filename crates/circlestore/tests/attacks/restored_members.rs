@@ -122,6 +122,23 @@ fn a_removal_that_waits_for_the_gate_holds_up_none_that_need_not() {
 }
 
 #[test]
+fn a_removal_by_an_ambiguous_name_neither_passes_the_gate_nor_holds_up_a_revocation() {
+    let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);
+    let by_name = ada.noting_names();
+    let meant = by_name.find_user("Bea").unwrap();
+    stage.hire("Bea");
+    let backup = stage.engine.backup();
+    restore_by_command(&mut stage, &backup);
+    try_sync(&mut stage, &[&ada]);
+    ada.remove_members(circle, &user(&bea)).unwrap();
+    by_name.revoke(&[meant], &[]).unwrap();
+    ada.revoke(&user(&ann), &[]).unwrap();
+    try_sync(&mut stage, &[&ada, &ann, &bea]);
+    assert_eq!(column(&ann, NOTES), []);
+    assert_eq!(column(&bea, NOTES), ["warfarin".into()]);
+}
+
+#[test]
 fn a_lost_removal_is_not_made_again_if_it_would_now_take_a_circles_last_member() {
     for has_left in [true, false] {
         let (mut stage, [ada, ann, bea], circle) = with_a_circle(true);

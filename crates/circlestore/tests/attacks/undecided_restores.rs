@@ -180,3 +180,17 @@ fn an_undo_that_has_nothing_to_write_in_a_circle_loses_with_the_write_that_hid_i
     let is_whole = "SELECT ward = 'west' FROM chart";
     ward.repair_over("DELETE FROM chart", last_write, is_whole);
 }
+
+#[test]
+fn so_does_one_whose_row_was_pointed_elsewhere_or_set_aside_with_another_parent() {
+    for hiding in [
+        "UPDATE chart SET ward = 'east'",
+        "DELETE FROM bed WHERE id = 'a'",
+    ] {
+        let mut ward = Ward::new();
+        let delete = ward.by_ada("DELETE FROM ward WHERE id = 'west'");
+        let last_write =
+            |it: &Device| *it.undo_delete(delete, None).unwrap().writes.last().unwrap();
+        ward.repair_over(hiding, last_write, "SELECT ward = 'west' FROM chart");
+    }
+}
