@@ -14,3 +14,8 @@ Status: fixed.
 
 **Attacked.** A reset of the store that arrived in the middle of the replay brought the half-replayed rows into view, since it keeps a device's rows in view while it reads the store again.
 Queries now go by the position of the rows in view. `a_reset_brings_no_older_rows_into_view_while_a_restored_log_is_replayed`, in `attacks/rereading.rs`, failed without that.
+
+Two more ways round it are fixed. Their tests follow the first in `attacks/restarts.rs`, and failed before.
+
+- Another process on the same folder answered from the emptied tables until the syncer had read the schema again. Emptying them now moves the schema's counter, which every query looks at.
+- If the restored log was replaced by a shorter one before the device had read any of it, the device waited for a position that the log might never reach. It now stops waiting once it is level with a relay.

@@ -46,6 +46,8 @@ impl Rows {
         if self.catalog.installing() {
             return self.uninstall();
         }
+        // Another process looks whether it may still answer queries only once the schema's counter has moved.
+        self.schema_version = None;
         for table in &self.catalog.clone().schema().tables {
             self.truncate(&quote(&table.name))?;
         }

@@ -402,7 +402,8 @@ impl Database {
             if has_moved {
                 self.put("progress", &self.progress)?;
             }
-            let is_outdated = has_moved.then(|| self.shows_older_rows()).transpose()?;
+            let may_differ = has_moved || self.rows.is_outdated();
+            let is_outdated = may_differ.then(|| self.shows_older_rows()).transpose()?;
             // Until the commit has worked, the difference is what tells a rollback to read the
             // progress again.
             self.commit()?;
@@ -500,6 +501,11 @@ impl Database {
     /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead.
     fn shows_older_rows(&self) -> Result<bool> {
         Ok(self.is_reading_again()? && self.get(RESTORED_HEAD)? > Some(self.rows_position()?))
+    }
+
+    /// Whether queries wait for a position beyond `head`.
+    pub fn waits_beyond(&mut self, head: Position) -> Result<bool> {
+        Ok(self.rows.is_outdated() && self.read(|it| it.get(RESTORED_HEAD))? > Some(head))
     }
 
     /// Whether the rows are older than the app has seen, or than those of the backup that the relay was restored

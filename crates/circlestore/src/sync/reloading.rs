@@ -20,6 +20,11 @@ pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
     if !syncer.is_level() || sync_state.revoked || session.owes_first_rows() {
         return Ok(());
     }
+    // The restored log may have been replaced by a shorter one before the device had read any of it.
+    let head = session.head();
+    if syncer.device.lock().waits_beyond(head)? {
+        return syncer.transact(|batch| batch.database.begin_reading_again(head));
+    }
     if sync_state.is_replaying
         && sync_state.loading.is_empty()
         && !session.is_passing_over(sync_state)

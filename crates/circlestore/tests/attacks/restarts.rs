@@ -135,6 +135,61 @@ fn a_device_takes_no_write_on_rows_that_are_older_than_the_backup() {
     assert_eq!(column(&ben, LEFT), [Value::from(8)]);
 }
 
+/// Ends the device's process as soon as it has left its history for a restored log.
+fn stop_after_the_rewind(stage: &mut Stage, device: &Device) {
+    let has_rewound = (1..100).any(|steps| {
+        stage.crash_after(device, steps, |_, _| {});
+        device.query(LEFT, &[]).is_err()
+    });
+    assert!(has_rewound);
+}
+
+#[test]
+fn another_process_on_the_folder_answers_no_query_while_a_restored_log_is_replayed() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let folder = tempfile::tempdir().unwrap();
+    let connect = || Connection::open(folder.path().join("laptop")).unwrap();
+    let code = ben.link(Invitation::WEEK).unwrap().code;
+    stage.sync(&[&ben]);
+    let laptop = Device::join_in(connect(), Arc::new(SystemEntropy), &code).unwrap();
+    stage.sync(&[&laptop, &ada]);
+    let backup = stage.engine.backup();
+    run(&ada, TAKE);
+    stage.sync(&[&ada, &laptop]);
+    let other = Device::open_in(connect(), Arc::new(SystemEntropy)).unwrap();
+    assert_eq!(column(&other, LEFT), [Value::from(9)]);
+    restore(&mut stage, &backup);
+    restart(&mut stage);
+
+    stop_after_the_rewind(&mut stage, &laptop);
+    let seen = other.query(LEFT, &[]).map(|it| it.rows);
+    assert_eq!(seen.map_err(|it| it.name()), Err("StoreReloading"));
+    stage.sync(&[&laptop]);
+    assert_eq!(column(&other, LEFT), [Value::from(9)]);
+}
+
+#[test]
+fn a_device_can_be_used_again_if_the_log_that_it_was_about_to_replay_is_replaced_by_a_shorter() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let gone = stage.hire("Dan");
+    let older = stage.engine.backup();
+    (0..40).for_each(|_| drop(gone.execute(TAKE, &[]).unwrap()));
+    crate::restart_gaps::crowd_out_context(&mut stage, &gone);
+    stage.sync(&[&ada]);
+    let newer = stage.engine.backup();
+    run(&ada, TAKE);
+    stage.sync(&[&ada, &ben]);
+    restore(&mut stage, &newer);
+    restart(&mut stage);
+    stop_after_the_rewind(&mut stage, &ben);
+
+    restore(&mut stage, &older);
+    restart(&mut stage);
+    stage.sync(&[&ben, &ada, &ben]);
+    assert_eq!(column(&ben, LEFT), column(&ada, LEFT));
+    run(&ben, TAKE);
+}
+
 #[test]
 fn a_write_whose_receipt_was_lost_with_the_log_is_not_applied_again_by_its_author() {
     let (mut stage, [ada, ben, cleo], circle) = with_team();
