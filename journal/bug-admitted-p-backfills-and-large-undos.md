@@ -17,3 +17,7 @@ The comment `/* triggers: skip */` lets the migration through. Dropping the trig
 
 - A migration numbers new keys in the order of the rows' keys, and SQLite in the order of their insertion. A device that has loaded a checkpoint does not know that order, and all devices must agree.
 - A large undo or restore is several writes, since a write is limited to 2 MiB. Each is whole and keeps every rule. An undo returns all their ids. A restore's own rows come back at once, in the last write, after their parents.
+
+**Attacked.** Two statements still skipped a trigger with no error, and are now refused: an update of a column that the same migration had renamed, and a delete whose `ON DELETE` action reaches a table with a trigger.
+`a_delete_whose_actions_would_fire_a_trigger_is_not_queued` and two cases of the first test failed before. Rebuilds in the styles of Django, Alembic and Prisma, and backfills of a table with an FTS index and its triggers, are accepted as at e911abe3.
+A seed that only meets a trigger which checks it needs the comment too.

@@ -182,6 +182,14 @@ fn a_statement_that_would_fire_a_trigger_is_not_queued_unless_a_comment_accepts_
             "ALTER TABLE task RENAME TO job; UPDATE job SET done = 1",
             true,
         ),
+        (
+            "ALTER TABLE task RENAME COLUMN done TO closed; UPDATE task SET closed = 1",
+            true,
+        ),
+        (
+            "ALTER TABLE task RENAME done TO closed; ALTER TABLE task ADD done; UPDATE task SET done = 1",
+            false,
+        ),
         (&format!("{log}; DELETE FROM task"), true),
         (&format!("DELETE FROM task; {log}"), false),
         (
@@ -197,6 +205,30 @@ fn a_statement_that_would_fire_a_trigger_is_not_queued_unless_a_comment_accepts_
         let error = device.rows.preview_migration(&[], ddl, Position(1)).err();
         let reason = error.map(|it| it.to_string().contains("would fire"));
         assert_eq!(reason, is_refused.then_some(true), "{ddl}");
+    }
+}
+
+#[test]
+fn a_delete_whose_actions_would_fire_a_trigger_is_not_queued() {
+    for (action, event, is_refused) in [
+        ("CASCADE", "DELETE", true),
+        ("CASCADE", "UPDATE", false),
+        ("SET NULL", "UPDATE OF task", true),
+        ("SET NULL", "UPDATE OF id", false),
+        ("SET NULL", "DELETE", false),
+        ("RESTRICT", "DELETE", false),
+    ] {
+        let schema = format!(
+            "CREATE TABLE list (id TEXT PRIMARY KEY); CREATE TABLE tally (id TEXT PRIMARY KEY, n INTEGER);
+             CREATE TABLE task (id TEXT PRIMARY KEY, list TEXT REFERENCES list ON DELETE CASCADE,
+                 above TEXT REFERENCES task ON DELETE CASCADE);
+             CREATE TABLE step (id TEXT PRIMARY KEY, task TEXT REFERENCES task ON DELETE {action});
+             CREATE TRIGGER count AFTER {event} ON step BEGIN UPDATE tally SET n = n + 1; END"
+        );
+        let (mut device, ddl) = (Device::new(&schema, &[]), "DELETE FROM list");
+        let error = device.rows.preview_migration(&[], ddl, Position(1)).err();
+        let reason = error.map(|it| it.to_string().contains("would fire"));
+        assert_eq!(reason, is_refused.then_some(true), "{action}, {event}");
     }
 }
 

@@ -8,7 +8,7 @@ use sqlite3_parser::lexer::sql::{TokenType, TokenType::*};
 
 use super::row_statement::{RowStatement, RowVerb};
 use crate::schema::{
-    Schema, SchemaErrors,
+    OnDelete, Schema, SchemaErrors,
     parse::{source::SchemaSource, statement::Statement},
     problem::Problem,
     report::ProblemReport,
@@ -58,11 +58,18 @@ impl Schema {
                     let renamed = triggers.iter_mut().filter(|it| is_named(&it.table));
                     renamed.for_each(|it| it.table = statement.name(at + 3));
                 }
+                (TK_ALTER, TK_TABLE) if statement.is(at + 1, TK_RENAME) => {
+                    let from = at + 2 + usize::from(statement.is(at + 2, TK_COLUMNKW));
+                    let own = triggers.iter_mut().filter(|it| is_named(&it.table));
+                    (own.flat_map(|it| &mut it.columns))
+                        .filter(|it| it.eq_ignore_ascii_case(&statement.name(from)))
+                        .for_each(|it| *it = statement.name(from + 2));
+                }
                 _ if statement.is_seed() => {
                     let parts = RowStatement::of(statement).ok();
-                    if let Some(it) =
-                        parts.and_then(|parts| triggers.iter().find(|it| it.is_fired_by(&parts)))
-                    {
+                    let events = parts.map_or(Vec::new(), |it| events_of(&it, [before, self]));
+                    let is_fired = |it: &&Skipped| events.iter().any(|event| it.is_fired_by(event));
+                    if let Some(it) = triggers.iter().find(is_fired) {
                         report.add(statement.at(), Problem::SkipsTrigger(it.name.clone()));
                     }
                 }
@@ -101,15 +108,58 @@ impl Skipped {
         })
     }
 
-    fn is_fired_by(&self, parts: &RowStatement) -> bool {
-        let is_watched = |name: &str| {
+    fn is_fired_by(&self, event: &Event) -> bool {
+        let is_watched = |name: &String| {
             self.columns.is_empty() || self.columns.iter().any(|it| it.eq_ignore_ascii_case(name))
         };
-        self.table.eq_ignore_ascii_case(&parts.table)
-            && match self.event {
-                TK_INSERT => parts.verb == RowVerb::Insert,
-                TK_DELETE => parts.verb == RowVerb::Delete,
-                _ => parts.assigned().iter().any(|(name, _)| is_watched(name)),
-            }
+        self.table.eq_ignore_ascii_case(&event.table)
+            && self.event == event.kind
+            && (event.kind != TK_UPDATE || event.columns.iter().any(is_watched))
     }
+}
+
+/// Something that happens to a table's rows.
+#[derive(PartialEq)]
+struct Event {
+    table: String,
+    kind: TokenType,
+    /// Those that an update assigns to.
+    columns: Vec<String>,
+}
+
+/// What a statement does, also by the `ON DELETE` actions that either schema has.
+fn events_of(parts: &RowStatement, schemas: [&Schema; 2]) -> Vec<Event> {
+    let event = |table: &str, kind, columns| Event {
+        table: table.to_owned(),
+        kind,
+        columns,
+    };
+    let assigned = parts.assigned().into_iter().map(|it| it.0).collect();
+    let mut events = vec![event(&parts.table, TK_UPDATE, assigned)];
+    match parts.verb {
+        RowVerb::Insert => events.push(event(&parts.table, TK_INSERT, Vec::new())),
+        RowVerb::Delete => events.push(event(&parts.table, TK_DELETE, Vec::new())),
+        RowVerb::Update => {}
+    }
+    let mut next = 0;
+    while let Some(cause) = events.get(next) {
+        next += 1;
+        let is_a_delete = cause.kind == TK_DELETE;
+        let parents = schemas.map(|it| it.table_named(&cause.table).filter(|_| is_a_delete));
+        for (schema, parent) in schemas.into_iter().zip(parents) {
+            let children = parent.into_iter().flat_map(|it| schema.children(it));
+            for (child, reference) in children.filter(|it| it.1.dropped.is_none()) {
+                let columns = (reference.columns.iter()).map(|&id| child.columns[id].name.clone());
+                let action = match reference.on_delete {
+                    OnDelete::Cascade => event(&child.name, TK_DELETE, Vec::new()),
+                    OnDelete::SetNull => event(&child.name, TK_UPDATE, columns.collect()),
+                    OnDelete::Restrict => continue,
+                };
+                if !events.contains(&action) {
+                    events.push(action);
+                }
+            }
+        }
+    }
+    events
 }
